@@ -1,0 +1,103 @@
+//! What a manifest records about a block.
+
+use std::fmt;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockId, ColumnId, Statistics};
+
+/// A BLAKE3 hash.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ContentHash(pub [u8; 32]);
+
+impl ContentHash {
+    pub fn compute(bytes: &[u8]) -> Self {
+        Self(blake3::hash(bytes).into())
+    }
+}
+
+impl fmt::Display for ContentHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&blake3::Hash::from_bytes(self.0).to_hex())
+    }
+}
+
+impl fmt::Debug for ContentHash {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// Identifies the bytes of a block.
+///
+/// The footer holds the checksum of every other part of the block, so a partial read is checked against
+/// this fingerprint, and a read from a reused extent cannot pass.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockFingerprint {
+    /// The hash of the whole block.
+    pub hash: ContentHash,
+    pub length: u64,
+    pub footer_length: u32,
+    pub footer_checksum: u64,
+}
+
+/// An immutable block. The node derives every field from the uploaded bytes (invariant I5).
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockDescriptor {
+    pub id: BlockId,
+    pub fingerprint: BlockFingerprint,
+    pub content: BlockContent,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum BlockContent {
+    Data(DataBlockInfo),
+    Index(IndexBlockInfo),
+}
+
+/// A block's rows each have a local offset: a stored value or, if the block stores none, the row's position.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DataBlockInfo {
+    pub statistics: Statistics,
+    /// Added to a local offset, gives the row offset in the container. The commit of an append assigns it;
+    /// it is 0 for a rewritten block, which stores whole row offsets.
+    pub row_offset_base: u64,
+    /// Contains the row offset of every row, `row_offset_base` included. This is the block's entry in the
+    /// row-range index.
+    pub row_offsets: Range<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct IndexBlockInfo {
+    pub definition: IndexDefinition,
+    /// The data blocks whose rows are all indexed (invariant I3). An entry names its source block by its
+    /// position in this list, so the bytes of an index block contain no block id.
+    pub covered_blocks: Vec<BlockId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum IndexDefinition {
+    /// Assigns each covered block to a cell of the plane.
+    QuadTree { x: ColumnId, y: ColumnId },
+    /// Maps the values of `key` to rows of the covered blocks.
+    Secondary { key: ColumnId },
+    /// Copies `key` and `included`, sorted by `key`.
+    Covering { key: ColumnId, included: Vec<ColumnId> },
+}
+
+impl BlockDescriptor {
+    pub fn as_data(&self) -> Option<&DataBlockInfo> {
+        match &self.content {
+            BlockContent::Data(data) => Some(data),
+            BlockContent::Index(_) => None,
+        }
+    }
+
+    pub fn as_index(&self) -> Option<&IndexBlockInfo> {
+        match &self.content {
+            BlockContent::Data(_) => None,
+            BlockContent::Index(index) => Some(index),
+        }
+    }
+}

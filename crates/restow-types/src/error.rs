@@ -1,0 +1,80 @@
+//! The error type of every Restow crate.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What the caller should do about an error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// Fix the request.
+    InvalidInput,
+    /// Drop the plan: another reorganization has the blocks.
+    Conflict,
+    /// Retry later.
+    Overloaded,
+    /// Run the query again.
+    VersionExpired,
+    /// Retry: the request was not submitted.
+    Unavailable,
+    /// Retry with the same id: the commit may have succeeded.
+    OutcomeUnknown,
+    /// Fix the credentials.
+    PermissionDenied,
+    /// Stored bytes failed a check. Report it.
+    Corruption,
+    /// Report it.
+    Internal,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+macro_rules! define_constructors {
+    ($($name:ident => $kind:ident),* $(,)?) => {$(
+        #[doc = concat!("Creates an error of kind [`ErrorKind::", stringify!($kind), "`].")]
+        pub fn $name(message: impl Display) -> Self {
+            Self::new(ErrorKind::$kind, message)
+        }
+    )*};
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl Display) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+
+    define_constructors! {
+        invalid_input => InvalidInput,
+        conflict => Conflict,
+        overloaded => Overloaded,
+        version_expired => VersionExpired,
+        unavailable => Unavailable,
+        outcome_unknown => OutcomeUnknown,
+        permission_denied => PermissionDenied,
+        corruption => Corruption,
+        internal => Internal,
+    }
+
+    /// Prefixes the message with `context` and keeps the kind.
+    pub fn with_context(self, context: impl Display) -> Self {
+        Self::new(self.kind, format_args!("{context}: {}", self.message))
+    }
+
+    pub fn with_kind(self, kind: ErrorKind) -> Self {
+        Self { kind, ..self }
+    }
+}
+
+/// Arrow errors that a user can cause are mapped to `InvalidInput` where they arise.
+impl From<arrow::error::ArrowError> for Error {
+    fn from(error: arrow::error::ArrowError) -> Self {
+        Self::internal(error)
+    }
+}

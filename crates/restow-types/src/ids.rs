@@ -1,0 +1,124 @@
+//! Identifiers and version numbers.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+        $(#[$attribute])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id! {
+    /// A storage node, unique in its cluster.
+    NodeId(u32)
+}
+define_id! {
+    /// A table, unique in its cluster and never reused.
+    TableId(u32)
+}
+define_id! {
+    /// A container, numbered from 0 within its table in order of creation.
+    ContainerId(u32)
+}
+define_id! {
+    /// A column, unique in its table and unchanged by a rename.
+    ColumnId(u32)
+}
+define_id! {
+    /// The number of changes that a table log has committed.
+    TableVersion(u64)
+}
+define_id! {
+    /// The number of appends and reorganizations that a container has committed.
+    ContainerVersion(u64)
+}
+
+const ROW_OFFSET_BITS: u32 = 40;
+
+/// The exclusive upper limit of a row offset, the part of a `_row_id` that is unique in one container.
+pub const MAX_CONTAINER_ROWS: u64 = 1 << ROW_OFFSET_BITS;
+
+impl ContainerId {
+    /// The greatest id whose row ids are positive 64-bit integers.
+    pub const MAX: Self = Self((1 << (63 - ROW_OFFSET_BITS)) - 1);
+
+    /// Returns the `_row_id` of the row at offset 0. Adding a row offset gives that row's `_row_id`.
+    pub fn get_first_row_id(self) -> i64 {
+        i64::from(self.0) << ROW_OFFSET_BITS
+    }
+}
+
+impl ColumnId {
+    /// The `_row_id` pseudo-column, of type `Int64`.
+    pub const ROW_ID: Self = Self(0);
+}
+
+/// A container, unique in its cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ContainerKey {
+    pub table: TableId,
+    pub container: ContainerId,
+}
+
+impl fmt::Display for ContainerKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "container {} of table {}", self.container, self.table)
+    }
+}
+
+/// A Raft group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum GroupId {
+    Directory,
+    Table(TableId),
+    Container(ContainerKey),
+}
+
+impl fmt::Display for GroupId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Directory => formatter.write_str("the directory"),
+            Self::Table(table) => write!(formatter, "the log of table {table}"),
+            Self::Container(key) => key.fmt(formatter),
+        }
+    }
+}
+
+/// An upload, unique in its container.
+///
+/// The leader of `term` assigns sequence numbers from 0 without a log entry. A term has one leader, so ids
+/// are never reused. The upload can commit only in a log entry of that term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UploadId {
+    pub term: u64,
+    pub sequence: u64,
+}
+
+impl fmt::Display for UploadId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.term, self.sequence)
+    }
+}
+
+/// A block, unique in its container and never reused: the block at position `index` of `upload`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlockId {
+    pub upload: UploadId,
+    pub index: u32,
+}
+
+impl fmt::Display for BlockId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}.{}", self.upload, self.index)
+    }
+}

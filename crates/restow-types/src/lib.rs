@@ -1,0 +1,25 @@
+//! Ids, errors, schemas, values and block descriptors shared by every Restow crate.
+
+mod block;
+mod codec;
+mod error;
+mod ids;
+mod manifest;
+mod schema;
+mod statistics;
+mod value;
+
+pub use block::{
+    BlockContent, BlockDescriptor, BlockFingerprint, ContentHash, DataBlockInfo, IndexBlockInfo,
+    IndexDefinition,
+};
+pub use codec::{deserialize, serialize};
+pub use error::{Error, ErrorKind, Result};
+pub use ids::{
+    BlockId, ColumnId, ContainerId, ContainerKey, ContainerVersion, GroupId, MAX_CONTAINER_ROWS, NodeId,
+    TableId, TableVersion, UploadId,
+};
+pub use manifest::Manifest;
+pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit};
+pub use statistics::{ColumnStatistics, Statistics};
+pub use value::{Value, get_f32_order_key, get_f64_order_key};

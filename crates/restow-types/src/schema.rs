@@ -1,0 +1,258 @@
+//! Table schemas and their mapping to Arrow.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::datatypes::{self, DataType, Field, Schema, SchemaRef};
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnId, Error, Result};
+
+pub const ROW_ID_COLUMN_NAME: &str = "_row_id";
+pub const MAX_COLUMN_COUNT: usize = 1024;
+const MAX_COLUMN_NAME_BYTES: usize = 255;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeUnit {
+    Second,
+    Millisecond,
+    Microsecond,
+    Nanosecond,
+}
+
+/// The type of a column. Every column is nullable.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ColumnType {
+    Boolean,
+    Int8,
+    Int16,
+    Int32,
+    Int64,
+    UInt8,
+    UInt16,
+    UInt32,
+    UInt64,
+    Float32,
+    Float64,
+    Decimal { precision: u8, scale: i8 },
+    String,
+    Binary,
+    Date,
+    Timestamp { unit: TimeUnit, time_zone: Option<Arc<str>> },
+}
+
+impl ColumnType {
+    /// Returns the type that stores `data_type` without loss, or `None` if there is none.
+    pub fn from_arrow(data_type: &DataType) -> Option<Self> {
+        Some(match data_type {
+            DataType::Boolean => Self::Boolean,
+            DataType::Int8 => Self::Int8,
+            DataType::Int16 => Self::Int16,
+            DataType::Int32 => Self::Int32,
+            DataType::Int64 => Self::Int64,
+            DataType::UInt8 => Self::UInt8,
+            DataType::UInt16 => Self::UInt16,
+            DataType::UInt32 => Self::UInt32,
+            DataType::UInt64 => Self::UInt64,
+            DataType::Float16 | DataType::Float32 => Self::Float32,
+            DataType::Float64 => Self::Float64,
+            DataType::Decimal32(precision, scale)
+            | DataType::Decimal64(precision, scale)
+            | DataType::Decimal128(precision, scale)
+            | DataType::Decimal256(precision @ ..=38, scale) => {
+                Self::Decimal { precision: *precision, scale: *scale }
+            }
+            DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => Self::String,
+            DataType::Binary
+            | DataType::LargeBinary
+            | DataType::BinaryView
+            | DataType::FixedSizeBinary(_) => Self::Binary,
+            DataType::Date32 | DataType::Date64 => Self::Date,
+            DataType::Timestamp(unit, time_zone) => {
+                let unit = match unit {
+                    datatypes::TimeUnit::Second => TimeUnit::Second,
+                    datatypes::TimeUnit::Millisecond => TimeUnit::Millisecond,
+                    datatypes::TimeUnit::Microsecond => TimeUnit::Microsecond,
+                    datatypes::TimeUnit::Nanosecond => TimeUnit::Nanosecond,
+                };
+                Self::Timestamp { unit, time_zone: time_zone.clone() }
+            }
+            DataType::Dictionary(_, values) => return Self::from_arrow(values),
+            DataType::RunEndEncoded(_, values) => return Self::from_arrow(values.data_type()),
+            _ => return None,
+        })
+    }
+
+    /// Returns the Arrow type in which blocks are written and read.
+    pub fn to_arrow(&self) -> DataType {
+        match self {
+            Self::Boolean => DataType::Boolean,
+            Self::Int8 => DataType::Int8,
+            Self::Int16 => DataType::Int16,
+            Self::Int32 => DataType::Int32,
+            Self::Int64 => DataType::Int64,
+            Self::UInt8 => DataType::UInt8,
+            Self::UInt16 => DataType::UInt16,
+            Self::UInt32 => DataType::UInt32,
+            Self::UInt64 => DataType::UInt64,
+            Self::Float32 => DataType::Float32,
+            Self::Float64 => DataType::Float64,
+            Self::Decimal { precision, scale } => DataType::Decimal128(*precision, *scale),
+            Self::String => DataType::Utf8,
+            Self::Binary => DataType::Binary,
+            Self::Date => DataType::Date32,
+            Self::Timestamp { unit, time_zone } => {
+                let unit = match unit {
+                    TimeUnit::Second => datatypes::TimeUnit::Second,
+                    TimeUnit::Millisecond => datatypes::TimeUnit::Millisecond,
+                    TimeUnit::Microsecond => datatypes::TimeUnit::Microsecond,
+                    TimeUnit::Nanosecond => datatypes::TimeUnit::Nanosecond,
+                };
+                DataType::Timestamp(unit, time_zone.clone())
+            }
+        }
+    }
+
+    /// Checks the parameters of a type that came from a client.
+    pub fn validate(&self) -> Result<()> {
+        match self {
+            Self::Decimal { precision, scale } => datatypes::validate_decimal_precision_and_scale::<
+                datatypes::Decimal128Type,
+            >(*precision, *scale),
+            Self::Timestamp { time_zone: Some(time_zone), .. } => time_zone.parse::<Tz>().map(drop),
+            _ => Ok(()),
+        }
+        .map_err(Error::invalid_input)
+    }
+}
+
+impl fmt::Display for ColumnType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.to_arrow().fmt(formatter)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    pub id: ColumnId,
+    pub name: String,
+    pub column_type: ColumnType,
+}
+
+impl Column {
+    /// Returns the `_row_id` pseudo-column.
+    pub fn for_row_id() -> Self {
+        Self { id: ColumnId::ROW_ID, name: ROW_ID_COLUMN_NAME.to_owned(), column_type: ColumnType::Int64 }
+    }
+
+    pub fn to_arrow(&self) -> Field {
+        Field::new(&self.name, self.column_type.to_arrow(), true)
+    }
+}
+
+/// The stored columns of a table, without `_row_id`. The column at index `i` has id `i + 1`, because
+/// columns are only added and renamed.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableSchema {
+    pub columns: Vec<Column>,
+}
+
+impl TableSchema {
+    pub fn from_arrow(schema: &Schema) -> Result<Self> {
+        let mut columns = Vec::new();
+        for (field, id) in schema.fields().iter().zip(1..) {
+            let column_type = ColumnType::from_arrow(field.data_type()).ok_or_else(|| {
+                Error::invalid_input(format!(
+                    "column {:?} has the unsupported type {}; convert it to a boolean, integer, float, decimal \
+                     of at most 38 digits, string, binary, date or timestamp",
+                    field.name(),
+                    field.data_type()
+                ))
+            })?;
+            columns.push(Column { id: ColumnId(id), name: field.name().clone(), column_type });
+        }
+        let schema = Self { columns };
+        schema.validate()?;
+        Ok(schema)
+    }
+
+    pub fn to_arrow(&self) -> SchemaRef {
+        Arc::new(Schema::new(self.columns.iter().map(Column::to_arrow).collect::<Vec<_>>()))
+    }
+
+    pub fn get_column(&self, id: ColumnId) -> Option<&Column> {
+        self.columns.get((id.0 as usize).checked_sub(1)?)
+    }
+
+    /// Finds a column by name in any letter case. [`Self::validate`] makes the match unique.
+    pub fn find_column(&self, name: &str) -> Result<&Column> {
+        self.columns.iter().find(|column| column.name.eq_ignore_ascii_case(name)).ok_or_else(|| {
+            let names: Vec<_> = self.columns.iter().map(|column| column.name.as_str()).collect();
+            Error::invalid_input(format!("no column is named {name:?}; the columns are {}", names.join(", ")))
+        })
+    }
+
+    /// Checks a schema that came from a client.
+    pub fn validate(&self) -> Result<()> {
+        if !(1..=MAX_COLUMN_COUNT).contains(&self.columns.len()) {
+            return Err(Error::invalid_input(format!(
+                "the schema has {} columns; a table needs 1 to {MAX_COLUMN_COUNT}",
+                self.columns.len()
+            )));
+        }
+        let mut names = HashSet::new();
+        for (column, expected_id) in self.columns.iter().zip(1..) {
+            let problem = if column.id != ColumnId(expected_id) {
+                format!("has id {}, expected {expected_id}", column.id)
+            } else if !(1..=MAX_COLUMN_NAME_BYTES).contains(&column.name.len()) {
+                format!("needs a name of 1 to {MAX_COLUMN_NAME_BYTES} bytes")
+            } else if column.name.eq_ignore_ascii_case(ROW_ID_COLUMN_NAME) {
+                "has a reserved name; rename it".to_owned()
+            } else if !names.insert(column.name.to_ascii_lowercase()) {
+                "repeats the name of another column, ignoring letter case; rename it".to_owned()
+            } else if let Err(error) = column.column_type.validate() {
+                format!("has an invalid type: {error}")
+            } else {
+                continue;
+            };
+            return Err(Error::invalid_input(format!("column {:?} {problem}", column.name)));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn convert_fields(fields: &[(&str, DataType)]) -> Result<TableSchema> {
+        let fields: Vec<_> =
+            fields.iter().map(|(name, data_type)| Field::new(*name, data_type.clone(), false)).collect();
+        TableSchema::from_arrow(&Schema::new(fields))
+    }
+
+    #[test]
+    fn arrow_variants_of_a_type_map_to_one_column_type() {
+        let dictionary = DataType::Dictionary(Box::new(DataType::Int8), Box::new(DataType::LargeUtf8));
+        let schema = convert_fields(&[("a", DataType::Utf8View), ("B", dictionary)]).unwrap();
+        assert!(schema.columns.iter().all(|column| column.column_type == ColumnType::String));
+        assert_eq!(schema.find_column("b").unwrap().id, ColumnId(2));
+        assert_eq!(schema.get_column(ColumnId::ROW_ID), None);
+    }
+
+    #[test]
+    fn invalid_schemas_name_the_column() {
+        let unknown_zone = DataType::Timestamp(datatypes::TimeUnit::Second, Some("Mars/Olympus".into()));
+        for (name, data_type, expected) in [
+            ("tags", DataType::new_list(DataType::Int32, true), "unsupported type"),
+            ("_ROW_ID", DataType::Int64, "reserved"),
+            ("ID", DataType::Int64, "repeats"),
+            ("at", unknown_zone, "Mars/Olympus"),
+        ] {
+            let error = convert_fields(&[("id", DataType::Int64), (name, data_type)]).unwrap_err();
+            assert!(error.message.contains(name) && error.message.contains(expected), "{error}");
+        }
+    }
+}
