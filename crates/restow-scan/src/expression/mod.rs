@@ -1,0 +1,153 @@
+//! Typed scalar expressions over the columns of one row.
+
+use std::cell::Cell;
+
+use restow_types::{Column, ColumnId, ColumnType, Value};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// The greatest nesting depth of an expression.
+pub const MAX_EXPRESSION_DEPTH: usize = 64;
+
+/// An expression in SQL's three-valued logic, with the comparison order of invariant I7.
+///
+/// Nothing is coerced: the operands of a comparison or of arithmetic must have the same type.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub enum Expression {
+    /// A column listed in [`crate::ScanPlan::columns`], or [`ColumnId::ROW_ID`].
+    Column(ColumnId),
+    /// A constant; `None` is null.
+    Literal {
+        value: Option<Value>,
+        column_type: ColumnType,
+    },
+    Compare {
+        operator: ComparisonOperator,
+        left: Box<Self>,
+        right: Box<Self>,
+    },
+    /// True if there are no operands.
+    And(Vec<Self>),
+    /// False if there are no operands.
+    Or(Vec<Self>),
+    Not(Box<Self>),
+    IsNull(Box<Self>),
+    /// `input IN (values)`, where each value has the type of `input` and `None` is null.
+    InList {
+        input: Box<Self>,
+        values: Vec<Option<Value>>,
+    },
+    /// Tests a string or binary value.
+    StartsWith {
+        input: Box<Self>,
+        prefix: Vec<u8>,
+    },
+    /// SQL `LIKE` or `ILIKE` on a string, with a backslash as the escape character.
+    Like {
+        input: Box<Self>,
+        pattern: String,
+        ignore_case: bool,
+    },
+    /// Arithmetic on integers or floats. Integer addition, subtraction and multiplication wrap; integer
+    /// division and remainder fail on a zero divisor.
+    Arithmetic {
+        operator: ArithmeticOperator,
+        left: Box<Self>,
+        right: Box<Self>,
+    },
+    Function {
+        function: NumericFunction,
+        input: Box<Self>,
+    },
+    /// A cast between integer, float and decimal types. It fails on a value that is out of range.
+    Cast {
+        input: Box<Self>,
+        column_type: ColumnType,
+    },
+    /// The greatest `origin + n * width` that is not above the timestamp `input`. `origin` and `width` are
+    /// in the unit of `input`.
+    TimeBucket {
+        input: Box<Self>,
+        width: i64,
+        origin: i64,
+    },
+    /// Calls the filter program at `program_index` in the list given to [`crate::CompiledScan::new`].
+    /// The result is null if an argument is null.
+    Program {
+        program_index: u32,
+        arguments: Vec<Self>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ComparisonOperator {
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ArithmeticOperator {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+}
+
+/// A function whose result has the type of its argument.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum NumericFunction {
+    /// For signed integers, where it wraps, and for floats.
+    Negate,
+    /// For integers and floats. It fails on the least value of a signed integer type.
+    Abs,
+    /// For floats.
+    Floor,
+    /// For floats.
+    Ceil,
+}
+
+impl Expression {
+    /// Returns `column operator value`, where `value` has the type of `column`.
+    pub fn compare_column(column: &Column, operator: ComparisonOperator, value: Value) -> Self {
+        let literal = Self::Literal { value: Some(value), column_type: column.column_type.clone() };
+        Self::Compare { operator, left: Box::new(Self::Column(column.id)), right: Box::new(literal) }
+    }
+
+    pub fn from_boolean(value: bool) -> Self {
+        Self::Literal { value: Some(Value::Boolean(value)), column_type: ColumnType::Boolean }
+    }
+}
+
+impl std::ops::Not for Expression {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self::Not(Box::new(self))
+    }
+}
+
+impl Serialize for Expression {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+/// Refuses input nested deeper than [`MAX_EXPRESSION_DEPTH`], which would otherwise overflow the stack.
+impl<'de> Deserialize<'de> for Expression {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        thread_local!(static DEPTH: Cell<usize> = const { Cell::new(0) });
+        let depth = DEPTH.get();
+        if depth >= MAX_EXPRESSION_DEPTH {
+            return Err(serde::de::Error::custom("an expression is nested too deeply"));
+        }
+        DEPTH.set(depth + 1);
+        let result = Self::deserialize(deserializer);
+        DEPTH.set(depth);
+        result
+    }
+}

@@ -1,0 +1,97 @@
+//! The inputs and outputs of one page of a scan.
+
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use restow_types::Value;
+use serde::{Deserialize, Serialize};
+
+/// One of `count` disjoint parts of a container, which together contain every row once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Stripe {
+    pub index: u32,
+    pub count: u32,
+}
+
+impl Stripe {
+    pub const WHOLE: Self = Self { index: 0, count: 1 };
+}
+
+/// A position in the scan of one stripe. The default is the start.
+///
+/// It is valid wherever the plan, the manifest, the stripe and the row count limit are the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ScanCursor {
+    /// A position in `Manifest::blocks`.
+    pub(crate) block_index: u32,
+    /// The first zone of that block that remains to be read.
+    pub(crate) zone_index: u32,
+}
+
+/// A page ends at the first zone boundary at which it has reached one of these limits. It always advances.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PageOptions {
+    /// The size of the output in memory.
+    pub max_bytes: u64,
+    pub max_group_count: u64,
+    pub max_duration: Duration,
+    /// From [`crate::ResultMerger::get_top_k_bound`]: rows that sort after it may be left out.
+    pub top_k_bound: Option<TopKBound>,
+}
+
+impl Default for PageOptions {
+    fn default() -> Self {
+        Self {
+            max_bytes: 4 << 20,
+            max_group_count: 1 << 16,
+            max_duration: Duration::from_millis(10),
+            top_k_bound: None,
+        }
+    }
+}
+
+/// The first sort key (`_row_id` if there is none) of the k-th best row so far; `None` is null.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TopKBound(pub(crate) Option<Value>);
+
+#[derive(Debug)]
+pub struct Page {
+    /// Batches of [`crate::CompiledScan::get_page_schema`], for [`crate::ResultMerger::add_batch`].
+    pub batches: Vec<RecordBatch>,
+    /// For each target, where to resume, or `None` if it is finished.
+    pub cursors: Vec<Option<ScanCursor>>,
+    pub statistics: ScanStatistics,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanStatistics {
+    /// The rows in the zones read, of data blocks and of indexes.
+    pub rows_scanned: u64,
+    /// The rows that passed the filter.
+    pub rows_matched: u64,
+    pub zones_read: u64,
+    /// The zones skipped within the blocks read.
+    pub zones_pruned: u64,
+    /// The data blocks opened.
+    pub blocks_read: u64,
+    /// The data blocks that their statistics excluded.
+    pub blocks_pruned: u64,
+    /// The secondary index blocks searched.
+    pub secondary_indexes_used: u64,
+    /// The covering index blocks searched.
+    pub covering_indexes_used: u64,
+}
+
+impl AddAssign for ScanStatistics {
+    fn add_assign(&mut self, other: Self) {
+        self.rows_scanned += other.rows_scanned;
+        self.rows_matched += other.rows_matched;
+        self.zones_read += other.zones_read;
+        self.zones_pruned += other.zones_pruned;
+        self.blocks_read += other.blocks_read;
+        self.blocks_pruned += other.blocks_pruned;
+        self.secondary_indexes_used += other.secondary_indexes_used;
+        self.covering_indexes_used += other.covering_indexes_used;
+    }
+}

@@ -1,0 +1,67 @@
+//! The serializable description of a scan.
+
+use restow_types::{Column, ColumnId};
+use serde::{Deserialize, Serialize};
+
+use crate::Expression;
+
+/// What to read from a table. [`crate::CompiledScan::new`] validates it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScanPlan {
+    /// The stored columns that the plan refers to. `_row_id` need not be listed.
+    pub columns: Vec<Column>,
+    /// Keeps the rows for which it is true.
+    ///
+    /// An operand of `AND` or `OR` that can fail is evaluated only on the rows that the infallible operands
+    /// leave undecided, and one that calls a program only on the rows that all the others leave undecided.
+    /// So neither the layout nor the order of operands determines whether a scan fails.
+    pub filter: Option<Expression>,
+    pub output: ScanOutput,
+    /// `false` reads every zone of every data block, and uses no statistics and no index.
+    pub use_pruning: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ScanOutput {
+    /// The columns in `projection`, which may be empty. Without `top_k`, the rows are in no defined order.
+    Rows { projection: Vec<ColumnId>, top_k: Option<TopK> },
+    /// One row per group, in no defined order: the keys, then the aggregates. Without keys there is exactly
+    /// one row.
+    Aggregates { group_keys: Vec<Expression>, aggregates: Vec<Aggregate> },
+}
+
+/// The first `row_count` rows in the order of `sort_keys` and then of `_row_id`, sorted.
+/// A `LIMIT` without `ORDER BY` has no sort keys.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TopK {
+    pub sort_keys: Vec<SortKey>,
+    /// At most [`MAX_TOP_K_ROWS`].
+    pub row_count: u64,
+}
+
+/// The greatest [`TopK::row_count`].
+pub const MAX_TOP_K_ROWS: u64 = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortKey {
+    pub column: ColumnId,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub function: AggregateFunction,
+    /// `None` is valid only for `count(*)`.
+    pub argument: Option<Expression>,
+}
+
+/// See [`crate::Accumulator::get_result_type`] for the result types.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AggregateFunction {
+    Count,
+    Sum,
+    Min,
+    Max,
+    Avg,
+}
