@@ -1,0 +1,106 @@
+//! The retained blocks of a container, and the commit rule for reorganizations (invariant I4).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use restow_types::{BlockDescriptor, BlockId, ContainerVersion};
+
+use super::Refusal;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockEntry {
+    pub descriptor: Arc<BlockDescriptor>,
+    pub added_at: ContainerVersion,
+    /// The last version that added or removed the block, or added or removed an index that covers it.
+    pub touched_at: ContainerVersion,
+    pub removed_at: Option<ContainerVersion>,
+}
+
+impl BlockEntry {
+    pub fn is_live_at(&self, version: ContainerVersion) -> bool {
+        self.added_at <= version && self.removed_at.is_none_or(|removed_at| version < removed_at)
+    }
+}
+
+/// Live blocks, and removed blocks that a readable version still contains.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct RetainedBlocks {
+    pub entries: BTreeMap<BlockId, BlockEntry>,
+}
+
+impl RetainedBlocks {
+    /// Returns the touched blocks: `named_blocks`, plus the blocks that its indexes covered at `base_version`.
+    pub fn find_touched(
+        &self,
+        named_blocks: impl IntoIterator<Item = BlockId>,
+        base_version: ContainerVersion,
+    ) -> BTreeSet<BlockId> {
+        let mut touched = BTreeSet::new();
+        for id in named_blocks {
+            touched.insert(id);
+            if let Some(index) = self.entries.get(&id).and_then(|entry| entry.descriptor.as_index()) {
+                let was_live =
+                    |id: &&BlockId| self.entries.get(id).is_some_and(|e| e.is_live_at(base_version));
+                touched.extend(index.covered_blocks.iter().filter(was_live));
+            }
+        }
+        touched
+    }
+
+    /// Refuses unless each touched block was live at `base_version`, is live now and is untouched since.
+    ///
+    /// Adding and removing a block both touch it, so one comparison covers blocks added or removed later.
+    pub fn check_conflicts(
+        &self,
+        touched: &BTreeSet<BlockId>,
+        base_version: ContainerVersion,
+    ) -> Result<(), Refusal> {
+        let mut blocks = Vec::new();
+        let mut winning_version = None;
+        for id in touched {
+            let entry = self.entries.get(id);
+            if entry.is_none_or(|entry| entry.touched_at > base_version || entry.removed_at.is_some()) {
+                blocks.push(*id);
+                winning_version = winning_version.max(entry.map(|entry| entry.touched_at));
+            }
+        }
+        if blocks.is_empty() { Ok(()) } else { Err(Refusal::Conflict { blocks, winning_version }) }
+    }
+
+    pub fn add(&mut self, descriptor: BlockDescriptor, version: ContainerVersion) {
+        let descriptor = Arc::new(descriptor);
+        let entry = BlockEntry { descriptor, added_at: version, touched_at: version, removed_at: None };
+        self.entries.insert(entry.descriptor.id, entry);
+    }
+
+    pub fn touch(&mut self, id: BlockId, version: ContainerVersion) {
+        self.entries.entry(id).and_modify(|entry| entry.touched_at = version);
+    }
+
+    pub fn remove(&mut self, id: BlockId, version: ContainerVersion) {
+        self.touch(id, version);
+        self.entries.entry(id).and_modify(|entry| entry.removed_at = Some(version));
+    }
+
+    /// Removes the indexes that cover no live block. No client can do this: of two disjoint rewrites under
+    /// one index, neither knows that it is the last.
+    pub fn remove_empty_indexes(&mut self, version: ContainerVersion) {
+        let is_live = |id: &BlockId| self.entries.get(id).is_some_and(|entry| entry.removed_at.is_none());
+        let is_empty_index = |entry: &&BlockEntry| {
+            entry.removed_at.is_none()
+                && entry.descriptor.as_index().is_some_and(|index| !index.covered_blocks.iter().any(is_live))
+        };
+        let empty_indexes: Vec<_> =
+            self.entries.values().filter(is_empty_index).map(|entry| entry.descriptor.id).collect();
+        for id in empty_indexes {
+            self.remove(id, version);
+        }
+    }
+
+    pub fn collect(&mut self, oldest_readable_version: ContainerVersion) {
+        self.entries
+            .retain(|_, entry| entry.removed_at.is_none_or(|version| version > oldest_readable_version));
+    }
+}

@@ -1,0 +1,149 @@
+//! The entries of a container's log, and their outcomes.
+
+use serde::{Deserialize, Serialize};
+
+use restow_types::{BlockDescriptor, BlockId, ContainerId, ContainerVersion, ContentHash, Error, UploadId};
+
+use super::CommitRecord;
+
+/// Identifies a commit across retries (invariant I6).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct CommitId(pub [u8; 16]);
+
+impl CommitId {
+    pub fn for_append(routing_key: &str, id: &str) -> Self {
+        Self::derive(&["append", routing_key, id])
+    }
+
+    pub fn for_reorganization(id: &str) -> Self {
+        Self::derive(&["reorganization", id])
+    }
+
+    fn derive(parts: &[&str]) -> Self {
+        let hash = ContentHash::compute(&restow_types::serialize(parts));
+        Self(std::array::from_fn(|index| hash.0[index]))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ContainerCommand {
+    Commit(Box<Commit>),
+    /// Makes the uploads unable to commit, so that their blocks can be freed (invariant I10).
+    CloseUploads(Vec<UploadId>),
+    /// Expires older versions, and drops the blocks that only they contain (invariant I9). The leader
+    /// proposes it once `oldest_readable_version` has been published for the whole retention period.
+    Collect {
+        oldest_readable_version: ContainerVersion,
+    },
+    /// Adds one page of the sealed predecessor's [`super::ContainerState::iter_append_records`]. The last
+    /// page opens the container. Repeating a page has no effect.
+    Inherit {
+        records: Vec<(CommitId, CommitRecord)>,
+        clock_ms: u64,
+        is_last_page: bool,
+    },
+}
+
+impl ContainerCommand {
+    /// Returns the blocks that a replica must hold before it acknowledges this entry (invariant I1).
+    pub fn get_added_blocks(&self) -> &[BlockDescriptor] {
+        match self {
+            Self::Commit(commit) => &commit.added_blocks,
+            _ => &[],
+        }
+    }
+}
+
+/// An append or a reorganization, which the leader has verified.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Commit {
+    pub id: CommitId,
+    /// Tells a retry from a reuse of the id: the digest of an append's rows, or of the request that a
+    /// reorganization carries out.
+    pub content_digest: u128,
+    pub upload: UploadId,
+    pub kind: CommitKind,
+    /// Blocks of `upload`. In an append, each data block's row offsets start at 0, and the commit moves
+    /// them to the end of the container, in this order.
+    pub added_blocks: Vec<BlockDescriptor>,
+    /// The container's clock when the leader took over, plus the leader's monotonic time since then. It
+    /// never runs faster than real time, so commit ids never expire early.
+    pub clock_ms: u64,
+    pub annotation: CommitAnnotation,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum CommitKind {
+    Append,
+    Reorganization { base_version: ContainerVersion, removed_blocks: Vec<BlockId> },
+}
+
+/// Describes a commit in the history. No rule depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitAnnotation {
+    pub author: String,
+    pub description: String,
+    pub unix_time_ms: u64,
+}
+
+/// The result of a successful commit. A retry gets the same receipt, even from a successor container.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitReceipt {
+    pub container: ContainerId,
+    pub version: ContainerVersion,
+    /// The rows appended or rewritten.
+    pub row_count: u64,
+    pub byte_count: u64,
+}
+
+/// Why a commit had no effect.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Another commit has touched `blocks` since the base version. `winning_version` is `None` if all of
+    /// them have been collected.
+    Conflict {
+        blocks: Vec<BlockId>,
+        winning_version: Option<ContainerVersion>,
+    },
+    /// The container takes no more appends; its successor does.
+    Sealed,
+    /// The container has not yet inherited its predecessor's commit ids.
+    NotOpen,
+    /// The upload has expired, has been used, or belongs to an earlier term.
+    UploadClosed(UploadId),
+    /// The id was committed with other contents.
+    IdReused,
+    Invalid(String),
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::Conflict { blocks, winning_version } => {
+                const LISTED_BLOCK_COUNT: usize = 8;
+                let mut names: Vec<_> =
+                    blocks.iter().take(LISTED_BLOCK_COUNT).map(BlockId::to_string).collect();
+                if blocks.len() > LISTED_BLOCK_COUNT {
+                    names.push(format!("and {} more", blocks.len() - LISTED_BLOCK_COUNT));
+                }
+                let winner = match winning_version {
+                    Some(version) => format!("container version {version}"),
+                    None => "an expired container version".to_owned(),
+                };
+                Self::conflict(format!(
+                    "conflict: {winner} changed blocks {} after the base version; drop this plan",
+                    names.join(", ")
+                ))
+            }
+            Refusal::Sealed => Self::unavailable("the container is sealed; append to its successor"),
+            Refusal::NotOpen => Self::unavailable("the container is still inheriting commit ids; retry"),
+            Refusal::UploadClosed(upload) => {
+                Self::unavailable(format!("upload {upload} has expired or ended; upload the blocks again"))
+            }
+            Refusal::IdReused => {
+                Self::invalid_input("this id was already committed with different contents; use a new id")
+            }
+            Refusal::Invalid(message) => Self::invalid_input(message),
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! The state of one container: its versions, blocks, commit ids and closed uploads.
+
+mod blocks;
+mod closed_uploads;
+mod command;
+mod commit;
+mod commit_records;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use restow_types::{
+    BlockId, ContainerId, ContainerVersion, ContentHash, Error, Manifest, Result, Statistics, UploadId,
+};
+
+pub use blocks::BlockEntry;
+pub use command::{Commit, CommitAnnotation, CommitId, CommitKind, CommitReceipt, ContainerCommand, Refusal};
+pub use commit_records::{COMMIT_ID_RETENTION_MS, CommitRecord};
+
+use crate::table::Publication;
+use blocks::RetainedBlocks;
+use closed_uploads::ClosedUploads;
+use commit_records::CommitRecords;
+
+/// What every replica of a container starts from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContainerDefinition {
+    pub id: ContainerId,
+    /// The append that brings the container to this many rows seals it.
+    pub row_limit: u64,
+    /// The sealed container whose commit ids this one inherits before its first append.
+    pub predecessor: Option<ContainerId>,
+}
+
+/// One line of a container's history.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitSummary {
+    pub receipt: CommitReceipt,
+    pub is_append: bool,
+    pub added_block_count: usize,
+    pub removed_block_count: usize,
+    pub annotation: CommitAnnotation,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct VersionRecord {
+    manifest_hash: ContentHash,
+    row_count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContainerState {
+    definition: ContainerDefinition,
+    is_open: bool,
+    oldest_readable_version: ContainerVersion,
+    /// One record per version from `oldest_readable_version` to the current one, so never empty.
+    versions: VecDeque<VersionRecord>,
+    /// The term of the log entry that made the current version.
+    version_term: u64,
+    /// Describes every appended row. Reorganizations keep the rows, so they keep the statistics.
+    statistics: Statistics,
+    blocks: RetainedBlocks,
+    closed_uploads: ClosedUploads,
+    commit_records: CommitRecords,
+    clock_ms: u64,
+    history: VecDeque<CommitSummary>,
+}
+
+impl ContainerState {
+    pub fn new(definition: ContainerDefinition) -> Self {
+        Self {
+            definition,
+            is_open: definition.predecessor.is_none(),
+            oldest_readable_version: ContainerVersion(0),
+            versions: VecDeque::from([VersionRecord::default()]),
+            version_term: 0,
+            statistics: Statistics::default(),
+            blocks: RetainedBlocks::default(),
+            closed_uploads: ClosedUploads::default(),
+            commit_records: CommitRecords::default(),
+            clock_ms: 0,
+            history: VecDeque::new(),
+        }
+    }
+
+    /// Applies a committed log entry of `term`. Only a [`ContainerCommand::Commit`] has a receipt.
+    pub fn apply(&mut self, term: u64, command: ContainerCommand) -> Result<Option<CommitReceipt>, Refusal> {
+        self.observe_term(term);
+        match command {
+            ContainerCommand::Commit(commit) => return self.apply_commit(term, *commit).map(Some),
+            ContainerCommand::CloseUploads(uploads) => {
+                for upload in uploads {
+                    self.closed_uploads.close(upload);
+                }
+            }
+            ContainerCommand::Collect { oldest_readable_version } => {
+                let version = oldest_readable_version.clamp(self.oldest_readable_version, self.get_version());
+                self.versions.drain(..(version.0 - self.oldest_readable_version.0) as usize);
+                self.oldest_readable_version = version;
+                self.blocks.collect(version);
+            }
+            ContainerCommand::Inherit { records, clock_ms, is_last_page } => {
+                if !self.is_open {
+                    for (id, record) in records {
+                        self.commit_records.insert(id, record);
+                    }
+                    self.clock_ms = self.clock_ms.max(clock_ms);
+                    self.is_open = is_last_page;
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    /// Records that an entry of `term` is committed, which closes the uploads of earlier terms.
+    pub fn observe_term(&mut self, term: u64) {
+        self.closed_uploads.close_earlier_terms(term);
+    }
+
+    pub fn get_definition(&self) -> &ContainerDefinition {
+        &self.definition
+    }
+
+    pub fn get_version(&self) -> ContainerVersion {
+        ContainerVersion(self.oldest_readable_version.0 + self.versions.len() as u64 - 1)
+    }
+
+    pub fn get_oldest_readable_version(&self) -> ContainerVersion {
+        self.oldest_readable_version
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.statistics.row_count
+    }
+
+    /// Returns the clock that the next leader continues; see [`Commit::clock_ms`].
+    pub fn get_clock_ms(&self) -> u64 {
+        self.clock_ms
+    }
+
+    /// Returns whether the container has inherited its predecessor's commit ids.
+    pub fn is_open(&self) -> bool {
+        self.is_open
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.get_row_count() >= self.definition.row_limit
+    }
+
+    /// Returns what the table log records about the current version.
+    pub fn get_publication(&self) -> Publication {
+        Publication {
+            version: self.get_version(),
+            term: self.version_term,
+            manifest_hash: self.get_current_record().manifest_hash,
+            statistics: self.statistics.clone(),
+            is_sealed: self.is_sealed(),
+        }
+    }
+
+    /// Fails with `VersionExpired` if `version` is too old, and `Unavailable` if it is not applied yet.
+    pub fn check_readable(&self, version: ContainerVersion) -> Result<()> {
+        let id = self.definition.id;
+        if version < self.oldest_readable_version {
+            return Err(Error::version_expired(format!(
+                "version expired: version {version} of container {id} is older than the oldest readable \
+                 version, {}; run the query again",
+                self.oldest_readable_version
+            )));
+        }
+        if version > self.get_version() {
+            return Err(Error::unavailable(format!(
+                "this replica of container {id} is at version {}, behind version {version}",
+                self.get_version()
+            )));
+        }
+        Ok(())
+    }
+
+    /// Builds the manifest of `version`, in time linear in the retained blocks.
+    pub fn get_manifest(&self, version: ContainerVersion) -> Result<Manifest> {
+        self.check_readable(version)?;
+        let record = self.versions[(version.0 - self.oldest_readable_version.0) as usize];
+        let live_entries = self.iter_blocks().filter(|entry| entry.is_live_at(version));
+        let blocks = live_entries.map(|entry| entry.descriptor.clone()).collect();
+        Ok(Manifest { version, hash: record.manifest_hash, row_count: record.row_count, blocks })
+    }
+
+    /// Iterates over the live blocks and the removed blocks that a readable version contains, by id.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = &BlockEntry> {
+        self.blocks.entries.values()
+    }
+
+    pub fn get_block(&self, id: BlockId) -> Option<&BlockEntry> {
+        self.blocks.entries.get(&id)
+    }
+
+    pub fn is_upload_closed(&self, upload: UploadId) -> bool {
+        self.closed_uploads.contains(upload)
+    }
+
+    /// Returns whether no readable or future version contains the block. Once true, it stays true.
+    pub fn is_block_garbage(&self, id: BlockId) -> bool {
+        self.is_upload_closed(id.upload) && self.get_block(id).is_none()
+    }
+
+    /// Returns the receipt of an earlier commit with this id, if its contents were the same.
+    pub fn find_receipt(&self, id: CommitId, content_digest: u128) -> Result<Option<CommitReceipt>, Refusal> {
+        match self.commit_records.by_id.get(&id) {
+            Some(record) if record.content_digest != content_digest => Err(Refusal::IdReused),
+            record => Ok(record.map(|record| record.receipt)),
+        }
+    }
+
+    /// Iterates, in id order, over the records that a successor inherits. They are final once sealed, except
+    /// that they expire.
+    pub fn iter_append_records(
+        &self,
+        after: Option<CommitId>,
+    ) -> impl Iterator<Item = (CommitId, CommitRecord)> {
+        use std::ops::Bound::{Excluded, Unbounded};
+        let records = self.commit_records.by_id.range((after.map_or(Unbounded, Excluded), Unbounded));
+        records.filter(|(_, record)| record.is_append).map(|(id, record)| (*id, *record))
+    }
+
+    /// Applies the commit rule without committing, and returns the touched blocks.
+    ///
+    /// `named_blocks` are the blocks to remove, and the existing blocks that added indexes cover.
+    pub fn check_reorganization(
+        &self,
+        named_blocks: impl IntoIterator<Item = BlockId>,
+        base_version: ContainerVersion,
+    ) -> Result<BTreeSet<BlockId>, Refusal> {
+        if base_version > self.get_version() {
+            return Err(Refusal::Invalid(format!(
+                "base_version {base_version} is after the container's version, {}",
+                self.get_version()
+            )));
+        }
+        let touched = self.blocks.find_touched(named_blocks, base_version);
+        self.blocks.check_conflicts(&touched, base_version)?;
+        Ok(touched)
+    }
+
+    /// Iterates over the latest commits, oldest first.
+    pub fn iter_history(&self) -> impl Iterator<Item = &CommitSummary> {
+        self.history.iter()
+    }
+
+    fn get_current_record(&self) -> VersionRecord {
+        self.versions[self.versions.len() - 1]
+    }
+}

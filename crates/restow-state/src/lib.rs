@@ -1,0 +1,6 @@
+//! The replicated state machines. Each is a pure function of its committed commands, and a refused command
+//! is an outcome like any other: every replica refuses it alike.
+
+pub mod container;
+pub mod directory;
+pub mod table;

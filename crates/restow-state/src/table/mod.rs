@@ -1,0 +1,228 @@
+//! The table log: the schema, and the published version of each container (invariants I1 and I2).
+
+mod snapshot;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use restow_types::{
+    Column, ColumnId, ColumnType, ContainerId, ContainerVersion, Error, NodeId, Result, TableId, TableSchema,
+    TableVersion,
+};
+
+pub use snapshot::{
+    ContainerEntry, ContainerPosition, Publication, TableCut, TableDelta, TableOptions, TableSnapshot,
+};
+
+use crate::container::ContainerDefinition;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TableCommand {
+    /// Publishes a committed container version. One that is not newer than the published one has no effect.
+    /// A seal adds the stream's next container, without replicas.
+    Publish {
+        container: ContainerId,
+        publication: Publication,
+    },
+    SetReplicas {
+        container: ContainerId,
+        replicas: Vec<NodeId>,
+    },
+    AddColumn {
+        name: String,
+        column_type: ColumnType,
+    },
+    RenameColumn {
+        column: ColumnId,
+        name: String,
+    },
+    Drop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableState {
+    snapshot: TableSnapshot,
+    is_dropped: bool,
+    /// `(changed_at, id)` of each container, so that a delta costs only its own size.
+    containers_by_change: BTreeSet<(TableVersion, ContainerId)>,
+    /// The publications of each container, indexed by container id, oldest first.
+    publications: Vec<Vec<(TableVersion, ContainerPosition)>>,
+    /// Each schema with the version that introduced it, oldest first. The first is at version 0.
+    schemas: Vec<(TableVersion, Arc<TableSchema>)>,
+}
+
+impl TableState {
+    /// Creates version 0, with one container per write stream, none of which has replicas yet.
+    pub fn new(id: TableId, schema: TableSchema, options: TableOptions) -> Self {
+        let (version, schema) = (TableVersion(0), Arc::new(schema));
+        let mut state = Self {
+            snapshot: TableSnapshot { id, version, options, schema: schema.clone(), containers: Vec::new() },
+            is_dropped: false,
+            containers_by_change: BTreeSet::new(),
+            publications: Vec::new(),
+            schemas: vec![(version, schema)],
+        };
+        for stream in 0..options.write_streams {
+            state.add_container(stream, None);
+        }
+        state
+    }
+
+    /// Applies a committed log entry, and returns the first table version that includes its effect.
+    pub fn apply(&mut self, command: TableCommand) -> Result<TableVersion> {
+        if self.is_dropped && command != TableCommand::Drop {
+            return Err(Error::invalid_input(format!("table {} has been dropped", self.snapshot.id)));
+        }
+        match command {
+            TableCommand::Publish { container, publication } => return self.publish(container, publication),
+            TableCommand::SetReplicas { container, replicas } => {
+                if self.get_container(container)?.replicas != replicas {
+                    self.change_container(container).replicas = replicas;
+                }
+            }
+            TableCommand::AddColumn { name, column_type } => {
+                let mut schema = TableSchema::clone(&self.snapshot.schema);
+                schema.columns.push(Column {
+                    id: ColumnId(schema.columns.len() as u32 + 1),
+                    name,
+                    column_type,
+                });
+                self.set_schema(schema)?;
+            }
+            TableCommand::RenameColumn { column, name } => {
+                let mut schema = TableSchema::clone(&self.snapshot.schema);
+                let renamed = schema.columns.iter_mut().find(|candidate| candidate.id == column);
+                renamed.ok_or_else(|| Error::invalid_input(format!("no column has id {column}")))?.name =
+                    name;
+                self.set_schema(schema)?;
+            }
+            TableCommand::Drop => self.is_dropped = true,
+        }
+        Ok(self.snapshot.version)
+    }
+
+    pub fn get_snapshot(&self) -> &TableSnapshot {
+        &self.snapshot
+    }
+
+    pub fn is_dropped(&self) -> bool {
+        self.is_dropped
+    }
+
+    /// Returns the changes after `known_version`.
+    pub fn get_delta(&self, known_version: TableVersion) -> TableDelta {
+        let changes = self.containers_by_change.iter().rev();
+        let mut ids: Vec<_> =
+            changes.take_while(|(changed_at, _)| *changed_at > known_version).map(|(_, id)| *id).collect();
+        ids.sort_unstable();
+        let new_schema = self.schemas.last().filter(|(changed_at, _)| *changed_at > known_version);
+        TableDelta {
+            version: self.snapshot.version,
+            schema: new_schema.map(|(_, schema)| schema.clone()),
+            containers: ids.iter().map(|id| self.snapshot.containers[id.0 as usize].clone()).collect(),
+        }
+    }
+
+    /// Describes `version`, and fails with `InvalidInput` if it is in the future.
+    pub fn get_cut(&self, version: TableVersion) -> Result<TableCut> {
+        let latest_version = self.snapshot.version;
+        let schema =
+            find_latest(&self.schemas, version).filter(|_| version <= latest_version).ok_or_else(|| {
+                Error::invalid_input(format!(
+                    "table version {version} does not exist; the latest is {latest_version}"
+                ))
+            })?;
+        let positions =
+            self.publications.iter().map(|history| find_latest(history, version).unwrap_or_default());
+        Ok(TableCut { version, schema, containers: positions.collect() })
+    }
+
+    /// Returns the first table version that includes `version` of `container`, if it is published.
+    pub fn find_table_version(
+        &self,
+        container: ContainerId,
+        version: ContainerVersion,
+    ) -> Option<TableVersion> {
+        let history = self.get_publications(container);
+        let index = history.partition_point(|(_, position)| position.version < version);
+        history.get(index).map(|(table_version, _)| *table_version)
+    }
+
+    /// Returns each published version of `container` with its table version, oldest first.
+    pub fn get_publications(&self, container: ContainerId) -> &[(TableVersion, ContainerPosition)] {
+        self.publications.get(container.0 as usize).map_or(&[], Vec::as_slice)
+    }
+
+    fn publish(&mut self, container: ContainerId, publication: Publication) -> Result<TableVersion> {
+        let entry = self.get_container(container)?;
+        let (published, stream) = (&entry.publication, entry.stream);
+        if publication.version == published.version && publication.manifest_hash != published.manifest_hash {
+            return Err(Error::corruption(format!(
+                "version {} of container {container} is published with manifest hash {}, not {}",
+                published.version, published.manifest_hash, publication.manifest_hash
+            )));
+        }
+        if publication.version <= published.version {
+            return Ok(self
+                .find_table_version(container, publication.version)
+                .unwrap_or(self.snapshot.version));
+        }
+        let needs_successor = publication.is_sealed && !published.is_sealed;
+        let position =
+            ContainerPosition { version: publication.version, row_count: publication.statistics.row_count };
+        self.change_container(container).publication = publication;
+        self.publications[container.0 as usize].push((self.snapshot.version, position));
+        if needs_successor && self.snapshot.containers.len() <= ContainerId::MAX.0 as usize {
+            self.add_container(stream, Some(container));
+        }
+        Ok(self.snapshot.version)
+    }
+
+    fn get_container(&self, id: ContainerId) -> Result<&Arc<ContainerEntry>> {
+        let entry = self.snapshot.get_container(id);
+        entry.ok_or_else(|| Error::invalid_input(format!("table {} has no container {id}", self.snapshot.id)))
+    }
+
+    /// Starts a new table version in which the existing container `id` changes.
+    fn change_container(&mut self, id: ContainerId) -> &mut ContainerEntry {
+        self.snapshot.version.0 += 1;
+        let entry = Arc::make_mut(&mut self.snapshot.containers[id.0 as usize]);
+        self.containers_by_change.remove(&(entry.changed_at, id));
+        entry.changed_at = self.snapshot.version;
+        self.containers_by_change.insert((entry.changed_at, id));
+        entry
+    }
+
+    fn add_container(&mut self, stream: u32, predecessor: Option<ContainerId>) {
+        let id = ContainerId(self.snapshot.containers.len() as u32);
+        self.snapshot.containers.push(Arc::new(ContainerEntry {
+            definition: ContainerDefinition {
+                id,
+                row_limit: self.snapshot.options.container_rows,
+                predecessor,
+            },
+            stream,
+            replicas: Vec::new(),
+            publication: Publication::default(),
+            changed_at: self.snapshot.version,
+        }));
+        self.containers_by_change.insert((self.snapshot.version, id));
+        self.publications.push(Vec::new());
+    }
+
+    fn set_schema(&mut self, schema: TableSchema) -> Result<()> {
+        schema.validate()?;
+        self.snapshot.version.0 += 1;
+        self.snapshot.schema = Arc::new(schema);
+        self.schemas.push((self.snapshot.version, self.snapshot.schema.clone()));
+        Ok(())
+    }
+}
+
+/// Returns the last value of the sorted `history` at or before `version`.
+fn find_latest<T: Clone>(history: &[(TableVersion, T)], version: TableVersion) -> Option<T> {
+    let count = history.partition_point(|(changed_at, _)| *changed_at <= version);
+    history[..count].last().map(|(_, value)| value.clone())
+}

@@ -1,0 +1,147 @@
+//! One version of a table, as the table log and clients hold it.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use restow_types::{
+    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, NodeId, Result, Statistics, TableId,
+    TableSchema, TableVersion,
+};
+
+use crate::container::ContainerDefinition;
+
+const MAX_WRITE_STREAMS: u32 = 1024;
+
+/// Settings fixed when a table is created.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableOptions {
+    /// The number of containers that take appends at one time.
+    pub write_streams: u32,
+    /// The append that brings a container to this many rows seals it.
+    pub container_rows: u64,
+}
+
+impl Default for TableOptions {
+    fn default() -> Self {
+        Self { write_streams: 1, container_rows: 50_000_000 }
+    }
+}
+
+impl TableOptions {
+    pub fn validate(&self) -> Result<()> {
+        if !(1..=MAX_WRITE_STREAMS).contains(&self.write_streams) {
+            return Err(Error::invalid_input(format!(
+                "write_streams is {}; it must be from 1 to {MAX_WRITE_STREAMS}",
+                self.write_streams
+            )));
+        }
+        if self.container_rows == 0 {
+            return Err(Error::invalid_input("container_rows is 0; it must be at least 1"));
+        }
+        Ok(())
+    }
+}
+
+/// What the table log records about a container version. The default describes an empty container.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Publication {
+    pub version: ContainerVersion,
+    /// The term of the log entry that made `version`.
+    pub term: u64,
+    pub manifest_hash: ContentHash,
+    pub statistics: Statistics,
+    pub is_sealed: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContainerEntry {
+    pub definition: ContainerDefinition,
+    pub stream: u32,
+    /// Empty until the directory has placed the container.
+    pub replicas: Vec<NodeId>,
+    pub publication: Publication,
+    /// The table version that last changed this entry.
+    pub changed_at: TableVersion,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableSnapshot {
+    pub id: TableId,
+    pub version: TableVersion,
+    pub options: TableOptions,
+    pub schema: Arc<TableSchema>,
+    /// Indexed by container id.
+    pub containers: Vec<Arc<ContainerEntry>>,
+}
+
+/// Turns a snapshot of one version into a snapshot of a later one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDelta {
+    pub version: TableVersion,
+    pub schema: Option<Arc<TableSchema>>,
+    /// The changed and the new entries, by id.
+    pub containers: Vec<Arc<ContainerEntry>>,
+}
+
+/// The layout version and row count that a container had at some table version.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContainerPosition {
+    pub version: ContainerVersion,
+    pub row_count: u64,
+}
+
+/// An earlier table version. Appends only add rows, so its rows are those of any later snapshot, cut at
+/// each container's row count.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableCut {
+    pub version: TableVersion,
+    pub schema: Arc<TableSchema>,
+    /// Indexed by container id. A container that was created later is empty or absent.
+    pub containers: Vec<ContainerPosition>,
+}
+
+impl TableCut {
+    pub fn get_position(&self, container: ContainerId) -> ContainerPosition {
+        self.containers.get(container.0 as usize).copied().unwrap_or_default()
+    }
+}
+
+impl TableSnapshot {
+    pub fn get_container(&self, id: ContainerId) -> Option<&Arc<ContainerEntry>> {
+        self.containers.get(id.0 as usize)
+    }
+
+    pub fn get_container_key(&self, container: ContainerId) -> ContainerKey {
+        ContainerKey { table: self.id, container }
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.containers.iter().map(|entry| entry.publication.statistics.row_count).sum()
+    }
+
+    /// Returns the open container of the stream that `routing_key` selects.
+    pub fn route_append(&self, routing_key: &str) -> Option<&Arc<ContainerEntry>> {
+        let hash = ContentHash::compute(routing_key.as_bytes());
+        let stream =
+            u32::from_le_bytes(std::array::from_fn(|index| hash.0[index])) % self.options.write_streams;
+        self.containers.iter().rev().find(|entry| entry.stream == stream)
+    }
+
+    /// Applies a delta that was requested for this version or an earlier one. An older delta has no effect.
+    pub fn apply_delta(&mut self, delta: TableDelta) {
+        if delta.version <= self.version {
+            return;
+        }
+        self.version = delta.version;
+        if let Some(schema) = delta.schema {
+            self.schema = schema;
+        }
+        for entry in delta.containers {
+            match self.containers.get_mut(entry.definition.id.0 as usize) {
+                Some(existing) => *existing = entry,
+                None => self.containers.push(entry),
+            }
+        }
+    }
+}
