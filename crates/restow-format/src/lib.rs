@@ -1,0 +1,19 @@
+//! Container files, data blocks, encodings, index blocks and the row digest.
+//!
+//! Readers report bytes that fail a check as `Corruption`. Validators, whose input is an upload, report
+//! them as `InvalidInput`.
+
+mod api;
+mod cache;
+mod data_block;
+mod envelope;
+mod source;
+
+pub use api::*;
+pub use cache::{BlockCache, CacheEntry};
+pub use data_block::*;
+pub use envelope::{
+    BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,
+    read_footer, read_sections,
+};
+pub use source::{BlockSource, BlockStore, MemoryBlockStore};

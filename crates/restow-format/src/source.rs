@@ -1,0 +1,61 @@
+//! Where the bytes of blocks come from.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use restow_types::{BlockDescriptor, ContentHash, Error, Result};
+
+use crate::EncodedBlock;
+
+/// The bytes of one block: in memory, in a container file or on another node.
+pub trait BlockSource: Send + Sync {
+    /// Returns one buffer per range. A range past the end of the block is an error.
+    ///
+    /// A call can cost a round trip, so readers batch their ranges. Readers verify checksums.
+    fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>>;
+}
+
+impl BlockSource for Bytes {
+    fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let read_range = |range: &Range<u64>| {
+            if range.start > range.end || range.end > self.len() as u64 {
+                return Err(Error::corruption(format!(
+                    "range {range:?} is outside a block of {} bytes",
+                    self.len()
+                )));
+            }
+            Ok(self.slice(range.start as usize..range.end as usize))
+        };
+        ranges.iter().map(read_range).collect()
+    }
+}
+
+/// The blocks of one container.
+pub trait BlockStore: Send + Sync {
+    /// Called once per block in every scan, also when the block's metadata is cached, so it must be cheap.
+    /// A missing block is an error, here or on the first read (invariant I9).
+    fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>>;
+}
+
+/// Blocks in memory, found by content hash.
+#[derive(Clone, Debug, Default)]
+pub struct MemoryBlockStore {
+    blocks: HashMap<ContentHash, Arc<Bytes>>,
+}
+
+impl MemoryBlockStore {
+    pub fn insert_block(&mut self, block: &EncodedBlock) {
+        self.blocks.insert(block.fingerprint.hash, Arc::new(block.bytes.clone()));
+    }
+}
+
+impl BlockStore for MemoryBlockStore {
+    fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
+        match self.blocks.get(&block.fingerprint.hash) {
+            Some(bytes) => Ok(bytes.clone()),
+            None => Err(Error::corruption(format!("block {} is not in the store", block.id))),
+        }
+    }
+}
