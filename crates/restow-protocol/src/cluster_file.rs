@@ -1,0 +1,106 @@
+//! `cluster.json`, which tells a client where the nodes are and how to authenticate.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use restow_types::{ContentHash, Error, NodeId, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A shared secret. `Debug` does not print it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Token(pub String);
+
+impl Token {
+    pub fn generate() -> Self {
+        Self(ContentHash(rand::random()).to_string())
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(..)")
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterFile {
+    pub token: Token,
+    pub nodes: Vec<NodeEntry>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeEntry {
+    /// Greater than 0.
+    pub id: NodeId,
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rack: Option<String>,
+    /// `restow cluster up` records this and the following fields for operators. Clients ignore them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_dir: Option<PathBuf>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pid: Option<u32>,
+    /// The argument list that starts the node again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub command: Vec<String>,
+}
+
+impl ClusterFile {
+    pub fn read(path: &Path) -> Result<Self> {
+        let file: Self = read_json_file(path)?;
+        file.validate().map_err(|error| error.with_context(path.display()))?;
+        Ok(file)
+    }
+
+    pub fn validate(&self) -> Result<()> {
+        if self.nodes.is_empty() {
+            return Err(Error::invalid_input("\"nodes\" is empty; list every node of the cluster"));
+        }
+        let (mut ids, mut names) = (HashSet::new(), HashSet::new());
+        match self
+            .nodes
+            .iter()
+            .find(|node| node.id.0 == 0 || !ids.insert(node.id) || !names.insert(&node.name))
+        {
+            Some(node) => Err(Error::invalid_input(format!(
+                "node {:?} with id {} needs a unique name and a unique id greater than 0",
+                node.name, node.id
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the replicas of the directory: the five nodes with the lowest ids.
+    pub fn get_directory_replicas(&self) -> Vec<NodeId> {
+        let mut ids: Vec<_> = self.nodes.iter().map(|node| node.id).collect();
+        ids.sort_unstable();
+        ids.truncate(5);
+        ids
+    }
+}
+
+pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let describe =
+        |cause: &dyn fmt::Display| Error::invalid_input(format!("cannot read {}: {cause}", path.display()));
+    let file = std::fs::File::open(path).map_err(|error| describe(&error))?;
+    serde_json::from_reader(std::io::BufReader::new(file)).map_err(|error| describe(&error))
+}
+
+/// Replaces `path` atomically and durably with a file of mode 0600.
+pub fn write_private_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
+    let write = || -> std::io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(value)?)?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        std::fs::File::open(directory)?.sync_all()
+    };
+    write().map_err(|error| Error::internal(format!("cannot write {}: {error}", path.display())))
+}

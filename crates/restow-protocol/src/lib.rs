@@ -1,0 +1,19 @@
+//! Restow's messages and the transport that carries them.
+//!
+//! Every call is unary: a [`Request`] and its response, each with an optional raw payload that never passes
+//! through serde. A node registers handlers on a [`Router`] and runs [`serve`]. Clients and nodes call through
+//! a [`ConnectionPool`].
+
+mod cluster_file;
+mod leader;
+pub mod messages;
+mod pool;
+mod request;
+mod router;
+mod transport;
+
+pub use cluster_file::{ClusterFile, NodeEntry, Token, read_json_file, write_private_json_file};
+pub use pool::ConnectionPool;
+pub use request::{CallError, Channel, HandlerError, Request};
+pub use router::Router;
+pub use transport::{Credentials, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, serve};

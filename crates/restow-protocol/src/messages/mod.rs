@@ -1,0 +1,1 @@
+//! The requests that nodes serve, one file per service.

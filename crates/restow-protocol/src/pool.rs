@@ -1,0 +1,141 @@
+//! Lazily opened connections to the nodes of a cluster.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use restow_types::{Error, GroupId, NodeId};
+use tokio::runtime::Handle;
+use tokio::task::AbortHandle;
+
+use crate::transport::Connection;
+use crate::{CallError, Channel, Credentials, NodeEntry, Request};
+
+/// Calls fail at once for this long after their connection failed.
+const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+const CHANNEL_COUNT: usize = Channel::Bulk as usize + 1;
+
+/// One connection per node and [`Channel`], reopened on demand.
+///
+/// A call has no timeout of its own: it waits while the node is alive, and fails within about 2 seconds once
+/// the node is dead, paused or partitioned. Dropping its future cancels it.
+pub struct ConnectionPool {
+    credentials: Arc<Credentials>,
+    runtime: Handle,
+    peers: HashMap<NodeId, Arc<Peer>>,
+    pub(crate) leader_hints: RwLock<HashMap<GroupId, NodeId>>,
+}
+
+struct Peer {
+    entry: NodeEntry,
+    /// Set when a connection fails, and cleared when one is established.
+    is_suspected: AtomicBool,
+    /// Indexed by channel.
+    connections: [ConnectionSlot; CHANNEL_COUNT],
+}
+
+/// The latest connection, with the task that runs it.
+type ConnectionSlot = Mutex<Option<(Arc<Connection>, AbortHandle)>>;
+
+impl ConnectionPool {
+    /// Must be called within a tokio runtime, on which the connections then run.
+    pub fn new(credentials: Credentials, nodes: &[NodeEntry]) -> Self {
+        let create_peer = |entry: &NodeEntry| {
+            let peer = Peer {
+                entry: entry.clone(),
+                is_suspected: AtomicBool::new(false),
+                connections: Default::default(),
+            };
+            (entry.id, Arc::new(peer))
+        };
+        Self {
+            credentials: Arc::new(credentials),
+            runtime: Handle::current(),
+            peers: nodes.iter().map(create_peer).collect(),
+            leader_hints: RwLock::default(),
+        }
+    }
+
+    pub async fn call<R: Request>(&self, node: NodeId, request: &R) -> Result<R::Response, CallError> {
+        Ok(self.call_with_payload(node, request, Bytes::new()).await?.0)
+    }
+
+    /// Sends `payload` with the request, and returns the response's payload. Either may be empty.
+    pub async fn call_with_payload<R: Request>(
+        &self,
+        node: NodeId,
+        request: &R,
+        payload: Bytes,
+    ) -> Result<(R::Response, Bytes), CallError> {
+        self.connect(node, R::CHANNEL).await?.call(request, payload).await
+    }
+
+    /// Queues a one-way message without blocking, from any thread. Returns `false` if it was dropped because
+    /// the connection has failed or is congested. `true` does not promise delivery.
+    pub fn send_consensus_message(&self, node: NodeId, message: Bytes) -> bool {
+        self.peers
+            .get(&node)
+            .is_some_and(|peer| self.get_connection(peer, Channel::Consensus).send_consensus_message(message))
+    }
+
+    /// Returns whether the last connection to `node` failed, in which case other replicas are the better
+    /// choice. Asking about a suspected node probes it in the background, so the suspicion ends when it is back.
+    pub fn is_suspected(&self, node: NodeId) -> bool {
+        let Some(peer) = self.peers.get(&node) else { return true };
+        if !peer.is_suspected.load(Ordering::Relaxed) {
+            return false;
+        }
+        self.get_connection(peer, Channel::Small);
+        true
+    }
+
+    /// Returns the name of `node` in the cluster file, or its id if it is not listed.
+    pub fn get_node_name(&self, node: NodeId) -> String {
+        self.peers.get(&node).map_or_else(|| node.to_string(), |peer| peer.entry.name.clone())
+    }
+
+    pub(crate) async fn connect(&self, node: NodeId, channel: Channel) -> Result<Arc<Connection>, CallError> {
+        let peer = self.peers.get(&node).ok_or_else(|| {
+            CallError::Unreachable(Error::unavailable(format!(
+                "the cluster file lists no node with id {node}"
+            )))
+        })?;
+        let connection = self.get_connection(peer, channel);
+        connection.wait_until_established().await?;
+        Ok(connection)
+    }
+
+    fn get_connection(&self, peer: &Arc<Peer>, channel: Channel) -> Arc<Connection> {
+        let mut slot = peer.connections[channel as usize].lock();
+        if let Some((connection, _)) = &*slot
+            && connection.get_failure_time().is_none_or(|time| time.elapsed() < RECONNECT_DELAY)
+        {
+            return Arc::clone(connection);
+        }
+        let connection = Arc::new(Connection::new());
+        let task = run_connection(Arc::clone(&connection), Arc::clone(peer), Arc::clone(&self.credentials));
+        *slot = Some((Arc::clone(&connection), self.runtime.spawn(task).abort_handle()));
+        connection
+    }
+}
+
+async fn run_connection(connection: Arc<Connection>, peer: Arc<Peer>, credentials: Arc<Credentials>) {
+    let NodeEntry { id, name, address, .. } = &peer.entry;
+    let clear_suspicion = || peer.is_suspected.store(false, Ordering::Relaxed);
+    let cause = connection.run(address, *id, &credentials, clear_suspicion).await;
+    peer.is_suspected.store(true, Ordering::Relaxed);
+    connection.close(cause.with_context(format_args!("node {name} at {address}")));
+}
+
+impl Drop for ConnectionPool {
+    fn drop(&mut self) {
+        for slot in self.peers.values().flat_map(|peer| &peer.connections) {
+            if let Some((_, task)) = slot.lock().take() {
+                task.abort();
+            }
+        }
+    }
+}

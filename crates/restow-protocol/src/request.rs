@@ -1,0 +1,90 @@
+//! The declaration of a call, and the ways in which one fails.
+
+use restow_types::{Error, NodeId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Each channel is a separate connection, so that large transfers never delay small calls or heartbeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Consensus,
+    Small,
+    Bulk,
+}
+
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// A unique name, such as `"table.read"`. Frames carry its hash.
+    const METHOD: &'static str;
+    /// The handler of a read-only request is aborted when its caller drops the call or disconnects, and a lost
+    /// response is `Unavailable`. Any other handler runs to completion, and a lost response is
+    /// `OutcomeUnknown`.
+    const IS_READ_ONLY: bool;
+    /// Whether the caller must hold the node token. A client gets `PermissionDenied`.
+    const IS_NODE_ONLY: bool = false;
+    const CHANNEL: Channel = Channel::Small;
+
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Returns the 32-bit FNV-1a hash of `method`. [`crate::Router`] rejects collisions at registration.
+pub(crate) const fn compute_method_id(method: &str) -> u32 {
+    let bytes = method.as_bytes();
+    let mut hash = 0x811c_9dc5_u32;
+    let mut index = 0;
+    while index < bytes.len() {
+        hash = (hash ^ bytes[index] as u32).wrapping_mul(0x0100_0193);
+        index += 1;
+    }
+    hash
+}
+
+/// The failure of a handler. A handler that never redirects can return [`Error`] instead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HandlerError {
+    /// This node does not lead the group, or has no replica of it, and did not submit the request.
+    NotLeader {
+        leader: Option<NodeId>,
+    },
+    Failed(Error),
+}
+
+impl From<Error> for HandlerError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+/// The failure of one call to one node. `?` converts it to the [`Error`] that it holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CallError {
+    /// There is no connection to the node, so the request was not sent. The kind is `Unavailable`.
+    Unreachable(Error),
+    /// The connection failed before the response arrived. See [`Request::IS_READ_ONLY`] for the kind.
+    ConnectionLost(Error),
+    /// See [`HandlerError::NotLeader`].
+    NotLeader { leader: Option<NodeId> },
+    /// The node refused the credentials or the request, or the handler failed.
+    Failed(Error),
+}
+
+impl From<HandlerError> for CallError {
+    fn from(error: HandlerError) -> Self {
+        match error {
+            HandlerError::NotLeader { leader } => Self::NotLeader { leader },
+            HandlerError::Failed(error) => Self::Failed(error),
+        }
+    }
+}
+
+impl From<CallError> for Error {
+    fn from(error: CallError) -> Self {
+        match error {
+            CallError::Unreachable(error) | CallError::ConnectionLost(error) | CallError::Failed(error) => {
+                error
+            }
+            CallError::NotLeader { .. } => {
+                Error::unavailable("the replica is not the leader; a leader needs a majority of the replicas")
+            }
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! Maps methods to their handlers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use restow_types::{NodeId, deserialize, serialize};
+
+use crate::request::compute_method_id;
+use crate::{HandlerError, Request};
+
+/// Resolves to the encoded response and its payload.
+type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
+
+pub(crate) struct Route {
+    pub method: &'static str,
+    pub is_read_only: bool,
+    pub is_node_only: bool,
+    /// Takes the encoded request and its payload.
+    pub handler: Box<dyn Fn(Vec<u8>, Bytes) -> HandlerFuture + Send + Sync>,
+}
+
+/// The handlers of one node.
+///
+/// Each call runs as a task on the tokio runtime, so a handler moves disk access and long computations to
+/// other threads. A handler that panics fails its own call with `Internal`.
+#[derive(Default)]
+pub struct Router {
+    routes: HashMap<u32, Route>,
+    pub(crate) consensus_handler: Option<Box<dyn Fn(NodeId, Bytes) + Send + Sync>>,
+}
+
+impl Router {
+    /// Registers a handler such as `async fn handle(self: Arc<Self>, request: R) -> Result<R::Response>`.
+    pub fn register<S, R, E, F>(
+        &mut self,
+        service: &Arc<S>,
+        handler: impl Fn(Arc<S>, R) -> F + Copy + Send + Sync + 'static,
+    ) where
+        S: Send + Sync + 'static,
+        R: Request,
+        E: Into<HandlerError>,
+        F: Future<Output = Result<R::Response, E>> + Send + 'static,
+    {
+        self.register_with_payload(service, move |service, request, _| {
+            handler(service, request).map(|result| result.map(|response| (response, Bytes::new())))
+        });
+    }
+
+    /// Registers a handler that takes the request's payload and returns the response's. Either may be empty.
+    pub fn register_with_payload<S, R, E, F>(
+        &mut self,
+        service: &Arc<S>,
+        handler: impl Fn(Arc<S>, R, Bytes) -> F + Copy + Send + Sync + 'static,
+    ) where
+        S: Send + Sync + 'static,
+        R: Request,
+        E: Into<HandlerError>,
+        F: Future<Output = Result<(R::Response, Bytes), E>> + Send + 'static,
+    {
+        let service = Arc::clone(service);
+        let handler = Box::new(move |message: Vec<u8>, payload| {
+            let service = Arc::clone(&service);
+            async move {
+                let request = deserialize(&message)?;
+                drop(message);
+                let (response, payload) = handler(service, request, payload).await.map_err(Into::into)?;
+                Ok((serialize(&response), payload))
+            }
+            .boxed()
+        });
+        let route = Route {
+            method: R::METHOD,
+            is_read_only: R::IS_READ_ONLY,
+            is_node_only: R::IS_NODE_ONLY,
+            handler,
+        };
+        if let Some(previous) = self.routes.insert(compute_method_id(R::METHOD), route) {
+            panic!("methods {:?} and {:?} have the same id; rename one", previous.method, R::METHOD);
+        }
+    }
+
+    /// Sets the receiver of [`crate::ConnectionPool::send_consensus_message`]. `handler` gets the sender and the
+    /// message, in the order of sending, and must not block.
+    pub fn set_consensus_handler(&mut self, handler: impl Fn(NodeId, Bytes) + Send + Sync + 'static) {
+        self.consensus_handler = Some(Box::new(handler));
+    }
+
+    pub(crate) fn find_route(&self, method_id: u32) -> Option<&Route> {
+        self.routes.get(&method_id)
+    }
+}

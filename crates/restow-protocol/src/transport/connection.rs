@@ -1,0 +1,201 @@
+//! The calling side of a connection.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use restow_types::{Error, ErrorKind, NodeId, deserialize, serialize};
+use tokio::sync::{Semaphore, SetOnce, oneshot};
+use tokio::time::Instant;
+
+use super::frame::{Frame, FrameKind, FrameReader};
+use super::outbox::Outbox;
+use super::{Credentials, HEARTBEAT_INTERVAL, MAX_CALLS_IN_FLIGHT, create_heartbeat_timer, handshake};
+use crate::request::compute_method_id;
+use crate::{CallError, HandlerError, Request};
+
+/// A node that owes a handshake, a response or a heartbeat and sends nothing for this long is disconnected.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub struct Connection {
+    outbox: Outbox,
+    /// The callers that wait for a response, by call id. `None` after the connection has failed.
+    waiters: Mutex<Option<HashMap<u64, oneshot::Sender<Frame>>>>,
+    next_call_id: AtomicU64,
+    call_slots: Semaphore,
+    /// Whether a frame was queued since the last tick in which the node sent something.
+    expects_heartbeat: AtomicBool,
+    /// Whether the handshake succeeded.
+    is_established: SetOnce<bool>,
+    failure: SetOnce<(Error, Instant)>,
+}
+
+impl Connection {
+    /// Creates a connection that queues frames until [`Self::run`] has established it.
+    pub fn new() -> Self {
+        Self {
+            outbox: Outbox::new(),
+            waiters: Mutex::new(Some(HashMap::new())),
+            next_call_id: AtomicU64::new(0),
+            call_slots: Semaphore::new(MAX_CALLS_IN_FLIGHT),
+            expects_heartbeat: AtomicBool::new(false),
+            is_established: SetOnce::new(),
+            failure: SetOnce::new(),
+        }
+    }
+
+    /// Connects, and transfers frames until the connection fails. Returns the cause for [`Self::close`].
+    pub async fn run(
+        &self,
+        address: &str,
+        target: NodeId,
+        credentials: &Credentials,
+        on_established: impl FnOnce(),
+    ) -> Error {
+        let has_received = AtomicBool::new(false);
+        let transfer = async {
+            let (read_half, write_half) =
+                handshake::connect(address, target, credentials).await?.into_split();
+            has_received.store(true, Ordering::Relaxed);
+            on_established();
+            let _ = self.is_established.set(true);
+            tokio::select! {
+                biased;
+                result = self.outbox.write_frames(write_half) => result,
+                result = self.read_responses(FrameReader::new(read_half, &has_received)) => result,
+            }
+            .map_err(Error::unavailable)
+        };
+        tokio::select! {
+            biased;
+            Err(error) = transfer => error,
+            () = self.detect_silence(&has_received) => Error::unavailable(format!("no response for {SILENCE_TIMEOUT:?}")),
+        }
+    }
+
+    /// Fails every current and future call with `cause`.
+    pub fn close(&self, cause: Error) {
+        let _ = self.failure.set((cause, Instant::now()));
+        let _ = self.is_established.set(false);
+        self.outbox.close();
+        self.waiters.lock().take();
+    }
+
+    pub fn get_failure_time(&self) -> Option<Instant> {
+        self.failure.get().map(|(_, time)| *time)
+    }
+
+    pub async fn wait_until_established(&self) -> Result<(), CallError> {
+        if *self.is_established.wait().await && !self.failure.initialized() {
+            return Ok(());
+        }
+        Err(self.create_unreachable_error())
+    }
+
+    fn get_failure(&self) -> Error {
+        self.failure
+            .get()
+            .map_or_else(|| Error::unavailable("the connection is closed"), |(cause, _)| cause.clone())
+    }
+
+    fn create_unreachable_error(&self) -> CallError {
+        match self.get_failure() {
+            error if error.kind == ErrorKind::Unavailable => CallError::Unreachable(error),
+            error => CallError::Failed(error),
+        }
+    }
+
+    pub async fn call<R: Request>(
+        &self,
+        request: &R,
+        payload: Bytes,
+    ) -> Result<(R::Response, Bytes), CallError> {
+        let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
+        let method_id = const { compute_method_id(R::METHOD) };
+        let frame =
+            Frame { kind: FrameKind::Request, call_id, method_id, message: serialize(request), payload };
+        frame.check_limits().map_err(CallError::Failed)?;
+
+        let _call_slot = self.call_slots.acquire().await;
+        let permit = self.outbox.reserve(&frame).await.ok_or_else(|| self.create_unreachable_error())?;
+        let (sender, receiver) = oneshot::channel();
+        self.waiters.lock().as_mut().ok_or_else(|| self.create_unreachable_error())?.insert(call_id, sender);
+        let cancel_guard = CancelGuard { connection: self, call_id };
+        self.outbox.push(&frame, permit);
+        drop(frame);
+
+        let response = receiver.await.map_err(|_| {
+            let kind = if R::IS_READ_ONLY { ErrorKind::Unavailable } else { ErrorKind::OutcomeUnknown };
+            CallError::ConnectionLost(self.get_failure().with_kind(kind))
+        })?;
+        std::mem::forget(cancel_guard);
+        let report_undecodable = |error: Error| CallError::Failed(error.with_kind(ErrorKind::Internal));
+        if response.kind == FrameKind::Failure {
+            return Err(deserialize::<HandlerError>(&response.message).map_err(report_undecodable)?.into());
+        }
+        Ok((deserialize(&response.message).map_err(report_undecodable)?, response.payload))
+    }
+
+    /// Queues `message` if the queue has capacity, and returns whether it did.
+    pub fn send_consensus_message(&self, message: Bytes) -> bool {
+        let frame = Frame { payload: message, ..Frame::new(FrameKind::Consensus, 0) };
+        self.expects_heartbeat.store(true, Ordering::Relaxed);
+        frame.check_limits().is_ok() && self.outbox.try_push(&frame)
+    }
+
+    fn remove_waiter(&self, call_id: u64) -> Option<oneshot::Sender<Frame>> {
+        self.waiters.lock().as_mut()?.remove(&call_id)
+    }
+
+    async fn read_responses(&self, mut reader: FrameReader<'_>) -> io::Result<()> {
+        loop {
+            let header = reader.read_header().await?;
+            let frame = reader.read_body(header).await?;
+            match frame.kind {
+                FrameKind::Response | FrameKind::Failure => {
+                    if let Some(waiter) = self.remove_waiter(frame.call_id) {
+                        let _ = waiter.send(frame);
+                    }
+                }
+                FrameKind::Heartbeat => {}
+                kind => return Err(io::Error::other(format!("a node sent a frame of kind {kind:?}"))),
+            }
+        }
+    }
+
+    async fn detect_silence(&self, has_received: &AtomicBool) {
+        let mut timer = create_heartbeat_timer();
+        let mut silence = Duration::ZERO;
+        while silence < SILENCE_TIMEOUT {
+            timer.tick().await;
+            let is_waiting = !self.is_established.initialized()
+                || self.expects_heartbeat.load(Ordering::Relaxed)
+                || self.waiters.lock().as_ref().is_some_and(|waiters| !waiters.is_empty());
+            if has_received.swap(false, Ordering::Relaxed) {
+                self.expects_heartbeat.store(false, Ordering::Relaxed);
+                silence = Duration::ZERO;
+            } else if is_waiting {
+                silence += HEARTBEAT_INTERVAL;
+            }
+        }
+    }
+}
+
+/// Cancels a call whose future is dropped.
+struct CancelGuard<'a> {
+    connection: &'a Connection,
+    call_id: u64,
+}
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        if self.connection.remove_waiter(self.call_id).is_some() {
+            // Without this, a caller that hedges and cancels every call would never detect a paused node.
+            self.connection.expects_heartbeat.store(true, Ordering::Relaxed);
+            self.connection.outbox.try_push(&Frame::new(FrameKind::Cancel, self.call_id));
+        }
+    }
+}

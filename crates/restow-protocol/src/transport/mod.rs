@@ -1,0 +1,32 @@
+//! Multiplexed unary calls over TCP.
+//!
+//! After the handshake, each side of a connection has one reader and one writer, which sends every queued
+//! frame in one system call. While a server is receiving or executing a connection's requests, it sends a
+//! heartbeat in each [`HEARTBEAT_INTERVAL`]. A caller can thus tell a slow handler from a paused or partitioned
+//! node without a per-call timeout, and an idle connection sends nothing.
+
+mod connection;
+mod frame;
+mod handshake;
+mod outbox;
+mod server;
+
+use std::time::Duration;
+
+pub(crate) use connection::Connection;
+pub use frame::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
+pub use handshake::{Credentials, ServerIdentity};
+pub use server::serve;
+use tokio::time::{Instant, Interval, MissedTickBehavior};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The limit of concurrent calls on one connection. A caller waits at it, and a server refuses past it.
+const MAX_CALLS_IN_FLIGHT: usize = 4096;
+
+/// Missed ticks are not made up, so a pause of this process does not count as silence of its peer.
+fn create_heartbeat_timer() -> Interval {
+    let mut timer = tokio::time::interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
+    timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    timer
+}

@@ -1,0 +1,218 @@
+//! The serving side of a connection.
+
+use std::collections::HashMap;
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable};
+use parking_lot::Mutex;
+use restow_types::{Error, NodeId, serialize};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use super::frame::{Frame, FrameKind, FrameReader};
+use super::outbox::Outbox;
+use super::{MAX_CALLS_IN_FLIGHT, ServerIdentity, create_heartbeat_timer, handshake};
+use crate::router::Route;
+use crate::{HandlerError, Router};
+
+const MAX_CONNECTIONS: usize = 32_768;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// The connection is not read while its running requests are this large. A larger request runs alone.
+const MAX_RUNNING_REQUEST_BYTES: usize = 128 << 20;
+/// A read-only response that does not fit the outbox for this long is replaced by `Overloaded`.
+const RESPONSE_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves `listener` forever. Dropping the future closes every connection.
+pub async fn serve(listener: TcpListener, identity: ServerIdentity, router: Router) {
+    let (identity, router) = (Arc::new(identity), Arc::new(router));
+    let mut connections = JoinSet::new();
+    loop {
+        let accepted = listener.accept().await;
+        while connections.try_join_next().is_some() {}
+        match accepted {
+            Ok((_, address)) if connections.len() >= MAX_CONNECTIONS => {
+                tracing::warn!("refused {address}: the node has {MAX_CONNECTIONS} connections");
+            }
+            Ok((stream, address)) => {
+                let connection = serve_connection(stream, Arc::clone(&identity), Arc::clone(&router));
+                connections
+                    .spawn(connection.map(move |result| tracing::debug!("{address} closed: {result:?}")));
+            }
+            Err(error) => {
+                tracing::warn!("cannot accept a connection: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn serve_connection(
+    mut stream: TcpStream,
+    identity: Arc<ServerIdentity>,
+    router: Arc<Router>,
+) -> io::Result<()> {
+    let caller = timeout(HANDSHAKE_TIMEOUT, handshake::authenticate_caller(&mut stream, &identity)).await??;
+    let (read_half, write_half) = stream.into_split();
+    let session = Arc::new(Session {
+        router,
+        caller,
+        outbox: Outbox::new(),
+        running_calls: Mutex::default(),
+        request_bytes: Arc::new(Semaphore::new(MAX_RUNNING_REQUEST_BYTES)),
+    });
+    let _close_guard = CloseGuard(&session);
+    let has_received = AtomicBool::new(false);
+    tokio::select! {
+        biased;
+        result = session.outbox.write_frames(write_half) => result,
+        result = session.read_requests(FrameReader::new(read_half, &has_received)) => result,
+        () = session.send_heartbeats(&has_received) => Ok(()),
+    }
+}
+
+struct Session {
+    router: Arc<Router>,
+    /// `None` for a client.
+    caller: Option<NodeId>,
+    outbox: Outbox,
+    /// By call id. Only read-only calls have a handle.
+    running_calls: Mutex<HashMap<u64, Option<AbortHandle>>>,
+    request_bytes: Arc<Semaphore>,
+}
+
+impl Session {
+    async fn read_requests(self: &Arc<Self>, mut reader: FrameReader<'_>) -> io::Result<()> {
+        loop {
+            // A caller that does not read its responses starts no more work.
+            self.outbox.wait_for_capacity().await;
+            let header = reader.read_header().await?;
+            let permit_count = header.get_body_length().min(MAX_RUNNING_REQUEST_BYTES) as u32;
+            let permit = Arc::clone(&self.request_bytes).acquire_many_owned(permit_count).await;
+            let permit = permit.map_err(io::Error::other)?;
+            let frame = reader.read_body(header).await?;
+            match (frame.kind, self.caller, &self.router.consensus_handler) {
+                (FrameKind::Request, ..) => {
+                    let call_id = frame.call_id;
+                    if let Err(error) = self.start_call(frame, permit) {
+                        self.send_frame(create_failure_frame(call_id, error)).await;
+                    }
+                }
+                (FrameKind::Cancel, ..) => {
+                    let mut running_calls = self.running_calls.lock();
+                    if let Some(Some(handle)) = running_calls.get(&frame.call_id) {
+                        handle.abort();
+                        running_calls.remove(&frame.call_id);
+                    }
+                }
+                (FrameKind::Consensus, Some(sender), Some(handler)) => handler(sender, frame.payload),
+                (kind, ..) => {
+                    return Err(io::Error::other(format!("the caller sent a frame of kind {kind:?}")));
+                }
+            }
+        }
+    }
+
+    fn start_call(self: &Arc<Self>, request: Frame, permit: OwnedSemaphorePermit) -> Result<(), Error> {
+        let Frame { call_id, method_id, message, payload, .. } = request;
+        let &Route { method, is_read_only, is_node_only, ref handler } =
+            self.router.find_route(method_id).ok_or_else(|| {
+                Error::invalid_input(format!(
+                    "no method has id {method_id:#x}; use a client of the node's version"
+                ))
+            })?;
+        if is_node_only && self.caller.is_none() {
+            return Err(Error::permission_denied(format!("method {method} needs the node token")));
+        }
+        let (abort_handle, abort_registration) = AbortHandle::new_pair();
+        {
+            let mut running_calls = self.running_calls.lock();
+            if running_calls.len() >= MAX_CALLS_IN_FLIGHT {
+                return Err(Error::overloaded(format!(
+                    "the connection has {MAX_CALLS_IN_FLIGHT} calls in flight; retry later"
+                )));
+            }
+            if running_calls.contains_key(&call_id) {
+                return Err(Error::invalid_input(format!("call id {call_id} is in use")));
+            }
+            running_calls.insert(call_id, is_read_only.then_some(abort_handle));
+        }
+
+        let handler = AssertUnwindSafe(handler(message, payload)).catch_unwind();
+        let session = Arc::clone(self);
+        let call = async move {
+            let result = handler.await.unwrap_or_else(|_| {
+                Err(Error::internal(format!("the handler of {method} panicked; see the node's log")).into())
+            });
+            drop(permit);
+            let response = result.and_then(|(message, payload)| {
+                let frame = Frame { message, payload, ..Frame::new(FrameKind::Response, call_id) };
+                frame.check_limits()?;
+                Ok(frame)
+            });
+            let response = response.unwrap_or_else(|error| create_failure_frame(call_id, error));
+            session.finish_call(response, is_read_only).await;
+        };
+        tokio::spawn(Abortable::new(call, abort_registration));
+        Ok(())
+    }
+
+    /// The call stays in `running_calls` until its response fits, which bounds the waiting responses.
+    async fn finish_call(&self, mut response: Frame, is_read_only: bool) {
+        let call_id = response.call_id;
+        let mut permit = None;
+        if is_read_only {
+            match timeout(RESPONSE_QUEUE_TIMEOUT, self.outbox.reserve(&response)).await {
+                Ok(reserved) => permit = reserved,
+                Err(_) => {
+                    let error = Error::overloaded("the connection's response queue is full; retry later");
+                    response = create_failure_frame(call_id, error);
+                }
+            }
+        }
+        if permit.is_none() {
+            permit = self.outbox.reserve(&response).await;
+        }
+        self.running_calls.lock().remove(&call_id);
+        if let Some(permit) = permit {
+            self.outbox.push(&response, permit);
+        }
+    }
+
+    async fn send_frame(&self, frame: Frame) {
+        if let Some(permit) = self.outbox.reserve(&frame).await {
+            self.outbox.push(&frame, permit);
+        }
+    }
+
+    async fn send_heartbeats(&self, has_received: &AtomicBool) {
+        let mut timer = create_heartbeat_timer();
+        loop {
+            timer.tick().await;
+            if has_received.swap(false, Ordering::Relaxed) || !self.running_calls.lock().is_empty() {
+                self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0));
+            }
+        }
+    }
+}
+
+fn create_failure_frame(call_id: u64, error: impl Into<HandlerError>) -> Frame {
+    Frame { message: serialize(&error.into()), ..Frame::new(FrameKind::Failure, call_id) }
+}
+
+/// Aborts the read-only calls of a closed connection.
+struct CloseGuard<'a>(&'a Session);
+
+impl Drop for CloseGuard<'_> {
+    fn drop(&mut self) {
+        self.0.outbox.close();
+        self.0.running_calls.lock().values().flatten().for_each(AbortHandle::abort);
+    }
+}
