@@ -1,0 +1,20 @@
+//! Multi-group Raft with a recovery gate.
+//!
+//! A node starts one [`Consensus`], opens each of its replicas with a [`StateMachine`], and uses the returned
+//! [`Group`] to propose commands and to order reads. Commands and snapshots are opaque bytes.
+
+mod error;
+mod runtime;
+mod state_machine;
+mod status;
+
+pub use error::ConsensusError;
+pub use runtime::{CheckpointStore, Consensus, ConsensusConfig, Group, GroupOptions, MessageSender};
+pub use state_machine::{Checkpoint, LogPosition, StateMachine};
+pub use status::{GroupStatus, Membership, MuteReason, Role};
+
+/// The size limit of one command.
+pub const MAX_COMMAND_BYTES: usize = 64 << 20;
+
+/// The size limit of one buffer passed to [`MessageSender::send_message`]. Snapshots are sent in chunks.
+pub const MAX_MESSAGE_BYTES: usize = MAX_COMMAND_BYTES + (8 << 20);

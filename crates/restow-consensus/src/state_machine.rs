@@ -1,0 +1,71 @@
+//! The interface between a Raft group and the state that it replicates.
+
+use std::fmt;
+
+use bytes::Bytes;
+use restow_types::{NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+use crate::Membership;
+
+/// The identity of a log entry. Positions order by term, then index, as Raft compares logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl fmt::Display for LogPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "index {} of term {}", self.index, self.term)
+    }
+}
+
+/// A group's state after it applied the entry at `position`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub position: LogPosition,
+    pub membership: Membership,
+    /// The result of [`StateMachine::create_snapshot`].
+    pub state: Bytes,
+}
+
+/// The replicated state of one group.
+///
+/// Every method runs on the node's one consensus thread, so none may block or do I/O. An implementation
+/// usually holds an `Arc` of a lock or a watch channel that it shares with the readers of the state. It may
+/// call the synchronous methods of [`Group`](crate::Group).
+///
+/// The object passed to `open_group` holds the state before the first entry, the same on every replica.
+pub trait StateMachine: Send + 'static {
+    /// The result of a command, returned to its proposer.
+    type Output: Send + 'static;
+
+    /// Applies a committed command. The result may depend only on the state and the arguments.
+    ///
+    /// Indexes increase and have gaps, because elections and membership changes also use entries. After a
+    /// restart, the entries after the checkpoint are applied again.
+    fn apply(&mut self, position: LogPosition, command: &[u8]) -> Self::Output;
+
+    /// Serializes the state, for a checkpoint or for a lagging replica.
+    fn create_snapshot(&self) -> Vec<u8>;
+
+    /// Replaces the state with a result of `create_snapshot`, from a checkpoint or from another replica.
+    ///
+    /// A snapshot from another replica is durable in the log store before this call.
+    fn restore_snapshot(&mut self, position: LogPosition, snapshot: &[u8]) -> Result<()>;
+
+    /// Returns whether this replica durably holds the data that `command` names outside the log (I1).
+    ///
+    /// It is called before an entry from `source` enters the log, and never for a local proposal. After
+    /// returning `false`, fetch the data and call [`Group::notify_payload_arrived`](crate::Group). The
+    /// question is repeated until the answer is `true`, so the fetch must be deduplicated.
+    fn has_entry_payload(&mut self, _source: NodeId, _position: LogPosition, _command: &[u8]) -> bool {
+        true
+    }
+
+    /// The counterpart of `has_entry_payload` for a snapshot.
+    fn has_snapshot_payload(&mut self, _source: NodeId, _position: LogPosition, _snapshot: &[u8]) -> bool {
+        true
+    }
+}
