@@ -1,0 +1,160 @@
+use restow_state::container::{
+    COMMIT_ID_RETENTION_MS, Commit, CommitKind, CommitReceipt, ContainerCommand, ContainerDefinition,
+    ContainerState, Refusal,
+};
+use restow_types::{BlockId, ContainerId, ContainerVersion, ErrorKind};
+
+use crate::fixtures::*;
+
+fn apply_commit(state: &mut ContainerState, commit: Commit) -> Result<CommitReceipt, Refusal> {
+    state.apply(TERM, ContainerCommand::Commit(Box::new(commit))).map(Option::unwrap)
+}
+
+fn create_append(sequence: u64, row_count: u64) -> Commit {
+    create_commit(sequence, CommitKind::Append, vec![describe_data(row_count)])
+}
+
+/// Returns a container at version 1, with two blocks of 10 rows.
+fn create_loaded_container() -> (ContainerState, BlockId, BlockId) {
+    let mut state = create_container(100);
+    apply_commit(&mut state, create_commit(0, CommitKind::Append, vec![describe_data(10); 2])).unwrap();
+    (state, get_block_id(0, 0), get_block_id(0, 1))
+}
+
+fn create_rewrite(sequence: u64, base_version: u64, block: BlockId) -> Commit {
+    create_commit(sequence, describe_reorganization(base_version, &[block]), vec![describe_data(10)])
+}
+
+fn list_blocks(state: &ContainerState, version: u64) -> Vec<BlockId> {
+    state.get_manifest(ContainerVersion(version)).unwrap().blocks.iter().map(|block| block.id).collect()
+}
+
+#[test]
+fn appends_get_consecutive_row_offsets() {
+    let (mut state, ..) = create_loaded_container();
+    apply_commit(&mut state, create_append(1, 5)).unwrap();
+    let manifest = state.get_manifest(ContainerVersion(2)).unwrap();
+    let offsets: Vec<_> = manifest
+        .iter_data_blocks()
+        .map(|(_, data)| (data.row_offset_base, data.row_offsets.clone()))
+        .collect();
+    assert_eq!(offsets, [(0, 0..10), (10, 10..20), (20, 20..25)]);
+    assert_eq!(state.get_manifest(ContainerVersion(1)).unwrap().row_count, 20);
+}
+
+#[test]
+fn reorganizations_of_disjoint_blocks_both_commit() {
+    let (mut state, first, second) = create_loaded_container();
+    apply_commit(&mut state, create_rewrite(1, 1, first)).unwrap();
+    apply_commit(&mut state, create_append(2, 5)).unwrap();
+    apply_commit(&mut state, create_rewrite(3, 1, second)).unwrap();
+    assert_eq!(list_blocks(&state, 4), [1, 2, 3].map(|sequence| get_block_id(sequence, 0)));
+    assert_eq!(list_blocks(&state, 1), [first, second]);
+}
+
+#[test]
+fn a_replaced_block_conflicts_even_with_a_refreshed_base_version() {
+    let (mut state, first, _) = create_loaded_container();
+    apply_commit(&mut state, create_rewrite(1, 1, first)).unwrap();
+    let expected = Refusal::Conflict { blocks: vec![first], winning_version: Some(ContainerVersion(2)) };
+    assert_eq!(apply_commit(&mut state, create_rewrite(2, 1, first)), Err(expected.clone()));
+    assert_eq!(apply_commit(&mut state, create_rewrite(3, 2, first)), Err(expected));
+    assert!(state.is_block_garbage(get_block_id(2, 0)));
+}
+
+#[test]
+fn an_index_is_removed_with_its_last_covered_block() {
+    let (mut state, first, second) = create_loaded_container();
+    let index = create_commit(1, describe_reorganization(1, &[]), vec![describe_index(&[first, second])]);
+    apply_commit(&mut state, index).unwrap();
+    apply_commit(&mut state, create_rewrite(2, 2, first)).unwrap();
+    assert!(list_blocks(&state, 3).contains(&get_block_id(1, 0)));
+    apply_commit(&mut state, create_rewrite(3, 2, second)).unwrap();
+    assert!(!list_blocks(&state, 4).contains(&get_block_id(1, 0)));
+}
+
+#[test]
+fn dropping_an_index_touches_its_covered_blocks() {
+    let (mut state, first, second) = create_loaded_container();
+    let index = create_commit(1, describe_reorganization(1, &[]), vec![describe_index(&[first])]);
+    apply_commit(&mut state, index).unwrap();
+    let drop_index = create_commit(2, describe_reorganization(2, &[get_block_id(1, 0)]), Vec::new());
+    apply_commit(&mut state, drop_index).unwrap();
+    assert!(matches!(apply_commit(&mut state, create_rewrite(3, 2, first)), Err(Refusal::Conflict { .. })));
+    apply_commit(&mut state, create_rewrite(4, 2, second)).unwrap();
+}
+
+#[test]
+fn malformed_reorganizations_change_no_version() {
+    let (mut state, first, second) = create_loaded_container();
+    let mut foreign_block = create_rewrite(5, 1, first);
+    foreign_block.added_blocks[0].id = second;
+    for commit in [
+        create_commit(1, describe_reorganization(1, &[first, first]), vec![describe_data(20)]),
+        create_commit(2, describe_reorganization(1, &[first]), vec![describe_data(9)]),
+        create_commit(
+            3,
+            describe_reorganization(1, &[first]),
+            vec![describe_data(10), describe_index(&[first])],
+        ),
+        create_rewrite(4, 7, first),
+        foreign_block,
+        create_commit(6, CommitKind::Append, vec![describe_index(&[first])]),
+    ] {
+        let outcome = apply_commit(&mut state, commit.clone());
+        assert!(matches!(outcome, Err(Refusal::Invalid(_))), "{commit:?} gave {outcome:?}");
+    }
+    assert_eq!(state.get_version(), ContainerVersion(1));
+}
+
+#[test]
+fn an_upload_of_an_earlier_term_cannot_commit() {
+    let mut state = create_container(100);
+    let commit = create_append(0, 5);
+    assert!(!state.is_block_garbage(get_block_id(0, 0)));
+    let outcome = state.apply(TERM + 1, ContainerCommand::Commit(Box::new(commit.clone())));
+    assert_eq!(outcome, Err(Refusal::UploadClosed(commit.upload)));
+    assert!(state.is_block_garbage(get_block_id(0, 0)));
+}
+
+#[test]
+fn collection_expires_versions_and_releases_their_blocks() {
+    let (mut state, first, second) = create_loaded_container();
+    apply_commit(&mut state, create_rewrite(1, 1, first)).unwrap();
+    assert!(!state.is_block_garbage(first));
+    state.apply(TERM, ContainerCommand::Collect { oldest_readable_version: ContainerVersion(9) }).unwrap();
+    assert_eq!(state.get_manifest(ContainerVersion(1)).unwrap_err().kind, ErrorKind::VersionExpired);
+    assert_eq!(list_blocks(&state, 2), [second, get_block_id(1, 0)]);
+    assert!(state.is_block_garbage(first) && !state.is_block_garbage(second));
+}
+
+#[test]
+fn a_successor_returns_the_receipts_of_its_predecessor() {
+    let mut predecessor = create_container(5);
+    let original = create_append(0, 5);
+    let receipt = apply_commit(&mut predecessor, original.clone()).unwrap();
+    assert_eq!(apply_commit(&mut predecessor, create_append(1, 1)), Err(Refusal::Sealed));
+
+    let definition =
+        ContainerDefinition { id: ContainerId(1), row_limit: 5, predecessor: Some(ContainerId(0)) };
+    let mut successor = ContainerState::new(definition);
+    let create_retry = |sequence| Commit { id: original.id, ..create_append(sequence, 5) };
+    assert_eq!(apply_commit(&mut successor, create_retry(0)), Err(Refusal::NotOpen));
+    let records = predecessor.iter_append_records(None).collect();
+    successor.apply(TERM, ContainerCommand::Inherit { records, clock_ms: 0, is_last_page: true }).unwrap();
+    assert_eq!(apply_commit(&mut successor, create_retry(1)), Ok(receipt));
+    let other_contents = Commit { content_digest: 1, ..create_retry(2) };
+    assert_eq!(apply_commit(&mut successor, other_contents), Err(Refusal::IdReused));
+    assert_eq!(successor.get_row_count(), 0);
+}
+
+#[test]
+fn commit_ids_expire_only_after_the_retention_period() {
+    let mut state = create_container(100);
+    let original = create_append(0, 1);
+    apply_commit(&mut state, original.clone()).unwrap();
+    apply_commit(&mut state, Commit { clock_ms: COMMIT_ID_RETENTION_MS, ..create_append(1, 1) }).unwrap();
+    assert!(state.find_receipt(original.id, 0).unwrap().is_some());
+    apply_commit(&mut state, Commit { clock_ms: COMMIT_ID_RETENTION_MS + 1, ..create_append(2, 1) }).unwrap();
+    assert_eq!(state.find_receipt(original.id, 0), Ok(None));
+}

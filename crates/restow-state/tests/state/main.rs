@@ -1,0 +1,6 @@
+mod container;
+mod directory;
+mod fixtures;
+mod model;
+mod specification;
+mod table;

@@ -1,0 +1,83 @@
+use restow_state::table::{Publication, TableCommand, TableOptions, TableState};
+use restow_types::{
+    ColumnType, ContainerId, ContainerVersion, ContentHash, ErrorKind, Result, Statistics, TableId,
+    TableVersion,
+};
+
+use crate::fixtures::create_schema;
+
+fn create_table(write_streams: u32) -> TableState {
+    TableState::new(TableId(0), create_schema(), TableOptions { write_streams, container_rows: 100 })
+}
+
+fn publish_rows(
+    table: &mut TableState,
+    container: u32,
+    version: u64,
+    row_count: u64,
+) -> Result<TableVersion> {
+    let publication = Publication {
+        version: ContainerVersion(version),
+        manifest_hash: ContentHash::compute(&row_count.to_le_bytes()),
+        statistics: Statistics { row_count, columns: Vec::new() },
+        is_sealed: row_count >= 100,
+        ..Publication::default()
+    };
+    table.apply(TableCommand::Publish { container: ContainerId(container), publication })
+}
+
+#[test]
+fn a_late_publication_returns_the_version_that_included_it() {
+    let mut table = create_table(1);
+    let first = publish_rows(&mut table, 0, 3, 30).unwrap();
+    let second = publish_rows(&mut table, 0, 5, 50).unwrap();
+    assert_eq!(publish_rows(&mut table, 0, 2, 20), Ok(first));
+    assert_eq!(publish_rows(&mut table, 0, 4, 40), Ok(second));
+    assert_eq!(table.get_snapshot().get_row_count(), 50);
+    assert_eq!(publish_rows(&mut table, 0, 5, 51).unwrap_err().kind, ErrorKind::Corruption);
+}
+
+#[test]
+fn a_seal_opens_one_successor_in_the_same_stream() {
+    let mut table = create_table(2);
+    let sealed = table.get_snapshot().route_append("key").unwrap().definition.id;
+    publish_rows(&mut table, sealed.0, 1, 100).unwrap();
+    publish_rows(&mut table, sealed.0, 2, 100).unwrap();
+    let snapshot = table.get_snapshot();
+    assert_eq!(snapshot.containers.len(), 3);
+    assert_eq!(snapshot.route_append("key").unwrap().definition.predecessor, Some(sealed));
+}
+
+#[test]
+fn a_delta_from_any_version_gives_the_current_snapshot() {
+    let mut table = create_table(2);
+    let mut snapshots = vec![table.get_snapshot().clone()];
+    for (container, version, row_count) in [(0, 1, 10), (1, 1, 100), (0, 2, 100), (3, 1, 5), (2, 1, 7)] {
+        publish_rows(&mut table, container, version, row_count).unwrap();
+        snapshots.push(table.get_snapshot().clone());
+    }
+    table.apply(TableCommand::AddColumn { name: "y".into(), column_type: ColumnType::String }).unwrap();
+    for mut snapshot in snapshots {
+        let cut = table.get_cut(snapshot.version).unwrap();
+        assert_eq!(
+            cut.containers.iter().map(|position| position.row_count).sum::<u64>(),
+            snapshot.get_row_count()
+        );
+        assert_eq!(cut.schema, snapshot.schema);
+        snapshot.apply_delta(table.get_delta(snapshot.version));
+        assert_eq!(&snapshot, table.get_snapshot());
+    }
+    assert!(table.get_delta(table.get_snapshot().version).containers.is_empty());
+}
+
+#[test]
+fn refused_commands_change_nothing() {
+    let mut table = create_table(1);
+    let original = table.clone();
+    assert!(
+        table.apply(TableCommand::AddColumn { name: "X".into(), column_type: ColumnType::Date }).is_err()
+    );
+    assert!(publish_rows(&mut table, 9, 1, 1).is_err());
+    assert_eq!(table.get_cut(TableVersion(1)).unwrap_err().kind, ErrorKind::InvalidInput);
+    assert_eq!(table, original);
+}
