@@ -5,12 +5,14 @@
 
 mod api;
 mod cache;
+mod container_file;
 mod data_block;
 mod envelope;
 mod source;
 
 pub use api::*;
 pub use cache::{BlockCache, CacheEntry};
+pub use container_file::{ContainerFile, StoredBlock};
 pub use data_block::*;
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,

@@ -1,0 +1,82 @@
+//! The file operations that a container file needs, behind a trait so that tests can simulate crashes.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use rustix::buffer::spare_capacity;
+use rustix::io::Errno;
+
+pub(super) trait Device: Send + Sync {
+    /// Reads exactly `range`. The caller has bounded its length.
+    fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    /// Makes every completed write durable.
+    fn sync_writes(&self) -> io::Result<()>;
+    /// Returns the space of `range` to the file system, where the file system supports that.
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+}
+
+impl Device for File {
+    fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let length = (range.end - range.start) as usize;
+        // Reading into spare capacity avoids zeroing a buffer that the kernel overwrites.
+        let mut bytes = Vec::with_capacity(length);
+        while bytes.len() < length {
+            let offset = range.start + bytes.len() as u64;
+            match rustix::io::pread(self, spare_capacity(&mut bytes), offset) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(_) | Err(Errno::INTR) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        bytes.truncate(length);
+        Ok(bytes)
+    }
+
+    fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.write_all_at(bytes, offset)
+    }
+
+    fn sync_writes(&self) -> io::Result<()> {
+        self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        use rustix::fs::FallocateFlags;
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        match rustix::fs::fallocate(self, flags, range.start, range.end - range.start) {
+            Ok(()) | Err(Errno::OPNOTSUPP) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn punch_hole(&self, _range: Range<u64>) -> io::Result<()> {
+        Ok(())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        self.set_len(length)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(self.metadata()?.len())
+    }
+}
+
+/// Raises the soft limit on open files to the hard limit, once per process: each container file holds one
+/// descriptor, and the usual soft limit is 1,024.
+pub(super) fn raise_open_file_limit() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    static ONCE: std::sync::Once = std::sync::Once::new();
+    ONCE.call_once(|| {
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        // After a failure the old limit applies, and an open that exceeds it reports the error.
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    });
+}

@@ -1,0 +1,366 @@
+//! The container file: the blocks of one replica, and a checkpoint of its state.
+//!
+//! Crash safety rests on three rules.
+//!
+//! 1. A block and the journal record that locates it become durable in one sync. Recovery checks the
+//!    blocks of the last batch of records against their checksums, because a crash can keep a record and
+//!    lose its block.
+//! 2. A metadata block is synced before the root that names it, and that root replaces the older of two.
+//! 3. An extent is erased or reused only after the record that frees it is durable.
+
+mod allocator;
+mod device;
+mod layout;
+mod recovery;
+mod stored_block;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::hash::{BuildHasher, RandomState};
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use restow_types::{BlockDescriptor, BlockId, Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::allocator::Allocator;
+use self::device::{Device, raise_open_file_limit};
+use self::layout::{
+    Extent, ExtentChange, JournalRecord, MetadataBlock, RECORD_BYTES, Root, encode_header, encode_record,
+};
+pub use self::stored_block::StoredBlock;
+use crate::{BlockSource, BlockStore};
+
+/// An open container file. Every method may be called from many threads at once.
+///
+/// Locks are taken in the order `journal`, `allocator`, `table`.
+pub struct ContainerFile {
+    device: Arc<dyn Device>,
+    journal: Mutex<Journal>,
+    allocator: Mutex<Allocator>,
+    table: RwLock<ExtentTable>,
+    /// Why writes are refused: the file is read-only, or a sync failed. The kernel drops dirty pages after a
+    /// failed sync, so a later sync would succeed without making them durable.
+    write_error: Mutex<Option<Error>>,
+}
+
+#[derive(Default)]
+struct ExtentTable {
+    blocks: BTreeMap<BlockId, Arc<StoredBlock>>,
+    /// The changes to `blocks` that are not durable yet, in order.
+    unsynced_changes: Vec<ExtentChange>,
+    /// The number of durable changes since the file was opened.
+    synced_change_count: u64,
+}
+
+#[derive(Default)]
+struct Journal {
+    /// The roots of the even and the odd generation. Their extents are in use.
+    roots: [Option<Root>; 2],
+    generation: u64,
+    record_count: u64,
+}
+
+impl Journal {
+    fn get_root(&self) -> Root {
+        self.roots[self.generation as usize % 2].expect("an open file has a root")
+    }
+}
+
+impl ContainerFile {
+    /// Creates a file with no blocks, atomically and durably, replacing any file at `path`.
+    pub fn create(path: &Path, checkpoint: Bytes) -> Result<Self> {
+        raise_open_file_limit();
+        let temporary_path = path.with_added_extension("tmp");
+        let create_file = || {
+            let file =
+                File::options().read(true).write(true).create(true).truncate(true).open(&temporary_path);
+            let file = Self::create_on_device(Arc::new(file.map_err(convert_io_error)?), checkpoint)?;
+            let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+            std::fs::rename(&temporary_path, path)
+                .and_then(|()| File::open(directory.unwrap_or(Path::new(".")))?.sync_all())
+                .map_err(convert_io_error)?;
+            Ok(file)
+        };
+        create_file().map_err(|error: Error| error.with_context(format!("cannot create {}", path.display())))
+    }
+
+    /// Opens a file for writing. Every block that the result contains is durable.
+    pub fn open(path: &Path) -> Result<Self> {
+        Self::open_path(path, true)
+    }
+
+    /// Opens a file without changing it.
+    pub fn open_read_only(path: &Path) -> Result<Self> {
+        Self::open_path(path, false)
+    }
+
+    fn open_path(path: &Path, is_writable: bool) -> Result<Self> {
+        raise_open_file_limit();
+        let file = File::options().read(true).write(is_writable).open(path).map_err(convert_io_error);
+        file.and_then(|file| Self::open_on_device(Arc::new(file), is_writable))
+            .map_err(|error| error.with_context(format!("cannot open {}", path.display())))
+    }
+
+    fn create_on_device(device: Arc<dyn Device>, checkpoint: Bytes) -> Result<Self> {
+        device.write_bytes(0, &encode_header()).map_err(convert_io_error)?;
+        let file = Self::assemble(device, Journal::default(), BTreeMap::new())?;
+        file.write_checkpoint(checkpoint.clone())?;
+        file.write_checkpoint(checkpoint)?;
+        Ok(file)
+    }
+
+    fn open_on_device(device: Arc<dyn Device>, is_writable: bool) -> Result<Self> {
+        let recovered = recovery::recover_file(&*device)?;
+        let mut journal = Journal { generation: recovered.root.generation, ..Journal::default() };
+        journal.roots[journal.generation as usize % 2] = Some(recovered.root);
+        let file = Self::assemble(device, journal, recovered.extents)?;
+        if !is_writable {
+            *file.write_error.lock() = Some(Error::internal("the container file is open for reading only"));
+            return Ok(file);
+        }
+        // After a process crash, the recovered state may be only in the page cache (rule 3).
+        file.sync_device()?;
+        // A new generation has a new journal, so a record that recovery rejected can never become valid.
+        file.write_checkpoint(file.read_checkpoint()?)?;
+        let allocator = file.allocator.lock();
+        allocator
+            .iter_free_ranges()
+            .try_for_each(|range| file.device.punch_hole(range))
+            .map_err(convert_io_error)?;
+        file.truncate_free_end(&allocator)?;
+        drop(allocator);
+        Ok(file)
+    }
+
+    fn assemble(
+        device: Arc<dyn Device>,
+        journal: Journal,
+        extents: BTreeMap<BlockId, Extent>,
+    ) -> Result<Self> {
+        let root_ranges = journal.roots.iter().flatten().map(Root::get_pages_range);
+        let used_ranges = extents.values().map(Extent::get_pages_range).chain(root_ranges).collect();
+        let allocator = Allocator::from_used_ranges(used_ranges)
+            .ok_or_else(|| Error::corruption("the extent table has overlapping extents"))?;
+        let create_block = |(id, extent)| (id, create_stored_block(&device, id, extent));
+        let table =
+            ExtentTable { blocks: extents.into_iter().map(create_block).collect(), ..Default::default() };
+        Ok(Self {
+            device,
+            journal: Mutex::new(journal),
+            allocator: Mutex::new(allocator),
+            table: RwLock::new(table),
+            write_error: Mutex::new(None),
+        })
+    }
+
+    /// Returns the block, which is durable only after the next [`Self::sync`].
+    pub fn get_block(&self, id: BlockId) -> Option<Arc<StoredBlock>> {
+        self.table.read().blocks.get(&id).cloned()
+    }
+
+    /// Returns whether the block is stored and would survive a crash.
+    pub fn is_block_durable(&self, id: BlockId) -> bool {
+        let table = self.table.read();
+        table.blocks.contains_key(&id) && table.unsynced_changes.iter().all(|change| change.block != id)
+    }
+
+    /// Returns the id and length of every stored block, sorted by id.
+    pub fn list_blocks(&self) -> Vec<(BlockId, u64)> {
+        self.table.read().blocks.iter().map(|(id, block)| (*id, block.get_length())).collect()
+    }
+
+    /// Stores a block without syncing it. Storing the same bytes again does nothing.
+    pub fn write_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
+        self.check_writable()?;
+        if bytes.is_empty() {
+            return Err(Error::invalid_input(format!("block {id} is empty")));
+        }
+        let extent = self.write_extent(bytes, bytes.len() as u64)?;
+        let mut table = self.table.write();
+        let Some(existing) = table.blocks.get(&id).map(|block| block.extent) else {
+            table.blocks.insert(id, create_stored_block(&self.device, id, extent));
+            table.unsynced_changes.push(ExtentChange { block: id, extent: Some(extent) });
+            return Ok(());
+        };
+        drop(table);
+        self.release_ranges([extent.get_pages_range()])?;
+        if (existing.length, existing.checksum) != (extent.length, extent.checksum) {
+            return Err(Error::invalid_input(format!("block {id} is already stored with different bytes")));
+        }
+        Ok(())
+    }
+
+    /// Makes every block written before this call durable. Concurrent callers share one system call.
+    pub fn sync(&self) -> Result<()> {
+        let required_change_count = {
+            let table = self.table.read();
+            table.synced_change_count + table.unsynced_changes.len() as u64
+        };
+        let mut journal = self.journal.lock();
+        let changes = {
+            let table = self.table.read();
+            if table.synced_change_count >= required_change_count {
+                return Ok(());
+            }
+            table.unsynced_changes.clone()
+        };
+        self.check_writable()?;
+        let root = journal.get_root();
+        let journal_range = root.get_journal_range();
+        let offset = journal_range.start + journal.record_count * RECORD_BYTES;
+        if offset + changes.len() as u64 * RECORD_BYTES > journal_range.end {
+            let checkpoint = self.read_root_checkpoint(&root)?;
+            return self.write_generation(&mut journal, checkpoint);
+        }
+        let synced_record_count = journal.record_count;
+        let mut bytes = Vec::new();
+        for (&change, record_index) in changes.iter().zip(synced_record_count..) {
+            let record = JournalRecord { change, synced_record_count };
+            bytes.extend(encode_record(&record, root.get_record_seed(record_index)));
+        }
+        self.device.write_bytes(offset, &bytes).map_err(convert_io_error)?;
+        self.sync_device()?;
+        journal.record_count += changes.len() as u64;
+        self.mark_changes_synced(changes.len());
+        Ok(())
+    }
+
+    /// Durably frees the blocks and returns their space to the file system. Ignores ids that are not stored.
+    pub fn free_blocks(&self, ids: &[BlockId]) -> Result<()> {
+        self.check_writable()?;
+        let mut ranges = Vec::new();
+        let mut table = self.table.write();
+        for id in ids {
+            if let Some(block) = table.blocks.remove(id) {
+                block.is_freed.store(true, Ordering::SeqCst);
+                table.unsynced_changes.push(ExtentChange { block: *id, extent: None });
+                ranges.push(block.extent.get_pages_range());
+            }
+        }
+        drop(table);
+        self.sync()?;
+        self.release_ranges(ranges)
+    }
+
+    /// Returns the bytes last passed to [`Self::write_checkpoint`] or [`Self::create`].
+    pub fn read_checkpoint(&self) -> Result<Bytes> {
+        self.read_root_checkpoint(&self.journal.lock().get_root())
+    }
+
+    /// Atomically and durably replaces the checkpoint, and syncs every block written before this call.
+    pub fn write_checkpoint(&self, checkpoint: Bytes) -> Result<()> {
+        self.write_generation(&mut self.journal.lock(), checkpoint)
+    }
+
+    fn read_root_checkpoint(&self, root: &Root) -> Result<Bytes> {
+        let metadata = recovery::read_metadata_block(&*self.device, root)?;
+        Ok(metadata.ok_or_else(|| Error::corruption("the metadata block fails its checksum"))?.checkpoint)
+    }
+
+    fn write_generation(&self, journal: &mut Journal, checkpoint: Bytes) -> Result<()> {
+        self.check_writable()?;
+        let (extents, change_count) = {
+            let table = self.table.read();
+            (
+                table.blocks.iter().map(|(id, block)| (*id, block.extent)).collect(),
+                table.unsynced_changes.len(),
+            )
+        };
+        let bytes = restow_types::serialize(&MetadataBlock { extents, checkpoint });
+        let metadata = self.write_extent(&bytes, Root::compute_allocation_bytes(bytes.len() as u64))?;
+        self.sync_device()?;
+
+        let generation = journal.generation.wrapping_add(1);
+        let root = Root { generation, metadata, journal_seed: RandomState::new().hash_one(generation) };
+        let result =
+            self.device.write_bytes(Root::get_slot_range(generation).start, &encode_record(&root, 0));
+        result.map_err(|error| self.disable_writes(error))?;
+        self.sync_device()?;
+
+        journal.generation = generation;
+        journal.record_count = 0;
+        self.mark_changes_synced(change_count);
+        let replaced_root = journal.roots[generation as usize % 2].replace(root);
+        self.release_ranges(replaced_root.as_ref().map(Root::get_pages_range))
+    }
+
+    fn write_extent(&self, bytes: &[u8], allocation_bytes: u64) -> Result<Extent> {
+        let range = self.allocator.lock().allocate_range(allocation_bytes);
+        if let Err(error) = self.device.write_bytes(range.start, bytes) {
+            self.release_ranges([range])?;
+            return Err(convert_io_error(error));
+        }
+        Ok(Extent { offset: range.start, length: bytes.len() as u64, checksum: xxh3_64(bytes) })
+    }
+
+    fn release_ranges(&self, ranges: impl IntoIterator<Item = Range<u64>>) -> Result<()> {
+        for range in ranges {
+            let result = self.device.punch_hole(range.clone());
+            let mut allocator = self.allocator.lock();
+            allocator.release_range(range.clone());
+            result.map_err(convert_io_error)?;
+            if allocator.get_end() <= range.start {
+                self.truncate_free_end(&allocator)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The caller holds the allocator's lock, so no write is in flight past its end.
+    fn truncate_free_end(&self, allocator: &Allocator) -> Result<()> {
+        self.device.set_length(allocator.get_end()).map_err(convert_io_error)
+    }
+
+    fn mark_changes_synced(&self, change_count: usize) {
+        let mut table = self.table.write();
+        table.unsynced_changes.drain(..change_count);
+        table.synced_change_count += change_count as u64;
+    }
+
+    fn sync_device(&self) -> Result<()> {
+        self.device.sync_writes().map_err(|error| self.disable_writes(error))
+    }
+
+    fn disable_writes(&self, cause: io::Error) -> Error {
+        let error = Error::unavailable(format!(
+            "the container file refuses writes after a failed sync ({cause}); repair the disk and restart the node"
+        ));
+        self.write_error.lock().insert(error).clone()
+    }
+
+    fn check_writable(&self) -> Result<()> {
+        self.write_error.lock().clone().map_or(Ok(()), Err)
+    }
+}
+
+impl BlockStore for ContainerFile {
+    fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
+        match self.get_block(block.id) {
+            Some(stored) => Ok(stored),
+            None => Err(Error::corruption(format!("block {} is not in the container file", block.id))),
+        }
+    }
+}
+
+fn create_stored_block(device: &Arc<dyn Device>, id: BlockId, extent: Extent) -> Arc<StoredBlock> {
+    Arc::new(StoredBlock { id, extent, device: device.clone(), is_freed: AtomicBool::new(false) })
+}
+
+fn convert_io_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
+            Error::overloaded(format!("{error}; free disk space and retry"))
+        }
+        io::ErrorKind::NotFound | io::ErrorKind::IsADirectory => Error::invalid_input(error),
+        io::ErrorKind::UnexpectedEof => Error::corruption("the container file is truncated"),
+        _ => Error::internal(error),
+    }
+}

@@ -1,0 +1,84 @@
+//! Positional reads of one block of a container file.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+use restow_types::{BlockId, Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::convert_io_error;
+use super::device::Device;
+use super::layout::Extent;
+use crate::BlockSource;
+
+/// Copying a gap of this size costs about as much as a second system call.
+const MAX_COALESCED_GAP_BYTES: u64 = 4096;
+
+/// A block in a container file. Reads take no lock, and fail with `VersionExpired` once the block is freed.
+pub struct StoredBlock {
+    pub(super) id: BlockId,
+    pub(super) extent: Extent,
+    pub(super) device: Arc<dyn Device>,
+    /// Set before the extent is erased or reused.
+    pub(super) is_freed: AtomicBool,
+}
+
+impl StoredBlock {
+    pub fn get_length(&self) -> u64 {
+        self.extent.length
+    }
+
+    /// Reads the whole block and checks it against the checksum taken when it was written.
+    pub fn read_all(&self) -> Result<Bytes> {
+        let bytes = self.read_range(0..self.extent.length)?;
+        if xxh3_64(&bytes) != self.extent.checksum {
+            return Err(Error::corruption(format!(
+                "block {} at offset {} of its container file fails its checksum",
+                self.id, self.extent.offset
+            )));
+        }
+        Ok(bytes)
+    }
+
+    fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        let result = self.device.read_range(self.extent.offset + range.start..self.extent.offset + range.end);
+        // The check follows the read: if the flag is still clear, the extent was intact during the read.
+        if self.is_freed.load(Ordering::SeqCst) {
+            return Err(Error::version_expired(format!(
+                "block {} was freed by garbage collection; run the query again",
+                self.id
+            )));
+        }
+        result
+            .map(Bytes::from)
+            .map_err(|error| convert_io_error(error).with_context(format!("block {}", self.id)))
+    }
+}
+
+impl BlockSource for StoredBlock {
+    fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        if let Some(range) =
+            ranges.iter().find(|range| range.start > range.end || range.end > self.extent.length)
+        {
+            return Err(Error::invalid_input(format!(
+                "range {range:?} is outside block {}, which has {} bytes",
+                self.id, self.extent.length
+            )));
+        }
+        let is_near = |left: &Range<u64>, right: &Range<u64>| {
+            (left.end..=left.end + MAX_COALESCED_GAP_BYTES).contains(&right.start)
+        };
+        let mut results = Vec::with_capacity(ranges.len());
+        for group in ranges.chunk_by(is_near) {
+            let start = group[0].start;
+            let bytes = self.read_range(start..group[group.len() - 1].end)?;
+            let slice_range = |range: &Range<u64>| {
+                bytes.slice((range.start - start) as usize..(range.end - start) as usize)
+            };
+            results.extend(group.iter().map(slice_range));
+        }
+        Ok(results)
+    }
+}
