@@ -1,9 +1,10 @@
-//! `cluster.json`, which tells a client where the nodes are and how to authenticate.
+//! The files that tell clients and nodes where the nodes are and how to authenticate.
 
 use std::collections::HashSet;
 use std::fmt;
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use restow_types::{ContentHash, Error, NodeId, Result};
 use serde::de::DeserializeOwned;
@@ -25,6 +26,7 @@ impl fmt::Debug for Token {
     }
 }
 
+/// `cluster.json`, for clients.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub token: Token,
@@ -81,6 +83,60 @@ impl ClusterFile {
         ids.sort_unstable();
         ids.truncate(5);
         ids
+    }
+}
+
+/// `nodes.json`, the same on every node. Clients must not read it, because it holds `node_token`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterConfig {
+    /// Recorded in each data directory, so that a node refuses the data of another cluster.
+    pub cluster_id: String,
+    pub node_token: Token,
+    /// How long a replaced version stays readable (invariant I9).
+    #[serde(default = "get_default_version_retention", with = "human_duration")]
+    pub version_retention: Duration,
+    /// Turns off the nodes' own merging of small blocks.
+    #[serde(default)]
+    pub no_merge: bool,
+    #[serde(flatten)]
+    pub cluster: ClusterFile,
+}
+
+impl ClusterConfig {
+    pub const DEFAULT_VERSION_RETENTION: Duration = Duration::from_secs(30 * 60);
+
+    /// Creates the configuration of a new cluster, with random secrets.
+    pub fn generate(nodes: Vec<NodeEntry>) -> Self {
+        Self {
+            cluster_id: format!("{:032x}", rand::random::<u128>()),
+            node_token: Token::generate(),
+            version_retention: Self::DEFAULT_VERSION_RETENTION,
+            no_merge: false,
+            cluster: ClusterFile { token: Token::generate(), nodes },
+        }
+    }
+
+    pub fn read(path: &Path) -> Result<Self> {
+        let config: Self = read_json_file(path)?;
+        config.cluster.validate().map_err(|error| error.with_context(path.display()))?;
+        Ok(config)
+    }
+}
+
+fn get_default_version_retention() -> Duration {
+    ClusterConfig::DEFAULT_VERSION_RETENTION
+}
+
+/// Durations as text, such as `"30m"`.
+mod human_duration {
+    use super::{Deserialize, Duration};
+
+    pub fn serialize<S: serde::Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&humantime::format_duration(*duration))
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
+        humantime::parse_duration(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
 }
 

@@ -10,10 +10,14 @@ pub mod messages;
 mod pool;
 mod request;
 mod router;
+mod table_handle;
 mod transport;
 
-pub use cluster_file::{ClusterFile, NodeEntry, Token, read_json_file, write_private_json_file};
+pub use cluster_file::{
+    ClusterConfig, ClusterFile, NodeEntry, Token, read_json_file, write_private_json_file,
+};
 pub use pool::ConnectionPool;
 pub use request::{CallError, Channel, HandlerError, Request};
 pub use router::Router;
+pub use table_handle::TableHandle;
 pub use transport::{Credentials, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, serve};

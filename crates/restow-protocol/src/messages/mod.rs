@@ -1,1 +1,5 @@
 //! The requests that nodes serve, one file per service.
+
+pub mod directory;
+pub mod node;
+pub mod table;

@@ -1,0 +1,71 @@
+//! `restow cluster up`: supervises node processes on loopback.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use restow_testkit::{ClusterOptions, ProcessCluster};
+use restow_types::{Error, Result};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::print_diagnostic;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start node processes on loopback, and stop them on SIGINT or SIGTERM
+    Up(Arguments),
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The number of nodes
+    #[arg(long, value_name = "N", default_value_t = 3)]
+    nodes: usize,
+    /// The directory of the cluster, which is created or reopened
+    #[arg(long, value_name = "DIR", default_value = "restow-data")]
+    data_dir: PathBuf,
+    /// The port of the first node [default: an existing cluster's ports, or free ports]
+    #[arg(long, value_name = "P")]
+    base_port: Option<u16>,
+    /// How long a replaced version stays readable [default: 30m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    version_retention: Option<Duration>,
+    /// Turn off the nodes' own merging of small blocks
+    #[arg(long)]
+    no_merge: bool,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::internal)?;
+    let mut terminate = signal(SignalKind::terminate()).map_err(Error::internal)?;
+    // Dropping the future of `supervise_nodes` stops the nodes, during start-up too.
+    tokio::select! {
+        biased;
+        _ = interrupt.recv() => Ok(()),
+        _ = terminate.recv() => Ok(()),
+        result = supervise_nodes(arguments) => result,
+    }
+}
+
+async fn supervise_nodes(arguments: Arguments) -> Result<()> {
+    let Arguments { nodes: node_count, data_dir, base_port, version_retention, no_merge } = arguments;
+    let options =
+        ClusterOptions { node_count, directory: Some(data_dir), base_port, version_retention, no_merge };
+    let mut child_exits = signal(SignalKind::child()).map_err(Error::internal)?;
+    let mut cluster =
+        ProcessCluster::start(std::env::current_exe().map_err(Error::internal)?, options).await?;
+    let cluster_file = cluster.get_cluster_file();
+    print_diagnostic(format_args!(
+        "{node_count} nodes are serving; the cluster file is {}",
+        cluster_file.display()
+    ));
+    while child_exits.recv().await.is_some() {
+        for (index, status) in cluster.reap_exited_nodes() {
+            print_diagnostic(format_args!(
+                "{} stopped ({status}); see {}, and restart it with its \"command\" in the cluster file",
+                cluster.get_nodes()[index].name,
+                cluster.get_log_file(index).display()
+            ));
+        }
+    }
+    Ok(())
+}

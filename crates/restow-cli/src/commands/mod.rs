@@ -1,0 +1,24 @@
+//! One module per command, each with its `Arguments` and `run`.
+
+mod cluster;
+mod status;
+
+use restow_types::Result;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Run a local cluster
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+    /// Show the health of each node
+    Status(status::Arguments),
+}
+
+impl Command {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Self::Cluster(cluster::Command::Up(arguments)) => cluster::run(arguments).await,
+            Self::Status(arguments) => status::run(arguments).await,
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The outcome of a command that commits once per file or container: its text, its JSON and its exit code.
+
+use restow_types::{Error, ErrorKind, Result, TableVersion};
+use serde_json::{Value, json};
+
+use crate::output::{print_diagnostic, print_json, print_line};
+
+pub fn get_exit_code(kind: ErrorKind) -> u8 {
+    match kind {
+        ErrorKind::Corruption | ErrorKind::Internal => 1,
+        ErrorKind::InvalidInput => 2,
+        ErrorKind::Conflict => 3,
+        ErrorKind::Overloaded => 4,
+        ErrorKind::VersionExpired => 5,
+        ErrorKind::Unavailable => 6,
+        ErrorKind::OutcomeUnknown => 7,
+        ErrorKind::PermissionDenied => 8,
+    }
+}
+
+/// The outcome for one file or container.
+pub struct Item {
+    /// The path of the file, or `container N`.
+    pub name: String,
+    /// The commit id.
+    pub id: String,
+    /// The rows appended or rewritten.
+    pub row_count: u64,
+    /// The bytes uploaded, even if the commit was refused.
+    pub bytes_written: u64,
+    /// The first table version that includes the commit.
+    pub outcome: Result<TableVersion>,
+}
+
+pub struct Report {
+    id: String,
+    is_json: bool,
+    version: TableVersion,
+    items: Vec<Item>,
+}
+
+impl Report {
+    /// Uses a random id if `--id` is absent.
+    pub fn new(id: Option<String>, is_json: bool) -> Self {
+        let id = id.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
+        Self { id, is_json, version: TableVersion(0), items: Vec::new() }
+    }
+
+    pub fn get_id(&self) -> &str {
+        &self.id
+    }
+
+    /// Records the table version that the command read, which is reported if no item commits.
+    pub fn set_base_version(&mut self, version: TableVersion) {
+        self.version = version;
+    }
+
+    pub fn add_item(&mut self, item: Item) {
+        self.items.push(item);
+    }
+
+    /// Prints the report. `result` is the outcome of the work outside the items, such as connecting.
+    ///
+    /// Returns the error that decides the exit code: `OutcomeUnknown`, else `Conflict`, else the first.
+    pub fn finish(self, result: Result<()>) -> Result<()> {
+        let item_errors =
+            self.items.iter().filter_map(|item| Some(item.outcome.clone().err()?.with_context(&item.name)));
+        let errors: Vec<_> = item_errors.chain(result.err()).collect();
+        let error = errors
+            .iter()
+            .min_by_key(|error| (error.kind != ErrorKind::OutcomeUnknown, error.kind != ErrorKind::Conflict));
+        if self.is_json {
+            print_json(&self.build_json(error))?;
+        } else {
+            self.print_text(error.is_some())?;
+        }
+        for other in errors.iter().filter(|other| Some(*other) != error) {
+            print_diagnostic(format_args!("error ({:?}): {other}", other.kind));
+        }
+        match error {
+            Some(error) if error.kind == ErrorKind::OutcomeUnknown => {
+                Err(Error::outcome_unknown(format!("{error}; run the command again with --id {}", self.id)))
+            }
+            error => error.cloned().map_or(Ok(()), Err),
+        }
+    }
+
+    fn build_json(&self, error: Option<&Error>) -> Value {
+        let committed_version = self.items.iter().filter_map(|item| item.outcome.clone().ok()).max();
+        let items = self.items.iter().map(|item| {
+            let fields = json!({
+                "name": item.name,
+                "id": item.id,
+                "version": item.outcome.as_ref().ok(),
+                "row_count": item.row_count,
+                "bytes_written": item.bytes_written,
+            });
+            add_error_field(fields, item.outcome.as_ref().err())
+        });
+        let fields = json!({
+            "id": self.id,
+            "version": committed_version.unwrap_or(self.version),
+            "row_count": self.items.iter().map(|item| item.row_count).sum::<u64>(),
+            "bytes_written": self.items.iter().map(|item| item.bytes_written).sum::<u64>(),
+            "items": items.collect::<Vec<_>>(),
+        });
+        add_error_field(fields, error)
+    }
+
+    fn print_text(&self, has_failed: bool) -> Result<()> {
+        if self.items.is_empty() && !has_failed {
+            return print_line(format_args!("nothing to do at version {}", self.version));
+        }
+        self.items.iter().try_for_each(|Item { name, id, row_count, bytes_written, outcome }| match outcome {
+            Ok(version) => print_line(format_args!(
+                "{name}: {row_count} rows, {bytes_written} bytes written, version {version}, id {id}"
+            )),
+            Err(error) => print_line(format_args!("{name}: {:?}, id {id}", error.kind)),
+        })
+    }
+}
+
+pub fn add_error_field(mut object: Value, error: Option<&Error>) -> Value {
+    if let Some(error) = error {
+        object["error"] = json!(error);
+    }
+    object
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unknown_outcome_takes_precedence_over_conflict_and_conflict_over_the_rest() {
+        use ErrorKind::{Conflict, InvalidInput, OutcomeUnknown, Unavailable};
+        for (kinds, expected) in [
+            (vec![InvalidInput, Conflict, OutcomeUnknown], OutcomeUnknown),
+            (vec![Unavailable, Conflict], Conflict),
+            (vec![InvalidInput, Unavailable], InvalidInput),
+        ] {
+            let mut report = Report::new(None, true);
+            for kind in kinds {
+                let outcome = Err(Error::new(kind, "refused"));
+                report.add_item(Item {
+                    name: "a".into(),
+                    id: "b".into(),
+                    row_count: 0,
+                    bytes_written: 0,
+                    outcome,
+                });
+            }
+            assert_eq!(report.finish(Ok(())).unwrap_err().kind, expected);
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Starts clusters and runs the `restow` command.
+
+use std::process::{Command, Output};
+use std::time::{Duration, Instant};
+
+use restow_testkit::{ClusterOptions, ProcessCluster};
+use serde_json::Value;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_restow");
+
+const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Starts three nodes in a temporary directory.
+pub async fn start_cluster() -> ProcessCluster {
+    start_cluster_with(ClusterOptions::default()).await
+}
+
+pub async fn start_cluster_with(options: ClusterOptions) -> ProcessCluster {
+    ProcessCluster::start(BINARY, options).await.unwrap()
+}
+
+/// Runs `restow` in the cluster's directory, where a test can also put its input files.
+pub async fn run_restow(cluster: &ProcessCluster, arguments: &[&str]) -> Output {
+    run_command(cluster.create_command(), cluster.get_directory(), arguments).await
+}
+
+pub async fn run_command(mut command: Command, directory: &std::path::Path, arguments: &[&str]) -> Output {
+    command.current_dir(directory).args(arguments);
+    tokio::process::Command::from(command).output().await.unwrap()
+}
+
+/// Runs `restow` with `--json`, asserts that it succeeds, and parses its output.
+pub async fn run_restow_json(cluster: &ProcessCluster, arguments: &[&str]) -> Value {
+    let output = run_restow(cluster, &[arguments, &["--json"]].concat()).await;
+    assert_exit_code(&output, 0);
+    parse_json(&output)
+}
+
+pub fn parse_json(output: &Output) -> Value {
+    serde_json::from_slice(&output.stdout).unwrap_or_else(|error| panic!("{error}: {output:?}"))
+}
+
+#[track_caller]
+pub fn assert_exit_code(output: &Output, expected: i32) {
+    assert_eq!(output.status.code(), Some(expected), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Asserts the exit code, and that stderr contains `expected_message`.
+#[track_caller]
+pub fn assert_failure(output: &Output, expected_code: i32, expected_message: &str) {
+    assert_exit_code(output, expected_code);
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains(expected_message), "expected {expected_message:?} in: {stderr}");
+}
+
+pub async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + WAIT_TIMEOUT;
+    while !condition().await {
+        assert!(Instant::now() < deadline, "timed out after {WAIT_TIMEOUT:?} waiting until {description}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}

@@ -1,0 +1,189 @@
+//! Creates, changes and drops tables, and reads their versions.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use restow_protocol::TableHandle;
+use restow_protocol::messages::directory::{CreateTable, FindTable, ListTables, TableLocation};
+use restow_protocol::messages::table::{AlterTable, DropTable, ListPublications, ReadTableCut};
+use restow_types::{Error, Result, TableId, TableSchema, TableVersion};
+
+use crate::{Client, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
+
+const MIN_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// Creates a table, and waits until its containers are placed. Fails with `InvalidInput` if it exists.
+    pub async fn create_table(
+        &self,
+        name: &str,
+        schema: TableSchema,
+        options: TableOptions,
+    ) -> Result<Arc<TableSnapshot>> {
+        match self.submit_create_table(name, schema, options).await? {
+            (snapshot, true) => Ok(snapshot),
+            _ => Err(Error::invalid_input(format!(
+                "table {name:?} already exists; drop it or use another name"
+            ))),
+        }
+    }
+
+    /// Returns the current version of the table. An existing table keeps its own schema and options.
+    pub async fn create_table_if_missing(
+        &self,
+        name: &str,
+        schema: TableSchema,
+        options: TableOptions,
+    ) -> Result<Arc<TableSnapshot>> {
+        match self.find_table_snapshot(name).await? {
+            Some(snapshot) => Ok(snapshot),
+            None => Ok(self.submit_create_table(name, schema, options).await?.0),
+        }
+    }
+
+    /// Returns the table version that has the change.
+    pub async fn alter_table(&self, name: &str, change: SchemaChange) -> Result<TableVersion> {
+        let table = self.get_table_snapshot(name).await?.id;
+        let request = AlterTable { table, change, request_id: rand::random() };
+        self.get_table_handle(table)?.call_leader(&request, self.get_call_deadline()).await
+    }
+
+    /// Drops a table. Running queries can read it for the version retention period, after which its files are
+    /// deleted.
+    pub async fn drop_table(&self, name: &str) -> Result<()> {
+        let table = self.get_table_snapshot(name).await?.id;
+        self.get_table_handle(table)?.call_leader(&DropTable { table }, self.get_call_deadline()).await
+    }
+
+    /// Returns the names of the tables, sorted.
+    pub async fn list_tables(&self) -> Result<Vec<String>> {
+        Ok(self.call_directory(&ListTables).await?.into_iter().map(|location| location.name).collect())
+    }
+
+    /// Returns the current version of a table, with one linearizable read. Names match in any letter case.
+    ///
+    /// A container that is not placed yet has no replicas and no rows.
+    pub async fn get_table_snapshot(&self, name: &str) -> Result<Arc<TableSnapshot>> {
+        self.find_table_snapshot(name).await?.ok_or_else(|| {
+            Error::invalid_input(format!(
+                "table {name:?} does not exist; create it with CREATE TABLE or append --create"
+            ))
+        })
+    }
+
+    /// Like [`Self::get_table_snapshot`], but a missing table is `None`.
+    pub async fn find_table_snapshot(&self, name: &str) -> Result<Option<Arc<TableSnapshot>>> {
+        let cached_handle = self.shared.tables_by_name.read().get(&name.to_ascii_lowercase()).cloned();
+        if let Some(handle) = cached_handle {
+            if let Some(snapshot) = handle.read_snapshot_unless_dropped(self.get_call_deadline()).await? {
+                return Ok(Some(snapshot));
+            }
+            self.shared.tables_by_name.write().remove(&name.to_ascii_lowercase());
+        }
+        match self.call_directory(&FindTable { name: name.to_owned() }).await? {
+            Some(location) => {
+                self.cache_table(location).read_snapshot_unless_dropped(self.get_call_deadline()).await
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the version that this client last read, without a call. It may be stale, or of a dropped table.
+    pub fn get_cached_table_snapshot(&self, name: &str) -> Option<Arc<TableSnapshot>> {
+        self.shared.tables_by_name.read().get(&name.to_ascii_lowercase())?.get_cached_snapshot()
+    }
+
+    /// Returns the current version of a table that this client has read before, even if its name was reused.
+    pub async fn refresh_table_snapshot(&self, table: TableId) -> Result<Arc<TableSnapshot>> {
+        self.get_table_handle(table)?.read_snapshot(self.get_call_deadline()).await
+    }
+
+    /// Returns a current version in which every container has replicas. A container has none for a few
+    /// milliseconds after its predecessor is sealed.
+    pub async fn wait_for_placement(&self, table: TableId) -> Result<Arc<TableSnapshot>> {
+        let deadline = self.get_call_deadline();
+        let mut poll_interval = MIN_PLACEMENT_POLL_INTERVAL;
+        loop {
+            let snapshot = self.refresh_table_snapshot(table).await?;
+            let Some(unplaced) = snapshot.containers.iter().find(|entry| entry.replicas.is_empty()) else {
+                return Ok(snapshot);
+            };
+            if Instant::now() + poll_interval >= deadline {
+                let key = snapshot.get_container_key(unplaced.definition.id);
+                return Err(Error::unavailable(format!(
+                    "timed out waiting for the directory to place {key}"
+                )));
+            }
+            tokio::time::sleep(poll_interval).await;
+            poll_interval = (poll_interval * 2).min(MAX_PLACEMENT_POLL_INTERVAL);
+        }
+    }
+
+    /// Describes `version`, and returns it with a snapshot that is at least as new and so holds its rows. A
+    /// future version is `InvalidInput`.
+    pub async fn get_table_cut(
+        &self,
+        name: &str,
+        version: TableVersion,
+    ) -> Result<(Arc<TableSnapshot>, TableCut)> {
+        let mut snapshot = self.get_table_snapshot(name).await?;
+        let handle = self.get_table_handle(snapshot.id)?;
+        let cut = handle
+            .call_leader(&ReadTableCut { table: snapshot.id, version }, self.get_call_deadline())
+            .await?;
+        let cut = cut.ok_or_else(|| handle.create_dropped_error())?;
+        if snapshot.version < version {
+            snapshot = handle.read_snapshot(self.get_call_deadline()).await?;
+        }
+        Ok((snapshot, cut))
+    }
+
+    /// Lists the latest `limit` published container versions, oldest first.
+    pub async fn list_publications(&self, table: TableId, limit: usize) -> Result<Vec<PublishedVersion>> {
+        let handle = self.get_table_handle(table)?;
+        let publications =
+            handle.call_leader(&ListPublications { table, limit }, self.get_call_deadline()).await?;
+        publications.ok_or_else(|| handle.create_dropped_error())
+    }
+
+    /// Returns the table and whether this call created it.
+    async fn submit_create_table(
+        &self,
+        name: &str,
+        schema: TableSchema,
+        options: TableOptions,
+    ) -> Result<(Arc<TableSnapshot>, bool)> {
+        let request = CreateTable { name: name.to_owned(), schema, options, request_id: rand::random() };
+        loop {
+            let response = self.call_directory(&request).await?;
+            let table = response.location.id;
+            let handle = self.cache_table(response.location);
+            if response.is_created
+                || handle.read_snapshot_unless_dropped(self.get_call_deadline()).await?.is_some()
+            {
+                return Ok((self.wait_for_placement(table).await?, response.is_created));
+            }
+            // The name belongs to a table whose drop was interrupted. Repeating the drop releases it.
+            handle.call_leader(&DropTable { table }, self.get_call_deadline()).await?;
+        }
+    }
+
+    fn cache_table(&self, location: TableLocation) -> Arc<TableHandle> {
+        let name = location.name.to_ascii_lowercase();
+        let mut tables_by_id = self.shared.tables_by_id.write();
+        let handle = tables_by_id
+            .entry(location.id)
+            .or_insert_with(|| TableHandle::new(Arc::clone(&self.shared.pool), location));
+        self.shared.tables_by_name.write().insert(name, Arc::clone(handle));
+        Arc::clone(handle)
+    }
+
+    fn get_table_handle(&self, table: TableId) -> Result<Arc<TableHandle>> {
+        self.shared.tables_by_id.read().get(&table).cloned().ok_or_else(|| {
+            Error::invalid_input(format!(
+                "this client has not read table {table}; get its snapshot by name first"
+            ))
+        })
+    }
+}

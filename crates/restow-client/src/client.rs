@@ -1,0 +1,82 @@
+//! The client's connections, caches and deadline.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::RwLock;
+use restow_protocol::{ClusterFile, ConnectionPool, Credentials, NodeEntry, Request, TableHandle};
+use restow_types::{Error, GroupId, NodeId, Result, TableId};
+
+/// Without a deadline, one call to a leader is retried for this long.
+const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A handle to one cluster. Clones share connections and caches.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<SharedState>,
+    deadline: Option<Instant>,
+}
+
+pub(crate) struct SharedState {
+    pub pool: Arc<ConnectionPool>,
+    pub nodes: Vec<NodeEntry>,
+    directory_replicas: Vec<NodeId>,
+    /// By lowercase name. An entry is checked by each read of the table's log, which reports a drop.
+    pub tables_by_name: RwLock<HashMap<String, Arc<TableHandle>>>,
+    pub tables_by_id: RwLock<HashMap<TableId, Arc<TableHandle>>>,
+}
+
+impl Client {
+    /// Reads `cluster_file`. Connections open on first use, on the current tokio runtime.
+    pub async fn connect(cluster_file: impl AsRef<Path>) -> Result<Self> {
+        Ok(Self::new(ClusterFile::read(cluster_file.as_ref())?))
+    }
+
+    /// Must be called within a tokio runtime.
+    pub fn new(cluster: ClusterFile) -> Self {
+        let directory_replicas = cluster.get_directory_replicas();
+        let shared = SharedState {
+            pool: Arc::new(ConnectionPool::new(Credentials::Client { token: cluster.token }, &cluster.nodes)),
+            nodes: cluster.nodes,
+            directory_replicas,
+            tables_by_name: RwLock::default(),
+            tables_by_id: RwLock::default(),
+        };
+        Self { shared: Arc::new(shared), deadline: None }
+    }
+
+    /// Returns a clone whose operations fail once `timeout` has passed, counted from now.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { shared: Arc::clone(&self.shared), deadline: Instant::now().checked_add(timeout) }
+    }
+
+    /// Returns the deadline set by [`Self::with_timeout`].
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    /// Returns when to stop retrying a step that starts now: at the deadline, or else in 30 seconds. Without a
+    /// deadline, an operation that makes progress can thus take any time.
+    pub fn get_call_deadline(&self) -> Instant {
+        self.deadline.unwrap_or_else(|| Instant::now() + DEFAULT_CALL_TIMEOUT)
+    }
+
+    /// Runs an operation that submits no commit, and fails it with `Unavailable` at the deadline.
+    pub async fn run_until_deadline<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let Some(deadline) = self.deadline else { return operation.await };
+        let result = tokio::time::timeout_at(deadline.into(), operation).await;
+        result.map_err(|_| Error::unavailable("timed out; retry with a longer timeout"))?
+    }
+
+    /// Returns the connections, for calls below the level of this API.
+    pub fn get_pool(&self) -> &Arc<ConnectionPool> {
+        &self.shared.pool
+    }
+
+    pub(crate) async fn call_directory<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let (replicas, deadline) = (&self.shared.directory_replicas, self.get_call_deadline());
+        Ok(self.shared.pool.call_leader(GroupId::Directory, replicas, request, deadline).await?.0)
+    }
+}

@@ -1,0 +1,12 @@
+//! The Rust client of Restow. Start with [`Client::connect`].
+
+mod catalog;
+mod client;
+mod status;
+
+pub use client::Client;
+pub use restow_protocol::ClusterFile;
+pub use restow_protocol::messages::table::{PublishedVersion, SchemaChange};
+pub use restow_state::table::{ContainerEntry, TableCut, TableOptions, TableSnapshot};
+pub use restow_types::{Error, ErrorKind, Result};
+pub use status::NodeReport;

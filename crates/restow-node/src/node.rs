@@ -1,0 +1,66 @@
+//! What the services of one node share.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::RwLock;
+use restow_consensus::{Consensus, ConsensusError, Group};
+use restow_protocol::messages::table::Publish;
+use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, TableHandle};
+use restow_state::table::Publication;
+use restow_types::{ContainerKey, Error, NodeId, Result, TableId, TableVersion};
+
+pub struct Node {
+    pub id: NodeId,
+    pub config: ClusterConfig,
+    /// Authenticated as this node. It reaches this node too.
+    pub pool: Arc<ConnectionPool>,
+    pub consensus: Consensus,
+    /// The existing directory for container files.
+    pub container_directory: PathBuf,
+    /// The tables of which this node holds a replica of the log or of a container.
+    pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,
+}
+
+impl Node {
+    /// Returns the reader of a table's schema and containers. It exists before any replica of the table opens.
+    pub fn get_table(&self, table: TableId) -> Result<Arc<TableHandle>> {
+        let handle = self.tables.read().get(&table).cloned();
+        handle.ok_or_else(|| Error::unavailable(format!("node {} has no replica of table {table}", self.id)))
+    }
+
+    /// Publishes a committed version, and returns the first table version that includes it.
+    ///
+    /// It is idempotent, also for a version older than the published one. A published seal makes the table
+    /// log open the successor. Fails with `InvalidInput` if the table has been dropped.
+    pub async fn publish(
+        &self,
+        key: ContainerKey,
+        publication: Publication,
+        deadline: Instant,
+    ) -> Result<TableVersion> {
+        let request = Publish { table: key.table, container: key.container, publication };
+        self.get_table(key.table)?.call_leader(&request, deadline).await
+    }
+}
+
+/// Redirects the caller unless this replica leads. A caller that finds no leader keeps asking the followers,
+/// so waking the group here is what replaces the dead leader of an idle group.
+pub fn check_leadership<O: Send + 'static>(group: &Group<O>) -> Result<(), HandlerError> {
+    let status = group.get_status();
+    if status.role == restow_consensus::Role::Leader {
+        return Ok(());
+    }
+    group.wake();
+    Err(HandlerError::NotLeader { leader: status.leader })
+}
+
+/// Keeps the redirect that `Error::from` would lose.
+pub fn convert_consensus_error(error: ConsensusError) -> HandlerError {
+    match error {
+        ConsensusError::NotLeader { leader_hint } => HandlerError::NotLeader { leader: leader_hint },
+        error => HandlerError::Failed(error.into()),
+    }
+}

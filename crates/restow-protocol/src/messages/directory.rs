@@ -1,0 +1,136 @@
+//! Requests to the directory. All but [`WatchAssignments`] go to its leader.
+
+use restow_state::directory::{NodeInfo, ReplicaPlacement, TableEntry};
+use restow_state::table::TableOptions;
+use restow_types::{ContainerId, NodeId, TableId, TableSchema};
+use serde::{Deserialize, Serialize};
+
+use crate::Request;
+
+/// Where the log of a table is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableLocation {
+    pub id: TableId,
+    pub name: String,
+    pub replicas: Vec<NodeId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CreateTable {
+    pub name: String,
+    pub schema: TableSchema,
+    pub options: TableOptions,
+    /// Random, and the same in each retry.
+    pub request_id: u128,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CreateTableResponse {
+    pub location: TableLocation,
+    /// `false` if another request had created a table of this name.
+    pub is_created: bool,
+}
+
+impl Request for CreateTable {
+    const METHOD: &'static str = "directory.create_table";
+    const IS_READ_ONLY: bool = false;
+    type Response = CreateTableResponse;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindTable {
+    pub name: String,
+}
+
+impl Request for FindTable {
+    const METHOD: &'static str = "directory.find_table";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableLocation>;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListTables;
+
+impl Request for ListTables {
+    const METHOD: &'static str = "directory.list_tables";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<TableLocation>;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RegisterNode {
+    pub info: NodeInfo,
+    pub boot_nonce: u64,
+}
+
+impl Request for RegisterNode {
+    const METHOD: &'static str = "directory.register_node";
+    const IS_READ_ONLY: bool = false;
+    const IS_NODE_ONLY: bool = true;
+    /// The number of groups assigned to the node so far.
+    type Response = usize;
+}
+
+/// Chooses the replicas of containers that have none. Returns the replicas of each container, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PlaceContainers {
+    pub table: TableId,
+    pub containers: Vec<ContainerId>,
+}
+
+impl Request for PlaceContainers {
+    const METHOD: &'static str = "directory.place_containers";
+    const IS_READ_ONLY: bool = false;
+    const IS_NODE_ONLY: bool = true;
+    type Response = Vec<Vec<NodeId>>;
+}
+
+/// Releases the name of a table whose log has committed its drop.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReleaseTable {
+    pub table: TableId,
+}
+
+impl Request for ReleaseTable {
+    const METHOD: &'static str = "directory.release_table";
+    const IS_READ_ONLY: bool = false;
+    const IS_NODE_ONLY: bool = true;
+    type Response = ();
+}
+
+/// How much a node has read of two append-only lists: its assigned groups, and the dropped tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AssignmentCursor {
+    pub group_count: usize,
+    pub dropped_table_count: usize,
+}
+
+/// Waits a few seconds for entries after `cursor`. Any replica answers, since a stale one only answers late.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WatchAssignments {
+    pub node: NodeId,
+    pub cursor: AssignmentCursor,
+}
+
+/// A replica that a node must hold.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    pub table: TableEntry,
+    pub table_log_replicas: Vec<NodeId>,
+    /// `None` for the table's log.
+    pub container: Option<ContainerId>,
+    pub placement: Vec<ReplicaPlacement>,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct AssignmentPage {
+    pub assignments: Vec<Assignment>,
+    pub dropped_tables: Vec<TableId>,
+}
+
+impl Request for WatchAssignments {
+    const METHOD: &'static str = "directory.watch_assignments";
+    const IS_READ_ONLY: bool = true;
+    const IS_NODE_ONLY: bool = true;
+    type Response = AssignmentPage;
+}

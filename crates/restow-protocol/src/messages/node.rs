@@ -1,0 +1,49 @@
+//! Requests about one node.
+
+use restow_types::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::Request;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ping;
+
+impl Request for Ping {
+    const METHOD: &'static str = "node.ping";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetNodeStatus;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub pid: u32,
+    pub uptime_seconds: u64,
+    /// Whether the node has registered this boot and has read the replicas that were assigned to it before.
+    pub is_registered: bool,
+    pub replicas: Vec<ReplicaStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub is_leader: bool,
+    pub term: u64,
+    /// Why the replica is not open, does not vote or accepts no writes.
+    pub problem: Option<String>,
+}
+
+impl NodeStatus {
+    /// Returns whether each of the node's replicas can take part in elections and commits.
+    pub fn is_ready(&self) -> bool {
+        self.is_registered && self.replicas.iter().all(|replica| replica.problem.is_none())
+    }
+}
+
+impl Request for GetNodeStatus {
+    const METHOD: &'static str = "node.get_status";
+    const IS_READ_ONLY: bool = true;
+    type Response = NodeStatus;
+}

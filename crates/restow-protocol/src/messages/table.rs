@@ -1,0 +1,108 @@
+//! Requests to the leader of a table log. Reads are linearizable, and return `None` for a dropped table.
+
+use restow_state::table::{ContainerPosition, Publication, TableCut, TableDelta, TableSnapshot};
+use restow_types::{ColumnId, ColumnType, ContainerId, TableId, TableVersion};
+use serde::{Deserialize, Serialize};
+
+use crate::Request;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTable {
+    pub table: TableId,
+    /// The version that the caller holds. With one, the response is a delta.
+    pub known_version: Option<TableVersion>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum TableUpdate {
+    Snapshot(TableSnapshot),
+    Delta(TableDelta),
+}
+
+impl Request for ReadTable {
+    const METHOD: &'static str = "table.read";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableUpdate>;
+}
+
+/// Describes an earlier version. A future one is `InvalidInput`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTableCut {
+    pub table: TableId,
+    pub version: TableVersion,
+}
+
+impl Request for ReadTableCut {
+    const METHOD: &'static str = "table.read_cut";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableCut>;
+}
+
+/// Lists the latest `limit` published container versions, oldest first. The node caps `limit`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListPublications {
+    pub table: TableId,
+    pub limit: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedVersion {
+    pub table_version: TableVersion,
+    pub container: ContainerId,
+    /// The container's previous publication. One publication can cover several commits.
+    pub previous: ContainerPosition,
+    pub position: ContainerPosition,
+}
+
+impl Request for ListPublications {
+    const METHOD: &'static str = "table.list_publications";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<Vec<PublishedVersion>>;
+}
+
+/// Publishes a committed container version, and returns the first table version that includes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Publish {
+    pub table: TableId,
+    pub container: ContainerId,
+    pub publication: Publication,
+}
+
+impl Request for Publish {
+    const METHOD: &'static str = "table.publish";
+    const IS_READ_ONLY: bool = false;
+    const IS_NODE_ONLY: bool = true;
+    type Response = TableVersion;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaChange {
+    AddColumn { name: String, column_type: ColumnType },
+    RenameColumn { column: ColumnId, name: String },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AlterTable {
+    pub table: TableId,
+    pub change: SchemaChange,
+    /// Random, and the same in each retry.
+    pub request_id: u128,
+}
+
+impl Request for AlterTable {
+    const METHOD: &'static str = "table.alter";
+    const IS_READ_ONLY: bool = false;
+    type Response = TableVersion;
+}
+
+/// Commits the drop in the table's log, and releases its name.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DropTable {
+    pub table: TableId,
+}
+
+impl Request for DropTable {
+    const METHOD: &'static str = "table.drop";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+}

@@ -1,0 +1,118 @@
+//! Linearizable reads of one table's log, for clients and nodes.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use parking_lot::Mutex;
+use restow_state::table::TableSnapshot;
+use restow_types::{Error, ErrorKind, GroupId, Result};
+
+use crate::messages::directory::TableLocation;
+use crate::messages::table::{ReadTable, TableUpdate};
+use crate::{ConnectionPool, Request};
+
+type ReadFuture = BoxFuture<'static, Result<Option<Arc<TableSnapshot>>>>;
+
+/// Caches the latest snapshot of a table, and updates it with deltas.
+///
+/// One read is in flight at a time. Callers that arrive meanwhile share the next one, which is sent after
+/// they arrived and so reflects every commit acknowledged before their call (promise P3).
+pub struct TableHandle {
+    pool: Arc<ConnectionPool>,
+    location: TableLocation,
+    cached_snapshot: Mutex<Option<Arc<TableSnapshot>>>,
+    /// The read that has not been sent yet.
+    next_read: Mutex<Option<WeakShared<ReadFuture>>>,
+    /// Held while a read is in flight.
+    read_lock: tokio::sync::Mutex<()>,
+}
+
+impl TableHandle {
+    pub fn new(pool: Arc<ConnectionPool>, location: TableLocation) -> Arc<Self> {
+        Arc::new(Self {
+            pool,
+            location,
+            cached_snapshot: Mutex::default(),
+            next_read: Mutex::default(),
+            read_lock: tokio::sync::Mutex::default(),
+        })
+    }
+
+    pub fn get_location(&self) -> &TableLocation {
+        &self.location
+    }
+
+    /// Returns the result of the last read, which may be stale.
+    pub fn get_cached_snapshot(&self) -> Option<Arc<TableSnapshot>> {
+        self.cached_snapshot.lock().clone()
+    }
+
+    /// Calls the leader of the table's log; see [`ConnectionPool::call_leader`].
+    pub async fn call_leader<R: Request>(&self, request: &R, deadline: Instant) -> Result<R::Response> {
+        let group = GroupId::Table(self.location.id);
+        Ok(self.pool.call_leader(group, &self.location.replicas, request, deadline).await?.0)
+    }
+
+    /// Returns the current version. Fails with `InvalidInput` if the table has been dropped.
+    pub async fn read_snapshot(self: &Arc<Self>, deadline: Instant) -> Result<Arc<TableSnapshot>> {
+        self.read_snapshot_unless_dropped(deadline).await?.ok_or_else(|| self.create_dropped_error())
+    }
+
+    pub async fn read_snapshot_unless_dropped(
+        self: &Arc<Self>,
+        deadline: Instant,
+    ) -> Result<Option<Arc<TableSnapshot>>> {
+        loop {
+            // The shared read has the deadline of the caller that created it, which may be earlier or later.
+            match tokio::time::timeout_at(deadline.into(), self.join_next_read(deadline)).await {
+                Ok(Err(error)) if error.kind == ErrorKind::Unavailable && Instant::now() < deadline => {}
+                Ok(result) => return result,
+                Err(_) => {
+                    let name = &self.location.name;
+                    return Err(Error::unavailable(format!(
+                        "timed out reading the version of table {name:?}"
+                    )));
+                }
+            }
+        }
+    }
+
+    pub fn create_dropped_error(&self) -> Error {
+        Error::invalid_input(format!("table {:?} has been dropped", self.location.name))
+    }
+
+    fn join_next_read(self: &Arc<Self>, deadline: Instant) -> Shared<ReadFuture> {
+        let mut next_read = self.next_read.lock();
+        if let Some(read) = next_read.as_ref().and_then(WeakShared::upgrade) {
+            return read;
+        }
+        let read = Arc::clone(self).send_read(deadline).boxed().shared();
+        *next_read = read.downgrade();
+        read
+    }
+
+    async fn send_read(self: Arc<Self>, deadline: Instant) -> Result<Option<Arc<TableSnapshot>>> {
+        let _read_guard = self.read_lock.lock().await;
+        *self.next_read.lock() = None;
+        let known = self.get_cached_snapshot();
+        let request =
+            ReadTable { table: self.location.id, known_version: known.as_ref().map(|known| known.version) };
+        let snapshot = match (self.call_leader(&request, deadline).await?, known) {
+            (None, _) => return Ok(None),
+            (Some(TableUpdate::Snapshot(snapshot)), _) => Arc::new(snapshot),
+            (Some(TableUpdate::Delta(delta)), Some(mut snapshot)) => {
+                if delta.version > snapshot.version {
+                    Arc::make_mut(&mut snapshot).apply_delta(delta);
+                }
+                snapshot
+            }
+            (Some(TableUpdate::Delta(_)), None) => {
+                return Err(Error::internal("received a delta without a base version"));
+            }
+        };
+        *self.cached_snapshot.lock() = Some(Arc::clone(&snapshot));
+        Ok(Some(snapshot))
+    }
+}

@@ -1,0 +1,107 @@
+//! The files and ports of a local cluster.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener};
+use std::ops::Range;
+use std::path::Path;
+
+use restow_protocol::{ClusterConfig, NodeEntry, write_private_json_file};
+use restow_types::{Error, NodeId, Result};
+
+use super::ClusterOptions;
+
+const CONFIG_FILE_NAME: &str = "nodes.json";
+const MAX_NODE_COUNT: usize = 256;
+/// Below Linux's ephemeral ports, so that no outgoing connection takes the port of a stopped node.
+const AUTOMATIC_PORTS: Range<u16> = 10_000..32_000;
+const MAX_PORT_ATTEMPTS: usize = 10_000;
+
+/// Creates `directory` and locks it until the returned file is closed.
+pub fn lock_directory(directory: &Path) -> Result<File> {
+    let lock = std::fs::create_dir_all(directory).and_then(|()| File::create(directory.join("lock")));
+    let lock =
+        lock.map_err(|error| Error::invalid_input(format!("cannot use {}: {error}", directory.display())))?;
+    lock.try_lock().map_err(|_| {
+        Error::invalid_input(format!(
+            "a cluster is already running in {}; stop it first",
+            directory.display()
+        ))
+    })?;
+    Ok(lock)
+}
+
+/// Writes the nodes' configuration file, keeping the identity and the ports of an existing one. Returns the
+/// configuration with each node's data directory and command.
+pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions) -> Result<ClusterConfig> {
+    let node_count = options.node_count;
+    if !(1..=MAX_NODE_COUNT).contains(&node_count) {
+        return Err(Error::invalid_input(format!(
+            "--nodes is {node_count}; it must be from 1 to {MAX_NODE_COUNT}"
+        )));
+    }
+    let path = directory.join(CONFIG_FILE_NAME);
+    let is_new = !path.exists();
+    let mut config = if is_new {
+        let create_entry =
+            |id| NodeEntry { id: NodeId(id), name: format!("node{id}"), ..NodeEntry::default() };
+        ClusterConfig::generate((1..=node_count as u32).map(create_entry).collect())
+    } else {
+        ClusterConfig::read(&path)?
+    };
+    let nodes = &mut config.cluster.nodes;
+    if nodes.len() != node_count {
+        return Err(Error::invalid_input(format!(
+            "--nodes is {node_count}, but {} holds a cluster of {1} nodes; pass --nodes {1}",
+            directory.display(),
+            nodes.len()
+        )));
+    }
+    if is_new || options.base_port.is_some() {
+        for (node, port) in nodes.iter_mut().zip(choose_ports(options.base_port, node_count)?) {
+            node.address = format!("{}:{port}", Ipv4Addr::LOCALHOST);
+        }
+    }
+    config.version_retention = options.version_retention.unwrap_or(ClusterConfig::DEFAULT_VERSION_RETENTION);
+    config.no_merge = options.no_merge;
+    write_private_json_file(&path, &config)?;
+
+    let (binary, path) = (convert_path(binary)?, convert_path(&path)?);
+    for node in &mut config.cluster.nodes {
+        let data_directory = directory.join(&node.name);
+        let command = [
+            binary,
+            "node",
+            "--config",
+            path,
+            "--name",
+            &node.name,
+            "--data-dir",
+            convert_path(&data_directory)?,
+        ];
+        node.command = command.map(str::to_owned).into();
+        node.data_dir = Some(data_directory);
+    }
+    Ok(config)
+}
+
+fn convert_path(path: &Path) -> Result<&str> {
+    path.to_str().ok_or_else(|| Error::invalid_input(format!("the path {} is not UTF-8", path.display())))
+}
+
+fn choose_ports(base_port: Option<u16>, count: usize) -> Result<Vec<u16>> {
+    let ports: Vec<_> = match base_port {
+        Some(0) => return Err(Error::invalid_input("--base-port is 0; omit it to use free ports")),
+        Some(base_port) => (base_port..=u16::MAX).take(count).collect(),
+        None => {
+            // Each listener stays open until all are chosen, so that the ports are distinct.
+            let candidates = (0..MAX_PORT_ATTEMPTS).map(|_| rand::random_range(AUTOMATIC_PORTS));
+            let bind = |port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?));
+            let listeners: Vec<_> = candidates.filter_map(bind).take(count).collect();
+            listeners.into_iter().map(|(port, _)| port).collect()
+        }
+    };
+    if ports.len() < count {
+        return Err(Error::invalid_input(format!("cannot find {count} ports; pass another --base-port")));
+    }
+    Ok(ports)
+}

@@ -1,0 +1,251 @@
+//! A cluster of node processes on loopback. `restow cluster up`, the tests and the benchmarks all use it.
+
+mod layout;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::time::{Duration, Instant};
+
+use restow_client::{Client, NodeReport};
+use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
+use restow_types::{Error, GroupId, Result};
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+
+const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const LOG_TAIL_LINE_COUNT: usize = 20;
+
+#[derive(Clone, Debug)]
+pub struct ClusterOptions {
+    pub node_count: usize,
+    /// Created if missing, and reopened if it holds a cluster. `None` is a temporary directory under `TMPDIR`,
+    /// which is deleted on drop.
+    pub directory: Option<PathBuf>,
+    /// The port of the first node. `None` keeps an existing cluster's ports, and gives a new one free ports.
+    pub base_port: Option<u16>,
+    pub version_retention: Option<Duration>,
+    pub no_merge: bool,
+}
+
+impl Default for ClusterOptions {
+    fn default() -> Self {
+        Self { node_count: 3, directory: None, base_port: None, version_retention: None, no_merge: false }
+    }
+}
+
+/// Nodes are addressed by their index in the cluster file, from 0. They are killed on drop, and exit by
+/// themselves if this process dies.
+pub struct ProcessCluster {
+    binary: PathBuf,
+    directory: PathBuf,
+    cluster: ClusterFile,
+    /// `None` for a node that is known to have exited.
+    processes: Vec<Option<Child>>,
+    _directory_lock: File,
+    _temporary_directory: Option<TempDir>,
+}
+
+impl ProcessCluster {
+    /// Starts the nodes with the `restow` executable `binary`, and writes `cluster.json` once all are ready.
+    pub async fn start(binary: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
+        let mut temporary_directory = None;
+        let directory = match &options.directory {
+            Some(directory) => directory.as_path(),
+            None => {
+                temporary_directory.insert(TempDir::with_prefix("restow-").map_err(Error::internal)?).path()
+            }
+        };
+        let directory = std::path::absolute(directory).map_err(Error::invalid_input)?;
+        let binary = std::path::absolute(binary).map_err(Error::invalid_input)?;
+        let directory_lock = layout::lock_directory(&directory)?;
+        let config = layout::prepare_config(&binary, &directory, &options)?;
+        let mut cluster = Self {
+            binary,
+            directory,
+            processes: config.cluster.nodes.iter().map(|_| None).collect(),
+            cluster: config.cluster,
+            _directory_lock: directory_lock,
+            _temporary_directory: temporary_directory,
+        };
+        // Scripts wait for this file, so the one of an earlier run must not be there.
+        let _ = std::fs::remove_file(cluster.get_cluster_file());
+        cluster.restart_stopped_nodes().await?;
+        Ok(cluster)
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn get_cluster_file(&self) -> PathBuf {
+        self.directory.join("cluster.json")
+    }
+
+    /// The node at index `i` has id `i + 1`.
+    pub fn get_nodes(&self) -> &[NodeEntry] {
+        &self.cluster.nodes
+    }
+
+    pub fn get_data_directory(&self, index: usize) -> PathBuf {
+        self.directory.join(&self.cluster.nodes[index].name)
+    }
+
+    pub fn get_log_file(&self, index: usize) -> PathBuf {
+        self.get_data_directory(index).with_extension("log")
+    }
+
+    /// Returns a new client with its own connections and caches.
+    pub fn create_client(&self) -> Client {
+        Client::new(self.cluster.clone())
+    }
+
+    /// Returns a `restow` command that uses this cluster.
+    pub fn create_command(&self) -> Command {
+        let mut command = Command::new(&self.binary);
+        command.env("RESTOW_CLUSTER", self.get_cluster_file());
+        command
+    }
+
+    /// Sends SIGKILL, and waits for the process to exit.
+    pub fn kill_node(&mut self, index: usize) {
+        if let Some(mut process) = self.processes[index].take() {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+
+    pub fn kill_all_nodes(&mut self) {
+        for process in self.processes.iter_mut().flatten() {
+            let _ = process.kill();
+        }
+        (0..self.processes.len()).for_each(|index| self.kill_node(index));
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause_node(&self, index: usize) -> Result<()> {
+        self.send_signal(index, Signal::STOP)
+    }
+
+    pub fn resume_node(&self, index: usize) -> Result<()> {
+        self.send_signal(index, Signal::CONT)
+    }
+
+    /// Kills the node and deletes its data directory.
+    pub fn wipe_node(&mut self, index: usize) -> Result<()> {
+        self.kill_node(index);
+        std::fs::remove_dir_all(self.get_data_directory(index)).map_err(Error::internal)
+    }
+
+    /// Kills the node if it runs, and starts it without waiting for it to be ready.
+    pub fn spawn_node(&mut self, index: usize) -> Result<()> {
+        self.kill_node(index);
+        let log = File::options().create(true).append(true).open(self.get_log_file(index));
+        let node = &mut self.cluster.nodes[index];
+        let mut command = Command::new(&self.binary);
+        command
+            .args(&node.command[1..])
+            .arg("--exit-on-stdin-close")
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null());
+        let process = log.and_then(|log| command.stderr(log).spawn());
+        let process =
+            process.map_err(|error| Error::internal(format!("cannot start {}: {error}", node.name)))?;
+        node.pid = Some(process.id());
+        self.processes[index] = Some(process);
+        Ok(())
+    }
+
+    /// Starts every node that is not running, waits until all are ready, and updates `cluster.json`.
+    pub async fn restart_stopped_nodes(&mut self) -> Result<()> {
+        for index in 0..self.processes.len() {
+            if self.processes[index].is_none() {
+                self.spawn_node(index)?;
+            }
+        }
+        self.wait_until_ready().await?;
+        write_private_json_file(&self.get_cluster_file(), &self.cluster)
+    }
+
+    /// Waits until every replica on every running node can vote, so that any one node may fail.
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
+        let client = self.create_client();
+        let deadline = Instant::now() + READINESS_TIMEOUT;
+        loop {
+            if let Some(&(index, status)) = self.reap_exited_nodes().first() {
+                let message = format!(
+                    "{} stopped ({status}):\n{}",
+                    self.cluster.nodes[index].name,
+                    self.read_log_tail(index)
+                );
+                return Err(Error::unavailable(message));
+            }
+            let reports = client.get_status().await;
+            let is_ready = |report: &NodeReport, process: &Child| {
+                report.status.as_ref().is_ok_and(|status| status.is_ready() && status.pid == process.id())
+            };
+            let mut running = reports
+                .iter()
+                .zip(&self.processes)
+                .filter_map(|(report, process)| Some((report, process.as_ref()?)));
+            let Some((report, _)) = running.find(|(report, process)| !is_ready(report, process)) else {
+                return Ok(());
+            };
+            if Instant::now() >= deadline {
+                let NodeReport { node, status } = report;
+                return Err(Error::unavailable(format!(
+                    "{} is not ready after {READINESS_TIMEOUT:?}: {status:?}",
+                    node.name
+                )));
+            }
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the index of the running node that leads `group` in the highest term.
+    pub async fn find_leader(&self, group: GroupId) -> Option<usize> {
+        let reports = self.create_client().get_status().await;
+        let leaders = reports.into_iter().enumerate().filter_map(|(index, report)| {
+            let mut replicas = report.status.ok()?.replicas.into_iter();
+            Some((replicas.find(|replica| replica.group == group && replica.is_leader)?.term, index))
+        });
+        leaders.max().map(|(_, index)| index)
+    }
+
+    /// Returns the nodes that have exited since the last call, other than by [`Self::kill_node`].
+    pub fn reap_exited_nodes(&mut self) -> Vec<(usize, ExitStatus)> {
+        let mut exits = Vec::new();
+        for (index, slot) in self.processes.iter_mut().enumerate() {
+            if let Some(status) = slot.as_mut().and_then(|process| process.try_wait().ok()?) {
+                exits.push((index, status));
+                *slot = None;
+            }
+        }
+        exits
+    }
+
+    fn read_log_tail(&self, index: usize) -> String {
+        let log = std::fs::read_to_string(self.get_log_file(index)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+    }
+
+    fn send_signal(&self, index: usize, signal: Signal) -> Result<()> {
+        let process = self.processes[index].as_ref();
+        let process = process
+            .ok_or_else(|| Error::invalid_input(format!("the node at index {index} is not running")))?;
+        kill_process(Pid::from_child(process), signal).map_err(Error::internal)
+    }
+}
+
+impl Drop for ProcessCluster {
+    fn drop(&mut self) {
+        self.kill_all_nodes();
+        if std::thread::panicking() {
+            for (index, node) in self.cluster.nodes.iter().enumerate() {
+                eprintln!("--- the end of the log of {}\n{}", node.name, self.read_log_tail(index));
+            }
+        }
+    }
+}
