@@ -8,6 +8,7 @@ mod cache;
 mod container_file;
 mod data_block;
 mod envelope;
+pub mod quad_tree;
 mod source;
 
 pub use api::*;

@@ -1,0 +1,33 @@
+//! Plans, executes and verifies reorganizations of one container.
+//!
+//! A [`Plan`] names its blocks before any row is read, so that they can be reserved first. Executing it
+//! reads through a [`BlockStore`] and writes to a [`BlockSink`]. The node that receives the result calls
+//! [`verify_reorganization`]. Everything here is synchronous.
+
+mod execute;
+mod plan;
+mod tree;
+mod verify;
+
+use restow_format::{BlockStore, DataBlockReader};
+use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
+
+pub use execute::{BlockSink, RewriteOptions};
+pub use plan::{BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_merge, plan_reorganization};
+pub use tree::{QuadTree, read_quad_trees};
+pub use verify::{UploadedBlock, verify_appended_block, verify_reorganization};
+
+/// One container at the base version of a reorganization.
+#[derive(Clone, Copy)]
+pub struct ContainerView<'a> {
+    /// Has every column that a block of `manifest` stores.
+    pub schema: &'a TableSchema,
+    pub manifest: &'a Manifest,
+    pub store: &'a dyn BlockStore,
+}
+
+impl ContainerView<'_> {
+    fn open_data_block(&self, block: &BlockDescriptor) -> Result<DataBlockReader> {
+        DataBlockReader::open(self.store.open_block(block)?, &block.fingerprint)
+    }
+}

@@ -1,0 +1,70 @@
+//! Plans that add and drop secondary and covering indexes.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use restow_types::{BlockDescriptor, Error, IndexBlockInfo, IndexDefinition, Manifest, Result, TableSchema};
+
+use super::{Plan, check_distinct_columns, collect_ids, sort_by_arrival};
+
+pub(super) fn validate_definition(schema: &TableSchema, definition: &IndexDefinition) -> Result<()> {
+    match definition {
+        IndexDefinition::Secondary { key } => check_distinct_columns(schema, &[*key]),
+        IndexDefinition::Covering { key, included } => {
+            check_distinct_columns(schema, &[&[*key], &included[..]].concat())
+        }
+        IndexDefinition::QuadTree { .. } => {
+            Err(Error::invalid_input("a quad-tree is created by a split, and removed by a recluster"))
+        }
+    }
+}
+
+/// Indexes the `selected` blocks that lack the index.
+///
+/// Also replaces each block of the index whose covered blocks have mostly been rewritten, since lookups
+/// read its dead entries in vain.
+pub(super) fn plan_addition(
+    manifest: &Manifest,
+    definition: &IndexDefinition,
+    mut selected: Vec<Arc<BlockDescriptor>>,
+) -> Option<Plan> {
+    let mut unindexed_ids = collect_ids(&selected);
+    let selected_ids = unindexed_ids.clone();
+    let mut plan = Plan { index_definitions: vec![definition.clone()], ..Plan::default() };
+    for (block, index) in manifest.iter_index_blocks().filter(|(_, index)| index.definition == *definition) {
+        let live_ids = find_live_covered_blocks(manifest, index);
+        if live_ids.len() * 2 < index.covered_blocks.len() && live_ids.is_subset(&selected_ids) {
+            plan.removed_indexes.push(block.id);
+            plan.touched_blocks.extend(live_ids);
+        } else {
+            live_ids.iter().for_each(|id| _ = unindexed_ids.remove(id));
+        }
+    }
+    selected.retain(|block| unindexed_ids.contains(&block.id));
+    sort_by_arrival(&mut selected);
+    plan.indexed_blocks = selected;
+    plan.touched_blocks.extend(unindexed_ids);
+    (!plan.touched_blocks.is_empty()).then_some(plan)
+}
+
+/// Removes the blocks of the index that cover any `selected` block.
+pub(super) fn plan_removal(
+    manifest: &Manifest,
+    definition: &IndexDefinition,
+    selected: &[Arc<BlockDescriptor>],
+) -> Option<Plan> {
+    let selected_ids = collect_ids(selected);
+    let mut plan = Plan::default();
+    for (block, index) in manifest.iter_index_blocks().filter(|(_, index)| index.definition == *definition) {
+        let live_ids = find_live_covered_blocks(manifest, index);
+        if !live_ids.is_disjoint(&selected_ids) {
+            plan.removed_indexes.push(block.id);
+            plan.touched_blocks.extend(live_ids);
+        }
+    }
+    (!plan.removed_indexes.is_empty()).then_some(plan)
+}
+
+fn find_live_covered_blocks(manifest: &Manifest, index: &IndexBlockInfo) -> BTreeSet<restow_types::BlockId> {
+    index.covered_blocks.iter().copied().filter(|id| manifest.find_block(*id).is_some()).collect()
+}

@@ -1,0 +1,194 @@
+//! The node's verification of uploaded blocks (invariant I5).
+//!
+//! Memory is bounded by one block and one decoded zone, plus what one index block's validator needs.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use restow_format::quad_tree::validate_quad_tree_block;
+use restow_format::{
+    BlockKind, BlockOrigin, BlockSource, DataBlockReader, EncodedBlock, MAX_BLOCK_BYTES, RowDigest,
+    RowHasher, validate_data_block,
+};
+use restow_types::{
+    BlockContent, BlockDescriptor, BlockFingerprint, BlockId, Error, IndexBlockInfo, IndexDefinition, Result,
+    TableSchema,
+};
+
+use crate::ContainerView;
+
+/// A staged block. Only `id` and `fingerprint`, which the node computed, are trusted.
+#[derive(Clone)]
+pub struct UploadedBlock {
+    pub id: BlockId,
+    pub fingerprint: BlockFingerprint,
+    pub source: Arc<dyn BlockSource>,
+    /// Empty for a data block. An index block covers live data blocks and data blocks of its own upload.
+    pub covered_blocks: Vec<BlockId>,
+}
+
+impl UploadedBlock {
+    fn read_block(&self) -> Result<EncodedBlock> {
+        let range = 0..self.fingerprint.length.min(MAX_BLOCK_BYTES as u64);
+        let bytes = self.source.read_ranges(&[range])?.pop().unwrap_or_default();
+        (EncodedBlock::from_bytes(bytes).ok().filter(|block| block.fingerprint == self.fingerprint))
+            .ok_or_else(|| Error::corruption("the staged bytes differ from the uploaded bytes"))
+    }
+
+    fn create_descriptor(&self, content: BlockContent) -> BlockDescriptor {
+        BlockDescriptor { id: self.id, fingerprint: self.fingerprint, content }
+    }
+
+    fn add_context(&self, error: Error) -> Error {
+        error.with_context(format_args!("uploaded block {}", self.id))
+    }
+}
+
+/// Checks one data block of an append, and derives its descriptor.
+pub fn verify_appended_block(schema: &TableSchema, block: &UploadedBlock) -> Result<BlockDescriptor> {
+    if !block.covered_blocks.is_empty() {
+        return Err(block.add_context(Error::invalid_input("an append takes only data blocks")));
+    }
+    let info = (block.read_block())
+        .and_then(|encoded| validate_data_block(&encoded, schema, BlockOrigin::Append, |_| Ok(())))
+        .map_err(|error| block.add_context(error))?;
+    Ok(block.create_descriptor(BlockContent::Data(info)))
+}
+
+/// Checks that replacing `removed` with `added` changes no answer, and derives the descriptors of `added`.
+///
+/// Conflicts with commits after the version of `view` are left to the state machine (invariant I4).
+pub fn verify_reorganization(
+    view: &ContainerView,
+    removed: &[BlockId],
+    added: &[UploadedBlock],
+) -> Result<Vec<BlockDescriptor>> {
+    let verifier = Verifier::new(view, removed, added)?;
+    let mut descriptors = verifier.verify_data_blocks()?;
+    let mut coverage = BTreeSet::new();
+    for block in verifier.added.values().filter(|block| !block.covered_blocks.is_empty()) {
+        let definition = verifier.verify_index_block(block).map_err(|error| block.add_context(error))?;
+        // A quad-tree block is small whatever it covers, so without this limit a small upload could make
+        // the node read a whole container thousands of times.
+        let family = (!matches!(definition, IndexDefinition::QuadTree { .. })).then(|| definition.clone());
+        if let Some(id) = block.covered_blocks.iter().find(|id| !coverage.insert((family.clone(), **id))) {
+            return Err(Error::invalid_input(format!("two added blocks of one index cover block {id}")));
+        }
+        let info = IndexBlockInfo { definition, covered_blocks: block.covered_blocks.clone() };
+        descriptors.push(block.create_descriptor(BlockContent::Index(info)));
+    }
+    descriptors.sort_unstable_by_key(|descriptor| descriptor.id);
+    Ok(descriptors)
+}
+
+struct Verifier<'a> {
+    view: &'a ContainerView<'a>,
+    removed: BTreeMap<BlockId, &'a BlockDescriptor>,
+    added: BTreeMap<BlockId, &'a UploadedBlock>,
+    /// Has a fresh key, so a refusal tells the client nothing about the next verification.
+    hasher: RowHasher,
+}
+
+impl<'a> Verifier<'a> {
+    fn new(view: &'a ContainerView<'a>, removed: &[BlockId], added: &'a [UploadedBlock]) -> Result<Self> {
+        if removed.is_empty() && added.is_empty() {
+            return Err(Error::invalid_input("the reorganization neither removes nor adds a block"));
+        }
+        let hasher = RowHasher::new(rand::random());
+        let mut verifier = Self { view, removed: BTreeMap::new(), added: BTreeMap::new(), hasher };
+        for &id in removed {
+            if verifier.removed.insert(id, verifier.find_live_block(id)?).is_some() {
+                return Err(Error::invalid_input(format!("removed_blocks lists block {id} twice")));
+            }
+        }
+        for block in added {
+            if view.manifest.find_block(block.id).is_some()
+                || verifier.added.insert(block.id, block).is_some()
+            {
+                return Err(Error::invalid_input(format!("the added block id {} is repeated", block.id)));
+            }
+        }
+        Ok(verifier)
+    }
+
+    fn find_live_block(&self, id: BlockId) -> Result<&'a BlockDescriptor> {
+        let manifest = self.view.manifest;
+        manifest.find_block(id).map(Arc::as_ref).ok_or_else(|| {
+            Error::conflict(format!(
+                "conflict: block {id} is not live at the base version, container version {}; drop this plan",
+                manifest.version
+            ))
+        })
+    }
+
+    fn verify_data_blocks(&self) -> Result<Vec<BlockDescriptor>> {
+        let removed_data = || self.removed.values().filter_map(|block| Some((block, block.as_data()?)));
+        let removed_row_count: u64 = removed_data().map(|(_, data)| data.statistics.row_count).sum();
+        let describe_row_counts = |added: String| {
+            Error::invalid_input(format!(
+                "the removed blocks hold {removed_row_count} rows, but the added blocks hold {added}"
+            ))
+        };
+
+        let mut added_digest = RowDigest::default();
+        let mut descriptors = Vec::new();
+        for block in self.added.values().filter(|block| block.covered_blocks.is_empty()) {
+            let validate_block = |encoded| {
+                validate_data_block(&encoded, self.view.schema, BlockOrigin::Rewrite, |zone| {
+                    added_digest += self.hasher.digest_zone(zone, 0)?;
+                    if added_digest.row_count > removed_row_count {
+                        return Err(describe_row_counts(format!("at least {}", added_digest.row_count)));
+                    }
+                    Ok(())
+                })
+            };
+            let info =
+                block.read_block().and_then(validate_block).map_err(|error| block.add_context(error))?;
+            descriptors.push(block.create_descriptor(BlockContent::Data(info)));
+        }
+        if added_digest.row_count != removed_row_count {
+            return Err(describe_row_counts(added_digest.row_count.to_string()));
+        }
+
+        let mut removed_digest = RowDigest::default();
+        for (block, data) in removed_data() {
+            removed_digest +=
+                self.hasher.digest_block(&self.view.open_data_block(block)?, data.row_offset_base)?;
+        }
+        if added_digest != removed_digest {
+            return Err(Error::invalid_input(
+                "the added blocks do not hold the same rows as the removed blocks; a reorganization must keep \
+                 every row with its row offset and its exact values",
+            ));
+        }
+        Ok(descriptors)
+    }
+
+    /// Requires [`Self::verify_data_blocks`] to have passed, because it reads the added data blocks.
+    fn verify_index_block(&self, block: &UploadedBlock) -> Result<IndexDefinition> {
+        let mut distinct_ids = BTreeSet::new();
+        if let Some(id) = block.covered_blocks.iter().find(|id| !distinct_ids.insert(**id)) {
+            return Err(Error::invalid_input(format!("covered_blocks lists block {id} twice")));
+        }
+        let encoded = block.read_block()?;
+        let covered = block.covered_blocks.iter().map(|id| self.open_covered_block(*id));
+        match encoded.get_kind()? {
+            BlockKind::Data => Err(Error::invalid_input("a data block cannot have covered_blocks")),
+            BlockKind::QuadTree => validate_quad_tree_block(&encoded, self.view.schema, covered),
+            BlockKind::SecondaryIndex | BlockKind::CoveringIndex => todo!(),
+        }
+    }
+
+    fn open_covered_block(&self, id: BlockId) -> Result<DataBlockReader> {
+        let create_error =
+            || Error::invalid_input(format!("covered block {id} is removed, or is not a data block"));
+        match self.added.get(&id) {
+            Some(block) if !block.covered_blocks.is_empty() => Err(create_error()),
+            Some(block) => DataBlockReader::open(block.source.clone(), &block.fingerprint),
+            None => match self.find_live_block(id)? {
+                block if block.as_data().is_none() || self.removed.contains_key(&id) => Err(create_error()),
+                block => self.view.open_data_block(block),
+            },
+        }
+    }
+}
