@@ -1,88 +1,37 @@
 //! Validates and runs WebAssembly filter programs (invariant I8).
 //!
 //! A client calls [`convert_to_binary`] and sends the result. Client and node call [`Program::load`], then
-//! [`Program::bind`] once per query and [`Filter::evaluate`] once per batch. Every error is `InvalidInput`.
+//! [`Program::bind`] once per query and [`Filter::evaluate`] once per batch. A problem with a program or its
+//! arguments is always `InvalidInput`.
+//!
+//! # Why a verdict depends only on its arguments
+//!
+//! A module's state is its globals, tables, segments and memory.
+//!
+//! - `analysis` refuses every instruction that changes a table or a segment, and every write to a global
+//!   other than the shadow stack pointer, which the batch loop checks after each row.
+//! - `instrument` makes every write to memory extend a dirty range, which `batch_loop` restores after each
+//!   row. The memory cannot grow.
+//! - The batch's arguments, the step counter and the dirty range are in a memory, globals and locals that
+//!   `rewrite` adds after validation, so no instruction of the program can name them.
+//! - A row's strings are copied to one fixed address and zeroed after the row.
+//!
+//! An instance is therefore in its initial state between rows, and `instance` reuses it across batches and
+//! queries. An instance that fails is dropped.
 
-use std::sync::Arc;
+mod analysis;
+mod arguments;
+mod batch_loop;
+mod engine;
+mod filter;
+mod instance;
+mod instrument;
+mod layout;
+mod limits;
+mod program;
+mod rewrite;
 
-use arrow::array::{ArrayRef, BooleanArray};
-use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::DataType;
-use restow_types::{ContentHash, Result};
-
-/// The size limit of a binary module.
-pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
-
-/// Returns the binary module for the contents of a `.wasm` or `.wat` file.
-pub fn convert_to_binary(_source: &[u8]) -> Result<Vec<u8>> {
-    todo!()
-}
-
-/// The type of one parameter of the `filter` export.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ParameterType {
-    I32,
-    I64,
-    F32,
-    F64,
-}
-
-/// A validated program.
-#[derive(Debug)]
-pub struct Program {}
-
-impl Program {
-    /// Validates a binary module, or finds it in the process-wide cache. Does not compile it.
-    pub fn load(_binary: &[u8]) -> Result<Arc<Self>> {
-        todo!()
-    }
-
-    pub fn get_hash(&self) -> ContentHash {
-        todo!()
-    }
-
-    pub fn get_binary(&self) -> &[u8] {
-        todo!()
-    }
-
-    pub fn get_parameters(&self) -> &[ParameterType] {
-        todo!()
-    }
-
-    /// Checks that a call with `argument_types` fits the parameters, without compiling.
-    pub fn check_arguments(&self, _argument_types: &[DataType]) -> Result<()> {
-        todo!()
-    }
-
-    /// Checks `argument_types` and compiles the program, unless it is already compiled.
-    pub fn bind(&self, _argument_types: &[DataType]) -> Result<Filter> {
-        todo!()
-    }
-}
-
-/// One SQL argument, in its own Arrow type. The sandbox converts it to the parameter's type.
-#[derive(Clone, Debug)]
-pub enum Argument {
-    /// One value per row.
-    Column(ArrayRef),
-    /// An array of length 1, whose value applies to every row.
-    Constant(ArrayRef),
-}
-
-/// A compiled program with fixed argument types. Cheap to clone, and usable from many threads at once.
-#[derive(Clone, Debug)]
-pub struct Filter {}
-
-impl Filter {
-    /// Returns one verdict per row: null where an argument is null.
-    ///
-    /// Rows that `selection` clears are not run, so they cannot trap; their verdict is false or null.
-    pub fn evaluate(
-        &self,
-        _arguments: &[Argument],
-        _row_count: usize,
-        _selection: Option<&BooleanBuffer>,
-    ) -> Result<BooleanArray> {
-        todo!()
-    }
-}
+pub use arguments::{Argument, ParameterType};
+pub use filter::Filter;
+pub use limits::MAX_PROGRAM_BYTES;
+pub use program::{Program, convert_to_binary};

@@ -1,0 +1,199 @@
+//! Copies a function body, adding the step counter and the tracking of writes to memory.
+
+use wasm_encoder::reencode::{Error, Reencode, RoundtripReencoder};
+use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
+use wasmparser::{FunctionBody, Operator};
+
+use crate::analysis::Analysis;
+
+/// The widest store, `v128.store`.
+pub const MAX_STORE_BYTES: i32 = 16;
+/// Covers a call of a math import, or the fixed cost of a bulk memory instruction.
+const CALL_STEPS: i64 = 20;
+/// Bulk memory instructions cost one step per `1 << BULK_BYTES_PER_STEP_LOG2` bytes.
+const BULK_BYTES_PER_STEP_LOG2: i64 = 2;
+const VALUE_TYPES: [ValType; 5] = [ValType::I32, ValType::I64, ValType::F32, ValType::F64, ValType::V128];
+
+/// The indexes of the globals that the rewrite adds.
+#[derive(Clone, Copy)]
+pub struct HostGlobals {
+    pub steps: u32,
+    /// The lowest address written in this row, or `u32::MAX`.
+    pub dirty_start: u32,
+    /// No byte at or past `dirty_last + MAX_STORE_BYTES` was written in this row.
+    pub dirty_last: u32,
+}
+
+/// Returns the static offset and the value type of a store instruction.
+pub fn get_store(operator: &Operator) -> Option<(u64, ValType)> {
+    use Operator::*;
+    Some(match operator {
+        I32Store { memarg } | I32Store8 { memarg } | I32Store16 { memarg } => (memarg.offset, ValType::I32),
+        I64Store { memarg } | I64Store8 { memarg } | I64Store16 { memarg } | I64Store32 { memarg } => {
+            (memarg.offset, ValType::I64)
+        }
+        F32Store { memarg } => (memarg.offset, ValType::F32),
+        F64Store { memarg } => (memarg.offset, ValType::F64),
+        V128Store { memarg }
+        | V128Store8Lane { memarg, .. }
+        | V128Store16Lane { memarg, .. }
+        | V128Store32Lane { memarg, .. }
+        | V128Store64Lane { memarg, .. } => (memarg.offset, ValType::V128),
+        _ => return None,
+    })
+}
+
+/// A function body with its instrumentation.
+pub struct InstrumentedBody {
+    /// The types of the locals after the parameters: the program's own, then the instrumentation's.
+    pub locals: Vec<ValType>,
+    /// Valid as a function's body and as a block's, because `return` is rewritten as a branch.
+    pub code: Vec<u8>,
+}
+
+impl InstrumentedBody {
+    pub fn to_function(&self) -> Function {
+        let mut function = Function::new_with_locals_types(self.locals.iter().copied());
+        function.raw(self.code.iter().copied());
+        function
+    }
+}
+
+pub fn instrument_body(
+    body: &FunctionBody,
+    parameter_count: u32,
+    analysis: &Analysis,
+    globals: HostGlobals,
+) -> Result<InstrumentedBody, Error> {
+    let mut locals = Vec::new();
+    for group in body.get_locals_reader()? {
+        let (count, value_type) = group?;
+        locals.extend(std::iter::repeat_n(RoundtripReencoder.val_type(value_type)?, count as usize));
+    }
+    let mut emitter =
+        Emitter { code: Vec::new(), globals, first_local: parameter_count + locals.len() as u32 };
+    locals.extend([ValType::I32; Emitter::ADDRESS_LOCAL_COUNT as usize]);
+    locals.extend(VALUE_TYPES);
+
+    let mut step_counts = count_steps(body)?.into_iter().filter(|_| analysis.needs_step_counter);
+    emitter.charge_steps(step_counts.next());
+    let mut depth = 0u32;
+    let mut operators = body.get_operators_reader()?;
+    while !operators.eof() {
+        let (operator, offset) = operators.read_with_offset()?;
+        let body_start = body.range().start;
+        let operator_bytes =
+            &body.as_bytes()[offset - body_start..operators.original_position() - body_start];
+        match operator {
+            Operator::Block { .. } | Operator::If { .. } | Operator::Loop { .. } => depth += 1,
+            Operator::End => depth = depth.saturating_sub(1),
+            Operator::Return => {
+                emitter.get_sink().br(depth);
+                continue;
+            }
+            Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => emitter.track_bulk_write(),
+            _ => {}
+        }
+        if let Some((static_offset, value_type)) = get_store(&operator) {
+            emitter.track_store(static_offset, value_type);
+        }
+        emitter.code.extend_from_slice(operator_bytes);
+        if let Operator::Loop { .. } = operator {
+            emitter.charge_steps(step_counts.next());
+        }
+    }
+    Ok(InstrumentedBody { locals, code: emitter.code })
+}
+
+/// Returns the instruction count of the function and then of each loop, without the loops inside them.
+///
+/// Control only moves backwards to a loop's start, so charging these counts on entry to the function and to
+/// each iteration bounds the instructions that run.
+fn count_steps(body: &FunctionBody) -> Result<Vec<i64>, Error> {
+    let mut step_counts = vec![0];
+    let mut enclosing_regions = Vec::new();
+    let mut region = 0;
+    for operator in body.get_operators_reader()? {
+        step_counts[region] += 1;
+        match operator? {
+            Operator::Block { .. } | Operator::If { .. } => enclosing_regions.push(region),
+            Operator::Loop { .. } => {
+                enclosing_regions.push(region);
+                region = step_counts.len();
+                step_counts.push(0);
+            }
+            Operator::End => region = enclosing_regions.pop().unwrap_or(0),
+            Operator::Call { .. }
+            | Operator::CallIndirect { .. }
+            | Operator::MemoryCopy { .. }
+            | Operator::MemoryFill { .. }
+            | Operator::MemoryGrow { .. } => step_counts[region] += CALL_STEPS,
+            _ => {}
+        }
+    }
+    Ok(step_counts)
+}
+
+struct Emitter {
+    code: Vec<u8>,
+    globals: HostGlobals,
+    /// The first of `ADDRESS_LOCAL_COUNT` `i32` locals, which one local per `VALUE_TYPES` entry follows.
+    first_local: u32,
+}
+
+impl Emitter {
+    const ADDRESS_LOCAL_COUNT: u32 = 3;
+
+    fn get_sink(&mut self) -> InstructionSink<'_> {
+        InstructionSink::new(&mut self.code)
+    }
+
+    fn charge_steps(&mut self, step_count: Option<i64>) {
+        if let Some(step_count) = step_count {
+            let steps = self.globals.steps;
+            self.get_sink().global_get(steps).i64_const(step_count);
+            self.subtract_steps();
+        }
+    }
+
+    /// Takes the remaining steps and a cost from the operand stack.
+    fn subtract_steps(&mut self) {
+        let steps = self.globals.steps;
+        let mut sink = self.get_sink();
+        sink.i64_sub().global_set(steps);
+        sink.global_get(steps).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    }
+
+    /// An address that overflows here makes the write itself trap, so the dirty range is then unused.
+    fn track_store(&mut self, static_offset: u64, value_type: ValType) {
+        let (address, start) = (self.first_local, self.first_local + 1);
+        let type_index = VALUE_TYPES.iter().take_while(|candidate| **candidate != value_type).count();
+        let value = self.first_local + Self::ADDRESS_LOCAL_COUNT + type_index as u32;
+        let mut sink = self.get_sink();
+        sink.local_set(value).local_tee(address).local_get(value);
+        sink.local_get(address).i32_const(static_offset as i32).i32_add().local_set(start);
+        self.extend_dirty_range(start, start);
+    }
+
+    fn track_bulk_write(&mut self) {
+        let (start, source, length) = (self.first_local, self.first_local + 1, self.first_local + 2);
+        let steps = self.globals.steps;
+        let mut sink = self.get_sink();
+        sink.local_set(length).local_set(source).local_tee(start).local_get(source).local_get(length);
+        sink.global_get(steps).local_get(length).i64_extend_i32_u();
+        sink.i64_const(BULK_BYTES_PER_STEP_LOG2).i64_shr_u();
+        self.subtract_steps();
+        let end = length;
+        self.get_sink().local_get(start).local_get(length).i32_add().local_set(end);
+        self.extend_dirty_range(start, end);
+    }
+
+    fn extend_dirty_range(&mut self, start_local: u32, last_local: u32) {
+        let HostGlobals { dirty_start, dirty_last, .. } = self.globals;
+        let mut sink = self.get_sink();
+        sink.local_get(start_local).global_get(dirty_start);
+        sink.local_get(start_local).global_get(dirty_start).i32_lt_u().select().global_set(dirty_start);
+        sink.local_get(last_local).global_get(dirty_last);
+        sink.local_get(last_local).global_get(dirty_last).i32_gt_u().select().global_set(dirty_last);
+    }
+}

@@ -1,0 +1,34 @@
+//! The limits on a program. `docs/filter-programs.md` lists them for users.
+
+use restow_types::{Error, Result};
+
+/// The size limit of a binary module.
+pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
+pub const MAX_TEXT_BYTES: usize = 8 * MAX_PROGRAM_BYTES;
+pub const MAX_MEMORY_BYTES: usize = 16 << 20;
+pub const MAX_TABLE_ELEMENTS: usize = 4096;
+pub const MAX_PARAMETER_COUNT: usize = 64;
+/// The limit on one row's string arguments, with their terminators.
+pub const MAX_ROW_STRING_BYTES: usize = 1 << 20;
+/// A step is about one instruction.
+pub const MAX_ROW_STEPS: i64 = 5_000_000;
+/// Well below the 2 MiB of a Rust thread, on whose stack the program runs.
+pub const MAX_NATIVE_STACK_BYTES: usize = 256 << 10;
+
+// The compiler cannot be interrupted, so the following limits bound its input instead of its time.
+pub const MAX_CODE_BYTES: usize = 64 << 10;
+pub const MAX_FUNCTION_BYTES: usize = 24 << 10;
+pub const MAX_RESULT_COUNT: usize = 8;
+/// Applies to each of types, functions, globals, exports and segments.
+pub const MAX_SECTION_ITEMS: usize = 1000;
+/// The sum over all functions of variables times branches, which is the size of their SSA form at worst.
+pub const MAX_COMPLEXITY: usize = 250_000;
+
+pub fn check_limit(quantity: &str, value: usize, limit: usize) -> Result<()> {
+    if value > limit {
+        return Err(Error::invalid_input(format!(
+            "the program is too large: its {quantity} is {value}, and the limit is {limit}"
+        )));
+    }
+    Ok(())
+}

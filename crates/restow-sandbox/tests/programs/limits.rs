@@ -1,0 +1,89 @@
+use super::*;
+
+#[test]
+fn endless_programs_exceed_the_step_limit() {
+    let doubling_calls: String =
+        (0..60).map(|level| format!("(func $f{level} (call $f{0}) (call $f{0}))", level + 1)).collect();
+    for (declarations, body) in [
+        ("", "(loop (br 0))"),
+        ("", "(loop (br_table 0 0 (local.get $x)))"),
+        ("(memory 256)", "(loop (memory.fill (i32.const 0) (i32.const 1) (i32.const 16777216)) (br 0))"),
+        (&format!("{doubling_calls} (func $f60)"), "(call $f0)"),
+    ] {
+        let source = create_module(declarations, &format!("{body} (i32.const 1)"));
+        assert_invalid_input(evaluate_integers(&source, 0..5000), "run time limit");
+    }
+}
+
+#[test]
+fn step_limit_applies_to_each_row_separately() {
+    let source = create_module(
+        "",
+        "(loop (br_if 0 (local.tee $x (i32.sub (local.get $x) (i32.const 1))))) (i32.const 1)",
+    );
+    assert_eq!(evaluate_integers(&source, [800_000; 50]).unwrap(), [true; 50]);
+    assert_invalid_input(evaluate_integers(&source, [900_000]), "run time limit");
+}
+
+#[test]
+fn traps_name_their_cause() {
+    for (body, expected_text) in [
+        ("(i32.div_s (i32.const 1) (local.get $x))", "divide by zero"),
+        ("(i32.load offset=65536 (local.get $x))", "out of bounds"),
+        ("(call $filter (local.get $x))", "call stack exhausted"),
+        ("unreachable", "unreachable"),
+    ] {
+        assert_invalid_input(evaluate_integers(&create_module("(memory 1)", body), [0]), expected_text);
+    }
+}
+
+#[test]
+fn oversized_programs_are_refused() {
+    let many_locals =
+        format!("(local {}) {}", "i32 ".repeat(2000), "(block (br_if 0 (local.get $x)))".repeat(200));
+    for (declarations, body, expected_text) in [
+        (&*format!(r#"(memory 32) (data (i32.const 0) "{}")"#, "a".repeat(1 << 20)), "", "size in bytes"),
+        ("(memory 257)", "", "memory size"),
+        ("(table 100000 funcref)", "", "table size"),
+        (&"(func)".repeat(1001), "", "function count"),
+        (&format!("(func {})", "nop ".repeat(20_000)).repeat(4), "", "code size"),
+        ("", &"nop ".repeat(30_000), "function size"),
+        ("", &many_locals, "complexity"),
+    ] {
+        let source = create_module(declarations, &format!("{body} (i32.const 1)"));
+        assert_invalid_input(load_program(source), expected_text);
+    }
+}
+
+#[test]
+fn malformed_programs_are_refused() {
+    assert_invalid_input(load_program("SELECT 1"), "neither a .wasm nor a valid .wat");
+    assert_invalid_input(load_program("(module)"), "export a function named \"filter\"");
+    assert_invalid_input(load_program(r#"(module (func (export "filter")))"#), "return one i32");
+    assert_invalid_input(Program::load(create_module("", "(i32.const 1)").as_bytes()), "not a valid");
+}
+
+#[test]
+fn mutated_binaries_run_or_give_invalid_input() {
+    let original = include_bytes!("fixtures/geofence.wasm");
+    let coordinates = [53.0, 4.0].map(|value| create_column(arrow::array::Float64Array::from(vec![value])));
+    let mut success_count = 0;
+    for index in (0..original.len()).step_by(3) {
+        let mut binary = original.to_vec();
+        binary[index] ^= 1 << (index % 8);
+        match evaluate(&binary, &coordinates) {
+            Ok(_) => success_count += 1,
+            Err(error) => assert_eq!(error.kind, ErrorKind::InvalidInput, "byte {index}: {error}"),
+        }
+        if let Err(error) = Program::load(&original[..index]) {
+            assert_eq!(error.kind, ErrorKind::InvalidInput, "length {index}: {error}");
+        }
+    }
+    assert!(success_count > 0);
+}
+
+#[test]
+fn loading_the_same_bytes_reuses_the_program() {
+    let source = create_module("", "(i32.const 42)");
+    assert!(Arc::ptr_eq(&load_program(&source).unwrap(), &load_program(&source).unwrap()));
+}
