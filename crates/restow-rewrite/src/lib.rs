@@ -12,7 +12,7 @@ mod verify;
 use restow_format::{BlockStore, DataBlockReader};
 use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 
-pub use execute::{BlockSink, RewriteOptions};
+pub use execute::{BlockSink, RewriteOptions, convert_zone, list_rewritten_columns};
 pub use plan::{BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_merge, plan_reorganization};
 pub use tree::{QuadTree, read_quad_trees};
 pub use verify::{UploadedBlock, verify_appended_block, verify_reorganization};

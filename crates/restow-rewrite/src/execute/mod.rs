@@ -1,11 +1,23 @@
-//! Carries out a plan.
+//! Carries out a plan: reads the inputs, orders their rows, and writes data and index blocks.
+
+mod input;
+mod leaves;
+mod order;
+mod output;
+mod root;
+mod sort;
+mod tile;
 
 use std::path::PathBuf;
 
-use restow_format::EncodedBlock;
-use restow_types::{BlockId, Result};
+use restow_format::{DEFAULT_ZONE_ROWS, EncodedBlock, MAX_BLOCK_ROWS, MAX_ZONE_ROWS};
+use restow_types::{BlockId, Error, Result};
 
+use crate::plan::{Layout, LeafRule, Rewrite};
 use crate::{ContainerView, Plan};
+use input::InputRows;
+pub use input::{convert_zone, list_rewritten_columns};
+use output::OutputWriter;
 
 /// Receives the blocks of one commit.
 pub trait BlockSink {
@@ -13,18 +25,83 @@ pub trait BlockSink {
     fn write_block(&mut self, block: EncodedBlock, covered_blocks: Vec<BlockId>) -> Result<BlockId>;
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub struct RewriteOptions {
+    /// The decoded rows that a sort holds before it spills to a temporary file: 1 MiB to 1 GiB.
+    pub memory_budget_bytes: usize,
+    /// Holds the spilled rows, in files without a name, which vanish with the process.
     pub temporary_directory: PathBuf,
+    /// A split goes on until each leaf has at most this many rows, or a single point.
+    pub max_leaf_rows: usize,
+    /// A leaf is cut into spatial tiles of at most this many zones, each ordered by time.
+    pub tile_zone_count: usize,
+    pub zone_rows: usize,
+}
+
+impl Default for RewriteOptions {
+    fn default() -> Self {
+        Self {
+            memory_budget_bytes: 256 << 20,
+            temporary_directory: std::env::temp_dir(),
+            max_leaf_rows: 1 << 18,
+            tile_zone_count: 16,
+            zone_rows: DEFAULT_ZONE_ROWS,
+        }
+    }
+}
+
+impl RewriteOptions {
+    pub fn validate_limits(&self) -> Result<()> {
+        for (name, value, limits) in [
+            ("memory_budget_bytes", self.memory_budget_bytes, 1 << 20..=1 << 30),
+            ("max_leaf_rows", self.max_leaf_rows, 1..=MAX_BLOCK_ROWS),
+            ("tile_zone_count", self.tile_zone_count, 1..=MAX_BLOCK_ROWS),
+            ("zone_rows", self.zone_rows, 1..=MAX_ZONE_ROWS),
+        ] {
+            if !limits.contains(&value) {
+                let (min, max) = limits.into_inner();
+                return Err(Error::invalid_input(format!("{name} is {value}; choose {min} to {max}")));
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Plan {
+    /// Writes every added block to `sink`. `view` is the one that the plan was made from.
     pub fn execute(
         &self,
         view: &ContainerView,
         options: &RewriteOptions,
         sink: &mut dyn BlockSink,
     ) -> Result<()> {
-        todo!("{:?}", (view.schema, options, sink as *mut _))
+        options.validate_limits()?;
+        let mut output = OutputWriter::new(view.schema, &self.index_definitions, options, sink);
+        for rewrite in &self.rewrites {
+            execute_rewrite(view, rewrite, options, &mut output)?;
+        }
+        for block in &self.indexed_blocks {
+            output.index_block(block.id, view.open_data_block(block)?)?;
+        }
+        output.finish()
     }
+}
+
+fn execute_rewrite(
+    view: &ContainerView,
+    rewrite: &Rewrite,
+    options: &RewriteOptions,
+    output: &mut OutputWriter,
+) -> Result<()> {
+    let input = InputRows::new(view, &rewrite.inputs);
+    match &rewrite.layout {
+        Layout::InputOrder => input.for_each_batch(|batch| output.write_rows(batch.columns()))?,
+        Layout::Sorted(order) => order::write_sorted_rows(&input, order, options, output)?,
+        Layout::NewTree { x, y } => {
+            let grid = root::derive_grid(&input, *x, *y)?;
+            leaves::write_leaves(&input, &grid, &LeafRule::Split, options, output)?;
+        }
+        Layout::Leaves(grid, rule) => leaves::write_leaves(&input, grid, rule, options, output)?,
+    }
+    output.end_block()
 }

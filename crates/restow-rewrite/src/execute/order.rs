@@ -1,0 +1,127 @@
+//! Sort keys for a recluster: by columns, or along a Hilbert curve.
+
+use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
+use arrow::row::{RowConverter, Rows, SortField};
+use restow_types::{ColumnId, Result};
+
+use super::RewriteOptions;
+use super::input::{InputRows, get_array, truncate_values};
+use super::output::OutputWriter;
+use super::sort::{SortKey, Sorter};
+use crate::RowOrder;
+
+/// Each column is divided into `2^RANK_BITS` ranges with equal numbers of sampled rows.
+const RANK_BITS: u32 = 10;
+
+pub(super) fn write_sorted_rows(
+    input: &InputRows,
+    order: &RowOrder,
+    options: &RewriteOptions,
+    output: &mut OutputWriter,
+) -> Result<()> {
+    let mut sorter = Sorter::new(&input.arrow_schema, options);
+    match order {
+        RowOrder::Columns(columns) => input.for_each_batch(|batch| {
+            let ids = columns.iter().chain([&ColumnId::ROW_ID]);
+            let arrays: Vec<_> = ids.map(|id| get_array(&batch, *id).clone()).collect();
+            sorter.push_batch(&batch, encode_rows(&arrays)?.try_into_binary()?)
+        })?,
+        RowOrder::Curve(columns) => {
+            let samples = input.sample_columns(columns)?.into_iter().map(|sample| encode_rows(&[sample]));
+            let samples = samples.collect::<Result<Vec<_>>>()?;
+            let boundaries: Vec<_> = samples.iter().map(find_rank_boundaries).collect();
+            input.for_each_batch(|batch| {
+                sorter.push_batch(&batch, compute_curve_keys(&batch, columns, &boundaries)?)
+            })?;
+        }
+    }
+    sorter.finish()?.try_for_each(|batch| output.write_rows(batch?.get_columns()))
+}
+
+/// Encodes each row as bytes that order like its values.
+fn encode_rows(arrays: &[ArrayRef]) -> Result<Rows> {
+    let fields = arrays.iter().map(|array| SortField::new(array.data_type().clone())).collect();
+    Ok(RowConverter::new(fields)?.convert_columns(arrays)?)
+}
+
+/// Returns the least value of each rank but the first.
+fn find_rank_boundaries(sample: &Rows) -> Vec<SortKey<'_>> {
+    let mut values: Vec<_> = sample.iter().map(|row| SortKey::new(row.data())).collect();
+    values.sort_unstable();
+    (1..1 << RANK_BITS).map(|rank| values[(rank * values.len()) >> RANK_BITS]).collect()
+}
+
+/// A key is the position on the curve, followed by the row offset.
+fn compute_curve_keys(
+    batch: &RecordBatch,
+    columns: &[ColumnId],
+    boundaries: &[Vec<SortKey>],
+) -> Result<BinaryArray> {
+    use arrow::array::AsArray;
+    use arrow::datatypes::Int64Type;
+
+    let mut axes = Vec::new();
+    for (id, boundaries) in columns.iter().zip(boundaries) {
+        let values = encode_rows(&[truncate_values(get_array(batch, *id))?])?;
+        let find_rank = |value: SortKey| boundaries.partition_point(|boundary| *boundary <= value) as u16;
+        axes.push(values.iter().map(|row| find_rank(SortKey::new(row.data()))).collect());
+    }
+    let row_offsets = get_array(batch, ColumnId::ROW_ID).as_primitive::<Int64Type>().values();
+    let unused_bits = u128::BITS - RANK_BITS * columns.len() as u32;
+    let keys = compute_hilbert_positions(axes).into_iter().zip(row_offsets);
+    Ok(BinaryArray::from_iter_values(
+        keys.map(|(position, offset)| (position << unused_bits | *offset as u128).to_be_bytes()),
+    ))
+}
+
+/// Skilling's transposition algorithm, one axis at a time over all rows, so that its loops vectorize.
+fn compute_hilbert_positions(mut axes: Vec<Vec<u16>>) -> Vec<u128> {
+    let Some((first_axis, other_axes)) = axes.split_first_mut() else { return Vec::new() };
+    let mut positions = vec![0u128; first_axis.len()];
+    for bit in (1..RANK_BITS).rev() {
+        let low_bits = (1 << bit) - 1;
+        let select_if_set = |value: u16| (value >> bit & 1) * low_bits;
+        first_axis.iter_mut().for_each(|first| *first ^= select_if_set(*first));
+        for axis in other_axes.iter_mut() {
+            for (first, value) in first_axis.iter_mut().zip(axis) {
+                let inverted = select_if_set(*value);
+                let exchanged = (*first ^ *value) & low_bits & !inverted;
+                *first ^= inverted | exchanged;
+                *value ^= exchanged;
+            }
+        }
+    }
+    for (row, position) in positions.iter_mut().enumerate() {
+        // Interleaving the axes gives the Gray code of the position; a running parity decodes it.
+        let mut parity = 0;
+        for bit in (0..RANK_BITS).rev() {
+            for axis in &axes {
+                parity ^= axis[row] >> bit & 1;
+                *position = *position << 1 | u128::from(parity);
+            }
+        }
+    }
+    positions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn consecutive_curve_positions_are_adjacent_points() {
+        for axis_count in 1..=4 {
+            let point_count = 1u16 << (3 * axis_count);
+            let axes: Vec<Vec<u16>> = (0..axis_count)
+                .map(|axis| (0..point_count).map(|point| point >> (3 * axis) & 7).collect())
+                .collect();
+            let positions = compute_hilbert_positions(axes.clone());
+            let mut points: Vec<_> = (0..positions.len()).collect();
+            points.sort_by_key(|point| positions[*point]);
+            for pair in points.windows(2) {
+                let distance: u16 = axes.iter().map(|axis| axis[pair[0]].abs_diff(axis[pair[1]])).sum();
+                assert_eq!((distance, positions[pair[1]] - positions[pair[0]]), (1, 1), "{axis_count} axes");
+            }
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! Chooses the root box of a new quad-tree.
+
+use restow_format::build_array;
+use restow_format::quad_tree::{BoundingBox, Grid, convert_coordinates, get_coordinate_columns};
+use restow_types::{Column, ColumnId, Result, Statistics};
+
+use super::input::InputRows;
+
+/// The root is geographic if more than this share of the finite points are valid longitudes and latitudes.
+const MIN_GEOGRAPHIC_SHARE: f64 = 0.9;
+/// At each end of an axis, one value in this many may be an outlier, such as a sentinel for "unknown".
+const VALUES_PER_OUTLIER: usize = 100;
+
+pub(super) fn derive_grid(input: &InputRows, x: ColumnId, y: ColumnId) -> Result<Grid> {
+    let [x_column, y_column] = get_coordinate_columns(input.view.schema, x, y)?;
+    let sample = input.sample_columns(&[x, y])?;
+    let (x_sample, y_sample) = (convert_coordinates(&sample[0])?, convert_coordinates(&sample[1])?);
+    let points = x_sample.iter().zip(&y_sample).filter_map(|(x, y)| x.zip(y));
+    let points: Vec<_> = points.filter(|(x, y)| x.is_finite() && y.is_finite()).collect();
+
+    let geographic_count =
+        points.iter().filter(|(x, y)| BoundingBox::GEOGRAPHIC.contains_point(*x, *y)).count();
+    if points.is_empty() || geographic_count as f64 > MIN_GEOGRAPHIC_SHARE * points.len() as f64 {
+        return Ok(Grid { x, y, root: BoundingBox::GEOGRAPHIC });
+    }
+    let mut statistics = Statistics::default();
+    for data in input.blocks.iter().filter_map(|block| block.as_data()) {
+        statistics.merge(&data.statistics);
+    }
+    let (x_values, y_values) = points.into_iter().unzip();
+    let (x_min, x_max) = derive_range(x_values, x_column, &statistics)?;
+    let (y_min, y_max) = derive_range(y_values, y_column, &statistics)?;
+    Ok(Grid { x, y, root: BoundingBox { x_min, y_min, x_max, y_max } })
+}
+
+/// Returns the column's bounds, cut where outliers would take the precision from the other values.
+fn derive_range(mut values: Vec<f64>, column: &Column, statistics: &Statistics) -> Result<(f64, f64)> {
+    values.sort_unstable_by(f64::total_cmp);
+    let outlier_count = values.len() / VALUES_PER_OUTLIER;
+    let (low, high) = (values[outlier_count], values[values.len() - 1 - outlier_count]);
+    let (min, max) = ((low - (high - low)).max(f64::MIN), (high + (high - low)).min(f64::MAX));
+
+    let bounds = statistics.get_column(column.id).cloned().unwrap_or_default();
+    let bounds = build_array(&column.column_type, [bounds.min.as_ref(), bounds.max.as_ref()])?;
+    let bounds = convert_coordinates(&bounds)?;
+    // `min` and `max` ignore a NaN bound.
+    Ok((min.max(bounds.value(0)), max.min(bounds.value(1))))
+}

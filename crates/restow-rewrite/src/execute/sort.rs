@@ -1,0 +1,286 @@
+//! A stable external merge sort of rows by a byte-string key.
+//!
+//! Rows are sorted in runs that fit the CPU cache, so a merge reads every run sequentially. Runs stay in
+//! memory up to the budget, and are then merged into one temporary file.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::fs::File;
+use std::io::{BufWriter, Seek};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, interleave_record_batch, take_record_batch};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use restow_types::{Error, Result};
+
+use super::RewriteOptions;
+
+/// The most temporary files that one merge reads.
+const MAX_MERGE_FILE_COUNT: usize = 64;
+const MAX_RUN_BYTES: usize = 4 << 20;
+const MAX_MERGED_BATCH_BYTES: usize = 1 << 20;
+
+/// Orders like `bytes`, but mostly by one integer comparison.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SortKey<'a> {
+    prefix: u128,
+    bytes: &'a [u8],
+}
+
+impl<'a> SortKey<'a> {
+    #[inline]
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { prefix: get_key_prefix(bytes), bytes }
+    }
+}
+
+/// Returns the first 16 bytes of `key`, padded with zeros, as a big-endian integer.
+#[inline]
+pub(super) fn get_key_prefix(key: &[u8]) -> u128 {
+    u128::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; 16];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
+}
+
+/// The pushed columns, followed by each row's key and its size in bytes.
+#[derive(Clone)]
+pub(super) struct KeyedBatch(pub RecordBatch);
+
+impl KeyedBatch {
+    pub fn get_columns(&self) -> &[ArrayRef] {
+        &self.0.columns()[..self.0.num_columns() - 2]
+    }
+
+    pub fn get_keys(&self) -> &BinaryArray {
+        self.0.column(self.0.num_columns() - 2).as_binary()
+    }
+
+    pub fn get_row_sizes(&self) -> &[u32] {
+        self.0.column(self.0.num_columns() - 1).as_primitive::<UInt32Type>().values()
+    }
+
+    pub fn compute_byte_count(&self) -> usize {
+        self.get_row_sizes().iter().map(|size| *size as usize).sum()
+    }
+}
+
+type BatchIterator = Box<dyn Iterator<Item = Result<KeyedBatch>>>;
+
+pub(super) struct Sorter<'a> {
+    options: &'a RewriteOptions,
+    schema: SchemaRef,
+    unsorted: Vec<RecordBatch>,
+    unsorted_bytes: usize,
+    runs: Vec<KeyedBatch>,
+    run_bytes: usize,
+    /// In input order, each with the number of merges that its rows have passed, which never increases.
+    files: Vec<(u32, File)>,
+}
+
+impl<'a> Sorter<'a> {
+    pub fn new(schema: &Schema, options: &'a RewriteOptions) -> Self {
+        let extra_fields = [("key", DataType::Binary), ("size", DataType::UInt32)]
+            .map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
+        let schema = Arc::new(Schema::new([&schema.fields()[..], &extra_fields].concat()));
+        let (unsorted, runs, files) = Default::default();
+        Self { options, schema, unsorted, unsorted_bytes: 0, runs, run_bytes: 0, files }
+    }
+
+    pub fn push_batch(&mut self, batch: &RecordBatch, keys: BinaryArray) -> Result<()> {
+        let mut columns = batch.columns().to_vec();
+        columns.push(Arc::new(keys));
+        columns.push(Arc::new(compute_row_sizes(&columns, batch.num_rows())));
+        let batch = KeyedBatch(RecordBatch::try_new(self.schema.clone(), columns)?);
+        self.unsorted_bytes += batch.compute_byte_count();
+        self.unsorted.push(batch.0);
+        if self.unsorted_bytes >= MAX_RUN_BYTES.min(self.options.memory_budget_bytes / 4) {
+            self.sort_run()?;
+        }
+        if self.run_bytes >= self.options.memory_budget_bytes {
+            self.spill_runs()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the rows in key order, in non-empty batches.
+    pub fn finish(mut self) -> Result<impl Iterator<Item = Result<KeyedBatch>> + use<>> {
+        self.sort_run()?;
+        if self.files.is_empty() {
+            return self.merge_runs();
+        }
+        self.spill_runs()?;
+        while self.files.len() > MAX_MERGE_FILE_COUNT {
+            self.compact_files()?;
+        }
+        self.merge_files(0)
+    }
+
+    fn sort_run(&mut self) -> Result<()> {
+        if self.unsorted.is_empty() {
+            return Ok(());
+        }
+        let batch = KeyedBatch(concat_batches(&self.schema, &std::mem::take(&mut self.unsorted))?);
+        let order = sort_indices(batch.get_keys());
+        self.runs.push(KeyedBatch(take_record_batch(&batch.0, &order)?));
+        self.run_bytes += std::mem::take(&mut self.unsorted_bytes);
+        Ok(())
+    }
+
+    fn merge_runs(&mut self) -> Result<Merger> {
+        self.run_bytes = 0;
+        let sources = self.runs.drain(..).map(|run| Box::new(std::iter::once(Ok(run))) as BatchIterator);
+        Merger::new(sources, self.options)
+    }
+
+    fn merge_files(&mut self, first_index: usize) -> Result<Merger> {
+        let mut sources = Vec::new();
+        for (_, file) in self.files.drain(first_index..) {
+            let batches = StreamReader::try_new_buffered(file, None)?;
+            sources.push(Box::new(batches.map(|batch| Ok(KeyedBatch(batch?)))) as BatchIterator);
+        }
+        Merger::new(sources, self.options)
+    }
+
+    fn spill_runs(&mut self) -> Result<()> {
+        let merger = self.merge_runs()?;
+        self.write_file(1, merger)?;
+        while let Some(group) = self.files.last_chunk::<MAX_MERGE_FILE_COUNT>()
+            && group[0].0 == group[MAX_MERGE_FILE_COUNT - 1].0
+        {
+            self.compact_files()?;
+        }
+        Ok(())
+    }
+
+    /// Merges the last `MAX_MERGE_FILE_COUNT` files, which are the smallest, into one.
+    fn compact_files(&mut self) -> Result<()> {
+        let first_index = self.files.len() - MAX_MERGE_FILE_COUNT;
+        let merge_count = self.files[first_index].0 + 1;
+        let merger = self.merge_files(first_index)?;
+        self.write_file(merge_count, merger)
+    }
+
+    fn write_file(&mut self, merge_count: u32, batches: Merger) -> Result<()> {
+        let directory = &self.options.temporary_directory;
+        let describe_failure = |cause: &dyn std::error::Error| {
+            Error::invalid_input(format!(
+                "cannot spill sorted rows to temporary_directory {}: {cause}; choose a directory with room for \
+                 the decoded rows",
+                directory.display()
+            ))
+        };
+        let mut file = tempfile::tempfile_in(directory).map_err(|error| describe_failure(&error))?;
+        let mut writer = StreamWriter::try_new(BufWriter::new(&file), &self.schema)
+            .map_err(|error| describe_failure(&error))?;
+        for batch in batches {
+            writer.write(&batch?.0).map_err(|error| describe_failure(&error))?;
+        }
+        writer.finish().map_err(|error| describe_failure(&error))?;
+        drop(writer);
+        file.rewind().map_err(|error| describe_failure(&error))?;
+        self.files.push((merge_count, file));
+        Ok(())
+    }
+}
+
+fn compute_row_sizes(columns: &[ArrayRef], row_count: usize) -> UInt32Array {
+    let fixed_size: usize =
+        columns.iter().map(|array| array.data_type().primitive_width().unwrap_or(4)).sum();
+    let mut sizes = vec![(size_of::<u32>() + fixed_size) as u32; row_count];
+    for array in columns {
+        let offsets = match array.data_type() {
+            DataType::Utf8 => array.as_string::<i32>().value_offsets(),
+            DataType::Binary => array.as_binary::<i32>().value_offsets(),
+            _ => continue,
+        };
+        for (size, pair) in sizes.iter_mut().zip(offsets.windows(2)) {
+            *size += (pair[1] - pair[0]) as u32;
+        }
+    }
+    sizes.into()
+}
+
+/// Sorts plain integers made of the key's first 12 bytes and the index, then resolves the ties among them.
+fn sort_indices(keys: &BinaryArray) -> UInt32Array {
+    let create_entry = |index: usize| get_key_prefix(keys.value(index)) >> 32 << 32 | index as u128;
+    let mut entries: Vec<u128> = (0..keys.len()).map(create_entry).collect();
+    entries.sort_unstable();
+    for ties in entries.chunk_by_mut(|left, right| left >> 32 == right >> 32).filter(|ties| ties.len() > 1) {
+        ties.sort_by_key(|entry| SortKey::new(keys.value(*entry as u32 as usize)));
+    }
+    UInt32Array::from_iter_values(entries.iter().map(|entry| *entry as u32))
+}
+
+struct MergeSource {
+    batch: KeyedBatch,
+    /// Below the row count of `batch`.
+    next_row: usize,
+    later_batches: BatchIterator,
+}
+
+/// Merges sorted sources. Of equal keys, those of an earlier source come first.
+struct Merger {
+    sources: Vec<MergeSource>,
+    max_batch_bytes: usize,
+}
+
+impl Merger {
+    fn new(iterators: impl IntoIterator<Item = BatchIterator>, options: &RewriteOptions) -> Result<Self> {
+        let mut sources = Vec::new();
+        for mut later_batches in iterators {
+            if let Some(batch) = later_batches.next().transpose()? {
+                sources.push(MergeSource { batch, next_row: 0, later_batches });
+            }
+        }
+        // A later merge holds one of these batches per file.
+        let max_batch_bytes = MAX_MERGED_BATCH_BYTES.min(options.memory_budget_bytes / MAX_MERGE_FILE_COUNT);
+        Ok(Self { sources, max_batch_bytes })
+    }
+
+    /// Takes rows until the batch is full or one source needs its next batch.
+    fn merge_batch(&mut self) -> Result<KeyedBatch> {
+        let batches: Vec<_> = self.sources.iter().map(|source| source.batch.clone()).collect();
+        let columns: Vec<_> = batches.iter().map(|batch| (batch.get_keys(), batch.get_row_sizes())).collect();
+        let get_entry = |index: usize, row| Reverse((SortKey::new(columns[index].0.value(row)), index));
+        let mut heap: BinaryHeap<_> = self
+            .sources
+            .iter()
+            .enumerate()
+            .map(|(index, source)| get_entry(index, source.next_row))
+            .collect();
+        let (mut rows, mut byte_count) = (Vec::new(), 0);
+        while let Some(mut least) = heap.peek_mut() {
+            let Reverse((_, index)) = *least;
+            let (source, sizes) = (&mut self.sources[index], columns[index].1);
+            rows.push((index, source.next_row));
+            byte_count += sizes[source.next_row] as usize;
+            source.next_row += 1;
+            if source.next_row == sizes.len() {
+                match source.later_batches.next().transpose()? {
+                    Some(batch) => (source.batch, source.next_row) = (batch, 0),
+                    None => _ = self.sources.remove(index),
+                }
+                break;
+            }
+            if byte_count >= self.max_batch_bytes {
+                break;
+            }
+            *least = get_entry(index, source.next_row);
+        }
+        let batches: Vec<_> = batches.iter().map(|batch| &batch.0).collect();
+        Ok(KeyedBatch(interleave_record_batch(&batches, &rows)?))
+    }
+}
+
+impl Iterator for Merger {
+    type Item = Result<KeyedBatch>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.sources.is_empty()).then(|| self.merge_batch())
+    }
+}
