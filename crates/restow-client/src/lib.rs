@@ -6,7 +6,7 @@ mod status;
 
 pub use client::Client;
 pub use restow_protocol::ClusterFile;
-pub use restow_protocol::messages::table::{PublishedVersion, SchemaChange};
-pub use restow_state::table::{ContainerEntry, TableCut, TableOptions, TableSnapshot};
+pub use restow_protocol::messages::table::PublishedVersion;
+pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
 pub use status::NodeReport;

@@ -3,14 +3,17 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use restow_consensus::{Consensus, ConsensusError, Group};
 use restow_protocol::messages::table::Publish;
-use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, TableHandle};
+use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, Request, TableHandle};
 use restow_state::table::Publication;
-use restow_types::{ContainerKey, Error, NodeId, Result, TableId, TableVersion};
+use restow_types::{ContainerKey, Error, GroupId, NodeId, Result, TableId, TableVersion};
+
+/// How long one call of a node to a leader is retried.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Node {
     pub id: NodeId,
@@ -29,6 +32,12 @@ impl Node {
     pub fn get_table(&self, table: TableId) -> Result<Arc<TableHandle>> {
         let handle = self.tables.read().get(&table).cloned();
         handle.ok_or_else(|| Error::unavailable(format!("node {} has no replica of table {table}", self.id)))
+    }
+
+    pub(crate) async fn call_directory<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let (replicas, deadline) =
+            (self.config.cluster.get_directory_replicas(), Instant::now() + CALL_TIMEOUT);
+        Ok(self.pool.call_leader(GroupId::Directory, &replicas, request, deadline).await?.0)
     }
 
     /// Publishes a committed version, and returns the first table version that includes it.

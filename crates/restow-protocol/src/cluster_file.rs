@@ -6,7 +6,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use restow_types::{ContentHash, Error, NodeId, Result};
+use restow_state::directory::get_replica_count;
+use restow_types::{ContentHash, Error, GroupId, NodeId, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -77,11 +78,11 @@ impl ClusterFile {
         }
     }
 
-    /// Returns the replicas of the directory: the five nodes with the lowest ids.
+    /// Returns the replicas of the directory: the nodes with the lowest ids.
     pub fn get_directory_replicas(&self) -> Vec<NodeId> {
         let mut ids: Vec<_> = self.nodes.iter().map(|node| node.id).collect();
         ids.sort_unstable();
-        ids.truncate(5);
+        ids.truncate(get_replica_count(GroupId::Directory, ids.len()));
         ids
     }
 }

@@ -1,6 +1,7 @@
 //! One module per command, each with its `Arguments` and `run`.
 
 mod cluster;
+mod node;
 mod status;
 
 use restow_types::Result;
@@ -10,6 +11,8 @@ pub enum Command {
     /// Run a local cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Run one storage node
+    Node(node::Arguments),
     /// Show the health of each node
     Status(status::Arguments),
 }
@@ -18,6 +21,7 @@ impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Cluster(cluster::Command::Up(arguments)) => cluster::run(arguments).await,
+            Self::Node(arguments) => node::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
         }
     }

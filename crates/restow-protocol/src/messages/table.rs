@@ -1,7 +1,9 @@
 //! Requests to the leader of a table log. Reads are linearizable, and return `None` for a dropped table.
 
-use restow_state::table::{ContainerPosition, Publication, TableCut, TableDelta, TableSnapshot};
-use restow_types::{ColumnId, ColumnType, ContainerId, TableId, TableVersion};
+use restow_state::table::{
+    ContainerPosition, Publication, SchemaChange, TableCut, TableDelta, TableSnapshot,
+};
+use restow_types::{ContainerId, TableId, TableVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
@@ -73,12 +75,6 @@ impl Request for Publish {
     const IS_READ_ONLY: bool = false;
     const IS_NODE_ONLY: bool = true;
     type Response = TableVersion;
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SchemaChange {
-    AddColumn { name: String, column_type: ColumnType },
-    RenameColumn { column: ColumnId, name: String },
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ pub use placement::{NodeLoad, ReplicaPlacement, get_replica_count};
 use crate::table::TableOptions;
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
+const MAX_TABLE_COUNT: usize = 10_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeInfo {
@@ -76,6 +77,9 @@ pub struct DirectoryState {
     /// The tables that are not dropped, by lowercase name.
     table_ids: BTreeMap<String, TableId>,
     placements: BTreeMap<GroupId, Vec<ReplicaPlacement>>,
+    /// This list and the next only grow, so a node reads them incrementally from any replica.
+    groups_by_node: BTreeMap<NodeId, Vec<GroupId>>,
+    dropped_tables: Vec<TableId>,
 }
 
 impl DirectoryState {
@@ -88,6 +92,8 @@ impl DirectoryState {
             tables: Vec::new(),
             table_ids: BTreeMap::new(),
             placements: BTreeMap::new(),
+            groups_by_node: BTreeMap::new(),
+            dropped_tables: Vec::new(),
         }
     }
 
@@ -104,6 +110,11 @@ impl DirectoryState {
                 schema.validate()?;
                 options.validate()?;
                 if self.find_table(&name).is_none() {
+                    if self.table_ids.len() >= MAX_TABLE_COUNT {
+                        return Err(Error::invalid_input(format!(
+                            "the cluster has {MAX_TABLE_COUNT} tables, which is the limit; drop one"
+                        )));
+                    }
                     let id = TableId(self.tables.len() as u32);
                     self.table_ids.insert(name.to_ascii_lowercase(), id);
                     let entry = TableEntry {
@@ -127,6 +138,7 @@ impl DirectoryState {
             DirectoryCommand::DropTable { table } => {
                 if let Some(entry) = self.tables.get_mut(table.0 as usize).filter(|entry| !entry.is_dropped) {
                     entry.is_dropped = true;
+                    self.dropped_tables.push(table);
                     self.table_ids.remove(&entry.name.to_ascii_lowercase());
                 }
             }
@@ -162,12 +174,23 @@ impl DirectoryState {
         self.placements.iter().map(|(group, replicas)| (*group, replicas.as_slice()))
     }
 
+    /// Returns the groups that have a replica on `node`, in order of placement.
+    pub fn get_node_groups(&self, node: NodeId) -> &[GroupId] {
+        self.groups_by_node.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the dropped tables, in order of their drop.
+    pub fn get_dropped_tables(&self) -> &[TableId] {
+        &self.dropped_tables
+    }
+
     fn place_group(&mut self, group: GroupId, unavailable_nodes: &[NodeId]) {
         if self.placements.contains_key(&group) {
             return;
         }
         let replicas = placement::choose_replicas(group, &self.nodes, unavailable_nodes);
         for (index, replica) in replicas.iter().enumerate() {
+            self.groups_by_node.entry(replica.node).or_default().push(group);
             self.nodes.entry(replica.node).and_modify(|node| {
                 node.load.replica_count += 1;
                 node.load.first_replica_count += u32::from(index == 0);

@@ -2,7 +2,7 @@
 
 mod snapshot;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,9 @@ pub use snapshot::{
 
 use crate::container::ContainerDefinition;
 
+/// Every schema is kept, for reads of old versions.
+const MAX_SCHEMA_CHANGES: usize = 4096;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TableCommand {
     /// Publishes a committed container version. One that is not newer than the published one has no effect.
@@ -30,15 +33,18 @@ pub enum TableCommand {
         container: ContainerId,
         replicas: Vec<NodeId>,
     },
-    AddColumn {
-        name: String,
-        column_type: ColumnType,
-    },
-    RenameColumn {
-        column: ColumnId,
-        name: String,
+    /// A repeated `request_id` has no effect, and returns the version of the first change.
+    Alter {
+        change: SchemaChange,
+        request_id: u128,
     },
     Drop,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SchemaChange {
+    AddColumn { name: String, column_type: ColumnType },
+    RenameColumn { column: ColumnId, name: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -51,6 +57,8 @@ pub struct TableState {
     publications: Vec<Vec<(TableVersion, ContainerPosition)>>,
     /// Each schema with the version that introduced it, oldest first. The first is at version 0.
     schemas: Vec<(TableVersion, Arc<TableSchema>)>,
+    /// The version that each schema change made, by request id.
+    schema_changes: BTreeMap<u128, TableVersion>,
 }
 
 impl TableState {
@@ -63,6 +71,7 @@ impl TableState {
             containers_by_change: BTreeSet::new(),
             publications: Vec::new(),
             schemas: vec![(version, schema)],
+            schema_changes: BTreeMap::new(),
         };
         for stream in 0..options.write_streams {
             state.add_container(stream, None);
@@ -82,22 +91,7 @@ impl TableState {
                     self.change_container(container).replicas = replicas;
                 }
             }
-            TableCommand::AddColumn { name, column_type } => {
-                let mut schema = TableSchema::clone(&self.snapshot.schema);
-                schema.columns.push(Column {
-                    id: ColumnId(schema.columns.len() as u32 + 1),
-                    name,
-                    column_type,
-                });
-                self.set_schema(schema)?;
-            }
-            TableCommand::RenameColumn { column, name } => {
-                let mut schema = TableSchema::clone(&self.snapshot.schema);
-                let renamed = schema.columns.iter_mut().find(|candidate| candidate.id == column);
-                renamed.ok_or_else(|| Error::invalid_input(format!("no column has id {column}")))?.name =
-                    name;
-                self.set_schema(schema)?;
-            }
+            TableCommand::Alter { change, request_id } => return self.alter_schema(change, request_id),
             TableCommand::Drop => self.is_dropped = true,
         }
         Ok(self.snapshot.version)
@@ -212,12 +206,33 @@ impl TableState {
         self.publications.push(Vec::new());
     }
 
-    fn set_schema(&mut self, schema: TableSchema) -> Result<()> {
+    fn alter_schema(&mut self, change: SchemaChange, request_id: u128) -> Result<TableVersion> {
+        if let Some(version) = self.schema_changes.get(&request_id) {
+            return Ok(*version);
+        }
+        if self.schema_changes.len() >= MAX_SCHEMA_CHANGES {
+            return Err(Error::invalid_input(format!(
+                "the table has had {MAX_SCHEMA_CHANGES} schema changes, which is the limit"
+            )));
+        }
+        let mut schema = TableSchema::clone(&self.snapshot.schema);
+        match change {
+            SchemaChange::AddColumn { name, column_type } => {
+                let id = ColumnId(schema.columns.len() as u32 + 1);
+                schema.columns.push(Column { id, name, column_type });
+            }
+            SchemaChange::RenameColumn { column, name } => {
+                let renamed = schema.columns.iter_mut().find(|candidate| candidate.id == column);
+                renamed.ok_or_else(|| Error::invalid_input(format!("no column has id {column}")))?.name =
+                    name;
+            }
+        }
         schema.validate()?;
         self.snapshot.version.0 += 1;
         self.snapshot.schema = Arc::new(schema);
         self.schemas.push((self.snapshot.version, self.snapshot.schema.clone()));
-        Ok(())
+        self.schema_changes.insert(request_id, self.snapshot.version);
+        Ok(self.snapshot.version)
     }
 }
 

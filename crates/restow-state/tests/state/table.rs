@@ -1,4 +1,4 @@
-use restow_state::table::{Publication, TableCommand, TableOptions, TableState};
+use restow_state::table::{Publication, SchemaChange, TableCommand, TableOptions, TableState};
 use restow_types::{
     ColumnType, ContainerId, ContainerVersion, ContentHash, ErrorKind, Result, Statistics, TableId,
     TableVersion,
@@ -56,7 +56,12 @@ fn a_delta_from_any_version_gives_the_current_snapshot() {
         publish_rows(&mut table, container, version, row_count).unwrap();
         snapshots.push(table.get_snapshot().clone());
     }
-    table.apply(TableCommand::AddColumn { name: "y".into(), column_type: ColumnType::String }).unwrap();
+    table
+        .apply(TableCommand::Alter {
+            change: SchemaChange::AddColumn { name: "y".into(), column_type: ColumnType::String },
+            request_id: 1,
+        })
+        .unwrap();
     for mut snapshot in snapshots {
         let cut = table.get_cut(snapshot.version).unwrap();
         assert_eq!(
@@ -75,9 +80,27 @@ fn refused_commands_change_nothing() {
     let mut table = create_table(1);
     let original = table.clone();
     assert!(
-        table.apply(TableCommand::AddColumn { name: "X".into(), column_type: ColumnType::Date }).is_err()
+        table
+            .apply(TableCommand::Alter {
+                change: SchemaChange::AddColumn { name: "X".into(), column_type: ColumnType::Date },
+                request_id: 2
+            })
+            .is_err()
     );
     assert!(publish_rows(&mut table, 9, 1, 1).is_err());
     assert_eq!(table.get_cut(TableVersion(1)).unwrap_err().kind, ErrorKind::InvalidInput);
     assert_eq!(table, original);
+}
+
+#[test]
+fn a_retried_schema_change_applies_once() {
+    let mut table = create_table(1);
+    let rename = |name: &str, request_id| TableCommand::Alter {
+        change: SchemaChange::RenameColumn { column: restow_types::ColumnId(1), name: name.into() },
+        request_id,
+    };
+    let first = table.apply(rename("first", 1)).unwrap();
+    table.apply(rename("second", 2)).unwrap();
+    assert_eq!(table.apply(rename("first", 1)), Ok(first));
+    assert_eq!(table.get_snapshot().schema.columns[0].name, "second");
 }

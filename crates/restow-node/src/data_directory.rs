@@ -1,0 +1,102 @@
+//! The lock, the identity and the layout of a node's data directory.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use restow_protocol::{ClusterConfig, read_json_file, write_private_json_file};
+use restow_types::{Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_VERSION: u32 = 1;
+/// A killed predecessor holds the lock until the kernel has closed its files.
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Serialize, Deserialize)]
+struct Identity {
+    format_version: u32,
+    cluster_id: String,
+    node_id: NodeId,
+    /// The rack of each node. The directory's first state derives from it, so it must never change.
+    racks: BTreeMap<NodeId, Option<String>>,
+}
+
+pub struct DataDirectory {
+    pub log_directory: PathBuf,
+    pub container_directory: PathBuf,
+    pub replica_record_directory: PathBuf,
+    _lock: File,
+}
+
+impl DataDirectory {
+    /// Locks `path`, and initializes it if it is missing or empty. Refuses the data of another node.
+    pub fn open(path: &Path, config: &ClusterConfig, node_id: NodeId) -> Result<Self> {
+        let describe =
+            |error| Error::invalid_input(format!("cannot use --data-dir {}: {error}", path.display()));
+        let directory = Self {
+            log_directory: path.join("raft"),
+            container_directory: path.join("containers"),
+            replica_record_directory: path.join("replicas"),
+            _lock: lock_directory(path).map_err(describe)?,
+        };
+        let expected = Identity {
+            format_version: FORMAT_VERSION,
+            cluster_id: config.cluster_id.clone(),
+            node_id,
+            racks: config.cluster.nodes.iter().map(|node| (node.id, node.rack.clone())).collect(),
+        };
+        let identity_path = path.join("identity.json");
+        if identity_path.exists() {
+            check_identity(&read_json_file(&identity_path)?, &expected).map_err(describe)?;
+        } else {
+            write_private_json_file(&identity_path, &expected)?;
+        }
+        let subdirectories =
+            [&directory.log_directory, &directory.container_directory, &directory.replica_record_directory];
+        subdirectories.into_iter().try_for_each(fs::create_dir_all).map_err(describe)?;
+        // The new directory entries must be as durable as the commits stored under them.
+        for synced in [path.to_owned(), path.join("..")] {
+            File::open(synced).and_then(|file| file.sync_all()).map_err(describe)?;
+        }
+        Ok(directory)
+    }
+}
+
+fn lock_directory(path: &Path) -> std::io::Result<File> {
+    fs::create_dir_all(path)?;
+    let lock = File::create(path.join("lock"))?;
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_POLL_INTERVAL)
+            }
+            Err(TryLockError::WouldBlock) => {
+                return Err(std::io::Error::other("another node process is using it"));
+            }
+        }
+    }
+}
+
+fn check_identity(found: &Identity, expected: &Identity) -> std::io::Result<()> {
+    let problem = if found.format_version != expected.format_version {
+        format!(
+            "it has format version {}, and this program reads version {FORMAT_VERSION}",
+            found.format_version
+        )
+    } else if found.cluster_id != expected.cluster_id {
+        format!("it belongs to cluster {}, not {}", found.cluster_id, expected.cluster_id)
+    } else if found.node_id != expected.node_id {
+        format!("it belongs to the node with id {}, not {}", found.node_id, expected.node_id)
+    } else if found.racks != expected.racks {
+        "the node ids or racks in --config differ from those that the cluster was created with; restore them"
+            .to_owned()
+    } else {
+        return Ok(());
+    };
+    Err(std::io::Error::other(problem))
+}

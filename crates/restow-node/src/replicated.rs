@@ -1,0 +1,109 @@
+//! Runs a state machine of `restow-state` as a Raft group, for the directory and the table logs.
+
+use std::fmt::Display;
+
+use restow_consensus::{Consensus, Group, GroupOptions, GroupStatus, LogPosition, StateMachine};
+use restow_protocol::HandlerError;
+use restow_types::{Error, ErrorKind, Result, deserialize, serialize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+
+use crate::{check_leadership, convert_consensus_error};
+
+/// Several times the largest valid command, so that an invalid one cannot flood the log.
+const MAX_COMMAND_BYTES: usize = 4 << 20;
+
+pub trait ReplicatedState: Serialize + DeserializeOwned + Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned;
+    type Output: Send + 'static;
+
+    fn apply_command(&mut self, command: Self::Command) -> Result<Self::Output>;
+}
+
+pub struct Replicated<S: ReplicatedState> {
+    group: Group<Result<S::Output>>,
+    state: watch::Receiver<S>,
+}
+
+impl<S: ReplicatedState> Replicated<S> {
+    pub async fn open(consensus: &Consensus, options: GroupOptions, initial_state: S) -> Result<Self> {
+        let (sender, state) = watch::channel(initial_state);
+        Ok(Self { group: consensus.open_group(options, Applier(sender)).await?, state })
+    }
+
+    pub fn check_leadership(&self) -> Result<(), HandlerError> {
+        check_leadership(&self.group)
+    }
+
+    pub async fn propose(&self, command: &S::Command) -> Result<S::Output, HandlerError> {
+        self.check_leadership()?;
+        let command = serialize(command);
+        if command.len() > MAX_COMMAND_BYTES {
+            let message =
+                format!("the request has {} bytes; the limit is {MAX_COMMAND_BYTES}", command.len());
+            return Err(Error::invalid_input(message).into());
+        }
+        Ok(self.group.propose(command).await.map_err(convert_consensus_error)??)
+    }
+
+    /// Passes `read` a state that includes every command that committed before this call.
+    pub async fn read_linearizable<T>(&self, read: impl FnOnce(&S) -> T) -> Result<T, HandlerError> {
+        self.check_leadership()?;
+        self.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
+        Ok(self.read_applied(read))
+    }
+
+    /// Passes `read` this replica's state, which may be stale. The consensus thread waits while `read` runs.
+    pub fn read_applied<T>(&self, read: impl FnOnce(&S) -> T) -> T {
+        read(&self.state.borrow())
+    }
+
+    /// Waits until the applied state satisfies `condition`. Fails once the replica is removed.
+    pub async fn wait_until(&self, condition: impl FnMut(&S) -> bool) -> Result<()> {
+        self.state.clone().wait_for(condition).await.map(drop).map_err(report_removal)
+    }
+
+    /// Waits until this replica leads and has applied every entry of earlier terms. Fails once it is removed.
+    pub async fn wait_until_leader(&self) -> Result<()> {
+        self.subscribe_to_status()
+            .wait_for(|status| status.is_ready_leader)
+            .await
+            .map(drop)
+            .map_err(report_removal)
+    }
+
+    pub fn subscribe_to_status(&self) -> watch::Receiver<GroupStatus> {
+        self.group.subscribe_to_status()
+    }
+}
+
+fn report_removal(_: impl Display) -> Error {
+    Error::unavailable("the replica has been removed")
+}
+
+struct Applier<S>(watch::Sender<S>);
+
+impl<S: ReplicatedState> StateMachine for Applier<S> {
+    type Output = Result<S::Output>;
+
+    fn apply(&mut self, position: LogPosition, command: &[u8]) -> Self::Output {
+        // Skipping an entry that other replicas apply would fork the state, so the node stops instead.
+        let command = deserialize(command).unwrap_or_else(|error| {
+            tracing::error!("the log entry at {position} is not of this version of Restow: {error}");
+            std::process::abort()
+        });
+        let mut output = None;
+        self.0.send_modify(|state| output = Some(state.apply_command(command)));
+        output.expect("send_modify calls its argument")
+    }
+
+    fn create_snapshot(&self) -> Vec<u8> {
+        serialize(&*self.0.borrow())
+    }
+
+    fn restore_snapshot(&mut self, _position: LogPosition, snapshot: &[u8]) -> Result<()> {
+        self.0.send_replace(deserialize(snapshot).map_err(|error| error.with_kind(ErrorKind::Corruption))?);
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! Starts a node: opens its data directory, connects its services and serves its port.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use restow_consensus::{Consensus, ConsensusConfig, MessageSender};
+use restow_protocol::messages::node::{GetNodeStatus, NodeStatus, Ping};
+use restow_protocol::{ClusterConfig, ConnectionPool, Credentials, Router, ServerIdentity};
+use restow_types::{Error, GroupId, NodeId, Result};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::block_in_place;
+
+use crate::Node;
+use crate::container::ContainerService;
+use crate::data_directory::DataDirectory;
+use crate::directory::DirectoryService;
+use crate::replicas::{ReplicaManager, describe_replica};
+use crate::table_log::TableLogService;
+
+const LISTEN_BACKLOG: u32 = 4096;
+/// A killed predecessor can release its port slightly after its lock.
+const BIND_TIMEOUT: Duration = Duration::from_secs(1);
+const BIND_POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+pub struct NodeOptions {
+    pub config: ClusterConfig,
+    /// Selects this node's entry in `config`.
+    pub name: String,
+    pub data_directory: PathBuf,
+    /// The address to bind, if it differs from the one in `config`.
+    pub listen_address: Option<String>,
+}
+
+/// Runs a node on the current multi-threaded runtime, and returns only if it cannot start.
+///
+/// A node has no shutdown step: everything that it acknowledges is already durable, so the process just exits.
+pub async fn run_node(options: NodeOptions) -> Result<()> {
+    let NodeOptions { config, name, data_directory, listen_address } = options;
+    let entry = config.cluster.nodes.iter().find(|entry| entry.name == name).ok_or_else(|| {
+        let names: Vec<_> = config.cluster.nodes.iter().map(|entry| entry.name.as_str()).collect();
+        Error::invalid_input(format!("--name is {name:?}; the configured nodes are {}", names.join(", ")))
+    })?;
+    let (id, address) = (entry.id, listen_address.unwrap_or_else(|| entry.address.clone()));
+    let data_directory = block_in_place(|| DataDirectory::open(&data_directory, &config, id))?;
+    let listener = bind_listener(&address)
+        .await
+        .map_err(|error| Error::invalid_input(format!("cannot listen on {address}: {error}")))?;
+
+    let identity =
+        ServerIdentity { id, token: config.cluster.token.clone(), node_token: config.node_token.clone() };
+    let credentials = Credentials::Node { id, node_token: config.node_token.clone() };
+    let pool = Arc::new(ConnectionPool::new(credentials, &config.cluster.nodes));
+    let consensus_config = ConsensusConfig::new(id, &data_directory.log_directory);
+    let consensus =
+        block_in_place(|| Consensus::start(consensus_config, Arc::new(PoolSender(Arc::clone(&pool)))))?;
+    let container_directory = data_directory.container_directory.clone();
+    let node =
+        Arc::new(Node { id, config, pool, consensus, container_directory, tables: Default::default() });
+
+    let router = start_services(node, &data_directory).await?;
+    tracing::info!("{name} is listening on {address}");
+    restow_protocol::serve(listener, identity, router).await;
+    Ok(())
+}
+
+async fn start_services(node: Arc<Node>, data_directory: &DataDirectory) -> Result<Router> {
+    let mut router = Router::default();
+    let consensus = node.consensus.clone();
+    router.set_consensus_handler(move |sender, message| consensus.receive_message(sender, message));
+
+    let directory = DirectoryService::open(Arc::clone(&node)).await?;
+    if let Some(directory) = &directory {
+        directory.register_handlers(&mut router);
+    }
+    let table_logs = TableLogService::new(Arc::clone(&node));
+    table_logs.register_handlers(&mut router);
+    let containers = ContainerService::new(Arc::clone(&node))?;
+    containers.register_handlers(&mut router);
+
+    let record_directory = data_directory.replica_record_directory.clone();
+    let replicas = ReplicaManager::start(node, table_logs, containers, record_directory)?;
+    let status = Arc::new(StatusService { start_time: Instant::now(), directory, replicas });
+    router.register(&status, StatusService::get_status);
+    router.register(&status, async |_, _: Ping| Result::<()>::Ok(()));
+    Ok(router)
+}
+
+async fn bind_listener(address: &str) -> std::io::Result<TcpListener> {
+    let address = tokio::net::lookup_host(address).await?.next().ok_or(std::io::ErrorKind::NotFound)?;
+    let deadline = Instant::now() + BIND_TIMEOUT;
+    loop {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        match socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG)) {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse && Instant::now() < deadline => {
+                tokio::time::sleep(BIND_POLL_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+struct PoolSender(Arc<ConnectionPool>);
+
+impl MessageSender for PoolSender {
+    fn send_message(&self, to: NodeId, message: Bytes) {
+        self.0.send_consensus_message(to, message);
+    }
+}
+
+struct StatusService {
+    start_time: Instant,
+    directory: Option<Arc<DirectoryService>>,
+    replicas: Arc<ReplicaManager>,
+}
+
+impl StatusService {
+    async fn get_status(self: Arc<Self>, _: GetNodeStatus) -> Result<NodeStatus> {
+        // Read before the replicas, so that the list of a registered node is complete.
+        let is_registered = self.replicas.is_registered();
+        let directory = self
+            .directory
+            .iter()
+            .map(|directory| describe_replica(GroupId::Directory, &directory.subscribe_to_status().borrow()));
+        Ok(NodeStatus {
+            pid: std::process::id(),
+            uptime_seconds: self.start_time.elapsed().as_secs(),
+            is_registered,
+            replicas: directory.chain(self.replicas.list_replicas()).collect(),
+        })
+    }
+}

@@ -1,0 +1,229 @@
+//! Serves the table logs of which this node holds a replica.
+
+use std::collections::{BinaryHeap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use restow_consensus::{GroupOptions, GroupStatus};
+use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
+use restow_protocol::messages::table::{
+    AlterTable, DropTable, ListPublications, Publish, PublishedVersion, ReadTable, ReadTableCut, TableUpdate,
+};
+use restow_protocol::{HandlerError, Router};
+use restow_state::directory::TableEntry;
+use restow_state::table::{TableCommand, TableCut, TableState};
+use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion};
+use tokio::sync::watch;
+
+use crate::Node;
+use crate::replicated::{Replicated, ReplicatedState};
+
+const MAX_LISTED_PUBLICATIONS: usize = 1_000_000;
+const MAX_PLACEMENT_BATCH: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+impl ReplicatedState for TableState {
+    type Command = TableCommand;
+    type Output = TableVersion;
+
+    fn apply_command(&mut self, command: TableCommand) -> Result<TableVersion> {
+        self.apply(command)
+    }
+}
+
+type TableLog = Replicated<TableState>;
+
+pub struct TableLogService {
+    node: Arc<Node>,
+    logs: RwLock<HashMap<TableId, Arc<TableLog>>>,
+    /// Answers for these tables need no leader, and remain possible after their logs are deleted.
+    dropped_tables: RwLock<HashSet<TableId>>,
+}
+
+impl TableLogService {
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node, logs: RwLock::default(), dropped_tables: RwLock::default() })
+    }
+
+    pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
+        router.register(self, Self::read_table);
+        router.register(self, Self::read_table_cut);
+        router.register(self, Self::list_publications);
+        router.register(self, Self::publish);
+        router.register(self, Self::alter_table);
+        router.register(self, Self::drop_table);
+    }
+
+    pub async fn open_replica(
+        &self,
+        table: &TableEntry,
+        options: GroupOptions,
+    ) -> Result<watch::Receiver<GroupStatus>> {
+        let initial_state = TableState::new(table.id, table.initial_schema.clone(), table.options);
+        let log = Arc::new(TableLog::open(&self.node.consensus, options, initial_state).await?);
+        self.logs.write().insert(table.id, Arc::clone(&log));
+        let status = log.subscribe_to_status();
+        tokio::spawn(run_leader_tasks(Arc::clone(&self.node), table.id, log));
+        Ok(status)
+    }
+
+    pub async fn remove_replica(&self, table: TableId) -> Result<()> {
+        self.logs.write().remove(&table);
+        self.node.consensus.remove_group(GroupId::Table(table)).await
+    }
+
+    /// Records that the directory has committed the drop of `table`.
+    pub fn mark_dropped(&self, table: TableId) {
+        self.dropped_tables.write().insert(table);
+    }
+
+    pub fn is_dropped(&self, table: TableId) -> bool {
+        self.dropped_tables.read().contains(&table)
+    }
+
+    async fn read_table(self: Arc<Self>, request: ReadTable) -> Result<Option<TableUpdate>, HandlerError> {
+        self.read_unless_dropped(request.table, |state| match request.known_version {
+            Some(known_version) => TableUpdate::Delta(state.get_delta(known_version)),
+            None => TableUpdate::Snapshot(state.get_snapshot().clone()),
+        })
+        .await
+    }
+
+    async fn read_table_cut(
+        self: Arc<Self>,
+        request: ReadTableCut,
+    ) -> Result<Option<TableCut>, HandlerError> {
+        Ok(self
+            .read_unless_dropped(request.table, |state| state.get_cut(request.version))
+            .await?
+            .transpose()?)
+    }
+
+    async fn list_publications(
+        self: Arc<Self>,
+        request: ListPublications,
+    ) -> Result<Option<Vec<PublishedVersion>>, HandlerError> {
+        let limit = request.limit.min(MAX_LISTED_PUBLICATIONS);
+        self.read_unless_dropped(request.table, |state| merge_latest_publications(state, limit)).await
+    }
+
+    async fn publish(self: Arc<Self>, request: Publish) -> Result<TableVersion, HandlerError> {
+        let Publish { table, container, publication } = request;
+        self.propose(table, TableCommand::Publish { container, publication }).await
+    }
+
+    async fn alter_table(self: Arc<Self>, request: AlterTable) -> Result<TableVersion, HandlerError> {
+        let AlterTable { table, change, request_id } = request;
+        self.propose(table, TableCommand::Alter { change, request_id }).await
+    }
+
+    async fn drop_table(self: Arc<Self>, DropTable { table }: DropTable) -> Result<(), HandlerError> {
+        if !self.is_dropped(table) {
+            self.get_log(table)?.propose(&TableCommand::Drop).await?;
+            self.node.call_directory(&ReleaseTable { table }).await.map_err(|error| {
+                Error::outcome_unknown(format!(
+                    "the table is dropped, but its name is not released yet: {error}"
+                ))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn get_log(&self, table: TableId) -> Result<Arc<TableLog>, HandlerError> {
+        self.logs.read().get(&table).cloned().ok_or(HandlerError::NotLeader { leader: None })
+    }
+
+    async fn read_unless_dropped<T>(
+        &self,
+        table: TableId,
+        read: impl FnOnce(&TableState) -> T,
+    ) -> Result<Option<T>, HandlerError> {
+        if self.is_dropped(table) {
+            return Ok(None);
+        }
+        self.get_log(table)?.read_linearizable(|state| (!state.is_dropped()).then(|| read(state))).await
+    }
+
+    async fn propose(&self, table: TableId, command: TableCommand) -> Result<TableVersion, HandlerError> {
+        if self.is_dropped(table) {
+            return Err(Error::invalid_input(format!("table {table} has been dropped")).into());
+        }
+        self.get_log(table)?.propose(&command).await
+    }
+}
+
+/// Returns the latest `limit` publications of all containers, oldest first.
+fn merge_latest_publications(state: &TableState, limit: usize) -> Vec<PublishedVersion> {
+    let describe = |container: ContainerId, index: usize| {
+        let history = state.get_publications(container);
+        let (table_version, position) = history[index];
+        let previous = index.checked_sub(1).map(|previous| history[previous].1).unwrap_or_default();
+        PublishedVersion { table_version, container, previous, position }
+    };
+    let find_before = |container: ContainerId, end: usize| {
+        let index = end.checked_sub(1)?;
+        Some((state.get_publications(container)[index].0, container, index))
+    };
+    let containers = state.get_snapshot().containers.iter().map(|entry| entry.definition.id);
+    let mut newest: BinaryHeap<_> =
+        containers.filter_map(|id| find_before(id, state.get_publications(id).len())).collect();
+    let mut publications = Vec::new();
+    while publications.len() < limit
+        && let Some((_, container, index)) = newest.pop()
+    {
+        publications.push(describe(container, index));
+        newest.extend(find_before(container, index));
+    }
+    publications.reverse();
+    publications
+}
+
+/// Carries out the steps in the directory that the table's state calls for, whenever this replica leads.
+///
+/// The work derives from the replicated state alone and each step is idempotent, so a new leader resumes it
+/// after any crash. The task ends once the table's name is released or the replica is removed.
+async fn run_leader_tasks(node: Arc<Node>, table: TableId, log: Arc<TableLog>) -> Result<()> {
+    loop {
+        log.wait_until(|state| state.is_dropped() || iter_unplaced_containers(state).next().is_some())
+            .await?;
+        log.wait_until_leader().await?;
+        let result = if log.read_applied(TableState::is_dropped) {
+            match node.call_directory(&ReleaseTable { table }).await {
+                Ok(()) => return Ok(()),
+                Err(error) => Err(error.into()),
+            }
+        } else {
+            place_containers(&node, table, &log).await
+        };
+        if let Err(error) = result {
+            tracing::warn!("cannot update the directory for table {table}; retrying: {error:?}");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+}
+
+fn iter_unplaced_containers(state: &TableState) -> impl Iterator<Item = ContainerId> {
+    state
+        .get_snapshot()
+        .containers
+        .iter()
+        .filter(|entry| entry.replicas.is_empty())
+        .map(|entry| entry.definition.id)
+}
+
+/// The chosen nodes create their replicas when they see the placement in the directory.
+async fn place_containers(node: &Node, table: TableId, log: &TableLog) -> Result<(), HandlerError> {
+    let containers =
+        log.read_applied(|state| iter_unplaced_containers(state).take(MAX_PLACEMENT_BATCH).collect());
+    let request = PlaceContainers { table, containers };
+    if request.containers.is_empty() {
+        return Ok(());
+    }
+    let placements = node.call_directory(&request).await?;
+    let proposals = request.containers.into_iter().zip(placements).map(async |(container, replicas)| {
+        log.propose(&TableCommand::SetReplicas { container, replicas }).await
+    });
+    try_join_all(proposals).await.map(drop)
+}
