@@ -8,6 +8,7 @@ mod cache;
 mod container_file;
 mod data_block;
 mod envelope;
+mod index;
 pub mod quad_tree;
 mod source;
 
@@ -18,5 +19,9 @@ pub use data_block::*;
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,
     read_footer, read_sections,
+};
+pub use index::{
+    CoveredBlock, IndexHeader, KeyFilter, KeyHash, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN,
+    build_index_blocks, get_index_key, normalize_index_definition, validate_index_block,
 };
 pub use source::{BlockSource, BlockStore, MemoryBlockStore};

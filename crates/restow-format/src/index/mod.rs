@@ -1,0 +1,74 @@
+//! Secondary and covering index blocks (invariant I3).
+//!
+//! Both have the layout of a data block whose rows are entries, sorted by key. An entry names the block and
+//! the zone of its source row. A secondary index has one entry per distinct key in each source zone. A
+//! covering index has one per row, with the row's offset and its included values.
+//!
+//! Lookups use only zone statistics and the key filter, so the order of entries affects only speed.
+
+mod build;
+mod entries;
+mod key_filter;
+mod validate;
+
+pub use build::build_index_blocks;
+pub use key_filter::{KeyFilter, KeyHash};
+use restow_types::{ColumnId, Error, IndexDefinition, Result};
+pub use validate::validate_index_block;
+
+use crate::{BlockKind, DataBlockMetadata, DataBlockReader};
+
+/// The position of an entry's source block among the covered blocks, as `UInt32`.
+pub const SOURCE_BLOCK_COLUMN: ColumnId = ColumnId(u32::MAX - 1);
+/// The zone of the source block that holds an entry's row, as `UInt32`.
+pub const SOURCE_ZONE_COLUMN: ColumnId = ColumnId(u32::MAX);
+
+/// A data block that an index covers.
+#[derive(Clone)]
+pub struct CoveredBlock {
+    pub reader: DataBlockReader,
+    /// The block's [`restow_types::DataBlockInfo::row_offset_base`].
+    pub row_offset_base: u64,
+}
+
+/// Returns `definition` with `included` sorted and distinct, and without the key or `_row_id`.
+pub fn normalize_index_definition(definition: &IndexDefinition) -> IndexDefinition {
+    let mut definition = definition.clone();
+    if let IndexDefinition::Covering { key, included } = &mut definition {
+        included.retain(|column| column != key && *column != ColumnId::ROW_ID);
+        included.sort_unstable();
+        included.dedup();
+    }
+    definition
+}
+
+/// Returns the block kind and the key of a secondary or covering index, and `None` for a quad-tree.
+pub fn get_index_key(definition: &IndexDefinition) -> Option<(BlockKind, ColumnId)> {
+    match definition {
+        IndexDefinition::QuadTree { .. } => None,
+        IndexDefinition::Secondary { key } => Some((BlockKind::SecondaryIndex, *key)),
+        IndexDefinition::Covering { key, .. } => Some((BlockKind::CoveringIndex, *key)),
+    }
+}
+
+/// The header in the footer of an index block: the key column's id, then the key filter.
+pub struct IndexHeader<'a> {
+    pub key: ColumnId,
+    pub key_filter: KeyFilter<'a>,
+}
+
+impl<'a> IndexHeader<'a> {
+    pub fn parse(metadata: &'a DataBlockMetadata) -> Result<Self> {
+        let bytes = metadata.get_index_header();
+        let header = bytes.split_first_chunk().and_then(|(key, filter)| {
+            Some(Self { key: ColumnId(u32::from_le_bytes(*key)), key_filter: KeyFilter::from_bytes(filter)? })
+        });
+        header.ok_or_else(|| {
+            Error::corruption(format!("an index header has the invalid length {}", bytes.len()))
+        })
+    }
+
+    fn serialize(key: ColumnId, key_hashes: &[KeyHash]) -> Vec<u8> {
+        [&key.0.to_le_bytes()[..], &KeyFilter::build_bytes(key_hashes)].concat()
+    }
+}
