@@ -1,15 +1,36 @@
 //! The scan engine that nodes and clients share: prune, filter, project and aggregate.
+//!
+//! A [`ScanPlan`] is checked into a [`CompiledScan`]. [`CompiledScan::scan_page`] reads a bounded part of
+//! some containers and returns cursors for the rest, and a [`ResultMerger`] turns the pages into the result.
+//!
+//! A page goes through `scanner` (targets), `access_path` (blocks and indexes), `block_scan` (zones), `zone`
+//! (rows) and `output`.
 
+mod access_path;
 mod aggregate;
+mod block_scan;
+mod cache;
+mod columns;
+mod compiled;
 mod expression;
+mod index_lookup;
+mod manifest_summary;
 mod order;
+mod output;
 mod page;
 mod plan;
+mod predicate;
+mod scanner;
+mod zone;
+mod zone_pruning;
 
 pub use aggregate::Accumulator;
+pub use cache::ScanCache;
+pub use compiled::CompiledScan;
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction,
 };
 pub use order::{canonicalize_floats, compare_arrays};
-pub use page::{Page, PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
+pub use output::ResultMerger;
+pub use page::{Page, PageOptions, ScanCursor, ScanStatistics, ScanTarget, Stripe, TopKBound};
 pub use plan::{Aggregate, AggregateFunction, MAX_TOP_K_ROWS, ScanOutput, ScanPlan, SortKey, TopK};

@@ -1,11 +1,39 @@
 //! The inputs and outputs of one page of a scan.
 
 use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use restow_types::Value;
+use restow_format::BlockStore;
+use restow_types::{ContainerId, Manifest, Value};
 use serde::{Deserialize, Serialize};
+
+/// The part of one container that a page reads.
+#[derive(Clone, Copy)]
+pub struct ScanTarget<'a> {
+    pub container: ContainerId,
+    pub manifest: &'a Arc<Manifest>,
+    pub store: &'a dyn BlockStore,
+    pub stripe: Stripe,
+    pub cursor: ScanCursor,
+    /// Reads only the rows that the container had when it held this many, for an old table version.
+    pub row_count_limit: Option<u64>,
+}
+
+impl<'a> ScanTarget<'a> {
+    /// Returns the target for the start of a whole container.
+    pub fn new(container: ContainerId, manifest: &'a Arc<Manifest>, store: &'a dyn BlockStore) -> Self {
+        Self {
+            container,
+            manifest,
+            store,
+            stripe: Stripe::WHOLE,
+            cursor: ScanCursor::default(),
+            row_count_limit: None,
+        }
+    }
+}
 
 /// One of `count` disjoint parts of a container, which together contain every row once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -16,6 +44,20 @@ pub struct Stripe {
 
 impl Stripe {
     pub const WHOLE: Self = Self { index: 0, count: 1 };
+
+    /// Divides what remains of this stripe at `cursor` into two stripes, each with its cursor.
+    /// `count` must be below 2^31.
+    pub fn split(self, cursor: ScanCursor) -> [(Self, ScanCursor); 2] {
+        [self.index, self.index + self.count].map(|index| {
+            let stripe = Self { index, count: self.count * 2 };
+            let zone_index = if stripe.contains_step(cursor.step_index) { cursor.zone_index } else { 0 };
+            (stripe, ScanCursor { zone_index, ..cursor })
+        })
+    }
+
+    pub(crate) fn contains_step(self, step_index: u32) -> bool {
+        step_index % self.count == self.index
+    }
 }
 
 /// A position in the scan of one stripe. The default is the start.
@@ -23,9 +65,9 @@ impl Stripe {
 /// It is valid wherever the plan, the manifest, the stripe and the row count limit are the same.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ScanCursor {
-    /// A position in `Manifest::blocks`.
-    pub(crate) block_index: u32,
-    /// The first zone of that block that remains to be read.
+    /// A position in the list of blocks to read, which every replica derives identically.
+    pub(crate) step_index: u32,
+    /// A position in the list of that block's zones that pruning leaves.
     pub(crate) zone_index: u32,
 }
 
@@ -75,7 +117,7 @@ pub struct ScanStatistics {
     pub zones_pruned: u64,
     /// The data blocks opened.
     pub blocks_read: u64,
-    /// The data blocks that their statistics excluded.
+    /// The data blocks that their statistics or an index excluded.
     pub blocks_pruned: u64,
     /// The secondary index blocks searched.
     pub secondary_indexes_used: u64,

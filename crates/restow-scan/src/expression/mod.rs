@@ -1,5 +1,8 @@
 //! Typed scalar expressions over the columns of one row.
 
+pub(crate) mod compile;
+pub(crate) mod evaluate;
+
 use std::cell::Cell;
 
 use restow_types::{Column, ColumnId, ColumnType, Value};
@@ -87,6 +90,19 @@ pub enum ComparisonOperator {
     LessOrEqual,
     Greater,
     GreaterOrEqual,
+}
+
+impl ComparisonOperator {
+    /// Returns the operator that gives the same result with the operands exchanged.
+    pub fn swap_operands(self) -> Self {
+        match self {
+            Self::Equal | Self::NotEqual => self,
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

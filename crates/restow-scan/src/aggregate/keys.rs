@@ -1,0 +1,105 @@
+//! Maps values of fixed width to integer keys that have the order and equality of invariant I7.
+
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray};
+use arrow::datatypes::*;
+use restow_format::build_array;
+use restow_types::{ColumnType, Error, Result, Value, get_f64_order_key};
+
+/// Calls `visit` with the index of each non-null row.
+#[inline(always)]
+pub(super) fn visit_valid_rows(array: &dyn Array, visit: impl FnMut(usize)) {
+    match array.nulls() {
+        Some(nulls) => nulls.valid_indices().for_each(visit),
+        None => (0..array.len()).for_each(visit),
+    }
+}
+
+/// Calls `visit` with the index and the value of each non-null row.
+#[inline(always)]
+pub(super) fn visit_values<T: ArrowPrimitiveType>(
+    array: &dyn Array,
+    mut visit: impl FnMut(usize, T::Native),
+) {
+    let values: &[T::Native] = array.as_primitive::<T>().values();
+    visit_valid_rows(array, |row| visit(row, values[row]));
+}
+
+/// Calls `visit` with the index and the key of each non-null row. The key of an integer is its value.
+#[inline(always)]
+pub(super) fn visit_keys(array: &dyn Array, mut visit: impl FnMut(usize, i128)) -> Result<()> {
+    macro_rules! visit_integers {
+        ($arrow_type:ty) => {
+            visit_values::<$arrow_type>(array, |row, value| visit(row, value.into()))
+        };
+    }
+    match array.data_type() {
+        DataType::Boolean => {
+            let values = array.as_boolean();
+            visit_valid_rows(array, |row| visit(row, values.value(row).into()));
+        }
+        DataType::Int8 => visit_integers!(Int8Type),
+        DataType::Int16 => visit_integers!(Int16Type),
+        DataType::Int32 => visit_integers!(Int32Type),
+        DataType::Int64 => visit_integers!(Int64Type),
+        DataType::UInt8 => visit_integers!(UInt8Type),
+        DataType::UInt16 => visit_integers!(UInt16Type),
+        DataType::UInt32 => visit_integers!(UInt32Type),
+        DataType::UInt64 => visit_integers!(UInt64Type),
+        DataType::Decimal128(..) => visit_integers!(Decimal128Type),
+        DataType::Date32 => visit_integers!(Date32Type),
+        DataType::Timestamp(TimeUnit::Second, _) => visit_integers!(TimestampSecondType),
+        DataType::Timestamp(TimeUnit::Millisecond, _) => visit_integers!(TimestampMillisecondType),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => visit_integers!(TimestampMicrosecondType),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => visit_integers!(TimestampNanosecondType),
+        DataType::Float32 => {
+            visit_values::<Float32Type>(array, |row, value| {
+                visit(row, get_f64_order_key(value.into()).into())
+            });
+        }
+        DataType::Float64 => {
+            visit_values::<Float64Type>(array, |row, value| visit(row, get_f64_order_key(value).into()));
+        }
+        other => return Err(Error::internal(format!("the type {other} has no integer key"))),
+    }
+    Ok(())
+}
+
+/// The inverse of [`visit_keys`]. Zeros and NaNs are canonical.
+pub(super) fn build_array_from_keys(
+    column_type: &ColumnType,
+    keys: impl Iterator<Item = Option<i128>>,
+) -> Result<ArrayRef> {
+    let convert_key = |key: i128| match column_type {
+        ColumnType::Boolean => Value::Boolean(key != 0),
+        ColumnType::UInt8 | ColumnType::UInt16 | ColumnType::UInt32 | ColumnType::UInt64 => {
+            Value::UInt(key as u64)
+        }
+        ColumnType::Float32 | ColumnType::Float64 => Value::Float(match key as i64 {
+            i64::MAX => f64::NAN,
+            key => f64::from_bits((key ^ ((key >> 63) & i64::MAX)) as u64),
+        }),
+        ColumnType::Decimal { .. } => Value::Decimal(key),
+        _ => Value::Int(key as i64),
+    };
+    build_array_from_values(column_type, keys.map(|key| key.map(convert_key)))
+}
+
+pub(super) fn build_array_from_values(
+    column_type: &ColumnType,
+    values: impl Iterator<Item = Option<Value>>,
+) -> Result<ArrayRef> {
+    build_array(column_type, values.collect::<Vec<_>>().iter().map(Option::as_ref))
+}
+
+pub(super) fn has_variable_width(column_type: &ColumnType) -> bool {
+    matches!(column_type, ColumnType::String | ColumnType::Binary)
+}
+
+/// Returns a function from a row index to the bytes of that row of a string or binary array.
+pub(super) fn get_bytes_accessor<'a>(array: &'a dyn Array) -> impl Fn(usize) -> &'a [u8] {
+    let (offsets, bytes) = match array.as_string_opt::<i32>() {
+        Some(strings) => (strings.value_offsets(), strings.value_data()),
+        None => (array.as_binary::<i32>().value_offsets(), array.as_binary::<i32>().value_data()),
+    };
+    move |row| &bytes[offsets[row] as usize..offsets[row + 1] as usize]
+}

@@ -1,0 +1,49 @@
+//! What scans keep between queries: block metadata, and a compact summary of each manifest.
+
+use std::sync::Arc;
+
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use restow_format::BlockCache;
+use restow_types::{ContentHash, Manifest};
+
+use crate::manifest_summary::ManifestSummary;
+
+/// A summary takes 100 to 300 bytes per block, and keeps its manifest alive.
+const SUMMARY_CAPACITY_BLOCKS: u64 = 1 << 19;
+const ESTIMATED_SUMMARY_COUNT: usize = 4096;
+/// Limits the number of summaries of small manifests.
+const SUMMARY_BASE_WEIGHT: u64 = 16;
+
+#[derive(Clone)]
+struct BlockCountWeighter;
+
+impl Weighter<ContentHash, Arc<ManifestSummary>> for BlockCountWeighter {
+    fn weight(&self, _: &ContentHash, summary: &Arc<ManifestSummary>) -> u64 {
+        SUMMARY_BASE_WEIGHT + summary.manifest.blocks.len() as u64
+    }
+}
+
+/// The caches of one process. Their contents never affect a result.
+pub struct ScanCache {
+    pub(crate) blocks: Arc<BlockCache>,
+    summaries: Cache<ContentHash, Arc<ManifestSummary>, BlockCountWeighter>,
+}
+
+impl ScanCache {
+    pub fn new(blocks: Arc<BlockCache>) -> Self {
+        let summaries =
+            Cache::with_weighter(ESTIMATED_SUMMARY_COUNT, SUMMARY_CAPACITY_BLOCKS, BlockCountWeighter);
+        Self { blocks, summaries }
+    }
+
+    pub(crate) fn get_summary(&self, manifest: &Arc<Manifest>) -> Arc<ManifestSummary> {
+        // The comparison is of pointers in the usual case, and makes a reused hash harmless.
+        let cached = self.summaries.get(&manifest.hash).filter(|summary| summary.manifest == *manifest);
+        cached.unwrap_or_else(|| {
+            let summary = Arc::new(ManifestSummary::new(manifest.clone()));
+            self.summaries.insert(manifest.hash, summary.clone());
+            summary
+        })
+    }
+}

@@ -1,0 +1,75 @@
+//! Numbers the columns that a plan reads.
+
+use arrow::array::ArrayRef;
+use restow_format::SOURCE_BLOCK_COLUMN;
+use restow_types::{Column, ColumnId, ColumnType, Error, MAX_COLUMN_COUNT, Result};
+
+use crate::expression::compile::check_limit;
+
+/// A position in the list of the columns that a scan reads.
+pub(crate) type Slot = usize;
+
+pub(crate) const ROW_ID_SLOT: Slot = 0;
+/// Only a scan of a covering index reads this slot.
+pub(crate) const SOURCE_BLOCK_SLOT: Slot = 1;
+pub(crate) const FIRST_STORED_SLOT: Slot = 2;
+
+pub(crate) struct SlotTable<'a> {
+    declared_columns: &'a [Column],
+    columns: Vec<Column>,
+}
+
+impl<'a> SlotTable<'a> {
+    pub fn new(declared_columns: &'a [Column]) -> Result<Self> {
+        check_limit("columns", declared_columns.len(), MAX_COLUMN_COUNT + 1)?;
+        let mut columns = Vec::with_capacity(FIRST_STORED_SLOT + declared_columns.len());
+        columns.push(Column::for_row_id());
+        columns.push(Column {
+            id: SOURCE_BLOCK_COLUMN,
+            name: String::new(),
+            column_type: ColumnType::UInt32,
+        });
+        Ok(Self { declared_columns, columns })
+    }
+
+    /// Returns the slot of column `id`, which is new on the first call for that column.
+    pub fn assign_slot(&mut self, id: ColumnId) -> Result<Slot> {
+        let has_id = |column: &Column| column.id == id && id.0 as usize <= MAX_COLUMN_COUNT;
+        if let Some(slot) = self.columns.iter().position(has_id) {
+            return Ok(slot);
+        }
+        let column = self.declared_columns.iter().find(|column| has_id(column)).ok_or_else(|| {
+            Error::invalid_input(format!("the scan plan uses column {id}, which is not among its columns"))
+        })?;
+        column.column_type.validate()?;
+        self.columns.push(column.clone());
+        Ok(self.columns.len() - 1)
+    }
+
+    pub fn get_column(&self, slot: Slot) -> &Column {
+        &self.columns[slot]
+    }
+
+    pub fn into_columns(self) -> Vec<Column> {
+        self.columns
+    }
+}
+
+/// The decoded values of some rows of one zone.
+pub(crate) struct DecodedRows {
+    pub row_count: usize,
+    /// Indexed by slot.
+    pub arrays: Vec<Option<ArrayRef>>,
+}
+
+impl DecodedRows {
+    pub fn get_array(&self, slot: Slot) -> Result<&ArrayRef> {
+        self.arrays[slot].as_ref().ok_or_else(|| Error::internal(format!("slot {slot} is not decoded")))
+    }
+}
+
+pub(crate) fn deduplicate_slots(mut slots: Vec<Slot>) -> Vec<Slot> {
+    slots.sort_unstable();
+    slots.dedup();
+    slots
+}

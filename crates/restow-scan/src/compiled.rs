@@ -1,0 +1,126 @@
+//! A validated scan plan.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use restow_sandbox::Program;
+use restow_types::{Column, ColumnId, ContainerId, Result, Statistics};
+
+use crate::columns::{ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
+use crate::expression::compile::{Compiler, Node, Stage};
+use crate::index_lookup::IndexableTest;
+use crate::manifest_summary::KeyRange;
+use crate::output::{OutputKind, OutputPlan, TopKPlan};
+use crate::predicate::{Predicate, RowSetBounds, split_filter};
+use crate::{ScanPlan, TopKBound};
+
+/// A plan that has been checked and prepared. Threads can share it.
+pub struct CompiledScan {
+    /// Indexed by slot.
+    pub(crate) columns: Vec<Column>,
+    pub(crate) use_pruning: bool,
+    /// A row matches if it passes every predicate and then every residual conjunct.
+    pub(crate) predicates: Vec<Predicate>,
+    pub(crate) residual: Vec<Node>,
+    pub(crate) output: Arc<OutputPlan>,
+    pub(crate) predicate_slots: Vec<Slot>,
+    pub(crate) residual_slots: Vec<Slot>,
+    pub(crate) output_slots: Vec<Slot>,
+    /// The columns of all those slots.
+    pub(crate) read_columns: Vec<ColumnId>,
+    /// A block can match only if its bounds overlap each of these ranges.
+    pub(crate) key_ranges: Vec<(ColumnId, KeyRange)>,
+    /// Sorted by column.
+    indexable_tests: Vec<IndexableTest>,
+}
+
+impl CompiledScan {
+    /// Checks an untrusted `plan`. [`crate::Expression::Program`] refers to `programs` by position.
+    ///
+    /// Every error is `InvalidInput`. No program is compiled until a page calls it.
+    pub fn new(plan: &ScanPlan, programs: Vec<Arc<Program>>) -> Result<Self> {
+        let mut compiler = Compiler::new(SlotTable::new(&plan.columns)?, &programs);
+        let filter = plan.filter.as_ref().map(|filter| compiler.compile_boolean(filter)).transpose()?;
+        // Skipping rows by the top-k bound would make a failure depend on the order of the scan.
+        let is_infallible = filter.as_ref().is_none_or(|filter| filter.stage == Stage::Infallible);
+        let output = OutputPlan::compile(&mut compiler, &plan.output, plan.use_pruning && is_infallible)?;
+        let columns = compiler.slots.into_columns();
+        let (mut predicates, residual) =
+            filter.map(|filter| split_filter(filter, &columns)).transpose()?.unwrap_or_default();
+        if matches!(&output.kind, OutputKind::TopK(top_k) if top_k.row_count == 0) {
+            predicates = vec![Predicate::from_boolean(false)];
+        }
+
+        let (mut predicate_slots, mut residual_slots) = (Vec::new(), Vec::new());
+        predicates.iter().for_each(|predicate| predicate.collect_slots(&mut predicate_slots));
+        residual.iter().for_each(|conjunct| conjunct.collect_slots(&mut residual_slots));
+        let output_slots = output.list_slots();
+        let read_slots = deduplicate_slots([&predicate_slots[..], &residual_slots, &output_slots].concat());
+        let tests =
+            || predicates.iter().filter_map(Predicate::as_test).filter(|test| test.slot != ROW_ID_SLOT);
+        let mut indexable_tests: Vec<_> = tests().cloned().map(IndexableTest::new).collect();
+        indexable_tests.sort_by_key(|indexable| indexable.test.column);
+        Ok(Self {
+            use_pruning: plan.use_pruning,
+            output: Arc::new(output),
+            predicate_slots: deduplicate_slots(predicate_slots),
+            residual_slots: deduplicate_slots(residual_slots),
+            output_slots,
+            read_columns: read_slots.into_iter().map(|slot| columns[slot].id).collect(),
+            key_ranges: tests().filter_map(|test| Some((test.column, KeyRange::from_test(test)?))).collect(),
+            indexable_tests,
+            columns,
+            predicates,
+            residual,
+        })
+    }
+
+    /// The schema of the batches of a [`crate::Page`].
+    pub fn get_page_schema(&self) -> &SchemaRef {
+        &self.output.page_schema
+    }
+
+    /// The schema of the batches of a [`crate::ResultMerger`].
+    pub fn get_result_schema(&self) -> &SchemaRef {
+        &self.output.result_schema
+    }
+
+    /// Returns false only if no row of `container`, whose rows `statistics` describe, can match.
+    pub fn may_match(&self, container: ContainerId, statistics: &Statistics) -> bool {
+        let bounds = RowSetBounds::for_container(container, statistics);
+        !self.use_pruning
+            || (statistics.row_count > 0
+                && self.predicates.iter().all(|predicate| predicate.may_match(&bounds)))
+    }
+
+    /// Like [`Self::may_match`], and also false if every row of `container` sorts after `bound`.
+    pub fn may_match_within(
+        &self,
+        container: ContainerId,
+        statistics: &Statistics,
+        bound: &TopKBound,
+    ) -> bool {
+        let predicate = self.get_prunable_top_k().and_then(|top_k| top_k.create_bound_predicate(bound).ok());
+        self.may_match(container, statistics)
+            && predicate.is_none_or(|predicate| {
+                predicate.may_match(&RowSetBounds::for_container(container, statistics))
+            })
+    }
+
+    /// For a top-k scan that prunes, returns a number that is lowest for the containers to scan first.
+    pub fn rank_container(&self, container: ContainerId, statistics: &Statistics) -> Option<i64> {
+        let top_k = self.get_prunable_top_k()?;
+        let bounds = RowSetBounds::for_container(container, statistics);
+        Some(bounds.visit_column(top_k.get_first_column(), |statistics| top_k.rank_statistics(statistics)))
+    }
+
+    pub(crate) fn get_prunable_top_k(&self) -> Option<&TopKPlan> {
+        self.output.get_prunable_top_k()
+    }
+
+    pub(crate) fn find_indexable_test(&self, column: ColumnId) -> Option<&IndexableTest> {
+        let index =
+            self.indexable_tests.binary_search_by_key(&column, |indexable| indexable.test.column).ok()?;
+        Some(&self.indexable_tests[index])
+    }
+}

@@ -1,0 +1,122 @@
+//! A manifest in flat arrays, in which excluding a block takes about a nanosecond.
+
+use std::ops::Bound;
+use std::sync::{Arc, OnceLock};
+
+use restow_format::{BlockKind, get_index_key};
+use restow_types::{ColumnId, ColumnStatistics, Manifest, Value, get_f64_order_key};
+
+use crate::predicate::ColumnTest;
+
+pub(crate) struct ManifestSummary {
+    pub manifest: Arc<Manifest>,
+    /// For each block, whether it is a data block.
+    pub data_block_flags: Vec<bool>,
+    /// Covering indexes first, and otherwise in the order of the manifest.
+    pub indexes: Vec<IndexSummary>,
+    /// By column id, then by block.
+    bounds: Vec<OnceLock<Box<[KeyRange]>>>,
+}
+
+/// A secondary or covering index block.
+pub(crate) struct IndexSummary {
+    /// The position in the manifest.
+    pub position: usize,
+    pub kind: BlockKind,
+    pub key: ColumnId,
+    /// The covered blocks that are in the manifest. Entries of other blocks are ignored (invariant I3).
+    pub sources: Vec<SourceBlock>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SourceBlock {
+    /// The number by which entries name the block.
+    pub source_index: u32,
+    /// The position in the manifest.
+    pub position: u32,
+}
+
+/// An inclusive range of [`get_coarse_key`].
+#[derive(Clone, Copy)]
+pub(crate) struct KeyRange {
+    pub min: i64,
+    pub max: i64,
+}
+
+/// Maps the values of one type to integers, such that a greater value never has a smaller key.
+fn get_coarse_key(value: &Value) -> i64 {
+    match value {
+        Value::Boolean(value) => (*value).into(),
+        Value::Int(value) => *value,
+        Value::UInt(value) => *value as i64 ^ i64::MIN,
+        Value::Float(value) => get_f64_order_key(*value),
+        Value::Decimal(value) => (*value).clamp(i64::MIN.into(), i64::MAX.into()) as i64,
+        Value::Bytes(bytes) => {
+            i64::from_be_bytes(std::array::from_fn(|index| *bytes.get(index).unwrap_or(&0))) ^ i64::MIN
+        }
+    }
+}
+
+impl KeyRange {
+    const EMPTY: Self = Self { min: i64::MAX, max: i64::MIN };
+
+    pub fn from_statistics(statistics: &ColumnStatistics) -> Self {
+        let Some(min) = &statistics.min else { return Self::EMPTY };
+        Self { min: get_coarse_key(min), max: statistics.max.as_ref().map_or(i64::MAX, get_coarse_key) }
+    }
+
+    /// Returns a range that has every value that passes `test`, or `None` if block bounds cannot decide it.
+    pub fn from_test(test: &ColumnTest) -> Option<Self> {
+        if test.matches_null || test.column == ColumnId::ROW_ID {
+            return None;
+        }
+        let get_key = |bound: &Bound<Value>, unbounded_key| match bound {
+            Bound::Included(value) | Bound::Excluded(value) => get_coarse_key(value),
+            Bound::Unbounded => unbounded_key,
+        };
+        let ranges = test.set.get_ranges();
+        let hull = ranges.first().zip(ranges.last());
+        Some(hull.map_or(Self::EMPTY, |(first, last)| Self {
+            min: get_key(&first.0, i64::MIN),
+            max: get_key(&last.1, i64::MAX),
+        }))
+    }
+}
+
+impl ManifestSummary {
+    pub fn new(manifest: Arc<Manifest>) -> Self {
+        let data_block_flags: Vec<bool> =
+            manifest.blocks.iter().map(|block| block.as_data().is_some()).collect();
+        let mut indexes = Vec::new();
+        for (position, block) in manifest.blocks.iter().enumerate() {
+            let Some(index) = block.as_index() else { continue };
+            let Some((kind, key)) = get_index_key(&index.definition) else { continue };
+            let find_source = |(id, source_index)| {
+                let position = manifest.blocks.binary_search_by_key(id, |block| block.id).ok()?;
+                data_block_flags[position].then_some(SourceBlock { source_index, position: position as u32 })
+            };
+            let sources = index.covered_blocks.iter().zip(0..).filter_map(find_source).collect();
+            indexes.push(IndexSummary { position, kind, key, sources });
+        }
+        indexes.sort_by_key(|index| index.kind != BlockKind::CoveringIndex);
+        let last_columns = manifest.iter_data_blocks().filter_map(|(_, data)| data.statistics.columns.last());
+        let column_id_count = last_columns.map(|(id, _)| id.0 as usize + 1).max().unwrap_or(0);
+        let bounds = (0..column_id_count).map(|_| OnceLock::new()).collect();
+        Self { manifest, data_block_flags, indexes, bounds }
+    }
+
+    /// Clears the flag of each block that has no value of `column` in `range`.
+    pub fn exclude_blocks(&self, column: ColumnId, range: KeyRange, flags: &mut [bool]) {
+        let Some(bounds) = self.bounds.get(column.0 as usize) else { return flags.fill(false) };
+        let bounds = bounds.get_or_init(|| {
+            let statistics =
+                self.manifest.blocks.iter().map(|block| block.as_data()?.statistics.get_column(column));
+            statistics
+                .map(|statistics| statistics.map_or(KeyRange::EMPTY, KeyRange::from_statistics))
+                .collect()
+        });
+        for (flag, bounds) in flags.iter_mut().zip(bounds) {
+            *flag &= (bounds.min <= range.max) & (bounds.max >= range.min);
+        }
+    }
+}

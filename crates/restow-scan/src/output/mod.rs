@@ -1,0 +1,175 @@
+//! Collects output: from zones into a page on a node, and from pages into the result on the client.
+
+mod plan;
+mod row_buffer;
+mod top_k;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::datatypes::SchemaRef;
+pub(crate) use plan::{OutputKind, OutputPlan};
+use restow_types::{Error, Result};
+use row_buffer::RowBuffer;
+pub(crate) use top_k::TopKPlan;
+
+use crate::aggregate::Aggregator;
+use crate::predicate::Predicate;
+use crate::zone::Zone;
+use crate::{Accumulator, CompiledScan, PageOptions, TopKBound};
+
+/// Smaller pieces are concatenated, because each batch has a fixed cost in transport and in the consumer.
+const MIN_BATCH_ROWS: usize = 4096;
+const MIN_BATCH_BYTES: usize = 1 << 20;
+
+/// The plan's kind determines which fields are used.
+pub(crate) struct OutputBuffer {
+    plan: Arc<OutputPlan>,
+    /// The rows that are not yet in a batch, or the candidates for the top k.
+    rows: RowBuffer,
+    batches: Vec<RecordBatch>,
+    batch_bytes: usize,
+    bound: Option<(TopKBound, Predicate)>,
+    /// Whether `rows` has been cut to k rows, which gave a bound.
+    has_own_bound: bool,
+    aggregator: Option<Aggregator>,
+}
+
+impl OutputBuffer {
+    pub fn new(plan: &Arc<OutputPlan>) -> Result<Self> {
+        let aggregator = match &plan.kind {
+            OutputKind::Aggregates(aggregation) => Some(Aggregator::new(aggregation)?),
+            OutputKind::Rows | OutputKind::TopK(_) => None,
+        };
+        let (rows, batches) = Default::default();
+        Ok(Self {
+            plan: plan.clone(),
+            rows,
+            batches,
+            batch_bytes: 0,
+            bound: None,
+            has_own_bound: false,
+            aggregator,
+        })
+    }
+
+    /// Has no effect unless the scan is a top-k that prunes.
+    pub fn set_bound(&mut self, bound: &TopKBound) -> Result<()> {
+        if let Some(top_k) = self.plan.get_prunable_top_k() {
+            self.bound = Some((bound.clone(), top_k.create_bound_predicate(bound)?));
+        }
+        Ok(())
+    }
+
+    /// A row that fails this predicate is not among the top k.
+    pub fn get_bound_predicate(&self) -> Option<&Predicate> {
+        self.bound.as_ref().map(|(_, predicate)| predicate)
+    }
+
+    pub fn has_reached_limits(&self, options: &PageOptions) -> bool {
+        let (byte_count, group_count) = match &self.aggregator {
+            Some(aggregator) => (aggregator.get_memory_size(), aggregator.get_group_count()),
+            None => (self.batch_bytes + self.rows.byte_count, 0),
+        };
+        byte_count as u64 >= options.max_bytes || group_count as u64 >= options.max_group_count.max(1)
+    }
+
+    /// Adds the selected rows of `zone`.
+    pub fn add_zone(&mut self, zone: &Zone) -> Result<()> {
+        if let (OutputKind::Aggregates(aggregation), Some(aggregator)) =
+            (&self.plan.kind, &mut self.aggregator)
+        {
+            return aggregator.add_zone(aggregation, zone);
+        }
+        let columns =
+            self.plan.row_slots.iter().map(|slot| zone.decode_slot(*slot)).collect::<Result<_>>()?;
+        self.add_rows(columns, zone.get_selected_count())
+    }
+
+    fn add_rows(&mut self, columns: Vec<ArrayRef>, row_count: usize) -> Result<()> {
+        self.rows.add_piece(columns, row_count);
+        if let OutputKind::TopK(top_k) = &self.plan.kind {
+            // Cutting only after k new rows keeps the cost per row constant.
+            if self.rows.row_count >= top_k.row_count * if self.has_own_bound { 2 } else { 1 } {
+                self.cut_to_top_k()?;
+            }
+        } else if self.rows.row_count >= MIN_BATCH_ROWS || self.rows.byte_count >= MIN_BATCH_BYTES {
+            self.batch_bytes += self.rows.byte_count;
+            self.batches.extend(self.rows.take_batch(&self.plan.page_schema)?);
+        }
+        Ok(())
+    }
+
+    fn cut_to_top_k(&mut self) -> Result<()> {
+        let OutputKind::TopK(top_k) = &self.plan.kind else { return Ok(()) };
+        if self.rows.row_count == 0 {
+            return Ok(());
+        }
+        let (columns, bound) = top_k.select_rows(&self.rows.take_columns()?)?;
+        let row_count = columns[0].len();
+        self.rows.add_piece(columns, row_count);
+        self.has_own_bound = bound.is_some();
+        bound.map_or(Ok(()), |bound| self.set_bound(&bound))
+    }
+
+    pub fn into_page_batches(self) -> Result<Vec<RecordBatch>> {
+        let schema = self.plan.page_schema.clone();
+        self.into_batches(&schema, Accumulator::take_states)
+    }
+
+    fn into_batches(
+        mut self,
+        schema: &SchemaRef,
+        take_aggregate: fn(&mut Accumulator, usize) -> Result<ArrayRef>,
+    ) -> Result<Vec<RecordBatch>> {
+        if let Some(aggregator) = self.aggregator.take() {
+            let group_count = aggregator.get_group_count();
+            self.rows.add_piece(aggregator.into_columns(take_aggregate)?, group_count);
+        }
+        self.cut_to_top_k()?;
+        self.batches.extend(self.rows.take_batch(schema)?);
+        Ok(self.batches)
+    }
+}
+
+/// Turns the batches of every page of a scan, in any order, into its result.
+pub struct ResultMerger {
+    output: OutputBuffer,
+}
+
+impl ResultMerger {
+    pub fn new(scan: &CompiledScan) -> Result<Self> {
+        Ok(Self { output: OutputBuffer::new(&scan.output)? })
+    }
+
+    /// Adds one batch of a page. Rows that need no merging are part of the result, and are returned at once.
+    pub fn add_batch(&mut self, batch: RecordBatch) -> Result<Option<RecordBatch>> {
+        let (fields, expected_fields) = (batch.schema_ref().fields(), self.output.plan.page_schema.fields());
+        if !fields
+            .iter()
+            .map(|field| field.data_type())
+            .eq(expected_fields.iter().map(|field| field.data_type()))
+        {
+            return Err(Error::internal(format!(
+                "a page has the fields {fields:?}, expected {expected_fields:?}"
+            )));
+        }
+        match (&self.output.plan.kind, &mut self.output.aggregator) {
+            (_, Some(aggregator)) => aggregator.merge_states(batch.columns())?,
+            (OutputKind::TopK(_), _) => self.output.add_rows(batch.columns().to_vec(), batch.num_rows())?,
+            _ => return Ok(Some(batch)),
+        }
+        Ok(None)
+    }
+
+    /// Returns the bound for [`PageOptions::top_k_bound`], once a top-k scan that prunes has k rows.
+    pub fn get_top_k_bound(&self) -> Option<TopKBound> {
+        self.output.bound.as_ref().map(|(bound, _)| bound.clone())
+    }
+
+    /// Returns the rest of the result. Fails if a sum is out of range.
+    pub fn finish(self) -> Result<Vec<RecordBatch>> {
+        let schema = self.output.plan.result_schema.clone();
+        self.output.into_batches(&schema, Accumulator::take_results)
+    }
+}

@@ -1,0 +1,188 @@
+//! Scans one page: the targets in order, and the steps of each, until the page is full.
+
+use std::ops::Bound::{Excluded, Unbounded};
+use std::time::Instant;
+
+use restow_format::{SOURCE_BLOCK_COLUMN, ValueSet};
+use restow_types::{ColumnId, ColumnType, ContainerId, Error, MAX_CONTAINER_ROWS, Result, Value};
+
+use crate::access_path::{AccessPath, ContainerPlan, Step, plan_container};
+use crate::block_scan::BlockScan;
+use crate::columns::{ROW_ID_SLOT, SOURCE_BLOCK_SLOT};
+use crate::manifest_summary::SourceBlock;
+use crate::output::OutputBuffer;
+use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
+use crate::zone::Zone;
+use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatistics, ScanTarget};
+
+/// The page being built.
+pub(crate) struct PageState<'a> {
+    pub output: OutputBuffer,
+    pub statistics: ScanStatistics,
+    options: &'a PageOptions,
+    start_time: Instant,
+}
+
+impl PageState<'_> {
+    pub fn add_zone(&mut self, zone: &Zone) -> Result<()> {
+        self.statistics.rows_matched += zone.get_selected_count() as u64;
+        self.output.add_zone(zone)
+    }
+
+    pub fn is_output_full(&self) -> bool {
+        self.statistics.rows_matched > 0 && self.output.has_reached_limits(self.options)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.is_output_full() || self.start_time.elapsed() >= self.options.max_duration
+    }
+}
+
+impl CompiledScan {
+    /// Scans `targets` in order, from their cursors, until they end or the page reaches a limit of `options`.
+    ///
+    /// The first target always advances. Nothing is kept between pages, so any replica can scan the next.
+    pub fn scan_page(
+        &self,
+        targets: &[ScanTarget],
+        cache: &ScanCache,
+        options: &PageOptions,
+    ) -> Result<Page> {
+        let mut output = OutputBuffer::new(&self.output)?;
+        if let Some(bound) = &options.top_k_bound {
+            output.set_bound(bound)?;
+        }
+        let mut page =
+            PageState { output, statistics: ScanStatistics::default(), options, start_time: Instant::now() };
+        let mut cursors: Vec<_> = targets.iter().map(|target| Some(target.cursor)).collect();
+        for (target, cursor) in targets.iter().zip(&mut cursors) {
+            *cursor = self.scan_target(target, cache, &mut page)?;
+            if cursor.is_some() || page.is_full() {
+                break;
+            }
+        }
+        let batches =
+            if page.statistics.rows_matched > 0 { page.output.into_page_batches()? } else { Vec::new() };
+        Ok(Page { batches, cursors, statistics: page.statistics })
+    }
+
+    fn scan_target(
+        &self,
+        target: &ScanTarget,
+        cache: &ScanCache,
+        page: &mut PageState,
+    ) -> Result<Option<ScanCursor>> {
+        if target.stripe.index >= target.stripe.count || target.container > ContainerId::MAX {
+            return Err(Error::invalid_input(format!(
+                "{:?} of container {} does not exist",
+                target.stripe, target.container
+            )));
+        }
+        let row_limit = create_row_limit_predicate(target)?;
+        let plan = plan_container(self, target, row_limit.as_ref(), cache)?;
+        let first_step = target.cursor.step_index as usize;
+        let is_start = target.cursor == ScanCursor::default();
+        if is_start && target.stripe.index == 0 {
+            page.statistics += plan.statistics;
+        }
+        if !is_start && first_step >= plan.steps.len() {
+            return Err(Error::invalid_input(format!(
+                "{:?} is past the end of the scan; resume with the plan, manifest and stripe that produced it",
+                target.cursor
+            )));
+        }
+        let step_scan = StepScan { scan: self, target, cache, plan: &plan, row_limit: row_limit.as_ref() };
+        let steps = plan.steps.iter().enumerate().skip(first_step);
+        let steps = steps.filter(|(step_index, _)| target.stripe.contains_step(*step_index as u32));
+        for (finished_count, (step_index, step)) in steps.enumerate() {
+            let zone_position = if step_index == first_step { target.cursor.zone_index as usize } else { 0 };
+            let resume_position = if finished_count > 0 && page.is_full() {
+                Some(0)
+            } else {
+                step_scan.scan_step(step, zone_position, page)?
+            };
+            if let Some(position) = resume_position {
+                return Ok(Some(ScanCursor { step_index: step_index as u32, zone_index: position as u32 }));
+            }
+        }
+        Ok(None)
+    }
+}
+
+struct StepScan<'a> {
+    scan: &'a CompiledScan,
+    target: &'a ScanTarget<'a>,
+    cache: &'a ScanCache,
+    plan: &'a ContainerPlan<'a>,
+    row_limit: Option<&'a Predicate>,
+}
+
+impl StepScan<'_> {
+    /// Returns the position in the step's zone list at which the page became full, or `None` at its end.
+    fn scan_step(&self, step: &Step, zone_position: usize, page: &mut PageState) -> Result<Option<usize>> {
+        let (scan, target) = (self.scan, self.target);
+        let block = &target.manifest.blocks[step.position];
+        let first_row_id = target.container.get_first_row_id();
+        let mut predicates: Vec<_> = scan.predicates.iter().chain(self.row_limit).collect();
+        if let AccessPath::Covering { reader, sources } = &step.path {
+            let is_partial = block.as_index().is_some_and(|index| sources.len() < index.covered_blocks.len());
+            let source_predicate = is_partial.then(|| create_source_predicate(sources)).transpose()?;
+            predicates.extend(&source_predicate);
+            return BlockScan { scan, reader, row_id_base: first_row_id, predicates }.scan_zones(
+                None,
+                zone_position,
+                page,
+            );
+        }
+        let data = block
+            .as_data()
+            .ok_or_else(|| Error::internal(format!("block {} is not a data block", block.id)))?;
+        let bound = page.output.get_bound_predicate();
+        let mut may_match =
+            bound.is_none_or(|bound| bound.may_match(&RowSetBounds::for_block(target.container, data)));
+        let mut indexed_zones = None;
+        if may_match && let AccessPath::Lookup { lookup_index, source_index } = step.path {
+            indexed_zones =
+                self.plan.lookups[lookup_index].find_source_zones(source_index, &mut page.statistics)?;
+            may_match = indexed_zones.is_some();
+        }
+        page.statistics.blocks_read += u64::from(zone_position == 0 && may_match);
+        page.statistics.blocks_pruned += u64::from(zone_position == 0 && !may_match);
+        if !may_match {
+            return Ok(None);
+        }
+        let reader = &self.cache.blocks.open_data_block(target.store, block)?;
+        let row_id_base = first_row_id + data.row_offset_base as i64;
+        BlockScan { scan, reader, row_id_base, predicates }.scan_zones(indexed_zones, zone_position, page)
+    }
+}
+
+/// Appends only add rows, so the rows of an old version are those with the lowest row offsets.
+fn create_row_limit_predicate(target: &ScanTarget) -> Result<Option<Predicate>> {
+    let Some(limit) =
+        target.row_count_limit.filter(|limit| *limit < target.manifest.row_count.min(MAX_CONTAINER_ROWS))
+    else {
+        return Ok(None);
+    };
+    let end = Value::Int(target.container.get_first_row_id() + limit as i64);
+    let set = ValueSet::from_ranges(&ColumnType::Int64, [(Unbounded, Excluded(end))])?;
+    Ok(Some(Predicate::Test(ColumnTest {
+        slot: ROW_ID_SLOT,
+        column: ColumnId::ROW_ID,
+        set,
+        matches_null: false,
+    })))
+}
+
+fn create_source_predicate(sources: &[SourceBlock]) -> Result<Predicate> {
+    let set = ValueSet::from_values(
+        &ColumnType::UInt32,
+        sources.iter().map(|source| Value::UInt(source.source_index.into())),
+    )?;
+    Ok(Predicate::Test(ColumnTest {
+        slot: SOURCE_BLOCK_SLOT,
+        column: SOURCE_BLOCK_COLUMN,
+        set,
+        matches_null: false,
+    }))
+}

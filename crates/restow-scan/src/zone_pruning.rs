@@ -1,0 +1,84 @@
+//! Tests predicates against the zone statistics of one block.
+
+use arrow::buffer::BooleanBuffer;
+use restow_format::{DataBlockReader, ZoneStatistics};
+use restow_types::{ColumnId, ColumnStatistics, Result, Value};
+
+use crate::predicate::{ColumnTest, Predicate, create_row_id_statistics};
+
+/// The statistics of one column in the zones of one block.
+pub(crate) struct ZoneBounds<'a> {
+    reader: &'a DataBlockReader,
+    /// `None` if the block does not store the column.
+    stored: Option<&'a ZoneStatistics>,
+    /// For `_row_id`, what to add to a local row offset.
+    row_id_base: Option<i64>,
+}
+
+impl<'a> ZoneBounds<'a> {
+    pub fn load(reader: &'a DataBlockReader, column: ColumnId, row_id_base: i64) -> Result<Self> {
+        let row_id_base = (column == ColumnId::ROW_ID).then_some(row_id_base);
+        Ok(Self { reader, stored: reader.get_zone_statistics(column)?, row_id_base })
+    }
+
+    pub fn get_statistics(&self, zone: usize) -> ColumnStatistics {
+        let positions = self.reader.get_zone_rows(zone);
+        match (self.stored.map(|stored| stored.get_zone(zone)), self.row_id_base) {
+            (Some(statistics), None) => statistics,
+            (None, None) => ColumnStatistics::for_nulls(positions.len() as u64),
+            (None, Some(base)) => {
+                create_row_id_statistics(base + positions.start as i64..=base + (positions.end as i64 - 1))
+            }
+            (
+                Some(ColumnStatistics { min: Some(Value::Int(min)), max: Some(Value::Int(max)), .. }),
+                Some(base),
+            ) => create_row_id_statistics(base.saturating_add(min)..=base.saturating_add(max)),
+            (Some(_), Some(_)) => create_row_id_statistics(i64::MIN..=i64::MAX),
+        }
+    }
+
+    /// Returns the stored statistics if they answer `test` directly, which is the fast path.
+    fn get_direct_statistics(&self, test: &ColumnTest) -> Option<&'a ZoneStatistics> {
+        self.stored.filter(|_| self.row_id_base.is_none() && !test.matches_null)
+    }
+
+    /// Returns one bit per zone, set if a row of the zone may pass `test`.
+    pub fn find_zones(&self, test: &ColumnTest) -> BooleanBuffer {
+        match self.get_direct_statistics(test) {
+            Some(stored) => stored.find_overlapping_zones(&test.set),
+            None => BooleanBuffer::collect_bool(self.reader.get_zone_count(), |zone| {
+                test.may_match(&self.get_statistics(zone))
+            }),
+        }
+    }
+
+    fn must_match(&self, test: &ColumnTest, zone: usize) -> bool {
+        match self.get_direct_statistics(test) {
+            Some(stored) => stored.is_zone_contained(zone, &test.set),
+            None => test.must_match(&self.get_statistics(zone)),
+        }
+    }
+}
+
+/// Returns one bit per zone, set if a row of the zone may pass `predicate`.
+pub(crate) fn find_zones(
+    reader: &DataBlockReader,
+    row_id_base: i64,
+    predicate: &Predicate,
+) -> Result<BooleanBuffer> {
+    predicate.combine_masks(reader.get_zone_count(), &mut |test| {
+        Ok(ZoneBounds::load(reader, test.column, row_id_base)?.find_zones(test))
+    })
+}
+
+/// Returns true if the statistics prove that every row of `zone` passes `predicate`.
+pub(crate) fn must_match_zone(
+    reader: &DataBlockReader,
+    row_id_base: i64,
+    predicate: &Predicate,
+    zone: usize,
+) -> bool {
+    predicate.combine_verdicts(&|test| {
+        ZoneBounds::load(reader, test.column, row_id_base).is_ok_and(|bounds| bounds.must_match(test, zone))
+    })
+}
