@@ -18,9 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BlockBuilder, BlockKind, BlockSource, DataBlockReader, EncodedBlock};
 use crate::{check_section_layout, read_footer};
 
-/// The most data blocks that one quad-tree block covers.
-pub const MAX_QUAD_TREE_CELLS: usize = 4096;
-/// Bounds the footer before it is parsed: a cell takes at most 20 bytes.
+/// Bounds the footer before it is parsed. A cell takes at most 20 bytes.
 const MAX_QUAD_TREE_BYTES: u64 = 128 << 10;
 const AXIS_BITS: u32 = 63;
 const MAX_POSITION: u64 = (1 << AXIS_BITS) - 1;
@@ -265,10 +263,9 @@ pub fn validate_quad_tree_block(
     let QuadTreeBlock { grid, cells } = QuadTreeBlock::read_block(&block.bytes, &block.fingerprint)
         .map_err(|error| error.with_kind(ErrorKind::InvalidInput))?;
     let columns = get_coordinate_columns(schema, grid.x, grid.y)?;
-    if cells.len() != covered.len() || cells.len() > MAX_QUAD_TREE_CELLS {
+    if cells.len() != covered.len() {
         return Err(Error::invalid_input(format!(
-            "the quad-tree block has {} cells for {} covered blocks; it needs one for each, and at most \
-             {MAX_QUAD_TREE_CELLS}",
+            "the quad-tree block has {} cells for {} covered blocks; it needs one for each",
             cells.len(),
             covered.len()
         )));

@@ -9,13 +9,13 @@ mod plan;
 mod tree;
 mod verify;
 
-use restow_format::{BlockStore, DataBlockReader};
+use restow_format::{BlockStore, CoveredBlock, DataBlockReader};
 use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 
 pub use execute::{BlockSink, RewriteOptions, convert_zone, list_rewritten_columns};
 pub use plan::{BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_merge, plan_reorganization};
 pub use tree::{QuadTree, read_quad_trees};
-pub use verify::{UploadedBlock, verify_appended_block, verify_reorganization};
+pub use verify::{MAX_COVERED_BLOCKS, UploadedBlock, verify_appended_block, verify_reorganization};
 
 /// One container at the base version of a reorganization.
 #[derive(Clone, Copy)]
@@ -29,5 +29,10 @@ pub struct ContainerView<'a> {
 impl ContainerView<'_> {
     fn open_data_block(&self, block: &BlockDescriptor) -> Result<DataBlockReader> {
         DataBlockReader::open(self.store.open_block(block)?, &block.fingerprint)
+    }
+
+    fn open_covered_block(&self, block: &BlockDescriptor) -> Result<CoveredBlock> {
+        let row_offset_base = block.as_data().map_or(0, |data| data.row_offset_base);
+        Ok(CoveredBlock { reader: self.open_data_block(block)?, row_offset_base })
     }
 }

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use restow_format::quad_tree::validate_quad_tree_block;
 use restow_format::{
-    BlockKind, BlockOrigin, BlockSource, DataBlockReader, EncodedBlock, MAX_BLOCK_BYTES, RowDigest,
-    RowHasher, validate_data_block,
+    BlockKind, BlockOrigin, BlockSource, CoveredBlock, DataBlockReader, EncodedBlock, MAX_BLOCK_BYTES,
+    RowDigest, RowHasher, validate_data_block, validate_index_block,
 };
 use restow_types::{
     BlockContent, BlockDescriptor, BlockFingerprint, BlockId, Error, IndexBlockInfo, IndexDefinition, Result,
@@ -16,6 +16,9 @@ use restow_types::{
 };
 
 use crate::ContainerView;
+
+/// The most data blocks that one index block covers.
+pub const MAX_COVERED_BLOCKS: usize = 4096;
 
 /// A staged block. Only `id` and `fingerprint`, which the node computed, are trusted.
 #[derive(Clone)]
@@ -166,6 +169,12 @@ impl<'a> Verifier<'a> {
 
     /// Requires [`Self::verify_data_blocks`] to have passed, because it reads the added data blocks.
     fn verify_index_block(&self, block: &UploadedBlock) -> Result<IndexDefinition> {
+        if block.covered_blocks.len() > MAX_COVERED_BLOCKS {
+            return Err(Error::invalid_input(format!(
+                "covered_blocks lists {} blocks and the limit is {MAX_COVERED_BLOCKS}; build several index blocks",
+                block.covered_blocks.len()
+            )));
+        }
         let mut distinct_ids = BTreeSet::new();
         if let Some(id) = block.covered_blocks.iter().find(|id| !distinct_ids.insert(**id)) {
             return Err(Error::invalid_input(format!("covered_blocks lists block {id} twice")));
@@ -174,20 +183,28 @@ impl<'a> Verifier<'a> {
         let covered = block.covered_blocks.iter().map(|id| self.open_covered_block(*id));
         match encoded.get_kind()? {
             BlockKind::Data => Err(Error::invalid_input("a data block cannot have covered_blocks")),
-            BlockKind::QuadTree => validate_quad_tree_block(&encoded, self.view.schema, covered),
-            BlockKind::SecondaryIndex | BlockKind::CoveringIndex => todo!(),
+            BlockKind::QuadTree => {
+                validate_quad_tree_block(&encoded, self.view.schema, covered.map(|block| Ok(block?.reader)))
+            }
+            BlockKind::SecondaryIndex | BlockKind::CoveringIndex => {
+                let covered = covered.collect::<Result<Vec<_>>>()?;
+                validate_index_block(&encoded, self.view.schema, &covered, &self.hasher)
+            }
         }
     }
 
-    fn open_covered_block(&self, id: BlockId) -> Result<DataBlockReader> {
+    fn open_covered_block(&self, id: BlockId) -> Result<CoveredBlock> {
         let create_error =
             || Error::invalid_input(format!("covered block {id} is removed, or is not a data block"));
         match self.added.get(&id) {
             Some(block) if !block.covered_blocks.is_empty() => Err(create_error()),
-            Some(block) => DataBlockReader::open(block.source.clone(), &block.fingerprint),
+            Some(block) => {
+                let reader = DataBlockReader::open(block.source.clone(), &block.fingerprint)?;
+                Ok(CoveredBlock { reader, row_offset_base: 0 })
+            }
             None => match self.find_live_block(id)? {
                 block if block.as_data().is_none() || self.removed.contains_key(&id) => Err(create_error()),
-                block => self.view.open_data_block(block),
+                block => self.view.open_covered_block(block),
             },
         }
     }

@@ -81,7 +81,7 @@ impl Plan {
             execute_rewrite(view, rewrite, options, &mut output)?;
         }
         for block in &self.indexed_blocks {
-            output.index_block(block.id, view.open_data_block(block)?)?;
+            output.index_block(block.id, view.open_covered_block(block)?)?;
         }
         output.finish()
     }

@@ -1,18 +1,16 @@
 //! Encodes ordered rows as data blocks, and builds the index blocks that cover them.
 
 use arrow::array::ArrayRef;
-use restow_format::quad_tree::{Cell, Grid, MAX_QUAD_TREE_CELLS, QuadTreeBlock};
-use restow_format::{BlockStreamWriter, DataBlockReader, EncodedBlock, StreamOptions};
+use restow_format::quad_tree::{Cell, Grid, QuadTreeBlock};
+use restow_format::{
+    BlockStreamWriter, CoveredBlock, DataBlockReader, EncodedBlock, MAX_BLOCK_ROWS, StreamOptions,
+    build_index_blocks,
+};
 use restow_types::{BlockId, IndexDefinition, Result, TableSchema};
 
 use super::input::list_rewritten_columns;
 use super::{BlockSink, RewriteOptions};
-
-/// Data blocks are indexed together until they reach one of these limits. Larger groups mean fewer probes
-/// per lookup, and more memory to build and to verify.
-const MAX_INDEX_GROUP_ROWS: usize = 1 << 20;
-const MAX_INDEX_GROUP_DECODED_BYTES: u64 = 256 << 20;
-const MAX_INDEX_GROUP_BLOCKS: usize = 256;
+use crate::MAX_COVERED_BLOCKS;
 
 pub(super) struct OutputWriter<'a> {
     schema: &'a TableSchema,
@@ -24,7 +22,9 @@ pub(super) struct OutputWriter<'a> {
     /// The next quad-tree block, and the data blocks that it covers so far.
     tree_block: Option<(QuadTreeBlock, Vec<BlockId>)>,
     unindexed_ids: Vec<BlockId>,
-    unindexed_readers: Vec<DataBlockReader>,
+    unindexed_blocks: Vec<CoveredBlock>,
+    /// The limit on the decoded size of `unindexed_blocks`, which are held encoded.
+    max_index_group_bytes: u64,
 }
 
 impl<'a> OutputWriter<'a> {
@@ -36,8 +36,18 @@ impl<'a> OutputWriter<'a> {
     ) -> Self {
         let stream_options = StreamOptions { zone_rows: options.zone_rows, ..StreamOptions::default() };
         let writer = BlockStreamWriter::new(list_rewritten_columns(schema), stream_options);
-        let (cell, tree_block, unindexed_ids, unindexed_readers) = Default::default();
-        Self { schema, index_definitions, sink, writer, cell, tree_block, unindexed_ids, unindexed_readers }
+        let (cell, tree_block, unindexed_ids, unindexed_blocks) = Default::default();
+        Self {
+            schema,
+            index_definitions,
+            sink,
+            writer,
+            cell,
+            tree_block,
+            unindexed_ids,
+            unindexed_blocks,
+            max_index_group_bytes: 2 * options.memory_budget_bytes as u64,
+        }
     }
 
     /// `arrays` are the columns of `list_rewritten_columns`.
@@ -65,16 +75,18 @@ impl<'a> OutputWriter<'a> {
     }
 
     /// Adds a data block to every index of the plan.
-    pub fn index_block(&mut self, id: BlockId, reader: DataBlockReader) -> Result<()> {
-        let readers = || self.unindexed_readers.iter().chain([&reader]);
-        if readers().map(|reader| reader.get_row_count()).sum::<usize>() > MAX_INDEX_GROUP_ROWS
-            || readers().map(|reader| reader.get_decoded_size()).sum::<u64>() > MAX_INDEX_GROUP_DECODED_BYTES
-            || self.unindexed_ids.len() == MAX_INDEX_GROUP_BLOCKS
+    ///
+    /// Blocks are indexed in groups as large as memory allows, because a lookup probes every index block.
+    pub fn index_block(&mut self, id: BlockId, block: CoveredBlock) -> Result<()> {
+        let readers = || self.unindexed_blocks.iter().chain([&block]).map(|block| &block.reader);
+        if readers().map(|reader| reader.get_row_count()).sum::<usize>() > MAX_BLOCK_ROWS
+            || readers().map(|reader| reader.get_decoded_size()).sum::<u64>() > self.max_index_group_bytes
+            || self.unindexed_ids.len() == MAX_COVERED_BLOCKS
         {
             self.write_index_blocks()?;
         }
         self.unindexed_ids.push(id);
-        self.unindexed_readers.push(reader);
+        self.unindexed_blocks.push(block);
         Ok(())
     }
 
@@ -88,14 +100,17 @@ impl<'a> OutputWriter<'a> {
         if let (Some(cell), Some((tree_block, covered_blocks))) = (self.cell, &mut self.tree_block) {
             tree_block.cells.push(cell);
             covered_blocks.push(id);
-            if covered_blocks.len() == MAX_QUAD_TREE_CELLS {
+            if covered_blocks.len() == MAX_COVERED_BLOCKS {
                 self.write_tree_block()?;
             }
         }
         if self.index_definitions.is_empty() {
             return Ok(());
         }
-        self.index_block(id, DataBlockReader::from_block(&block)?)
+        self.index_block(
+            id,
+            CoveredBlock { reader: DataBlockReader::from_block(&block)?, row_offset_base: 0 },
+        )
     }
 
     fn write_tree_block(&mut self) -> Result<()> {
@@ -107,13 +122,12 @@ impl<'a> OutputWriter<'a> {
     }
 
     fn write_index_blocks(&mut self) -> Result<()> {
-        let (ids, readers) =
-            (std::mem::take(&mut self.unindexed_ids), std::mem::take(&mut self.unindexed_readers));
-        if ids.is_empty() {
-            return Ok(());
-        }
+        let (ids, covered) =
+            (std::mem::take(&mut self.unindexed_ids), std::mem::take(&mut self.unindexed_blocks));
         for definition in self.index_definitions {
-            todo!("{:?}", (definition, self.schema, readers.len()))
+            for (block, positions) in build_index_blocks(definition, self.schema, &covered)? {
+                self.sink.write_block(block, ids[positions].to_vec())?;
+            }
         }
         Ok(())
     }

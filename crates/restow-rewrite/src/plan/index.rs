@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use restow_types::{BlockDescriptor, Error, IndexBlockInfo, IndexDefinition, Manifest, Result, TableSchema};
+use restow_types::{
+    BlockDescriptor, BlockId, Error, IndexBlockInfo, IndexDefinition, Manifest, Result, TableSchema,
+};
 
-use super::{Plan, check_distinct_columns, collect_ids, sort_by_arrival};
+use super::{Plan, collect_ids, get_column, sort_by_arrival};
 
 pub(super) fn validate_definition(schema: &TableSchema, definition: &IndexDefinition) -> Result<()> {
     match definition {
-        IndexDefinition::Secondary { key } => check_distinct_columns(schema, &[*key]),
+        IndexDefinition::Secondary { key } => get_column(schema, *key).map(drop),
         IndexDefinition::Covering { key, included } => {
-            check_distinct_columns(schema, &[&[*key], &included[..]].concat())
+            included.iter().chain([key]).try_for_each(|id| get_column(schema, *id).map(drop))
         }
         IndexDefinition::QuadTree { .. } => {
             Err(Error::invalid_input("a quad-tree is created by a split, and removed by a recluster"))
@@ -65,6 +67,6 @@ pub(super) fn plan_removal(
     (!plan.removed_indexes.is_empty()).then_some(plan)
 }
 
-fn find_live_covered_blocks(manifest: &Manifest, index: &IndexBlockInfo) -> BTreeSet<restow_types::BlockId> {
+fn find_live_covered_blocks(manifest: &Manifest, index: &IndexBlockInfo) -> BTreeSet<BlockId> {
     index.covered_blocks.iter().copied().filter(|id| manifest.find_block(*id).is_some()).collect()
 }

@@ -7,6 +7,7 @@ mod split;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use restow_format::normalize_index_definition;
 use restow_format::quad_tree::{BoundingBox, Cell, Grid};
 use restow_types::{
     BlockDescriptor, BlockId, Column, ColumnId, DataBlockInfo, Error, IndexDefinition, Manifest, Result,
@@ -169,10 +170,18 @@ pub fn plan_reorganization(
         }
         Reorganization::Merge => merge::find_merges(view, MergePolicy::Complete, selected)?,
         Reorganization::AddIndex(definition) => {
-            return Ok(index::plan_addition(view.manifest, definition, selected));
+            return Ok(index::plan_addition(
+                view.manifest,
+                &normalize_index_definition(definition),
+                selected,
+            ));
         }
         Reorganization::DropIndex(definition) => {
-            return Ok(index::plan_removal(view.manifest, definition, &selected));
+            return Ok(index::plan_removal(
+                view.manifest,
+                &normalize_index_definition(definition),
+                &selected,
+            ));
         }
     };
     Ok(Plan::from_rewrites(view.manifest, rewrites))

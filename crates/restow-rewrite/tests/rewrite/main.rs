@@ -1,0 +1,7 @@
+//! Plans, executes, verifies and commits reorganizations of a container in memory.
+
+mod container;
+mod indexes;
+mod layouts;
+mod splits;
+mod verification;
