@@ -1,0 +1,6 @@
+//! Tests of the transport and the leader helper, against servers in this process.
+
+mod fixtures;
+mod leader;
+mod table_handle;
+mod transport;

@@ -1,0 +1,201 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use restow_protocol::{CallError, ConnectionPool, Credentials, MAX_PAYLOAD_BYTES, Router, Token};
+use restow_types::{Error, ErrorKind, NodeId, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::fixtures::{
+    NODE_TOKEN, TOKEN, TestServer, create_client_pool, create_pool, define_request, wait_until,
+};
+
+define_request!(Echo(u64) -> u64, read_only: true);
+define_request!(BlockingRead(()) -> (), read_only: true);
+define_request!(BlockingWrite(()) -> (), read_only: false);
+define_request!(Panic(()) -> (), read_only: true);
+define_request!(Unregistered(()) -> (), read_only: true);
+define_request!(NodeOnly(()) -> (), read_only: true, const IS_NODE_ONLY: bool = true;);
+
+const NODE: NodeId = NodeId(1);
+
+/// Blocking handlers each wait for one permit.
+struct Service {
+    permits: Semaphore,
+    running_count: AtomicUsize,
+    completed_count: AtomicUsize,
+}
+
+struct RunningGuard<'a>(&'a AtomicUsize);
+
+impl Drop for RunningGuard<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Ordering::SeqCst);
+    }
+}
+
+impl Service {
+    async fn wait_for_permit<R>(self: Arc<Self>, _: R) -> Result<()> {
+        self.running_count.fetch_add(1, Ordering::SeqCst);
+        let _guard = RunningGuard(&self.running_count);
+        self.permits.acquire().await.unwrap().forget();
+        self.completed_count.fetch_add(1, Ordering::SeqCst);
+        Ok(())
+    }
+
+    async fn wait_for_running_count(&self, expected: usize) {
+        wait_until(|| self.running_count.load(Ordering::SeqCst) == expected).await;
+    }
+}
+
+async fn start_server() -> (TestServer, Arc<ConnectionPool>, Arc<Service>) {
+    let service =
+        Arc::new(Service { permits: Semaphore::new(0), running_count: 0.into(), completed_count: 0.into() });
+    let mut router = Router::default();
+    router.register_with_payload(&service, async |_, Echo(value), payload| Result::<_>::Ok((value, payload)));
+    router.register(&service, Service::wait_for_permit::<BlockingRead>);
+    router.register(&service, Service::wait_for_permit::<BlockingWrite>);
+    router.register(&service, async |_, _: Panic| -> Result<()> { panic!("a handler's bug") });
+    router.register(&service, async |_, _: NodeOnly| Result::<_>::Ok(()));
+    let server = TestServer::start(NODE.0, router).await;
+    let pool = create_client_pool(&[&server]);
+    (server, pool, service)
+}
+
+fn get_error_kind<T: std::fmt::Debug>(result: Result<T, CallError>) -> ErrorKind {
+    Error::from(result.unwrap_err()).kind
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_calls_get_their_own_responses_and_payloads() {
+    let (_server, pool, _) = start_server().await;
+    // More calls than one connection runs at once, and more bytes than it queues.
+    let call = async |value: u64| {
+        let length = if value.is_multiple_of(1000) { 6 << 20 } else { value as usize };
+        let payload = Bytes::from(vec![value as u8; length]);
+        assert!(
+            pool.call_with_payload(NODE, &Echo(value), payload.clone()).await.unwrap() == (value, payload)
+        );
+    };
+    join_all((0..6000).map(call)).await;
+}
+
+#[tokio::test]
+async fn a_failed_call_leaves_the_connection_usable() {
+    let (_server, pool, _) = start_server().await;
+    assert_eq!(get_error_kind(pool.call(NODE, &Panic(())).await), ErrorKind::Internal);
+    assert_eq!(get_error_kind(pool.call(NODE, &Unregistered(())).await), ErrorKind::InvalidInput);
+    let oversized = Bytes::from(vec![0; MAX_PAYLOAD_BYTES + 1]);
+    assert_eq!(
+        get_error_kind(pool.call_with_payload(NODE, &Echo(0), oversized).await),
+        ErrorKind::InvalidInput
+    );
+    assert!(!pool.is_suspected(NODE));
+    assert_eq!(pool.call(NODE, &Echo(7)).await, Ok(7));
+}
+
+#[tokio::test]
+async fn each_role_needs_its_own_token() {
+    let (server, client_pool, _) = start_server().await;
+    assert_eq!(get_error_kind(client_pool.call(NODE, &NodeOnly(())).await), ErrorKind::PermissionDenied);
+    let as_node = |token: &str| Credentials::Node { id: NodeId(2), node_token: Token(token.into()) };
+    assert_eq!(create_pool(as_node(NODE_TOKEN), &[&server]).call(NODE, &NodeOnly(())).await, Ok(()));
+    for credentials in [as_node(TOKEN), Credentials::Client { token: Token("wrong".into()) }] {
+        let result = create_pool(credentials, &[&server]).call(NODE, &Echo(1)).await;
+        assert_eq!(get_error_kind(result), ErrorKind::PermissionDenied);
+    }
+}
+
+#[tokio::test]
+async fn another_node_at_the_address_is_unreachable() {
+    let (mut server, ..) = start_server().await;
+    server.entry.id = NodeId(2);
+    let result = create_client_pool(&[&server]).call(NodeId(2), &Echo(1)).await;
+    assert!(matches!(result, Err(CallError::Unreachable(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn only_nodes_send_consensus_messages_and_they_arrive_in_order() {
+    let (sender, mut receiver) = mpsc::unbounded_channel();
+    let mut router = Router::default();
+    router.set_consensus_handler(move |from, message| sender.send((from, message)).unwrap());
+    let server = TestServer::start(NODE.0, router).await;
+
+    let client_pool = create_client_pool(&[&server]);
+    client_pool.send_consensus_message(NODE, Bytes::from_static(b"forged"));
+    wait_until(|| client_pool.is_suspected(NODE)).await;
+
+    let node_pool =
+        create_pool(Credentials::Node { id: NodeId(2), node_token: Token(NODE_TOKEN.into()) }, &[&server]);
+    assert!((0..100).all(|index| node_pool.send_consensus_message(NODE, vec![index].into())));
+    for index in 0..100 {
+        assert_eq!(receiver.recv().await, Some((NodeId(2), vec![index].into())));
+    }
+}
+
+#[tokio::test]
+async fn dropping_a_call_aborts_a_read_and_completes_a_write() {
+    let (_server, pool, service) = start_server().await;
+    let (read, write) = (BlockingRead(()), BlockingWrite(()));
+    tokio::select! {
+        _ = async { tokio::join!(pool.call(NODE, &write), pool.call(NODE, &read)) } => unreachable!(),
+        () = service.wait_for_running_count(2) => {}
+    }
+    // Frames are handled in order, so both cancellations have arrived once this returns.
+    pool.call(NODE, &Echo(0)).await.unwrap();
+    service.wait_for_running_count(1).await;
+    service.permits.add_permits(2);
+    service.wait_for_running_count(0).await;
+    assert_eq!(service.completed_count.load(Ordering::SeqCst), 1);
+}
+
+#[tokio::test]
+async fn a_closed_connection_fails_its_calls_by_kind() {
+    let (mut server, pool, service) = start_server().await;
+    let stop = async {
+        service.wait_for_running_count(2).await;
+        server.stop().await;
+    };
+    let (read, write, ()) =
+        tokio::join!(pool.call(NODE, &BlockingRead(())), pool.call(NODE, &BlockingWrite(())), stop);
+    assert_eq!(get_error_kind(read), ErrorKind::Unavailable);
+    assert_eq!(get_error_kind(write), ErrorKind::OutcomeUnknown);
+    assert!(matches!(pool.call(NODE, &BlockingWrite(())).await, Err(CallError::Unreachable(_))));
+}
+
+#[tokio::test]
+async fn a_slow_handler_outlasts_the_silence_timeout() {
+    let (_server, pool, service) = start_server().await;
+    let release = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        service.permits.add_permits(1);
+    };
+    assert_eq!(tokio::join!(pool.call(NODE, &BlockingRead(())), release).0, Ok(()));
+}
+
+#[tokio::test]
+async fn a_silent_node_fails_its_calls_and_is_suspected_until_it_responds() {
+    let (server, pool, _) = start_server().await;
+    pool.call(NODE, &Echo(0)).await.unwrap();
+    server.is_paused.send_replace(true);
+    assert!(matches!(pool.call(NODE, &Echo(1)).await, Err(CallError::ConnectionLost(_))));
+    assert!(pool.is_suspected(NODE));
+    server.is_paused.send_replace(false);
+    wait_until(|| !pool.is_suspected(NODE)).await;
+    assert_eq!(pool.call(NODE, &Echo(2)).await, Ok(2));
+}
+
+#[tokio::test]
+async fn a_caller_that_fails_the_handshake_is_disconnected() {
+    let (server, pool, _) = start_server().await;
+    let mut stream = TcpStream::connect(&server.entry.address).await.unwrap();
+    stream.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\nAccept: */*\r\n\r\n").await.unwrap();
+    let mut received = Vec::new();
+    let _ = stream.read_to_end(&mut received).await;
+    assert!(received.len() <= 25, "expected only the challenge and the status: {received:?}");
+    assert_eq!(pool.call(NODE, &Echo(3)).await, Ok(3));
+}
