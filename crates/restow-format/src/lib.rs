@@ -3,19 +3,22 @@
 //! Readers report bytes that fail a check as `Corruption`. Validators, whose input is an upload, report
 //! them as `InvalidInput`.
 
-mod api;
 mod cache;
 mod container_file;
 mod data_block;
+mod encoding;
 mod envelope;
+pub mod forgery;
 mod index;
 pub mod quad_tree;
+mod row_digest;
 mod source;
+mod values;
 
-pub use api::*;
 pub use cache::{BlockCache, CacheEntry};
 pub use container_file::{ContainerFile, StoredBlock};
 pub use data_block::*;
+pub use encoding::{Chunk, DictionaryChunk};
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,
     read_footer, read_sections,
@@ -24,4 +27,9 @@ pub use index::{
     CoveredBlock, IndexHeader, KeyFilter, KeyHash, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN,
     build_index_blocks, get_index_key, normalize_index_definition, validate_index_block,
 };
+pub use row_digest::{RowDigest, RowHasher};
 pub use source::{BlockSource, BlockStore, MemoryBlockStore};
+pub use values::{
+    MAX_BOUND_BYTES, ValueRange, ValueSet, build_array, compute_statistics, find_min_max, get_array_value,
+    is_value_of_type,
+};

@@ -1,0 +1,135 @@
+//! The stored structures of a data block, apart from its chunks.
+
+use restow_types::{
+    Column, ColumnId, ColumnStatistics, ColumnType, MAX_COLUMN_COUNT, TableSchema, serialize,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockBuilder, BlockKind, EncodedBlock, MAX_BLOCK_DECODED_BYTES, MAX_BLOCK_ROWS, MAX_BLOCK_ZONES,
+    MAX_BOUND_BYTES, MAX_ZONE_ROWS, Section,
+};
+
+/// A table's columns, and a few more for row offsets and the entries of an index.
+const MAX_STORED_COLUMNS: usize = MAX_COLUMN_COUNT + 8;
+pub(super) const MAX_FOOTER_BYTES: usize = 1 << 20;
+/// The greatest serialized size of a [`DirectoryEntry`].
+pub(super) const MAX_DIRECTORY_ENTRY_BYTES: usize = 2 * MAX_BOUND_BYTES + 32;
+
+/// A column of a block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredColumn {
+    pub id: ColumnId,
+    pub column_type: ColumnType,
+}
+
+impl StoredColumn {
+    /// Returns the column that stores local row offsets. It has no nulls.
+    pub fn for_row_offsets() -> Self {
+        Self { id: ColumnId::ROW_ID, column_type: ColumnType::Int64 }
+    }
+
+    /// Returns the columns of `schema`, without row offsets.
+    pub fn list_from_schema(schema: &TableSchema) -> Vec<Self> {
+        schema.columns.iter().map(Self::from).collect()
+    }
+}
+
+impl From<&Column> for StoredColumn {
+    fn from(column: &Column) -> Self {
+        Self { id: column.id, column_type: column.column_type.clone() }
+    }
+}
+
+/// Describes one chunk. A column's directory is a list of these, one per zone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct DirectoryEntry {
+    pub length: u32,
+    pub checksum: [u8; 8],
+    pub statistics: ColumnStatistics,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ColumnLocation {
+    /// The chunks of a column are contiguous from this offset.
+    pub chunks_offset: u32,
+    pub directory: Section,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Footer {
+    pub zone_row_counts: Vec<u16>,
+    pub decoded_size: u64,
+    /// Sorted by id.
+    pub columns: Vec<StoredColumn>,
+    /// One for each of `columns`.
+    pub locations: Vec<ColumnLocation>,
+    pub index_header: Vec<u8>,
+}
+
+impl Footer {
+    /// Checks every limit that does not need the chunks.
+    pub fn check_limits(&self) -> Result<(), String> {
+        let row_counts = self.zone_row_counts.iter().map(|row_count| usize::from(*row_count));
+        let check_count = |name: &str, count: u64, limit: u64| match count {
+            1.. if count <= limit => Ok(()),
+            _ => Err(format!("the block has {count} {name}, expected 1 to {limit}")),
+        };
+        check_count("zones", row_counts.len() as u64, MAX_BLOCK_ZONES as u64)?;
+        check_count("columns", self.columns.len() as u64, MAX_STORED_COLUMNS as u64)?;
+        check_count("rows", row_counts.clone().sum::<usize>() as u64, MAX_BLOCK_ROWS as u64)?;
+        check_count("decoded bytes", self.decoded_size, MAX_BLOCK_DECODED_BYTES)?;
+        for row_count in row_counts {
+            check_count("rows in a zone", row_count as u64, MAX_ZONE_ROWS as u64)?;
+        }
+        if !self.columns.is_sorted_by(|left, right| left.id < right.id) {
+            return Err("the column ids of the block repeat or are out of order".to_owned());
+        }
+        if self.locations.len() != self.columns.len() {
+            return Err(format!(
+                "the block locates {} of {} columns",
+                self.locations.len(),
+                self.columns.len()
+            ));
+        }
+        for column in &self.columns {
+            column.column_type.validate().map_err(|error| format!("column {}: {error}", column.id))?;
+            if column.id == ColumnId::ROW_ID && column.column_type != ColumnType::Int64 {
+                return Err(format!("the row offsets have type {}, expected Int64", column.column_type));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The chunks of one column, in zone order, with their statistics.
+pub(crate) type ColumnChunks = Vec<(Vec<u8>, ColumnStatistics)>;
+
+/// Lays out a block, with `footer.locations` filled in. Checks nothing but the size of the block.
+pub(crate) fn assemble_block(
+    kind: BlockKind,
+    mut footer: Footer,
+    columns: Vec<ColumnChunks>,
+) -> restow_types::Result<EncodedBlock> {
+    let mut builder = BlockBuilder::new(kind);
+    let chunks = columns.iter().flatten();
+    builder.reserve_bytes(chunks.map(|(bytes, _)| bytes.len() + MAX_DIRECTORY_ENTRY_BYTES).sum());
+    let mut directories = Vec::with_capacity(columns.len());
+    for chunks in columns {
+        let mut chunks_offset = None;
+        let add_chunk = |(bytes, statistics): (Vec<u8>, ColumnStatistics)| {
+            let section = builder.add_section(&bytes);
+            chunks_offset.get_or_insert(section.offset);
+            DirectoryEntry { length: section.length, checksum: section.checksum.to_le_bytes(), statistics }
+        };
+        let directory: Vec<_> = chunks.into_iter().map(add_chunk).collect();
+        directories.push((chunks_offset.unwrap_or(0), serialize(&directory)));
+    }
+    footer.locations = (directories.into_iter())
+        .map(|(chunks_offset, directory)| ColumnLocation {
+            chunks_offset,
+            directory: builder.add_section(&directory),
+        })
+        .collect();
+    builder.finish(&serialize(&footer))
+}

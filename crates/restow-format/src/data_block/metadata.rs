@@ -1,0 +1,182 @@
+//! The parsed footer and column directories of a data block.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result, deserialize};
+
+use super::layout::{ColumnLocation, DirectoryEntry, Footer, MAX_DIRECTORY_ENTRY_BYTES, MAX_FOOTER_BYTES};
+use crate::{
+    BlockKind, BlockSource, CacheEntry, Section, StoredColumn, ZoneStatistics, read_footer, read_sections,
+};
+
+/// One column's chunks, one per zone.
+pub(super) struct ColumnDirectory {
+    pub chunks: Vec<Section>,
+    pub statistics: ZoneStatistics,
+}
+
+/// The footer of a block and its lazily loaded zone statistics. It holds no source, so it can be cached.
+pub struct DataBlockMetadata {
+    pub(super) footer: Footer,
+    /// The position of the first row of each zone, then the row count.
+    zone_starts: Vec<u32>,
+    directories: Vec<OnceLock<ColumnDirectory>>,
+}
+
+impl DataBlockMetadata {
+    pub fn read(source: &dyn BlockSource, fingerprint: &BlockFingerprint, kind: BlockKind) -> Result<Self> {
+        if fingerprint.footer_length as usize > MAX_FOOTER_BYTES {
+            return Err(Error::corruption(format!(
+                "the footer has {} bytes and the limit is {MAX_FOOTER_BYTES}",
+                fingerprint.footer_length
+            )));
+        }
+        let footer: Footer =
+            deserialize(&read_footer(source, fingerprint, kind)?).map_err(Error::corruption)?;
+        footer.check_limits().map_err(Error::corruption)?;
+        let mut zone_starts = vec![0];
+        zone_starts.extend(footer.zone_row_counts.iter().scan(0, |end, row_count| {
+            *end += u32::from(*row_count);
+            Some(*end)
+        }));
+        Ok(Self {
+            zone_starts,
+            directories: footer.columns.iter().map(|_| OnceLock::new()).collect(),
+            footer,
+        })
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.zone_starts[self.get_zone_count()] as usize
+    }
+
+    pub fn get_zone_count(&self) -> usize {
+        self.footer.zone_row_counts.len()
+    }
+
+    /// Returns the positions in the block of the rows of `zone`, which is below the zone count.
+    pub fn get_zone_rows(&self, zone: usize) -> Range<usize> {
+        self.zone_starts[zone] as usize..self.zone_starts[zone + 1] as usize
+    }
+
+    /// Returns the zone that holds the row at `position`.
+    pub fn find_zone(&self, position: usize) -> Option<usize> {
+        (position < self.get_row_count())
+            .then(|| self.zone_starts.partition_point(|start| *start as usize <= position) - 1)
+    }
+
+    /// Sorted by id.
+    pub fn get_columns(&self) -> &[StoredColumn] {
+        &self.footer.columns
+    }
+
+    /// Returns `None` for a column that the block lacks, which reads as null.
+    pub fn get_column_type(&self, column: ColumnId) -> Option<&ColumnType> {
+        Some(&self.footer.columns[self.find_column(column)?].column_type)
+    }
+
+    /// Returns the size of the whole block as Arrow arrays, validity bitmaps excluded.
+    pub fn get_decoded_size(&self) -> u64 {
+        self.footer.decoded_size
+    }
+
+    pub fn get_index_header(&self) -> &[u8] {
+        &self.footer.index_header
+    }
+
+    /// Returns the index of `column` in [`Self::get_columns`].
+    pub(super) fn find_column(&self, column: ColumnId) -> Option<usize> {
+        self.footer.columns.binary_search_by_key(&column, |column| column.id).ok()
+    }
+
+    /// Loads the directories at `column_indexes` that are not yet loaded, with one read.
+    pub(super) fn load_directories(
+        &self,
+        source: &dyn BlockSource,
+        column_indexes: impl Iterator<Item = usize>,
+    ) -> Result<()> {
+        let mut missing: Vec<_> =
+            column_indexes.filter(|index| self.directories[*index].get().is_none()).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        missing.sort_unstable();
+        missing.dedup();
+        let sections: Vec<_> = missing.iter().map(|index| self.footer.locations[*index].directory).collect();
+        for (index, bytes) in missing.into_iter().zip(read_sections(source, &sections)?) {
+            let column = &self.footer.columns[index];
+            let directory =
+                (self.parse_directory(column, &self.footer.locations[index], &bytes)).map_err(|error| {
+                    Error::corruption(format!("the directory of column {}: {error}", column.id))
+                })?;
+            self.directories[index].get_or_init(|| directory);
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_directory(
+        &self,
+        source: &dyn BlockSource,
+        column_index: usize,
+    ) -> Result<&ColumnDirectory> {
+        loop {
+            match self.directories[column_index].get() {
+                Some(directory) => return Ok(directory),
+                None => self.load_directories(source, [column_index].into_iter())?,
+            }
+        }
+    }
+
+    fn parse_directory(
+        &self,
+        column: &StoredColumn,
+        location: &ColumnLocation,
+        bytes: &[u8],
+    ) -> Result<ColumnDirectory> {
+        let zone_count = self.get_zone_count();
+        if bytes.len() > zone_count * MAX_DIRECTORY_ENTRY_BYTES {
+            return Err(Error::corruption(format!(
+                "{} bytes are too many for {zone_count} zones",
+                bytes.len()
+            )));
+        }
+        let entries: Vec<DirectoryEntry> = deserialize(bytes)?;
+        if entries.len() != zone_count {
+            return Err(Error::corruption(format!(
+                "it lists {} zones, expected {zone_count}",
+                entries.len()
+            )));
+        }
+        let mut offset = location.chunks_offset;
+        let locate_chunk = |entry: &DirectoryEntry| {
+            let section =
+                Section { offset, length: entry.length, checksum: u64::from_le_bytes(entry.checksum) };
+            // A saturated offset is past the block size limit, so reading the chunk fails.
+            offset = offset.saturating_add(entry.length);
+            section
+        };
+        let chunks = entries.iter().map(locate_chunk).collect();
+        let zones = entries.into_iter().map(|entry| entry.statistics).collect();
+        Ok(ColumnDirectory { chunks, statistics: ZoneStatistics::new(&column.column_type, zones)? })
+    }
+}
+
+impl CacheEntry for DataBlockMetadata {
+    fn get_memory_size(&self) -> usize {
+        let zone_count = self.get_zone_count();
+        let get_column_size = |(column, location): (&StoredColumn, &ColumnLocation)| {
+            size_of::<(StoredColumn, ColumnLocation, OnceLock<ColumnDirectory>)>()
+                + zone_count * size_of::<Section>()
+                + ZoneStatistics::estimate_size(
+                    &column.column_type,
+                    zone_count,
+                    location.directory.length as usize,
+                )
+        };
+        size_of::<Self>()
+            + self.footer.index_header.len()
+            + zone_count * (size_of::<u16>() + size_of::<u32>())
+            + self.footer.columns.iter().zip(&self.footer.locations).map(get_column_size).sum::<usize>()
+    }
+}

@@ -1,0 +1,193 @@
+//! Reads the chunks of a data block.
+
+use std::ops::{Deref, Range};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::Int64Type;
+use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result};
+
+use crate::{
+    BlockKind, BlockSource, Chunk, DataBlockMetadata, EncodedBlock, Section, ZoneStatistics, read_sections,
+};
+
+/// [`DataBlockReader::iter_zones`] reads about this many encoded bytes at a time.
+const READ_AHEAD_BYTES: usize = 1 << 20;
+
+/// Every stored column of one zone.
+#[derive(Clone, Debug)]
+pub struct DecodedZone {
+    /// The position in the block of the first row.
+    pub first_position: usize,
+    /// The local offset of each row: stored, or else its position.
+    pub row_offsets: ScalarBuffer<i64>,
+    /// Sorted by id, without `ColumnId::ROW_ID`.
+    pub columns: Vec<(ColumnId, ArrayRef)>,
+}
+
+impl DecodedZone {
+    /// `columns` are sorted by id, and include the row offsets if the block stores them.
+    pub(super) fn new(positions: Range<usize>, mut columns: Vec<(ColumnId, ArrayRef)>) -> Result<Self> {
+        let row_offsets = if columns.first().is_some_and(|(id, _)| *id == ColumnId::ROW_ID) {
+            let (_, array) = columns.remove(0);
+            let array = array.as_primitive_opt::<Int64Type>().filter(|array| array.null_count() == 0);
+            array.ok_or_else(|| Error::corruption("a stored row offset is null"))?.values().clone()
+        } else {
+            (positions.start as i64..positions.end as i64).collect()
+        };
+        Ok(Self { first_position: positions.start, row_offsets, columns })
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_offsets.len()
+    }
+
+    pub fn get_column(&self, column: ColumnId) -> Option<&ArrayRef> {
+        Some(&self.columns[self.columns.binary_search_by_key(&column, |(id, _)| *id).ok()?].1)
+    }
+
+    /// Returns nulls for a column that the block lacks.
+    pub fn get_column_or_nulls(&self, column: ColumnId, column_type: &ColumnType) -> ArrayRef {
+        (self.get_column(column).cloned())
+            .unwrap_or_else(|| new_null_array(&column_type.to_arrow(), self.get_row_count()))
+    }
+}
+
+/// Metadata joined with a source. Cheap to clone; dereferences to the metadata.
+#[derive(Clone)]
+pub struct DataBlockReader {
+    metadata: Arc<DataBlockMetadata>,
+    source: Arc<dyn BlockSource>,
+}
+
+impl Deref for DataBlockReader {
+    type Target = DataBlockMetadata;
+
+    fn deref(&self) -> &DataBlockMetadata {
+        &self.metadata
+    }
+}
+
+impl DataBlockReader {
+    pub fn new(metadata: Arc<DataBlockMetadata>, source: Arc<dyn BlockSource>) -> Self {
+        Self { metadata, source }
+    }
+
+    pub fn open(source: Arc<dyn BlockSource>, fingerprint: &BlockFingerprint) -> Result<Self> {
+        Ok(Self::new(
+            Arc::new(DataBlockMetadata::read(source.as_ref(), fingerprint, BlockKind::Data)?),
+            source,
+        ))
+    }
+
+    /// Opens a block in memory, of any kind that a [`crate::DataBlockWriter`] writes.
+    pub fn from_block(block: &EncodedBlock) -> Result<Self> {
+        let metadata = DataBlockMetadata::read(&block.bytes, &block.fingerprint, block.get_kind()?)?;
+        Ok(Self::new(Arc::new(metadata), Arc::new(block.bytes.clone())))
+    }
+
+    /// Loads the zone statistics and chunk locations of `columns` with one read. Other methods load on demand.
+    pub fn load_columns(&self, columns: &[ColumnId]) -> Result<()> {
+        self.load_directories(
+            self.source.as_ref(),
+            columns.iter().filter_map(|column| self.find_column(*column)),
+        )
+    }
+
+    /// Returns `None` for a column that the block lacks.
+    pub fn get_zone_statistics(&self, column: ColumnId) -> Result<Option<&ZoneStatistics>> {
+        let Some(index) = self.find_column(column) else { return Ok(None) };
+        Ok(Some(&self.get_directory(self.source.as_ref(), index)?.statistics))
+    }
+
+    /// Reads `(zone, column)` chunks with one call to the source. A column that the block lacks gives `None`.
+    pub fn read_chunks(&self, chunks: &[(usize, ColumnId)]) -> Result<Vec<Option<Chunk>>> {
+        let stored: Vec<_> =
+            chunks.iter().filter_map(|(zone, column)| Some((*zone, self.find_column(*column)?))).collect();
+        let mut stored_chunks = self.read_stored_chunks(&stored)?.into_iter();
+        Ok(chunks
+            .iter()
+            .map(|(_, column)| self.find_column(*column).and_then(|_| stored_chunks.next()))
+            .collect())
+    }
+
+    /// Returns the location of each `(zone, column index)` chunk.
+    pub(super) fn locate_chunks(&self, chunks: &[(usize, usize)]) -> Result<Vec<Section>> {
+        let source = self.source.as_ref();
+        self.load_directories(source, chunks.iter().map(|(_, index)| *index))?;
+        let locate_chunk = |&(zone, index): &(usize, usize)| {
+            self.get_directory(source, index)?.chunks.get(zone).copied().ok_or_else(|| {
+                Error::invalid_input(format!(
+                    "zone {zone} is outside a block of {} zones",
+                    self.get_zone_count()
+                ))
+            })
+        };
+        chunks.iter().map(locate_chunk).collect()
+    }
+
+    pub(super) fn read_stored_chunks(&self, chunks: &[(usize, usize)]) -> Result<Vec<Chunk>> {
+        let buffers = read_sections(self.source.as_ref(), &self.locate_chunks(chunks)?)?;
+        let build_chunk = |(&(zone, index), bytes): (&(usize, usize), _)| Chunk {
+            column_type: self.get_columns()[index].column_type.clone(),
+            row_count: self.get_zone_rows(zone).len(),
+            bytes,
+        };
+        Ok(chunks.iter().zip(buffers).map(build_chunk).collect())
+    }
+
+    /// Lists every `(zone, column index)` of `zones`, zone by zone.
+    pub(super) fn list_chunks(&self, zones: Range<usize>) -> Vec<(usize, usize)> {
+        zones.flat_map(|zone| (0..self.get_columns().len()).map(move |index| (zone, index))).collect()
+    }
+
+    /// Reads and decodes every stored column of `zones` with one call to the source.
+    pub fn read_zones(&self, zones: Range<usize>) -> Result<Vec<DecodedZone>> {
+        // One zone past the end is enough for an error, and bounds the list.
+        let zones = zones.start..zones.end.min(self.get_zone_count().max(zones.start).saturating_add(1));
+        let chunks = self.read_stored_chunks(&self.list_chunks(zones.clone()))?;
+        zones
+            .zip(chunks.chunks(self.get_columns().len()))
+            .map(|(zone, chunks)| self.decode_zone(zone, chunks))
+            .collect()
+    }
+
+    fn decode_zone(&self, zone: usize, chunks: &[Chunk]) -> Result<DecodedZone> {
+        let columns =
+            self.get_columns().iter().zip(chunks).map(|(column, chunk)| Ok((column.id, chunk.decode_all()?)));
+        DecodedZone::new(self.get_zone_rows(zone), columns.collect::<Result<_>>()?)
+    }
+
+    /// Decodes the block zone by zone, with reads of bounded size. The iterator ends after an error.
+    pub fn iter_zones(&self) -> impl Iterator<Item = Result<DecodedZone>> + Send + use<> {
+        let reader = self.clone();
+        let mut zones = 0..self.get_zone_count();
+        let mut buffered = Vec::new().into_iter();
+        std::iter::from_fn(move || {
+            let zone = zones.next()?;
+            let mut decode_next = || {
+                if buffered.len() == 0 {
+                    buffered = reader.read_ahead(zone)?.into_iter();
+                }
+                reader.decode_zone(
+                    zone,
+                    &buffered.by_ref().take(reader.get_columns().len()).collect::<Vec<_>>(),
+                )
+            };
+            Some(decode_next().inspect_err(|_| zones = 0..0))
+        })
+    }
+
+    /// Reads the chunks of `first_zone` and of the zones after it, up to about [`READ_AHEAD_BYTES`].
+    fn read_ahead(&self, first_zone: usize) -> Result<Vec<Chunk>> {
+        let (mut end, mut size) = (first_zone, 0);
+        while end < self.get_zone_count() && size < READ_AHEAD_BYTES {
+            let sections = self.locate_chunks(&self.list_chunks(end..end + 1))?;
+            size +=
+                sections.iter().map(|section| section.length as usize + size_of::<Chunk>()).sum::<usize>();
+            end += 1;
+        }
+        self.read_stored_chunks(&self.list_chunks(first_zone..end))
+    }
+}

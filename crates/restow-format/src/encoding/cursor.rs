@@ -1,0 +1,74 @@
+//! Bounds-checked reads of chunk headers, and the matching writes.
+
+use std::fmt::Display;
+
+use restow_types::{Error, Result};
+
+#[cold]
+pub(super) fn report_malformed(problem: impl Display) -> Error {
+    Error::corruption(format!("malformed chunk: {problem}"))
+}
+
+pub(super) struct Cursor<'a>(pub &'a [u8]);
+
+impl<'a> Cursor<'a> {
+    pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        let remaining = self.0.len();
+        (self.0.split_off(..length))
+            .ok_or_else(|| report_malformed(format_args!("{length} bytes expected, {remaining} remain")))
+    }
+
+    pub fn read_byte(&mut self) -> Result<u8> {
+        Ok(self.read_bytes(1)?[0])
+    }
+
+    pub fn read_flag(&mut self) -> Result<bool> {
+        Ok(self.read_bounded("flag", 1)? == 1)
+    }
+
+    /// Reads a LEB128 integer.
+    pub fn read_unsigned(&mut self) -> Result<u64> {
+        let mut value = 0;
+        for shift in (0..64).step_by(7) {
+            let byte = self.read_byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(report_malformed("an integer is longer than 10 bytes"))
+    }
+
+    /// Reads a zigzag LEB128 integer.
+    pub fn read_signed(&mut self) -> Result<i64> {
+        let zigzag = self.read_unsigned()?;
+        Ok((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    }
+
+    pub fn read_bounded(&mut self, name: &str, limit: usize) -> Result<usize> {
+        let value = self.read_unsigned()?;
+        if value > limit as u64 {
+            return Err(report_malformed(format_args!("{name} is {value} and the limit is {limit}")));
+        }
+        Ok(value as usize)
+    }
+
+    pub fn check_end(&self) -> Result<()> {
+        match self.0.len() {
+            0 => Ok(()),
+            length => Err(report_malformed(format_args!("{length} trailing bytes"))),
+        }
+    }
+}
+
+pub(super) fn write_unsigned(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}
+
+pub(super) fn write_signed(output: &mut Vec<u8>, value: i64) {
+    write_unsigned(output, ((value << 1) ^ (value >> 63)) as u64);
+}

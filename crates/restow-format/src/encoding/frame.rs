@@ -1,0 +1,186 @@
+//! Frame of reference: `value = base + code * step`, in wrapping arithmetic. Width 0 stores a constant.
+
+use std::ops::RangeInclusive;
+
+use multiversion::multiversion;
+use restow_types::Result;
+
+use super::bit_packing::{CodeGroup, PackedCodes, get_bit_width, get_max_code, write_codes};
+use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, find_overlapping_ranges, set_matching_bits};
+use super::cursor::{Cursor, write_signed, write_unsigned};
+use crate::values::find_key_bounds;
+
+/// Values reduced to codes, ready to be written.
+pub(super) struct FramePlan {
+    pub base: i64,
+    pub step: u64,
+    pub width: usize,
+    pub codes: Vec<u64>,
+}
+
+impl FramePlan {
+    pub fn new(values: &[i64]) -> Self {
+        let (base, max) = find_key_bounds(values, |value| value).unwrap_or_default();
+        let mut codes = collect_mapped(values, move |value| value.wrapping_sub(base) as u64);
+        let span = max.wrapping_sub(base) as u64;
+        let step = find_common_divisor(&codes, span);
+        if step > 1 {
+            codes.iter_mut().for_each(|code| *code /= step);
+        }
+        Self { base, step, width: get_bit_width(span / step), codes }
+    }
+
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        write_signed(output, self.base);
+        write_unsigned(output, self.step);
+        write_codes(output, &self.codes, self.width);
+    }
+}
+
+/// Timestamps often have a coarser resolution than their unit, which a common divisor removes.
+fn find_common_divisor(codes: &[u64], span: u64) -> u64 {
+    let mut divisor = span.max(1);
+    for &code in codes {
+        if divisor == 1 {
+            break;
+        }
+        let mut remainder = code % divisor;
+        while remainder != 0 {
+            (divisor, remainder) = (remainder, divisor % remainder);
+        }
+    }
+    divisor
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Frame<'a> {
+    base: i64,
+    step: u64,
+    codes: PackedCodes<'a>,
+}
+
+impl<'a> Frame<'a> {
+    pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
+        let (base, step) = (cursor.read_signed()?, cursor.read_unsigned()?);
+        Ok(Self { base, step, codes: PackedCodes::parse(cursor, count)? })
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.codes.count
+    }
+
+    #[inline(always)]
+    fn decode_code(self, code: u64) -> i64 {
+        self.base.wrapping_add(code.wrapping_mul(self.step) as i64)
+    }
+
+    #[inline]
+    pub fn get_value(&self, index: usize) -> i64 {
+        self.decode_code(self.codes.get_code(index))
+    }
+
+    pub fn decode_all<T: Copy>(self, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
+        if self.codes.width == 0 {
+            return vec![convert(self.base); self.codes.count];
+        }
+        let mut values = Vec::with_capacity(self.codes.count);
+        let base = self.base;
+        self.codes.for_each_group(|group| match group {
+            CodeGroup::Narrow(codes) if self.step == 1 => {
+                extend_mapped(&mut values, codes, move |code: u32| convert(base.wrapping_add(code.into())));
+            }
+            CodeGroup::Narrow(codes) => {
+                extend_mapped(&mut values, codes, move |code: u32| convert(self.decode_code(code.into())));
+            }
+            CodeGroup::Wide(codes) => {
+                extend_mapped(&mut values, codes, move |code| convert(self.decode_code(code)));
+            }
+        });
+        values
+    }
+
+    /// Marks the values whose key is in `ranges`, by comparing codes.
+    ///
+    /// `get_key` must be non-decreasing on `monotonic_domain`. Returns `None` if a code of this width could
+    /// wrap around or leave that domain, or if too many ranges overlap the frame.
+    pub fn filter_codes(
+        self,
+        get_key: impl Fn(i64) -> i64,
+        monotonic_domain: &RangeInclusive<i64>,
+        ranges: &[RangeInclusive<i64>],
+    ) -> Option<Bitmask> {
+        let max_code = get_max_code(self.codes.width);
+        let max_value = self.base.checked_add_unsigned(max_code.checked_mul(self.step)?)?;
+        if !monotonic_domain.contains(&self.base) || !monotonic_domain.contains(&max_value) {
+            return None;
+        }
+        let ranges = find_overlapping_ranges(ranges, get_key(self.base), get_key(max_value));
+        if ranges.len() > MAX_VECTORIZED_RANGES {
+            return None;
+        }
+        let get_code_key = |code| get_key(self.decode_code(code));
+        // Each range overlaps the keys of the frame, so both searches have a solution.
+        let convert_range = |range: &RangeInclusive<i64>| {
+            let first = find_first_code(max_code, |code| get_code_key(code) >= *range.start());
+            let last =
+                max_code - find_first_code(max_code, |code| get_code_key(max_code - code) <= *range.end());
+            Some((first, last.checked_sub(first)?))
+        };
+        let code_ranges: Vec<(u64, u64)> = ranges.iter().filter_map(convert_range).collect();
+
+        let mut mask = Bitmask::new_unset(self.codes.count);
+        if !code_ranges.is_empty() {
+            let mut first_word = 0;
+            self.codes.for_each_group(|group| {
+                let words = &mut mask.words[first_word..];
+                for &(first, span) in &code_ranges {
+                    match group {
+                        CodeGroup::Narrow(codes) => {
+                            filter_narrow_codes(words, codes, first as u32, span as u32)
+                        }
+                        CodeGroup::Wide(codes) => filter_wide_codes(words, codes, first, span),
+                    }
+                }
+                first_word += group.get_count() / 64;
+            });
+        }
+        Some(mask)
+    }
+}
+
+fn filter_narrow_codes(words: &mut [u64], codes: &[u32], first: u32, span: u32) {
+    set_matching_bits(words, codes, move |code| code.wrapping_sub(first) <= span);
+}
+
+fn filter_wide_codes(words: &mut [u64], codes: &[u64], first: u64, span: u64) {
+    set_matching_bits(words, codes, move |code| code.wrapping_sub(first) <= span);
+}
+
+/// Returns the least code that passes the monotonic `test`, which `max_code` passes.
+fn find_first_code(max_code: u64, test: impl Fn(u64) -> bool) -> u64 {
+    if test(0) {
+        return 0;
+    }
+    // `max_code` is all ones, so clearing bits from the top finds the least.
+    (0..get_bit_width(max_code)).rev().fold(max_code, |code, bit| {
+        let candidate = code ^ (1 << bit);
+        std::hint::select_unpredictable(test(candidate), candidate, code)
+    })
+}
+
+/// Appends `convert(value)` for each of `input`, with the widest vectors of this CPU.
+#[multiversion(targets = "simd")]
+fn extend_mapped<S: Copy, T, F: Fn(S) -> T>(output: &mut Vec<T>, input: &[S], convert: F) {
+    output.reserve(input.len());
+    for (slot, value) in output.spare_capacity_mut().iter_mut().zip(input) {
+        slot.write(convert(*value));
+    }
+    // SAFETY: the loop initialized `input.len()` reserved elements.
+    unsafe { output.set_len(output.len() + input.len()) };
+}
+
+pub(crate) fn collect_mapped<S: Copy, T>(input: &[S], convert: impl Fn(S) -> T) -> Vec<T> {
+    let mut output = Vec::with_capacity(input.len());
+    extend_mapped(&mut output, input, convert);
+    output
+}

@@ -1,0 +1,74 @@
+//! Values that replace the decoded ones at a few indexes.
+
+use restow_types::Result;
+
+use super::cursor::{Cursor, report_malformed, write_unsigned};
+use super::frame::{Frame, FramePlan};
+
+/// The stored size of a patch, apart from its value.
+pub(super) const PATCH_INDEX_BYTES: usize = 2;
+
+#[derive(Default)]
+pub(super) struct PatchList {
+    /// Strictly increasing.
+    indexes: Vec<u16>,
+    values: Vec<i64>,
+}
+
+impl PatchList {
+    pub fn add_patch(&mut self, index: usize, value: i64) {
+        self.indexes.push(index as u16);
+        self.values.push(value);
+    }
+
+    pub fn get_count(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub fn write_to(&self, output: &mut Vec<u8>) {
+        write_unsigned(output, self.indexes.len() as u64);
+        if !self.indexes.is_empty() {
+            output.extend(self.indexes.iter().flat_map(|index| index.to_le_bytes()));
+            FramePlan::new(&self.values).write_to(output);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Patches<'a> {
+    /// Strictly increasing and below the value count, so that a search and a scan find the same patch.
+    indexes: &'a [[u8; PATCH_INDEX_BYTES]],
+    values: Option<Frame<'a>>,
+}
+
+impl<'a> Patches<'a> {
+    pub fn parse(cursor: &mut Cursor<'a>, value_count: usize) -> Result<Self> {
+        let count = cursor.read_bounded("the patch count", value_count)?;
+        if count == 0 {
+            return Ok(Self::default());
+        }
+        let indexes = cursor.read_bytes(count * PATCH_INDEX_BYTES)?.as_chunks().0;
+        let is_increasing = (indexes.iter().zip(&indexes[1..]))
+            .fold(true, |all, (left, right)| all & (u16::from_le_bytes(*left) < u16::from_le_bytes(*right)));
+        if !is_increasing || usize::from(u16::from_le_bytes(indexes[count - 1])) >= value_count {
+            return Err(report_malformed(format_args!(
+                "patch indexes must increase and be below {value_count}"
+            )));
+        }
+        Ok(Self { indexes, values: Some(Frame::parse(cursor, count)?) })
+    }
+
+    #[inline]
+    pub fn find_value(&self, index: usize) -> Option<i64> {
+        let values = self.values.as_ref()?;
+        let patch = self.indexes.binary_search_by_key(&index, |index| u16::from_le_bytes(*index).into());
+        Some(values.get_value(patch.ok()?))
+    }
+
+    pub fn for_each_patch(&self, mut apply_patch: impl FnMut(usize, i64)) {
+        let Some(values) = self.values else { return };
+        for (index, value) in self.indexes.iter().zip(values.decode_all(std::convert::identity)) {
+            apply_patch(u16::from_le_bytes(*index).into(), value);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! Which rows are null, and the mapping between rows and stored values.
+
+use arrow::array::Array;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use multiversion::multiversion;
+use restow_types::Result;
+
+use super::bit_packing::{get_max_code, read_u64};
+use super::bitmask::Bitmask;
+use super::cursor::{Cursor, report_malformed};
+
+const NO_NULLS: u8 = 0;
+const SOME_NULLS: u8 = 1;
+const ONLY_NULLS: u8 = 2;
+
+pub(super) fn write_validity(output: &mut Vec<u8>, array: &dyn Array) {
+    match array.nulls().filter(|nulls| nulls.null_count() > 0) {
+        None => output.push(NO_NULLS),
+        Some(nulls) if nulls.null_count() == nulls.len() => output.push(ONLY_NULLS),
+        Some(nulls) => {
+            output.push(SOME_NULLS);
+            let words = nulls.inner().bit_chunks();
+            output.extend(words.iter_padded().flat_map(u64::to_le_bytes).take(nulls.len().div_ceil(8)));
+        }
+    }
+}
+
+pub(super) struct Validity {
+    pub row_count: usize,
+    /// The number of non-null rows.
+    pub value_count: usize,
+    /// Absent if no row is null.
+    mask: Option<Bitmask>,
+}
+
+impl Validity {
+    pub fn parse(cursor: &mut Cursor, row_count: usize) -> Result<Self> {
+        let mask = match cursor.read_byte()? {
+            NO_NULLS => return Ok(Self { row_count, value_count: row_count, mask: None }),
+            ONLY_NULLS => Bitmask::new_unset(row_count),
+            SOME_NULLS => {
+                let bytes = cursor.read_bytes(row_count.div_ceil(8))?;
+                let mut words: Vec<_> =
+                    (0..bytes.len()).step_by(8).map(|offset| read_u64(bytes, offset)).collect();
+                if let Some(last) = words.last_mut() {
+                    *last &= get_max_code((row_count - 1) % 64 + 1);
+                }
+                Bitmask { words, length: row_count }
+            }
+            tag => return Err(report_malformed(format_args!("the validity tag {tag} is unknown"))),
+        };
+        Ok(Self::from_mask(mask))
+    }
+
+    fn from_mask(mask: Bitmask) -> Self {
+        let (row_count, value_count) = (mask.length, count_bits(&mask.words));
+        Self { row_count, value_count, mask: (value_count < row_count).then_some(mask) }
+    }
+
+    pub fn has_nulls(&self) -> bool {
+        self.mask.is_some()
+    }
+
+    pub fn into_nulls(self) -> Option<NullBuffer> {
+        self.mask.map(|mask| mask.into_buffer().into())
+    }
+
+    pub fn into_buffer(self) -> BooleanBuffer {
+        self.mask.map_or_else(|| BooleanBuffer::new_set(self.row_count), Bitmask::into_buffer)
+    }
+
+    /// Returns the validity of `rows`, and the value index of each that is non-null.
+    pub fn select_rows(&self, rows: &[u32]) -> (Self, Vec<u32>) {
+        match &self.mask {
+            None => (Self { row_count: rows.len(), value_count: rows.len(), mask: None }, rows.to_vec()),
+            Some(mask) => {
+                let selected = Bitmask::from_values(rows, |row| mask.get_bit(row as usize));
+                (Self::from_mask(selected), rank_rows(&mask.words, rows))
+            }
+        }
+    }
+
+    /// Spreads one element per value to one per row.
+    pub fn expand_values<T: Copy>(&self, values: Vec<T>, null_value: T) -> Vec<T> {
+        let Some(mask) = &self.mask else { return values };
+        let mut rows = vec![null_value; mask.words.len() * 64];
+        scatter_values(rows.as_chunks_mut().0, &values, &mask.words);
+        rows.truncate(self.row_count);
+        rows
+    }
+
+    /// Spreads Arrow offsets of values to offsets of rows, where a null row is empty.
+    pub fn expand_offsets(&self, offsets: Vec<i32>) -> Vec<i32> {
+        let Some(mask) = &self.mask else { return offsets };
+        let mut row_offsets = vec![0; self.row_count + 1];
+        let mut value_index = 0;
+        for (row_offsets, word) in row_offsets[1..].chunks_mut(64).zip(&mask.words) {
+            for (bit, row_offset) in row_offsets.iter_mut().enumerate() {
+                value_index += (word >> bit & 1) as usize;
+                *row_offset = offsets[value_index];
+            }
+        }
+        row_offsets
+    }
+
+    /// Spreads one bit per value to one per row, where a null row is unset.
+    pub fn expand_bits(self, bits: Bitmask) -> Bitmask {
+        let Some(mut mask) = self.mask else { return bits };
+        let get_word = |index: usize| u128::from(bits.words.get(index).copied().unwrap_or(0));
+        let mut value_index = 0;
+        for word in &mut mask.words {
+            let pair = get_word(value_index / 64) | get_word(value_index / 64 + 1) << 64;
+            let source = (pair >> (value_index % 64)) as u64;
+            value_index += word.count_ones() as usize;
+            *word = deposit_bits(source, *word);
+        }
+        mask
+    }
+}
+
+#[multiversion(targets("x86_64+popcnt"))]
+fn count_bits(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+/// Returns, for each of `rows` whose bit is set, the number of set bits before it.
+#[multiversion(targets("x86_64+popcnt+bmi1+bmi2"))]
+fn rank_rows(words: &[u64], rows: &[u32]) -> Vec<u32> {
+    let (mut word_ranks, mut rank) = (vec![0; words.len()], 0);
+    for (word_rank, word) in word_ranks.iter_mut().zip(words) {
+        *word_rank = rank;
+        rank += word.count_ones();
+    }
+    let (mut ranks, mut count) = (vec![0; rows.len()], 0);
+    for row in rows {
+        let (index, bit) = (*row as usize / 64, row % 64);
+        ranks[count] = word_ranks[index] + (words[index] & !(u64::MAX << bit)).count_ones();
+        count += (words[index] >> bit & 1) as usize;
+    }
+    ranks.truncate(count);
+    ranks
+}
+
+#[multiversion(targets("x86_64+popcnt+bmi1+bmi2+avx2"))]
+fn scatter_values<T: Copy>(rows: &mut [[T; 64]], values: &[T], words: &[u64]) {
+    let mut remaining = values;
+    for (rows, &word) in rows.iter_mut().zip(words) {
+        let values;
+        (values, remaining) = remaining.split_at(word.count_ones() as usize);
+        if word == u64::MAX {
+            rows.copy_from_slice(values);
+            continue;
+        }
+        let mut word = word;
+        for value in values {
+            rows[word.trailing_zeros() as usize % 64] = *value;
+            word &= word.wrapping_sub(1);
+        }
+    }
+}
+
+/// Moves the low bits of `source` to the positions of the set bits of `mask`.
+fn deposit_bits(source: u64, mask: u64) -> u64 {
+    #[cfg(target_arch = "x86_64")]
+    if std::arch::is_x86_feature_detected!("bmi2") {
+        // SAFETY: the CPU supports BMI2.
+        return unsafe { std::arch::x86_64::_pdep_u64(source, mask) };
+    }
+    deposit_bits_portably(source, mask)
+}
+
+fn deposit_bits_portably(mut source: u64, mut mask: u64) -> u64 {
+    let mut result = 0;
+    while mask != 0 && source != 0 {
+        result |= (source & 1) << mask.trailing_zeros();
+        (source, mask) = (source >> 1, mask & (mask - 1));
+    }
+    result
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn portable_deposit_matches_the_instruction() {
+        assert_eq!(deposit_bits_portably(0b1_1101, 0b1011_0100), 0b1010_0100);
+        for seed in 0..1000u64 {
+            let source = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let mask = source.rotate_left(17).wrapping_mul(source) | seed << 54;
+            assert_eq!(deposit_bits_portably(source, mask), deposit_bits(source, mask));
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! Sets of values: what a range, equality, `IN` or prefix predicate on one column accepts.
+
+use std::mem::{Discriminant, discriminant};
+use std::ops::{Bound, RangeInclusive};
+
+use arrow::array::{Array, AsArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::Decimal128Type;
+use restow_types::{ColumnStatistics, ColumnType, Error, Result, Value};
+
+use super::conversion::{get_bytes, get_zero_value};
+use super::statistics::{PrefixKey, get_prefix_successor};
+use super::{Number, StringBuffers, get_column_type, get_value_key, match_column_type};
+use crate::encoding::{Bitmask, filter_keys};
+
+pub type ValueRange = (Bound<Value>, Bound<Value>);
+
+/// A point between values. A range is the values between two cuts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Cut<'a> {
+    Lowest,
+    Beside(&'a Value, Side),
+    Highest,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Side {
+    Below,
+    Above,
+}
+
+fn get_start(range: &ValueRange) -> Cut<'_> {
+    match &range.0 {
+        Bound::Unbounded => Cut::Lowest,
+        Bound::Included(value) => Cut::Beside(value, Side::Below),
+        Bound::Excluded(value) => Cut::Beside(value, Side::Above),
+    }
+}
+
+fn get_end(range: &ValueRange) -> Cut<'_> {
+    match &range.1 {
+        Bound::Unbounded => Cut::Highest,
+        Bound::Included(value) => Cut::Beside(value, Side::Above),
+        Bound::Excluded(value) => Cut::Beside(value, Side::Below),
+    }
+}
+
+fn get_cuts(range: &ValueRange) -> [Cut<'_>; 2] {
+    [get_start(range), get_end(range)]
+}
+
+/// Returns the bound of the adjacent range, or `None` if there is none.
+fn flip_bound(bound: &Bound<Value>) -> Option<Bound<Value>> {
+    match bound {
+        Bound::Unbounded => None,
+        Bound::Included(value) => Some(Bound::Excluded(value.clone())),
+        Bound::Excluded(value) => Some(Bound::Included(value.clone())),
+    }
+}
+
+/// Returns the 64-bit order keys in `range`, or `None` if there are none.
+fn convert_to_keys(range: &ValueRange) -> Option<RangeInclusive<i64>> {
+    let get_key = |bound: &Bound<Value>, unbounded: i64, inward: i128| match bound {
+        Bound::Unbounded => Some(unbounded.into()),
+        Bound::Included(value) => get_value_key(value),
+        Bound::Excluded(value) => get_value_key(value)?.checked_add(inward),
+    };
+    let start = i64::try_from(get_key(&range.0, i64::MIN, 1)?.max(i64::MIN.into())).ok()?;
+    let end = i64::try_from(get_key(&range.1, i64::MAX, -1)?.min(i64::MAX.into())).ok()?;
+    (start <= end).then_some(start..=end)
+}
+
+/// A union of ranges of non-null values of one column type, under invariant I7. Build it once per query.
+#[derive(Clone, Debug)]
+pub struct ValueSet {
+    variant: Discriminant<Value>,
+    /// Sorted and disjoint, and each starts below its end.
+    ranges: Vec<ValueRange>,
+    /// `ranges` as order keys, for every variant but `Bytes`.
+    key_ranges: Vec<RangeInclusive<i64>>,
+    /// For `Bytes`, the sorted strings at which membership changes: a string is in the set if an odd number
+    /// of these are at or below it.
+    string_cuts: Vec<(PrefixKey, Vec<u8>)>,
+}
+
+impl ValueSet {
+    /// `ranges` may overlap or be empty. A bound of another `Value` variant than the type's is `InvalidInput`.
+    pub fn from_ranges(
+        column_type: &ColumnType,
+        ranges: impl IntoIterator<Item = ValueRange>,
+    ) -> Result<Self> {
+        let variant = discriminant(&get_zero_value(column_type));
+        let ranges: Vec<_> = ranges.into_iter().collect();
+        for cut in ranges.iter().flat_map(get_cuts) {
+            if let Cut::Beside(value, _) = cut
+                && discriminant(value) != variant
+            {
+                return Err(Error::invalid_input(format!(
+                    "cannot compare {value:?} with a {column_type} column"
+                )));
+            }
+        }
+        Ok(Self::merge_ranges(variant, ranges))
+    }
+
+    pub fn from_values(column_type: &ColumnType, values: impl IntoIterator<Item = Value>) -> Result<Self> {
+        let ranges = values.into_iter().map(|value| (Bound::Included(value.clone()), Bound::Included(value)));
+        Self::from_ranges(column_type, ranges)
+    }
+
+    fn merge_ranges(variant: Discriminant<Value>, mut unmerged: Vec<ValueRange>) -> Self {
+        unmerged.retain(|range| get_start(range) < get_end(range));
+        unmerged.sort_by(|left, right| get_start(left).cmp(&get_start(right)));
+        let mut ranges: Vec<ValueRange> = Vec::with_capacity(unmerged.len());
+        for range in unmerged {
+            match ranges.last_mut() {
+                Some(last) if get_end(&range) <= get_end(last) => {}
+                Some(last) if get_start(&range) <= get_end(last) => last.1 = range.1,
+                _ => ranges.push(range),
+            }
+        }
+        let (mut key_ranges, mut string_cuts) = (Vec::new(), Vec::new());
+        if variant == discriminant(&Value::Bytes(Vec::new())) {
+            string_cuts.extend(ranges.iter().flat_map(get_cuts).filter_map(convert_to_string));
+        } else {
+            key_ranges.extend(ranges.iter().filter_map(convert_to_keys));
+        }
+        Self { variant, ranges, key_ranges, string_cuts }
+    }
+
+    /// Returns the range of the strings or binary values that start with `prefix`.
+    pub fn get_prefix_range(prefix: &[u8]) -> ValueRange {
+        let end =
+            get_prefix_successor(prefix).map_or(Bound::Unbounded, |end| Bound::Excluded(Value::Bytes(end)));
+        (Bound::Included(Value::Bytes(prefix.to_vec())), end)
+    }
+
+    /// Sorted and disjoint.
+    pub fn get_ranges(&self) -> &[ValueRange] {
+        &self.ranges
+    }
+
+    pub(crate) fn get_key_ranges(&self) -> &[RangeInclusive<i64>] {
+        &self.key_ranges
+    }
+
+    pub(crate) fn is_of_type(&self, column_type: &ColumnType) -> bool {
+        self.variant == discriminant(&get_zero_value(column_type))
+    }
+
+    pub(crate) fn check_type(&self, column_type: &ColumnType) -> Result<()> {
+        if !self.is_of_type(column_type) {
+            return Err(Error::invalid_input(format!(
+                "a filter was built for another type than {column_type}"
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn to_complement(&self) -> Self {
+        let starts =
+            [Some(Bound::Unbounded)].into_iter().chain(self.ranges.iter().map(|range| flip_bound(&range.1)));
+        let ends = self.ranges.iter().map(|range| flip_bound(&range.0)).chain([Some(Bound::Unbounded)]);
+        Self::merge_ranges(self.variant, starts.zip(ends).filter_map(|(start, end)| start.zip(end)).collect())
+    }
+
+    /// `other` has the same column type.
+    pub fn to_intersection(&self, other: &Self) -> Self {
+        self.to_complement().to_union(&other.to_complement()).to_complement()
+    }
+
+    /// `other` has the same column type.
+    pub fn to_union(&self, other: &Self) -> Self {
+        Self::merge_ranges(self.variant, [self.ranges.as_slice(), &other.ranges].concat())
+    }
+
+    /// Returns the first range that holds `value` or lies above it.
+    fn find_range(&self, value: &Value) -> Option<&ValueRange> {
+        self.ranges
+            .get(self.ranges.partition_point(|range| get_end(range) <= Cut::Beside(value, Side::Below)))
+    }
+
+    pub fn contains_value(&self, value: &Value) -> bool {
+        self.find_range(value).is_some_and(|range| get_start(range) <= Cut::Beside(value, Side::Below))
+    }
+
+    /// Returns false if no value within `statistics` is in the set.
+    pub fn overlaps_bounds(&self, statistics: &ColumnStatistics) -> bool {
+        let range = statistics.min.as_ref().and_then(|min| self.find_range(min));
+        range.is_some_and(|range| get_start(range) < get_upper_cut(statistics))
+    }
+
+    /// Returns true only if every non-null value within `statistics` is in the set.
+    pub fn contains_bounds(&self, statistics: &ColumnStatistics) -> bool {
+        let Some(min) = &statistics.min else { return true };
+        self.find_range(min).is_some_and(|range| {
+            get_start(range) <= Cut::Beside(min, Side::Below) && get_upper_cut(statistics) <= get_end(range)
+        })
+    }
+
+    /// Returns one bit per row, set if the row is non-null and in the set.
+    pub fn filter_array(&self, array: &dyn Array) -> Result<BooleanBuffer> {
+        let column_type = get_column_type(array)?;
+        self.check_type(&column_type)?;
+        let matches = match_column_type!(column_type,
+            T => filter_keys(&T::get_values(array), T::get_order_key, &self.key_ranges),
+            decimal => self.filter_decimals(array.as_primitive::<Decimal128Type>().values()),
+            bytes => {
+                let strings = StringBuffers::new(array);
+                self.filter_strings(strings.offsets, strings.bytes)
+            },
+        );
+        Ok(match array.nulls() {
+            Some(nulls) => &matches.into_buffer() & nulls.inner(),
+            None => matches.into_buffer(),
+        })
+    }
+
+    pub(crate) fn filter_decimals(&self, values: &[i128]) -> Bitmask {
+        Bitmask::from_values(values, |value| self.contains_value(&Value::Decimal(value)))
+    }
+
+    /// Marks the strings in the set, given in the layout of an Arrow array.
+    pub(crate) fn filter_strings(&self, offsets: &[i32], bytes: &[u8]) -> Bitmask {
+        let mut mask = Bitmask::new_unset(offsets.len() - 1);
+        for (index, range) in offsets.windows(2).enumerate() {
+            let range = range[0] as usize..range[1] as usize;
+            let key = PrefixKey::new(bytes, range.clone());
+            let mut cuts_below = self.string_cuts.partition_point(|cut| cut.0 < key);
+            if self.string_cuts.get(cuts_below).is_some_and(|cut| cut.0 == key) {
+                let string = &bytes[range];
+                cuts_below += self.string_cuts[cuts_below..]
+                    .partition_point(|cut| cut.0 == key && cut.1.as_slice() <= string);
+            }
+            mask.words[index / 64] |= (cuts_below as u64 & 1) << (index % 64);
+        }
+        mask
+    }
+}
+
+/// Returns the least string above `cut`, with its key.
+fn convert_to_string(cut: Cut<'_>) -> Option<(PrefixKey, Vec<u8>)> {
+    let string = match cut {
+        Cut::Lowest => Vec::new(),
+        Cut::Beside(value, Side::Below) => get_bytes(value)?.to_vec(),
+        Cut::Beside(value, Side::Above) => [get_bytes(value)?, &[0]].concat(),
+        Cut::Highest => return None,
+    };
+    Some((PrefixKey::new(&string, 0..string.len()), string))
+}
+
+fn get_upper_cut(statistics: &ColumnStatistics) -> Cut<'_> {
+    statistics.max.as_ref().map_or(Cut::Highest, |max| Cut::Beside(max, Side::Above))
+}
