@@ -15,9 +15,11 @@ use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 pub use execute::{BlockSink, RewriteOptions, convert_zone, list_rewritten_columns};
 pub use plan::{BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_merge, plan_reorganization};
 pub use tree::{QuadTree, read_quad_trees};
-pub use verify::{MAX_COVERED_BLOCKS, UploadedBlock, verify_appended_block, verify_reorganization};
+pub use verify::{
+    MAX_COVERED_BLOCKS, UploadedBlock, read_block, verify_committed_block, verify_reorganization,
+};
 
-/// One container at the base version of a reorganization.
+/// One version of one container.
 #[derive(Clone, Copy)]
 pub struct ContainerView<'a> {
     /// Has every column that a block of `manifest` stores.

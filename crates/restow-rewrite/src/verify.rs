@@ -11,8 +11,8 @@ use restow_format::{
     RowDigest, RowHasher, validate_data_block, validate_index_block,
 };
 use restow_types::{
-    BlockContent, BlockDescriptor, BlockFingerprint, BlockId, Error, IndexBlockInfo, IndexDefinition, Result,
-    TableSchema,
+    BlockContent, BlockDescriptor, BlockFingerprint, BlockId, Error, ErrorKind, IndexBlockInfo,
+    IndexDefinition, Result, TableSchema,
 };
 
 use crate::ContainerView;
@@ -32,10 +32,7 @@ pub struct UploadedBlock {
 
 impl UploadedBlock {
     fn read_block(&self) -> Result<EncodedBlock> {
-        let range = 0..self.fingerprint.length.min(MAX_BLOCK_BYTES as u64);
-        let bytes = self.source.read_ranges(&[range])?.pop().unwrap_or_default();
-        (EncodedBlock::from_bytes(bytes).ok().filter(|block| block.fingerprint == self.fingerprint))
-            .ok_or_else(|| Error::corruption("the staged bytes differ from the uploaded bytes"))
+        read_block(self.source.as_ref(), &self.fingerprint)
     }
 
     fn create_descriptor(&self, content: BlockContent) -> BlockDescriptor {
@@ -47,15 +44,61 @@ impl UploadedBlock {
     }
 }
 
-/// Checks one data block of an append, and derives its descriptor.
-pub fn verify_appended_block(schema: &TableSchema, block: &UploadedBlock) -> Result<BlockDescriptor> {
-    if !block.covered_blocks.is_empty() {
-        return Err(block.add_context(Error::invalid_input("an append takes only data blocks")));
+/// Checks a live block's stored bytes against its descriptor, and decodes all of them.
+///
+/// An index block is also compared with its covered blocks, unless one of them has been removed. Its hash
+/// then still proves that it has the bytes that were verified at its commit.
+pub fn verify_committed_block(view: &ContainerView, block: &BlockDescriptor) -> Result<()> {
+    let check_block = || {
+        let encoded = read_block(view.store.open_block(block)?.as_ref(), &block.fingerprint)?;
+        let is_consistent = match &block.content {
+            BlockContent::Data(data) => {
+                let derived = validate_data_block(&encoded, view.schema, BlockOrigin::Committed, |_| Ok(()))?;
+                let base = data.row_offset_base;
+                derived.statistics == data.statistics
+                    && (derived.row_offsets.start + base..derived.row_offsets.end + base) == data.row_offsets
+            }
+            BlockContent::Index(index) => {
+                let covered: Option<Vec<_>> =
+                    index.covered_blocks.iter().map(|id| view.manifest.find_block(*id)).collect();
+                let Some(covered) = covered else { return Ok(()) };
+                let covered = covered.into_iter().map(|block| view.open_covered_block(block));
+                validate_any_index(&encoded, view.schema, covered, &RowHasher::new(rand::random()))?
+                    == index.definition
+            }
+        };
+        is_consistent.then_some(()).ok_or_else(|| Error::corruption("its contents differ from the manifest"))
+    };
+    check_block().map_err(|error| {
+        let kind = if error.kind == ErrorKind::InvalidInput { ErrorKind::Corruption } else { error.kind };
+        error.with_kind(kind).with_context(format_args!("block {}", block.id))
+    })
+}
+
+/// Reads a whole block, and checks its hash.
+pub fn read_block(source: &dyn BlockSource, fingerprint: &BlockFingerprint) -> Result<EncodedBlock> {
+    let range = 0..fingerprint.length.min(MAX_BLOCK_BYTES as u64);
+    let bytes = source.read_ranges(&[range])?.pop().unwrap_or_default();
+    (EncodedBlock::from_bytes(bytes).ok().filter(|block| block.fingerprint == *fingerprint)).ok_or_else(
+        || Error::corruption(format!("the stored bytes do not have the hash {}", fingerprint.hash)),
+    )
+}
+
+fn validate_any_index(
+    block: &EncodedBlock,
+    schema: &TableSchema,
+    covered: impl ExactSizeIterator<Item = Result<CoveredBlock>>,
+    hasher: &RowHasher,
+) -> Result<IndexDefinition> {
+    match block.get_kind()? {
+        BlockKind::Data => Err(Error::invalid_input("a data block cannot have covered_blocks")),
+        BlockKind::QuadTree => {
+            validate_quad_tree_block(block, schema, covered.map(|block| Ok(block?.reader)))
+        }
+        BlockKind::SecondaryIndex | BlockKind::CoveringIndex => {
+            validate_index_block(block, schema, &covered.collect::<Result<Vec<_>>>()?, hasher)
+        }
     }
-    let info = (block.read_block())
-        .and_then(|encoded| validate_data_block(&encoded, schema, BlockOrigin::Append, |_| Ok(())))
-        .map_err(|error| block.add_context(error))?;
-    Ok(block.create_descriptor(BlockContent::Data(info)))
 }
 
 /// Checks that replacing `removed` with `added` changes no answer, and derives the descriptors of `added`.
@@ -118,7 +161,7 @@ impl<'a> Verifier<'a> {
         let manifest = self.view.manifest;
         manifest.find_block(id).map(Arc::as_ref).ok_or_else(|| {
             Error::conflict(format!(
-                "conflict: block {id} is not live at the base version, container version {}; drop this plan",
+                "conflict: block {id} is not live at container version {}; drop this plan",
                 manifest.version
             ))
         })
@@ -181,16 +224,7 @@ impl<'a> Verifier<'a> {
         }
         let encoded = block.read_block()?;
         let covered = block.covered_blocks.iter().map(|id| self.open_covered_block(*id));
-        match encoded.get_kind()? {
-            BlockKind::Data => Err(Error::invalid_input("a data block cannot have covered_blocks")),
-            BlockKind::QuadTree => {
-                validate_quad_tree_block(&encoded, self.view.schema, covered.map(|block| Ok(block?.reader)))
-            }
-            BlockKind::SecondaryIndex | BlockKind::CoveringIndex => {
-                let covered = covered.collect::<Result<Vec<_>>>()?;
-                validate_index_block(&encoded, self.view.schema, &covered, &self.hasher)
-            }
-        }
+        validate_any_index(&encoded, self.view.schema, covered, &self.hasher)
     }
 
     fn open_covered_block(&self, id: BlockId) -> Result<CoveredBlock> {

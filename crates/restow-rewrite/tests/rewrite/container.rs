@@ -8,12 +8,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_format::quad_tree::BoundingBox;
 use restow_format::{
-    BlockStore, BlockStreamWriter, DataBlockReader, EncodedBlock, MemoryBlockStore, StoredColumn,
-    StreamOptions,
+    BlockOrigin, BlockStore, BlockStreamWriter, DataBlockReader, EncodedBlock, MemoryBlockStore,
+    StoredColumn, StreamOptions, validate_data_block,
 };
 use restow_rewrite::{
     BlockSink, ContainerView, Plan, QuadTree, Reorganization, RewriteOptions, UploadedBlock, convert_zone,
-    plan_reorganization, read_quad_trees, verify_appended_block, verify_reorganization,
+    plan_reorganization, read_quad_trees, verify_committed_block, verify_reorganization,
 };
 use restow_state::container::{
     Commit, CommitId, CommitKind, ContainerCommand, ContainerDefinition, ContainerState,
@@ -137,8 +137,14 @@ impl TestContainer {
         let columns = StoredColumn::list_from_schema(&self.schema)[..batch.num_columns()].to_vec();
         upload.blocks =
             encode_blocks(columns, batch.columns()).into_iter().map(|block| (block, Vec::new())).collect();
-        let verify_block = |block| verify_appended_block(&self.schema, block).unwrap();
-        let descriptors = upload.list_blocks().iter().map(verify_block).collect();
+        let describe_block = |((block, _), index): (&(EncodedBlock, _), u32)| BlockDescriptor {
+            id: BlockId { upload: upload.id, index },
+            fingerprint: block.fingerprint,
+            content: BlockContent::Data(
+                validate_data_block(block, &self.schema, BlockOrigin::Append, |_| Ok(())).unwrap(),
+            ),
+        };
+        let descriptors = upload.blocks.iter().zip(0..).map(describe_block).collect();
         self.apply_commit(&upload, CommitKind::Append, descriptors).unwrap();
     }
 
@@ -178,6 +184,9 @@ impl TestContainer {
         let expected_rows = self.read_sorted_rows();
         self.commit_plan(&plan, &self.manifest.clone()).unwrap();
         assert!(self.read_sorted_rows() == expected_rows, "{reorganization:?} changed the rows");
+        for block in &self.manifest.blocks {
+            verify_committed_block(&self.get_view(&self.manifest), block).unwrap();
+        }
         true
     }
 
