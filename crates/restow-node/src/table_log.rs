@@ -9,7 +9,8 @@ use parking_lot::RwLock;
 use restow_consensus::{GroupOptions, GroupStatus};
 use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
 use restow_protocol::messages::table::{
-    AlterTable, DropTable, ListPublications, Publish, PublishedVersion, ReadTable, ReadTableCut, TableUpdate,
+    AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishedVersion, ReadTable,
+    ReadTableCut, TableUpdate,
 };
 use restow_protocol::{HandlerError, Router};
 use restow_state::directory::TableEntry;
@@ -50,6 +51,7 @@ impl TableLogService {
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
         router.register(self, Self::read_table);
         router.register(self, Self::read_table_cut);
+        router.register(self, Self::find_table_version);
         router.register(self, Self::list_publications);
         router.register(self, Self::publish);
         router.register(self, Self::alter_table);
@@ -99,6 +101,17 @@ impl TableLogService {
             .read_unless_dropped(request.table, |state| state.get_cut(request.version))
             .await?
             .transpose()?)
+    }
+
+    async fn find_table_version(
+        self: Arc<Self>,
+        request: FindTableVersion,
+    ) -> Result<Option<TableVersion>, HandlerError> {
+        let FindTableVersion { table, container, version } = request;
+        Ok(self
+            .read_unless_dropped(table, |state| state.find_table_version(container, version))
+            .await?
+            .flatten())
     }
 
     async fn list_publications(

@@ -3,7 +3,7 @@
 use restow_state::table::{
     ContainerPosition, Publication, SchemaChange, TableCut, TableDelta, TableSnapshot,
 };
-use restow_types::{ContainerId, TableId, TableVersion};
+use restow_types::{ContainerId, ContainerVersion, TableId, TableVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::Request;
@@ -38,6 +38,20 @@ impl Request for ReadTableCut {
     const METHOD: &'static str = "table.read_cut";
     const IS_READ_ONLY: bool = true;
     type Response = Option<TableCut>;
+}
+
+/// Returns the first table version that includes `version` of `container`, or `None` if it is not published.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindTableVersion {
+    pub table: TableId,
+    pub container: ContainerId,
+    pub version: ContainerVersion,
+}
+
+impl Request for FindTableVersion {
+    const METHOD: &'static str = "table.find_table_version";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableVersion>;
 }
 
 /// Lists the latest `limit` published container versions, oldest first. The node caps `limit`.
