@@ -5,8 +5,9 @@ use std::collections::{BTreeSet, HashSet};
 use restow_types::{Error, Result};
 use wasmparser::types::{EntityType, TypesRef};
 use wasmparser::{
-    BinaryReaderError, ConstExpr, DataKind, ExternalKind, FuncType, FuncValidator, FunctionBody, Operator,
-    OperatorsReader, Parser, Payload, ValType, ValidPayload, Validator, ValidatorResources, WasmFeatures,
+    BinaryReaderError, ConstExpr, DataKind, ExternalKind, FrameKind, FuncType, FuncValidator, FunctionBody,
+    Operator, OperatorsReader, Parser, Payload, ValType, ValidPayload, Validator, ValidatorResources,
+    WasmFeatures,
 };
 
 use crate::ParameterType;
@@ -35,6 +36,8 @@ pub struct Analysis {
     pub body_parameter_counts: Vec<u32>,
     pub function_count: u32,
     pub memory_bytes: usize,
+    /// Zero unless the program has a `memory.grow` instruction.
+    pub growth_bytes: usize,
     pub stack_pointer: Option<StackPointer>,
     pub writes_memory: bool,
     /// False if the program has no loop, call or bulk memory instruction, so that its size bounds its steps.
@@ -53,6 +56,8 @@ struct Analyzer {
     /// Functions that appear to keep state in memory, with the evidence.
     stateful_functions: Vec<(u32, String)>,
     complexity: usize,
+    branch_count: usize,
+    loop_count: usize,
 }
 
 pub fn analyze_module(binary: &[u8]) -> Result<Analysis> {
@@ -242,8 +247,18 @@ impl Analyzer {
             self.analysis.observes_nan_bits |= opcode == Some(&SIMD_OPCODE_PREFIX);
             self.analyze_operator(validator.index(), &operator)?;
             branch_count += count_branches(&operator);
+            if let Operator::Loop { .. } = operator {
+                self.loop_count += 1;
+                let frames = (0..).map_while(|depth| validator.get_control_frame(depth));
+                let loop_depth = frames.filter(|frame| frame.kind == FrameKind::Loop).count();
+                check_limit("loop nesting depth", loop_depth, MAX_LOOP_DEPTH)?;
+            }
+            check_limit("nesting depth", validator.control_stack_height() as usize, MAX_NESTING_DEPTH)?;
         }
         operators.finish().map_err(convert_parse_error)?;
+        self.branch_count += branch_count;
+        check_limit("branch count", self.branch_count, MAX_BRANCH_COUNT)?;
+        check_limit("loop count", self.loop_count, MAX_LOOP_COUNT)?;
         self.complexity += (validator.len_locals() as usize + max_height) * branch_count;
         check_limit("complexity (variables times branches)", self.complexity, MAX_COMPLEXITY)
     }
@@ -265,7 +280,8 @@ impl Analyzer {
             | F64Store { .. } => self.analysis.observes_nan_bits = true,
             GlobalSet { global_index } => drop(self.written_globals.insert(*global_index)),
             MemoryGrow { .. } => {
-                self.stateful_functions.push((function_index, "uses memory.grow".to_owned()))
+                self.analysis.growth_bytes = MAX_GROWTH_BYTES;
+                self.stateful_functions.push((function_index, "uses memory.grow".to_owned()));
             }
             TableSet { .. } | TableGrow { .. } | TableFill { .. } | TableCopy { .. } | TableInit { .. } => {
                 return Err(create_stateful_error("modifies a table"));
@@ -330,7 +346,8 @@ fn count_branches(operator: &Operator) -> usize {
         BrTable { targets } => targets.len() as usize + 1,
         Block { .. } | If { .. } | Else | Br { .. } | BrIf { .. } | Call { .. } => 1,
         // These expand to several basic blocks.
-        Loop { .. } | CallIndirect { .. } | TableGet { .. } | MemoryCopy { .. } | MemoryFill { .. } => 4,
+        Loop { .. } | CallIndirect { .. } | TableGet { .. } => 4,
+        MemoryCopy { .. } | MemoryFill { .. } | MemoryGrow { .. } => 4,
         _ => 0,
     }
 }

@@ -3,7 +3,7 @@
 //! ```text
 //! for each word of the mask:
 //!     for each set bit of the word:
-//!         load the row's arguments; copy its strings in; reset the locals and the step counter
+//!         load the row's arguments; copy its strings in; reset the locals, step counter and memory size
 //!         verdict = <body of filter>
 //!         check the stack pointer; restore the dirty range; zero the strings
 //!     replace the word by its verdicts
@@ -61,6 +61,9 @@ pub fn generate_batch_loop(
     }
     if analysis.needs_step_counter {
         generator.sink.i64_const(MAX_ROW_STEPS).global_set(globals.steps);
+    }
+    if layout.growth_bytes > 0 {
+        generator.sink.i32_const(layout.get_declared_page_count()).global_set(globals.page_count);
     }
     generator.sink.block(BlockType::Result(ValType::I32));
     function.raw(filter.code.iter().copied());
@@ -150,11 +153,14 @@ impl Generator<'_> {
         }
     }
 
-    /// Copies the row's strings to the end of the declared memory, or overwrites them with zeros.
+    /// Copies the row's strings to their fixed address, or overwrites them with zeros.
     fn write_strings(&mut self, is_copy: bool) {
         let cursor = self.locals.cursor;
-        let destination =
-            MemArg { offset: self.layout.declared_bytes as u64, align: 0, memory_index: PROGRAM_MEMORY };
+        let destination = MemArg {
+            offset: self.layout.get_string_address() as u64,
+            align: 0,
+            memory_index: PROGRAM_MEMORY,
+        };
         self.push_row_offset(8).sink.i32_load(address_host_memory(STRING_SPANS_OFFSET + 4)).local_set(cursor);
         // The length is a positive multiple of the alignment, because each string has a terminator.
         self.sink.loop_(BlockType::Empty);

@@ -137,7 +137,7 @@ impl Filter {
                 memory: instance.get_host_memory(),
                 strings: &strings,
                 first_row,
-                program_address: self.program.layout.declared_bytes,
+                program_address: self.program.layout.get_string_address(),
                 used_bytes: 0,
             };
             let mut written_rows = [0; CHUNK_WORDS];

@@ -5,6 +5,7 @@ use wasm_encoder::{BlockType, Function, InstructionSink, ValType};
 use wasmparser::{FunctionBody, Operator};
 
 use crate::analysis::Analysis;
+use crate::layout::PAGE_BYTES;
 
 /// The widest store, `v128.store`.
 pub const MAX_STORE_BYTES: i32 = 16;
@@ -22,6 +23,8 @@ pub struct HostGlobals {
     pub dirty_start: u32,
     /// No byte at or past `dirty_last + MAX_STORE_BYTES` was written in this row.
     pub dirty_last: u32,
+    /// What `memory.size` returns. The real memory has its final size from the start.
+    pub page_count: u32,
 }
 
 /// Returns the static offset and the value type of a store instruction.
@@ -89,6 +92,14 @@ pub fn instrument_body(
             Operator::End => depth = depth.saturating_sub(1),
             Operator::Return => {
                 emitter.get_sink().br(depth);
+                continue;
+            }
+            Operator::MemorySize { .. } => {
+                emitter.get_sink().global_get(globals.page_count);
+                continue;
+            }
+            Operator::MemoryGrow { .. } => {
+                emitter.emulate_memory_grow((analysis.memory_bytes + analysis.growth_bytes) / PAGE_BYTES);
                 continue;
             }
             Operator::MemoryCopy { .. } | Operator::MemoryFill { .. } => emitter.track_bulk_write(),
@@ -162,6 +173,15 @@ impl Emitter {
         let mut sink = self.get_sink();
         sink.i64_sub().global_set(steps);
         sink.global_get(steps).i64_const(0).i64_lt_s().if_(BlockType::Empty).unreachable().end();
+    }
+
+    fn emulate_memory_grow(&mut self, max_page_count: usize) {
+        let (page_count, added_pages) = (self.globals.page_count, self.first_local);
+        let mut sink = self.get_sink();
+        sink.local_tee(added_pages).i32_const(max_page_count as i32).global_get(page_count).i32_sub();
+        sink.i32_le_u().if_(BlockType::Result(ValType::I32)).global_get(page_count);
+        sink.global_get(page_count).local_get(added_pages).i32_add().global_set(page_count);
+        sink.else_().i32_const(-1).end();
     }
 
     /// An address that overflows here makes the write itself trap, so the dirty range is then unused.

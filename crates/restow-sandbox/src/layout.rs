@@ -35,15 +35,26 @@ pub const BATCH_LOOP_EXPORT: &str = "run_chunk";
 /// The sizes of the two memories of one compiled module.
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryLayout {
-    /// The memory size that the program declares. Strings are placed at this address.
+    /// The memory size that the program declares.
     pub declared_bytes: usize,
+    /// The memory after `declared_bytes` that `memory.grow` hands out.
+    pub growth_bytes: usize,
     pub has_strings: bool,
     pub has_snapshot: bool,
 }
 
 impl MemoryLayout {
+    pub fn get_declared_page_count(&self) -> i32 {
+        (self.declared_bytes / PAGE_BYTES) as i32
+    }
+
+    /// Returns the address of a row's strings in the program's memory.
+    pub fn get_string_address(&self) -> usize {
+        self.declared_bytes + self.growth_bytes
+    }
+
     pub fn get_program_memory_bytes(&self) -> usize {
-        self.declared_bytes + if self.has_strings { MAX_ROW_STRING_BYTES } else { 0 }
+        self.get_string_address() + if self.has_strings { MAX_ROW_STRING_BYTES } else { 0 }
     }
 
     pub fn get_host_memory_bytes(&self) -> usize {

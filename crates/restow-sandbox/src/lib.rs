@@ -11,7 +11,7 @@
 //! - `analysis` refuses every instruction that changes a table or a segment, and every write to a global
 //!   other than the shadow stack pointer, which the batch loop checks after each row.
 //! - `instrument` makes every write to memory extend a dirty range, which `batch_loop` restores after each
-//!   row. The memory cannot grow.
+//!   row. `memory.grow` only advances a counter, which is reset too.
 //! - The batch's arguments, the step counter and the dirty range are in a memory, globals and locals that
 //!   `rewrite` adds after validation, so no instruction of the program can name them.
 //! - A row's strings are copied to one fixed address and zeroed after the row.

@@ -4,8 +4,10 @@ use restow_types::{Error, Result};
 
 /// The size limit of a binary module.
 pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
-pub const MAX_TEXT_BYTES: usize = 8 * MAX_PROGRAM_BYTES;
+pub const MAX_FILE_BYTES: usize = 8 * MAX_PROGRAM_BYTES;
 pub const MAX_MEMORY_BYTES: usize = 16 << 20;
+/// How far `memory.grow` can extend the memory in one row.
+pub const MAX_GROWTH_BYTES: usize = 1 << 20;
 pub const MAX_TABLE_ELEMENTS: usize = 4096;
 pub const MAX_PARAMETER_COUNT: usize = 64;
 /// The limit on one row's string arguments, with their terminators.
@@ -21,6 +23,10 @@ pub const MAX_FUNCTION_BYTES: usize = 24 << 10;
 pub const MAX_RESULT_COUNT: usize = 8;
 /// Applies to each of types, functions, globals, exports and segments.
 pub const MAX_SECTION_ITEMS: usize = 1000;
+pub const MAX_BRANCH_COUNT: usize = 10_000;
+pub const MAX_LOOP_COUNT: usize = 500;
+pub const MAX_NESTING_DEPTH: usize = 200;
+pub const MAX_LOOP_DEPTH: usize = 16;
 /// The sum over all functions of variables times branches, which is the size of their SSA form at worst.
 pub const MAX_COMPLEXITY: usize = 250_000;
 

@@ -35,6 +35,7 @@ pub fn rewrite_module(binary: &[u8], analysis: &Analysis, layout: MemoryLayout) 
         steps: add_global(ValType::I64, ConstExpr::i64_const(0)),
         dirty_start: add_global(ValType::I32, ConstExpr::i32_const(-1)),
         dirty_last: add_global(ValType::I32, ConstExpr::i32_const(0)),
+        page_count: add_global(ValType::I32, ConstExpr::i32_const(layout.get_declared_page_count())),
     };
 
     let mut code = CodeSection::new();

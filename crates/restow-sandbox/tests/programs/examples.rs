@@ -1,4 +1,4 @@
-use arrow::array::{Float64Array, StringArray};
+use arrow::array::{BinaryArray, Float64Array, StringArray};
 
 use super::*;
 
@@ -54,4 +54,22 @@ fn clang_output_uses_its_shadow_stack() {
     for binary in [optimized, include_bytes!("fixtures/fuzzy_match_O0.wasm")] {
         assert_eq!(evaluate(binary, &arguments).unwrap(), [true, false, true, false]);
     }
+}
+
+#[test]
+fn rustc_output_allocates_and_panics() {
+    let binary = include_bytes!("fixtures/has_word.wasm");
+    // A heap that was not reset after each row would not last for these.
+    let statuses = ["at_depot", "depots", "in_transit"].into_iter().cycle().take(300);
+    let statuses = create_column(StringArray::from_iter_values(statuses));
+    let word = create_constant(StringArray::from(vec!["DEPOT"]));
+    assert_eq!(evaluate(binary, &[statuses.clone(), word]).unwrap(), [true, false, false].repeat(100));
+    let invalid_word = create_constant(BinaryArray::from_iter_values([[0xff]]));
+    assert_invalid_input(evaluate(binary, &[statuses, invalid_word]), "unreachable");
+}
+
+#[test]
+fn debug_information_does_not_count_toward_the_size_limit() {
+    let section = format!(r#"(@custom ".debug_info" "{}")"#, "a".repeat(2 << 20));
+    assert_eq!(evaluate_integers(&create_module(&section, "(local.get $x)"), [0, 1]).unwrap(), [false, true]);
 }

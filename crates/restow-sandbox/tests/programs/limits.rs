@@ -49,6 +49,10 @@ fn oversized_programs_are_refused() {
         (&format!("(func {})", "nop ".repeat(20_000)).repeat(4), "", "code size"),
         ("", &"nop ".repeat(30_000), "function size"),
         ("", &many_locals, "complexity"),
+        ("", &"loop end ".repeat(501), "loop count"),
+        ("", &["loop ".repeat(17), "end ".repeat(17)].concat(), "loop nesting depth"),
+        ("", &["block ".repeat(300), "end ".repeat(300)].concat(), "nesting depth"),
+        ("", &format!("(block (br_table {} (local.get $x)))", "0 ".repeat(10_001)), "branch count"),
     ] {
         let source = create_module(declarations, &format!("{body} (i32.const 1)"));
         assert_invalid_input(load_program(source), expected_text);

@@ -103,6 +103,18 @@ fn writes_of_a_trapping_row_do_not_reach_the_next_batch() {
 }
 
 #[test]
+fn growth_by_a_language_runtime_is_undone_after_its_row() {
+    let source = create_module(
+        "(memory 2) (global $stack_pointer (mut i32) (i32.const 1024))
+         (func $allocate (param i32) (result i32)
+           (global.set $stack_pointer (global.get $stack_pointer)) (memory.grow (local.get 0)))",
+        "(i32.and (i32.eq (call $allocate (local.get $x)) (i32.const 2))
+                  (i32.eq (memory.size) (i32.add (local.get $x) (i32.const 2))))",
+    );
+    assert_eq!(evaluate_integers(&source, [16, 16, 17, -1, 1]).unwrap(), [true, true, false, false, true]);
+}
+
+#[test]
 fn locals_start_as_zero_in_every_row() {
     let source = create_module(
         "",
