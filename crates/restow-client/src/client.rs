@@ -9,6 +9,8 @@ use parking_lot::RwLock;
 use restow_protocol::{ClusterFile, ConnectionPool, Credentials, NodeEntry, Request, TableHandle};
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
+use crate::scan::ScanResources;
+
 /// Without a deadline, one call to a leader is retried for this long.
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -26,6 +28,7 @@ pub(crate) struct SharedState {
     /// By lowercase name. An entry is checked by each read of the table's log, which reports a drop.
     pub tables_by_name: RwLock<HashMap<String, Arc<TableHandle>>>,
     pub tables_by_id: RwLock<HashMap<TableId, Arc<TableHandle>>>,
+    pub scan_resources: ScanResources,
 }
 
 impl Client {
@@ -43,6 +46,7 @@ impl Client {
             directory_replicas,
             tables_by_name: RwLock::default(),
             tables_by_id: RwLock::default(),
+            scan_resources: ScanResources::default(),
         };
         Self { shared: Arc::new(shared), deadline: None }
     }

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod client;
+mod scan;
 mod status;
 
 pub use client::Client;
@@ -9,4 +10,5 @@ pub use restow_protocol::ClusterFile;
 pub use restow_protocol::messages::table::PublishedVersion;
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
+pub use scan::{RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};
 pub use status::NodeReport;

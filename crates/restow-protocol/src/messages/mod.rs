@@ -2,4 +2,5 @@
 
 pub mod directory;
 pub mod node;
+pub mod query;
 pub mod table;

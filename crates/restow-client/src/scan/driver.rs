@@ -1,0 +1,239 @@
+//! Decides which page to request next, and from which node.
+//!
+//! Each unfinished task is in exactly one queued or running request. A page's rows and its cursors arrive
+//! together or not at all, so repeating a failed request on another replica gives no duplicate and no gap.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::task::Poll;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use restow_protocol::messages::query::{MAX_SCAN_TASKS, ScanTask};
+use restow_scan::{PageOptions, ResultMerger};
+use restow_types::{Error, NodeId, Result};
+
+use super::ScanSummary;
+use super::page::{PageReader, ReceivedPage};
+use super::replica_choice::RetryState;
+
+const MAX_RUNNING_REQUESTS: usize = 256;
+/// A scan that needs more than one page is divided until it has this many requests. Without pushdown, it is
+/// also the limit of running requests, since each takes a thread.
+const LONG_SCAN_PARALLELISM: usize = 16;
+const MAX_STRIPE_COUNT: u32 = 64;
+/// Divided among a scan's requests, so that a reader that stops holds about this much.
+const MAX_BUFFERED_BYTES: u64 = 64 << 20;
+
+struct PageRequest {
+    node: NodeId,
+    tasks: Vec<ScanTask>,
+    retry: RetryState,
+    delay: Duration,
+}
+
+type PageResult = (PageRequest, Result<ReceivedPage>);
+
+pub(super) struct ScanDriver {
+    reader: Arc<PageReader>,
+    /// `None` once the result is complete.
+    merger: Option<ResultMerger>,
+    queued_requests: VecDeque<PageRequest>,
+    running_requests: FuturesUnordered<BoxFuture<'static, PageResult>>,
+    /// A page that arrived while an earlier one was being handed to the caller.
+    early_result: Option<PageResult>,
+    output: VecDeque<RecordBatch>,
+    service_time: Duration,
+    pub summary: Arc<Mutex<ScanSummary>>,
+}
+
+impl ScanDriver {
+    pub fn new(reader: PageReader) -> Result<Self> {
+        let view = &reader.view;
+        let mut summary = ScanSummary::default();
+        let mut tasks = Vec::new();
+        for entry in view.get_snapshot().containers.iter().filter(|entry| view.get_row_count(entry) > 0) {
+            if reader.compiled.may_match(entry.definition.id, &entry.publication.statistics) {
+                summary.containers_scanned += 1;
+                tasks.push(view.create_task(entry));
+            } else {
+                summary.containers_pruned += 1;
+            }
+        }
+        // Scanning the best containers first lets the top-k bound prune the rest.
+        tasks.sort_by_cached_key(|task| {
+            reader
+                .compiled
+                .rank_container(task.manifest.container, &view.get_entry(task).publication.statistics)
+        });
+        let mut driver = Self {
+            merger: Some(ResultMerger::new(&reader.compiled)?),
+            reader: Arc::new(reader),
+            queued_requests: VecDeque::new(),
+            running_requests: FuturesUnordered::new(),
+            early_result: None,
+            output: VecDeque::new(),
+            service_time: Duration::ZERO,
+            summary: Arc::new(Mutex::new(summary)),
+        };
+        driver.queue_tasks(tasks, RetryState::default())?;
+        Ok(driver)
+    }
+
+    pub async fn read_next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        while self.output.is_empty() && self.merger.is_some() {
+            self.start_requests();
+            let result = match self.early_result.take() {
+                Some(result) => Some(result),
+                None => {
+                    let next_result = self.running_requests.next().map(Ok);
+                    self.reader.client.run_until_deadline(next_result).await?
+                }
+            };
+            match result {
+                Some((request, page)) => self.handle_page(request, page)?,
+                None => self
+                    .output
+                    .extend(self.merger.take().map(ResultMerger::finish).transpose()?.into_iter().flatten()),
+            }
+        }
+        // Polling sends the next requests, so that nodes scan while the caller processes this batch.
+        self.start_requests();
+        if self.early_result.is_none()
+            && let Poll::Ready(result) = futures::poll!(self.running_requests.next())
+        {
+            self.early_result = result;
+        }
+        Ok(self.output.pop_front())
+    }
+
+    fn handle_page(&mut self, request: PageRequest, page: Result<ReceivedPage>) -> Result<()> {
+        let PageRequest { node, tasks, mut retry, .. } = request;
+        self.summary.lock().request_count += 1;
+        let page = match page {
+            Ok(page) => page,
+            Err(error) => {
+                retry.record_failure(node, error)?;
+                self.summary.lock().retry_count += 1;
+                return self.queue_tasks(tasks, retry);
+            }
+        };
+
+        let (mut unfinished_tasks, mut refused_tasks) = (Vec::new(), Vec::new());
+        for (task, outcome) in tasks.into_iter().zip(page.response.outcomes) {
+            match outcome {
+                Ok(None) => {}
+                Ok(Some(cursor)) => unfinished_tasks.push(ScanTask { cursor, ..task }),
+                Err(error) => {
+                    retry.record_failure(node, error)?;
+                    refused_tasks.push(task);
+                }
+            }
+        }
+        self.service_time += page.response.service_time;
+        {
+            let mut summary = self.summary.lock();
+            summary.scan += page.response.statistics;
+            summary.bytes_received += page.byte_count;
+            summary.retry_count += u64::from(!refused_tasks.is_empty());
+        }
+        if let Some(merger) = &mut self.merger {
+            for batch in page.batches {
+                self.output.extend(merger.add_batch(batch)?);
+            }
+        }
+        self.queue_tasks(refused_tasks, retry)?;
+        self.continue_tasks(unfinished_tasks)
+    }
+
+    /// Queues the next page. A scan starts narrow because most need one page, and widens as it proves long.
+    fn continue_tasks(&mut self, mut tasks: Vec<ScanTask>) -> Result<()> {
+        if let Some(bound) = self.merger.as_ref().and_then(ResultMerger::get_top_k_bound) {
+            let PageReader { view, compiled, .. } = &*self.reader;
+            tasks.retain(|task| {
+                compiled.may_match_within(
+                    task.manifest.container,
+                    &view.get_entry(task).publication.statistics,
+                    &bound,
+                )
+            });
+        }
+        if self.get_request_count() + 2 <= LONG_SCAN_PARALLELISM {
+            if let [task] = tasks[..]
+                && task.stripe.count < MAX_STRIPE_COUNT
+            {
+                tasks = task
+                    .stripe
+                    .split(task.cursor)
+                    .map(|(stripe, cursor)| ScanTask { stripe, cursor, ..task })
+                    .into();
+            }
+            let second_half = tasks.split_off(tasks.len().div_ceil(2));
+            self.queue_tasks(second_half, RetryState::default())?;
+        }
+        self.queue_tasks(tasks, RetryState::default())
+    }
+
+    /// Assigns `tasks` to few nodes: a task joins a request to any of its replicas before it starts a new one.
+    fn queue_tasks(&mut self, tasks: Vec<ScanTask>, mut retry: RetryState) -> Result<()> {
+        let PageReader { client, view, is_local, .. } = &*self.reader;
+        let mut delay = Duration::ZERO;
+        if tasks.iter().any(|task| view.get_entry(task).replicas.iter().all(|node| retry.has_failed(*node))) {
+            delay = retry.start_next_round(client)?;
+        }
+        let max_task_count = if *is_local { 1 } else { MAX_SCAN_TASKS };
+        let mut requests: Vec<PageRequest> = Vec::new();
+        for task in tasks {
+            let replicas = &view.get_entry(&task).replicas;
+            let candidates =
+                requests.iter().enumerate().filter(|(_, request)| replicas.contains(&request.node));
+            let index = match candidates.min_by_key(|(_, request)| request.tasks.len()) {
+                Some((index, _)) => index,
+                None => {
+                    let node = client.choose_replica(replicas, &retry).ok_or_else(|| {
+                        Error::unavailable(format!("container {} has no replicas", task.manifest.container))
+                    })?;
+                    requests.push(PageRequest { node, tasks: Vec::new(), retry: retry.clone(), delay });
+                    requests.len() - 1
+                }
+            };
+            requests[index].tasks.push(task);
+            if requests[index].tasks.len() == max_task_count {
+                self.queued_requests.push_back(requests.swap_remove(index));
+            }
+        }
+        self.queued_requests.extend(requests);
+        Ok(())
+    }
+
+    fn start_requests(&mut self) {
+        let max_running = if self.reader.is_local { LONG_SCAN_PARALLELISM } else { MAX_RUNNING_REQUESTS };
+        while self.running_requests.len() < max_running
+            && let Some(request) = self.queued_requests.pop_front()
+        {
+            let defaults = PageOptions::default();
+            let request_count = (self.get_request_count() + 1).min(max_running) as u64;
+            let options = PageOptions {
+                max_bytes: defaults.max_bytes.min(MAX_BUFFERED_BYTES / request_count),
+                top_k_bound: self.merger.as_ref().and_then(ResultMerger::get_top_k_bound),
+                ..defaults
+            };
+            let (reader, service_time) = (self.reader.clone(), self.service_time);
+            self.running_requests.push(Box::pin(async move {
+                if !request.delay.is_zero() {
+                    tokio::time::sleep(request.delay).await;
+                }
+                let page = reader.read_page(request.node, &request.tasks, options, service_time).await;
+                (request, page)
+            }));
+        }
+    }
+
+    fn get_request_count(&self) -> usize {
+        self.queued_requests.len() + self.running_requests.len()
+    }
+}

@@ -1,0 +1,123 @@
+//! Scans one table version: prunes containers, fans out to replicas and merges their pages.
+
+mod driver;
+mod page;
+mod remote_store;
+mod replica_choice;
+mod table_view;
+
+use std::pin::Pin;
+use std::sync::{Arc, LazyLock};
+use std::task::{Context, Poll};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use futures::stream::{BoxStream, try_unfold};
+use futures::{Stream, StreamExt};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use restow_format::BlockCache;
+use restow_sandbox::Program;
+use restow_scan::{CompiledScan, ScanCache, ScanPlan, ScanStatistics};
+use restow_types::{ContentHash, Manifest, Result};
+
+pub use remote_store::RemoteBlockStore;
+pub use table_view::TableView;
+
+use crate::Client;
+use driver::ScanDriver;
+use page::PageReader;
+use replica_choice::NodeLoads;
+
+const BLOCK_CACHE_BYTES: u64 = 256 << 20;
+const MANIFEST_CACHE_LENGTH: usize = 256;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ScanOptions {
+    /// Fetches column chunks and filters them in this process.
+    pub no_pushdown: bool,
+}
+
+/// The cost of a scan so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ScanSummary {
+    pub scan: ScanStatistics,
+    /// The bytes of Arrow pages or, without pushdown, of block ranges.
+    pub bytes_received: u64,
+    pub request_count: u64,
+    /// The requests that were repeated, wholly or partly, because a replica failed or refused.
+    pub retry_count: u64,
+    pub containers_scanned: u64,
+    pub containers_pruned: u64,
+}
+
+/// What the scans of one client share. The caches are keyed by content hash, and unused with pushdown.
+pub(crate) struct ScanResources {
+    loads: NodeLoads,
+    cache: LazyLock<ScanCache>,
+    manifests: LazyLock<Cache<ContentHash, Arc<Manifest>>>,
+}
+
+impl Default for ScanResources {
+    fn default() -> Self {
+        Self {
+            loads: NodeLoads::default(),
+            cache: LazyLock::new(|| ScanCache::new(Arc::new(BlockCache::new(BLOCK_CACHE_BYTES)))),
+            manifests: LazyLock::new(|| Cache::new(MANIFEST_CACHE_LENGTH)),
+        }
+    }
+}
+
+/// The final rows of a scan. It sends requests only while it is polled, and dropping it cancels them.
+pub struct ScanStream {
+    schema: SchemaRef,
+    batches: BoxStream<'static, Result<RecordBatch>>,
+    summary: Arc<Mutex<ScanSummary>>,
+}
+
+impl ScanStream {
+    pub fn get_schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    pub fn get_statistics(&self) -> ScanSummary {
+        *self.summary.lock()
+    }
+}
+
+impl Stream for ScanStream {
+    type Item = Result<RecordBatch>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.batches.poll_next_unpin(context)
+    }
+}
+
+impl Client {
+    /// Starts a scan of `view`. The plan calls `programs` by index.
+    pub fn scan(
+        &self,
+        view: &TableView,
+        plan: ScanPlan,
+        programs: Vec<Arc<Program>>,
+        options: ScanOptions,
+    ) -> Result<ScanStream> {
+        let program_binaries = programs.iter().map(|program| program.get_binary().to_vec().into()).collect();
+        let compiled = CompiledScan::new(&plan, programs)?;
+        let schema = compiled.get_result_schema().clone();
+        let reader = PageReader {
+            client: self.clone(),
+            view: view.clone(),
+            plan: Arc::new(plan),
+            program_binaries,
+            compiled,
+            is_local: options.no_pushdown,
+        };
+        let driver = ScanDriver::new(reader)?;
+        let summary = driver.summary.clone();
+        let batches = try_unfold(driver, |mut driver| async move {
+            Ok(driver.read_next_batch().await?.map(|batch| (batch, driver)))
+        });
+        Ok(ScanStream { schema, batches: batches.boxed(), summary })
+    }
+}

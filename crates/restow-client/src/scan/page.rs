@@ -1,0 +1,93 @@
+//! Reads one page of a scan, on a node or in this process.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use restow_protocol::messages::query::{ScanPage, ScanPageResponse, ScanTask, decode_batches};
+use restow_scan::{CompiledScan, PageOptions, ScanPlan};
+use restow_types::{Error, NodeId, Result};
+
+use super::TableView;
+use crate::Client;
+
+/// A local page includes round trips, and no other query waits for its thread.
+const LOCAL_PAGE_DURATION: Duration = Duration::from_millis(200);
+
+/// What every page of one scan shares.
+pub(super) struct PageReader {
+    pub client: Client,
+    pub view: TableView,
+    pub plan: Arc<ScanPlan>,
+    pub program_binaries: Vec<Bytes>,
+    pub compiled: CompiledScan,
+    pub is_local: bool,
+}
+
+pub(super) struct ReceivedPage {
+    pub response: ScanPageResponse,
+    pub batches: Vec<RecordBatch>,
+    pub byte_count: u64,
+}
+
+impl PageReader {
+    pub async fn read_page(
+        self: Arc<Self>,
+        node: NodeId,
+        tasks: &[ScanTask],
+        options: PageOptions,
+        service_time: Duration,
+    ) -> Result<ReceivedPage> {
+        if self.is_local {
+            return self.scan_locally(node, tasks.to_vec(), options).await;
+        }
+        let request = ScanPage {
+            table: self.view.get_snapshot().id,
+            plan: self.plan.clone(),
+            programs: self.program_binaries.clone(),
+            tasks: tasks.to_vec(),
+            options,
+            service_time,
+        };
+        let (response, payload) = self.client.call_replica(node, &request).await?;
+        if response.outcomes.len() != tasks.len() {
+            let (outcome_count, task_count) = (response.outcomes.len(), tasks.len());
+            return Err(Error::internal(format!(
+                "node {node} answered {outcome_count} of {task_count} tasks"
+            )));
+        }
+        Ok(ReceivedPage { response, byte_count: payload.len() as u64, batches: decode_batches(payload)? })
+    }
+
+    async fn scan_locally(
+        self: Arc<Self>,
+        node: NodeId,
+        tasks: Vec<ScanTask>,
+        options: PageOptions,
+    ) -> Result<ReceivedPage> {
+        let snapshot = self.view.get_snapshot();
+        let mut inputs = Vec::new();
+        for task in tasks {
+            let (container, version) = (task.manifest.container, task.manifest.version);
+            let store = self.client.open_remote_store(snapshot, container, version);
+            store.prefer_replica(node);
+            inputs.push((task, self.client.get_manifest(snapshot, container, version).await?, store));
+        }
+        let scan = move || {
+            let targets: Vec<_> =
+                inputs.iter().map(|(task, manifest, store)| task.to_target(manifest, store)).collect();
+            let options = PageOptions { max_duration: LOCAL_PAGE_DURATION, ..options };
+            let page =
+                self.compiled.scan_page(&targets, &self.client.shared.scan_resources.cache, &options)?;
+            let response = ScanPageResponse {
+                outcomes: page.cursors.into_iter().map(Ok).collect(),
+                statistics: page.statistics,
+                service_time: Duration::ZERO,
+            };
+            let byte_count = inputs.iter().map(|(_, _, store)| store.get_received_bytes()).sum();
+            Ok(ReceivedPage { response, batches: page.batches, byte_count })
+        };
+        tokio::task::spawn_blocking(scan).await.map_err(Error::internal)?
+    }
+}

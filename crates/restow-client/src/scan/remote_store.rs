@@ -1,0 +1,128 @@
+//! Reads manifests and block bytes from a container's replicas.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use restow_format::{BlockSource, BlockStore};
+use restow_protocol::messages::query::{MAX_READ_BYTES, ManifestReference, ReadBlockRanges, ReadManifest};
+use restow_types::{
+    BlockDescriptor, BlockId, ContainerId, ContainerKey, ContainerVersion, Error, Manifest, NodeId, Result,
+};
+use tokio::runtime::Handle;
+
+use crate::{Client, TableSnapshot};
+
+/// The blocks of one container version, read with failover. Its reads block, so use it outside async tasks.
+#[derive(Clone)]
+pub struct RemoteBlockStore(Arc<RemoteContainer>);
+
+struct RemoteContainer {
+    client: Client,
+    runtime: Handle,
+    key: ContainerKey,
+    version: ContainerVersion,
+    replicas: Vec<NodeId>,
+    /// The replica that answered last, whose read-ahead the next read benefits from.
+    current_node: Mutex<Option<NodeId>>,
+    received_bytes: AtomicU64,
+}
+
+struct RemoteBlock {
+    container: Arc<RemoteContainer>,
+    block: BlockId,
+}
+
+fn get_replicas(snapshot: &TableSnapshot, container: ContainerId) -> &[NodeId] {
+    snapshot.get_container(container).map_or(&[], |entry| &entry.replicas)
+}
+
+impl Client {
+    /// Returns the blocks of `container` at `version`, which is the version in `snapshot` or an earlier one.
+    pub async fn get_manifest(
+        &self,
+        snapshot: &TableSnapshot,
+        container: ContainerId,
+        version: ContainerVersion,
+    ) -> Result<Arc<Manifest>> {
+        if version == ContainerVersion(0) {
+            return Ok(Arc::default());
+        }
+        let publication = snapshot.get_container(container).map(|entry| &entry.publication);
+        let hash = publication.filter(|published| published.version == version).map(|it| it.manifest_hash);
+        let manifests = &self.shared.scan_resources.manifests;
+        if let Some(manifest) = hash.and_then(|hash| manifests.get(&hash)) {
+            return Ok(manifest);
+        }
+        let request =
+            ReadManifest { table: snapshot.id, manifest: ManifestReference { container, version, hash } };
+        let (_, manifest, _) =
+            self.call_any_replica(get_replicas(snapshot, container), None, &request).await?;
+        manifests.insert(manifest.hash, manifest.clone());
+        Ok(manifest)
+    }
+
+    /// Must be called within a tokio runtime.
+    pub fn open_remote_store(
+        &self,
+        snapshot: &TableSnapshot,
+        container: ContainerId,
+        version: ContainerVersion,
+    ) -> RemoteBlockStore {
+        RemoteBlockStore(Arc::new(RemoteContainer {
+            client: self.clone(),
+            runtime: Handle::current(),
+            key: snapshot.get_container_key(container),
+            version,
+            replicas: get_replicas(snapshot, container).to_vec(),
+            current_node: Mutex::default(),
+            received_bytes: AtomicU64::new(0),
+        }))
+    }
+}
+
+impl RemoteBlockStore {
+    pub fn get_received_bytes(&self) -> u64 {
+        self.0.received_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Sends the next read to `node`. Readers verify checksums, so only they can tell that a replica is corrupt.
+    pub(super) fn prefer_replica(&self, node: NodeId) {
+        *self.0.current_node.lock() = Some(node);
+    }
+}
+
+impl BlockStore for RemoteBlockStore {
+    fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
+        Ok(Arc::new(RemoteBlock { container: self.0.clone(), block: block.id }))
+    }
+}
+
+impl BlockSource for RemoteBlock {
+    fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
+        let RemoteContainer { client, runtime, key, version, replicas, current_node, received_bytes } =
+            &*self.container;
+        let lengths =
+            ranges.iter().map(|range| range.end.saturating_sub(range.start).min(MAX_READ_BYTES + 1));
+        let request = ReadBlockRanges {
+            container: *key,
+            version: *version,
+            block: self.block,
+            ranges: ranges.to_vec(),
+        };
+        let preferred_node = *current_node.lock();
+        let (node, (), mut payload) =
+            runtime.block_on(client.call_any_replica(replicas, preferred_node, &request))?;
+        *current_node.lock() = Some(node);
+        received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
+        if payload.len() as u64 != lengths.clone().sum::<u64>() {
+            let (byte_count, block) = (payload.len(), self.block);
+            return Err(Error::internal(format!(
+                "node {node} sent {byte_count} bytes for {ranges:?} of block {block}"
+            )));
+        }
+        Ok(lengths.map(|length| payload.split_to(length as usize)).collect())
+    }
+}

@@ -1,0 +1,74 @@
+//! The table version that a query reads.
+
+use std::sync::Arc;
+
+use restow_protocol::messages::query::{ManifestReference, ScanTask};
+use restow_scan::{ScanCursor, Stripe};
+use restow_types::{ContainerId, Result, TableSchema, TableVersion};
+
+use crate::{Client, ContainerEntry, TableCut, TableSnapshot};
+
+/// The current version of a table, or an earlier one read through the current layout.
+#[derive(Clone, Debug)]
+pub struct TableView {
+    snapshot: Arc<TableSnapshot>,
+    cut: Option<Arc<TableCut>>,
+}
+
+impl Client {
+    /// Reads the table's current version, or `at_version`. A future version is `InvalidInput`.
+    pub async fn get_table_view(&self, name: &str, at_version: Option<TableVersion>) -> Result<TableView> {
+        let Some(version) = at_version else { return Ok(self.get_table_snapshot(name).await?.into()) };
+        let (snapshot, cut) = self.get_table_cut(name, version).await?;
+        Ok(TableView { snapshot, cut: Some(Arc::new(cut)) })
+    }
+}
+
+impl From<Arc<TableSnapshot>> for TableView {
+    fn from(snapshot: Arc<TableSnapshot>) -> Self {
+        Self { snapshot, cut: None }
+    }
+}
+
+impl TableView {
+    pub fn get_version(&self) -> TableVersion {
+        self.cut.as_ref().map_or(self.snapshot.version, |cut| cut.version)
+    }
+
+    pub fn get_schema(&self) -> &Arc<TableSchema> {
+        self.cut.as_ref().map_or(&self.snapshot.schema, |cut| &cut.schema)
+    }
+
+    /// Returns the snapshot whose layout is read. It is newer than an earlier version's view.
+    pub fn get_snapshot(&self) -> &Arc<TableSnapshot> {
+        &self.snapshot
+    }
+
+    pub fn iter_row_counts(&self) -> impl Iterator<Item = (ContainerId, u64)> {
+        self.snapshot.containers.iter().map(|entry| (entry.definition.id, self.get_row_count(entry)))
+    }
+
+    pub(super) fn get_row_count(&self, entry: &ContainerEntry) -> u64 {
+        let get_earlier_row_count = |cut: &Arc<TableCut>| cut.get_position(entry.definition.id).row_count;
+        self.cut.as_ref().map_or(entry.publication.statistics.row_count, get_earlier_row_count)
+    }
+
+    /// Returns the entry of a container that [`Self::create_task`] was called with.
+    pub(super) fn get_entry(&self, task: &ScanTask) -> &ContainerEntry {
+        &self.snapshot.containers[task.manifest.container.0 as usize]
+    }
+
+    pub(super) fn create_task(&self, entry: &ContainerEntry) -> ScanTask {
+        let (publication, row_count) = (&entry.publication, self.get_row_count(entry));
+        ScanTask {
+            manifest: ManifestReference {
+                container: entry.definition.id,
+                version: publication.version,
+                hash: Some(publication.manifest_hash),
+            },
+            stripe: Stripe::WHOLE,
+            cursor: ScanCursor::default(),
+            row_count_limit: (row_count < publication.statistics.row_count).then_some(row_count),
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Reads of one container version, which any replica answers without a leader (invariant I2).
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::buffer::Buffer;
+use arrow::datatypes::Schema;
+use arrow::ipc::reader::StreamDecoder;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use restow_format::BlockStore;
+use restow_scan::{PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget, Stripe};
+use restow_types::{
+    BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, Result, TableId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Channel, Request};
+
+/// The limit of [`ScanPage::tasks`].
+pub const MAX_SCAN_TASKS: usize = 4096;
+/// The limit of the total length of [`ReadBlockRanges::ranges`].
+pub const MAX_READ_BYTES: u64 = 64 << 20;
+
+/// One version of a container.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ManifestReference {
+    pub container: ContainerId,
+    pub version: ContainerVersion,
+    /// The published hash. `None` only when a reorganization is planned against an earlier version, which the
+    /// commit rule checks.
+    pub hash: Option<ContentHash>,
+}
+
+/// The part of one container that remains to be scanned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanTask {
+    pub manifest: ManifestReference,
+    pub stripe: Stripe,
+    pub cursor: ScanCursor,
+    /// Hides the rows appended after an earlier table version.
+    pub row_count_limit: Option<u64>,
+}
+
+impl ScanTask {
+    pub fn to_target<'a>(&self, manifest: &'a Arc<Manifest>, store: &'a dyn BlockStore) -> ScanTarget<'a> {
+        let Self { stripe, cursor, row_count_limit, .. } = *self;
+        ScanTarget { container: self.manifest.container, manifest, store, stripe, cursor, row_count_limit }
+    }
+}
+
+/// Scans until a limit of `options` is reached. The response's payload is from [`encode_batches`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanPage {
+    pub table: TableId,
+    pub plan: Arc<ScanPlan>,
+    /// The binary modules that the plan calls, by index.
+    pub programs: Vec<Bytes>,
+    pub tasks: Vec<ScanTask>,
+    pub options: PageOptions,
+    /// The scan time that the query's earlier pages took. A node runs the least-served queries first.
+    pub service_time: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanPageResponse {
+    /// For each task: where to resume, `None` if it is finished, or why this replica did not scan it.
+    pub outcomes: Vec<Result<Option<ScanCursor>>>,
+    pub statistics: ScanStatistics,
+    pub service_time: Duration,
+}
+
+impl Request for ScanPage {
+    const METHOD: &'static str = "query.scan_page";
+    const IS_READ_ONLY: bool = true;
+    type Response = ScanPageResponse;
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadManifest {
+    pub table: TableId,
+    pub manifest: ManifestReference,
+}
+
+impl Request for ReadManifest {
+    const METHOD: &'static str = "query.read_manifest";
+    const IS_READ_ONLY: bool = true;
+    type Response = Arc<Manifest>;
+}
+
+/// Reads parts of a block of `version`. The response's payload is their concatenation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBlockRanges {
+    pub container: ContainerKey,
+    pub version: ContainerVersion,
+    pub block: BlockId,
+    pub ranges: Vec<Range<u64>>,
+}
+
+impl Request for ReadBlockRanges {
+    const METHOD: &'static str = "query.read_block_ranges";
+    const IS_READ_ONLY: bool = true;
+    const CHANNEL: Channel = Channel::Bulk;
+    type Response = ();
+}
+
+/// Encodes `batches` as an Arrow IPC stream, or as no bytes if there are none.
+pub fn encode_batches(schema: &Schema, batches: &[RecordBatch]) -> Result<Bytes> {
+    const METADATA_BYTES_PER_COLUMN: usize = 256;
+    if batches.is_empty() {
+        return Ok(Bytes::new());
+    }
+    let metadata_bytes = (batches.len() + 1) * (schema.fields().len() + 1) * METADATA_BYTES_PER_COLUMN;
+    let data_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
+    let mut writer = StreamWriter::try_new(Vec::with_capacity(metadata_bytes + data_bytes), schema)?;
+    for batch in batches {
+        writer.write(batch)?;
+    }
+    Ok(writer.into_inner()?.into())
+}
+
+/// Decodes the output of [`encode_batches`]. The batches share the memory of `payload`.
+pub fn decode_batches(payload: Bytes) -> Result<Vec<RecordBatch>> {
+    let (mut decoder, mut buffer) = (StreamDecoder::new(), Buffer::from(payload));
+    let batches = std::iter::from_fn(|| decoder.decode(&mut buffer).transpose());
+    batches.collect::<Result<_, _>>().map_err(Error::from)
+}
