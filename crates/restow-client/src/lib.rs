@@ -3,6 +3,7 @@
 mod catalog;
 mod client;
 mod scan;
+mod sql;
 mod status;
 
 pub use client::Client;
@@ -11,4 +12,5 @@ pub use restow_protocol::messages::table::PublishedVersion;
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
 pub use scan::{RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};
+pub use sql::{SqlOptions, SqlResult, SqlStatistics};
 pub use status::NodeReport;
