@@ -14,6 +14,8 @@ use restow_types::{
     TableSchema,
 };
 
+use serde::Serialize;
+
 pub use merge::{MergePolicy, plan_merge};
 
 use crate::{ContainerView, QuadTree};
@@ -24,7 +26,7 @@ const MAX_ORDER_COLUMN_COUNT: usize = 8;
 /// Selects the data blocks that a reorganization applies to.
 pub type BlockFilter<'a> = &'a dyn Fn(&DataBlockInfo) -> bool;
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize)]
 pub enum Reorganization {
     /// Splits the leaves that intersect `region`, which wraps if `x_min` is above `x_max`. Creates the tree
     /// instead if the container has none on these columns.
@@ -45,7 +47,7 @@ pub enum Reorganization {
     DropIndex(IndexDefinition),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub enum RowOrder {
     /// Ascending by each column in turn, with nulls first, and then by row id.
     Columns(Vec<ColumnId>),

@@ -19,7 +19,7 @@ use restow_state::container::{
     Commit, CommitId, CommitKind, ContainerCommand, ContainerDefinition, ContainerState,
 };
 use restow_types::{
-    BlockDescriptor, BlockId, ColumnId, ContainerId, Manifest, Result, TableSchema, UploadId,
+    BlockContent, BlockDescriptor, BlockId, ColumnId, ContainerId, Manifest, Result, TableSchema, UploadId,
 };
 
 pub const X: ColumnId = ColumnId(1);
