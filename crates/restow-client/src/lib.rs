@@ -1,11 +1,15 @@
 //! The Rust client of Restow. Start with [`Client::connect`].
 
+mod append;
 mod catalog;
 mod client;
+mod replicas;
 mod scan;
 mod sql;
 mod status;
+mod upload;
 
+pub use append::AppendOptions;
 pub use client::Client;
 pub use restow_protocol::ClusterFile;
 pub use restow_protocol::messages::table::PublishedVersion;
@@ -14,3 +18,4 @@ pub use restow_types::{Error, ErrorKind, Result};
 pub use scan::{RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};
 pub use sql::{SqlOptions, SqlResult, SqlStatistics};
 pub use status::NodeReport;
+pub use upload::{OpenOutcome, Receipt, ReorganizationRequest, Upload};

@@ -1,36 +1,147 @@
-//! The container replicas of one node.
+//! The container replicas of one node, and the write path.
+//!
+//! A commit passes through `staging` (open an upload, write its blocks), `transfer` (copy them to the
+//! followers), `commit` (verify and propose), `state_machine` (apply) and `publication` (the table log).
 
+mod collection;
+mod commit;
+mod inheritance;
+mod inspection;
+mod leadership;
+mod merge;
+mod publication;
+mod replica;
+mod staging;
+mod state_machine;
+mod throttle;
+mod transfer;
+mod uploads;
+mod workers;
+
+use std::collections::HashMap;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use bytes::Bytes;
+use parking_lot::RwLock;
 use restow_consensus::{GroupOptions, GroupStatus};
+use restow_format::ContainerFile;
 use restow_protocol::Router;
 use restow_state::container::ContainerDefinition;
-use restow_types::{ContainerKey, Result};
+use restow_types::{ContainerKey, Error, ErrorKind, GroupId, Result};
 use tokio::sync::watch;
 
+pub use self::replica::ContainerReplica;
+use self::replica::ReplicaStorage;
+use self::state_machine::ContainerStateMachine;
+pub use self::state_machine::read_container_state;
+use self::transfer::PushBudgets;
+use self::workers::{Workers, run_blocking};
 use crate::Node;
 
-pub struct ContainerService {}
+pub struct ContainerService {
+    shared: Arc<SharedResources>,
+    replicas: RwLock<HashMap<ContainerKey, Arc<ContainerReplica>>>,
+}
+
+/// What all replicas of a node share.
+struct SharedResources {
+    node: Arc<Node>,
+    workers: Workers,
+    push_budgets: PushBudgets,
+}
 
 impl ContainerService {
-    pub fn new(_node: Arc<Node>) -> Result<Arc<Self>> {
-        Ok(Arc::new(Self {}))
+    pub fn new(node: Arc<Node>) -> Result<Arc<Self>> {
+        let shared = SharedResources { node, workers: Workers::new()?, push_budgets: PushBudgets::default() };
+        Ok(Arc::new(Self { shared: Arc::new(shared), replicas: RwLock::default() }))
     }
 
-    pub fn register_handlers(self: &Arc<Self>, _router: &mut Router) {}
+    pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
+        router.register(self, staging::handle_open_upload);
+        router.register_with_payload(self, staging::handle_write_block);
+        router.register(self, staging::handle_renew_upload);
+        router.register(self, staging::handle_abort_upload);
+        router.register(self, commit::handle_commit_upload);
+        router.register_with_payload(self, transfer::handle_push_block);
+        router.register_with_payload(self, transfer::handle_fetch_block);
+        router.register(self, inheritance::handle_read_append_records);
+        router.register(self, inspection::handle_read_history);
+        router.register(self, inspection::handle_get_replica_status);
+        router.register(self, inspection::handle_verify_replica);
+    }
+
+    /// Fails with `Unavailable` if this node has no open replica of the container.
+    pub fn get_replica(&self, key: ContainerKey) -> Result<Arc<ContainerReplica>> {
+        let replica = self.replicas.read().get(&key).cloned();
+        replica.ok_or_else(|| {
+            Error::unavailable(format!("node {} has no replica of {key}", self.shared.node.id))
+        })
+    }
 
     /// Creates or reopens a replica. It is called at every start, and again after it has failed.
     pub async fn open_replica(
         self: &Arc<Self>,
-        _key: ContainerKey,
-        _definition: ContainerDefinition,
-        _options: GroupOptions,
+        key: ContainerKey,
+        definition: ContainerDefinition,
+        mut options: GroupOptions,
     ) -> Result<watch::Receiver<GroupStatus>> {
-        Ok(watch::channel(GroupStatus::default()).1)
+        let file = self.open_file(key, &options).await?;
+        let storage = Arc::new(ReplicaStorage::new(file, definition));
+        options.checkpoint_store = Some(storage.clone());
+        let group =
+            self.shared.node.consensus.open_group(options, ContainerStateMachine(storage.clone())).await?;
+        let status = group.subscribe_to_status();
+        self.replicas.write().insert(key, ContainerReplica::start(key, self.shared.clone(), storage, group));
+        Ok(status)
     }
 
     /// Closes the replica of a dropped table, if it is open, and deletes its file and its Raft log.
-    pub async fn remove_replica(&self, _key: ContainerKey) -> Result<()> {
-        Ok(())
+    pub async fn remove_replica(&self, key: ContainerKey) -> Result<()> {
+        self.replicas.write().remove(&key);
+        self.shared.node.consensus.remove_group(GroupId::Container(key)).await?;
+        let path = self.get_file_path(key);
+        run_blocking(move || match std::fs::remove_file(&path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(describe_file_error(&path, error)),
+            _ => Ok(()),
+        })
+        .await
     }
+
+    /// A replica whose file is missing or unreadable starts again as an empty one, which copies the container
+    /// from its peers before it votes (invariant I11). An unreadable file is kept for the operator.
+    async fn open_file(&self, key: ContainerKey, options: &GroupOptions) -> Result<ContainerFile> {
+        let has_peers = options.initial_voters.len() > 1;
+        let path = self.get_file_path(key);
+        let open_existing_file = move || {
+            if !path.try_exists().map_err(|error| describe_file_error(&path, error))? {
+                return Ok(None);
+            }
+            match ContainerFile::open(&path) {
+                Err(error) if error.kind == ErrorKind::Corruption && has_peers => {
+                    tracing::error!("{error}; copying {key} from its other replicas");
+                    let result = std::fs::rename(&path, path.with_added_extension("corrupt"));
+                    result.map(|()| None).map_err(|error| describe_file_error(&path, error))
+                }
+                result => result.map(Some),
+            }
+        };
+        if let Some(file) = run_blocking(open_existing_file).await? {
+            return Ok(file);
+        }
+        if has_peers && !options.is_trusted {
+            self.shared.node.consensus.remove_group(options.group_id).await?;
+        }
+        let path = self.get_file_path(key);
+        run_blocking(move || ContainerFile::create(&path, Bytes::new())).await
+    }
+
+    fn get_file_path(&self, key: ContainerKey) -> PathBuf {
+        self.shared.node.container_directory.join(format!("{}-{}.restow", key.table, key.container))
+    }
+}
+
+fn describe_file_error(path: &Path, error: io::Error) -> Error {
+    Error::internal(format!("{}: {error}", path.display()))
 }

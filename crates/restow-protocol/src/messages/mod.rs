@@ -1,5 +1,6 @@
 //! The requests that nodes serve, one file per service.
 
+pub mod container;
 pub mod directory;
 pub mod node;
 pub mod query;

@@ -24,10 +24,20 @@ impl BlockEntry {
     }
 }
 
+/// The space that a container's blocks need.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BlockUsage {
+    pub live_bytes: u64,
+    /// The size of the removed blocks that a readable version still contains.
+    pub retained_bytes: u64,
+    pub retained_block_count: u64,
+}
+
 /// Live blocks, and removed blocks that a readable version still contains.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct RetainedBlocks {
     pub entries: BTreeMap<BlockId, BlockEntry>,
+    pub usage: BlockUsage,
 }
 
 impl RetainedBlocks {
@@ -70,6 +80,7 @@ impl RetainedBlocks {
     }
 
     pub fn add(&mut self, descriptor: BlockDescriptor, version: ContainerVersion) {
+        self.usage.live_bytes += descriptor.fingerprint.length;
         let descriptor = Arc::new(descriptor);
         let entry = BlockEntry { descriptor, added_at: version, touched_at: version, removed_at: None };
         self.entries.insert(entry.descriptor.id, entry);
@@ -81,7 +92,12 @@ impl RetainedBlocks {
 
     pub fn remove(&mut self, id: BlockId, version: ContainerVersion) {
         self.touch(id, version);
-        self.entries.entry(id).and_modify(|entry| entry.removed_at = Some(version));
+        if let Some(entry) = self.entries.get_mut(&id) {
+            entry.removed_at = Some(version);
+            self.usage.live_bytes -= entry.descriptor.fingerprint.length;
+            self.usage.retained_bytes += entry.descriptor.fingerprint.length;
+            self.usage.retained_block_count += 1;
+        }
     }
 
     /// Removes the indexes that cover no live block. No client can do this: of two disjoint rewrites under
@@ -100,7 +116,11 @@ impl RetainedBlocks {
     }
 
     pub fn collect(&mut self, oldest_readable_version: ContainerVersion) {
-        self.entries
-            .retain(|_, entry| entry.removed_at.is_none_or(|version| version > oldest_readable_version));
+        let is_expired =
+            |entry: &BlockEntry| entry.removed_at.is_some_and(|version| version <= oldest_readable_version);
+        for (_, entry) in self.entries.extract_if(.., |_, entry| is_expired(entry)) {
+            self.usage.retained_bytes -= entry.descriptor.fingerprint.length;
+            self.usage.retained_block_count -= 1;
+        }
     }
 }

@@ -14,7 +14,7 @@ use restow_types::{
     BlockId, ContainerId, ContainerVersion, ContentHash, Error, Manifest, Result, Statistics, UploadId,
 };
 
-pub use blocks::BlockEntry;
+pub use blocks::{BlockEntry, BlockUsage};
 pub use command::{Commit, CommitAnnotation, CommitId, CommitKind, CommitReceipt, ContainerCommand, Refusal};
 pub use commit_records::{COMMIT_ID_RETENTION_MS, CommitRecord};
 
@@ -194,6 +194,10 @@ impl ContainerState {
 
     pub fn get_block(&self, id: BlockId) -> Option<&BlockEntry> {
         self.blocks.entries.get(&id)
+    }
+
+    pub fn get_block_usage(&self) -> BlockUsage {
+        self.blocks.usage
     }
 
     pub fn is_upload_closed(&self, upload: UploadId) -> bool {

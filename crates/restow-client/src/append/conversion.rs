@@ -1,0 +1,174 @@
+//! Matches the columns of a record batch to a table's, and converts their values without loss.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Schema};
+use arrow::error::ArrowError;
+use arrow::util::display::array_value_to_string;
+use restow_types::{Column, ColumnType, Error, Result, TableSchema};
+
+/// For each column of the table, its index in the input.
+pub(super) type ColumnMapping = Vec<Option<usize>>;
+
+/// Matches columns by name, in any order and letter case, and checks that their types are convertible.
+pub(super) fn map_columns(table: &TableSchema, input: &Schema) -> Result<ColumnMapping> {
+    let mut indexes = BTreeMap::new();
+    for (index, field) in input.fields().iter().enumerate() {
+        let column = table
+            .find_column(field.name())
+            .map_err(|error| error.with_context("the input does not match the table"))?;
+        if indexes.insert(column.id, index).is_some() {
+            return Err(Error::invalid_input(format!(
+                "the input has column {:?} twice; remove one",
+                column.name
+            )));
+        }
+        if !is_convertible(field.data_type(), &column.column_type) {
+            return Err(Error::invalid_input(format!(
+                "column {:?} has type {} in the input and type {} in the table; convert it before appending",
+                column.name,
+                field.data_type(),
+                column.column_type
+            )));
+        }
+    }
+    Ok(table.columns.iter().map(|column| indexes.get(&column.id).copied()).collect())
+}
+
+fn is_convertible(input: &DataType, stored: &ColumnType) -> bool {
+    let Some(input) = ColumnType::from_arrow(input) else { return input.is_null() };
+    match (&input, stored) {
+        // A timestamp with a zone is an instant, and one without is a wall-clock time.
+        (ColumnType::Timestamp { time_zone: left, .. }, ColumnType::Timestamp { time_zone: right, .. }) => {
+            left.is_some() == right.is_some()
+        }
+        (ColumnType::String, ColumnType::Binary) => true,
+        _ => input == *stored || (input.to_arrow().is_numeric() && stored.to_arrow().is_numeric()),
+    }
+}
+
+/// Returns whether [`convert_batch`] would compute anything.
+pub(super) fn needs_conversion(table: &TableSchema, mapping: &ColumnMapping, batch: &RecordBatch) -> bool {
+    table.columns.iter().zip(mapping).any(|(column, index)| {
+        index.is_some_and(|index| *batch.column(index).data_type() != column.column_type.to_arrow())
+    })
+}
+
+/// Returns one array per column of the table. A column that the input lacks is null.
+pub(super) fn convert_batch(
+    table: &TableSchema,
+    mapping: &ColumnMapping,
+    batch: &RecordBatch,
+) -> Result<Vec<ArrayRef>> {
+    let convert_column = |(column, index): (&Column, &Option<usize>)| match index {
+        None => Ok(new_null_array(&column.column_type.to_arrow(), batch.num_rows())),
+        Some(index) => convert_array(batch.column(*index), &column.column_type.to_arrow()).map_err(|cause| {
+            Error::invalid_input(format!(
+                "column {:?}: cannot store {} as {} without loss: {cause}; convert it before appending",
+                column.name,
+                batch.column(*index).data_type(),
+                column.column_type
+            ))
+        }),
+    };
+    table.columns.iter().zip(mapping).map(convert_column).collect()
+}
+
+fn convert_array(array: &ArrayRef, stored_type: &DataType) -> Result<ArrayRef, ArrowError> {
+    let cast_array = |array: &ArrayRef, data_type: &DataType| {
+        cast_with_options(array, data_type, &CastOptions { safe: false, ..CastOptions::default() })
+    };
+    match array.data_type() {
+        data_type if data_type == stored_type => Ok(array.clone()),
+        DataType::Dictionary(_, value_type) => convert_array(&cast_array(array, value_type)?, stored_type),
+        DataType::RunEndEncoded(_, values) => {
+            convert_array(&cast_array(array, values.data_type())?, stored_type)
+        }
+        data_type if data_type.is_primitive() => {
+            // Arrow's casts round and truncate silently, so each value must survive the cast back.
+            let converted = cast_array(array, stored_type)?;
+            let restored = cast_array(&converted, data_type)?;
+            if *restored == **array {
+                return Ok(converted);
+            }
+            let row =
+                (0..array.len()).find(|row| *restored.slice(*row, 1) != *array.slice(*row, 1)).unwrap_or(0);
+            let (before, after) =
+                (array_value_to_string(array, row)?, array_value_to_string(&converted, row)?);
+            Err(ArrowError::CastError(format!("{before} would become {after}")))
+        }
+        _ => cast_array(array, stored_type),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{
+        Date64Array, DictionaryArray, Float32Array, Float64Array, Int8Array, Int64Array, NullArray,
+        StringArray, TimestampMillisecondArray, TimestampSecondArray,
+    };
+    use arrow::datatypes::{Field, Int8Type};
+
+    use super::*;
+
+    fn convert_column(input: impl Array + 'static, stored_type: &DataType) -> Result<ArrayRef> {
+        let table =
+            TableSchema::from_arrow(&Schema::new(vec![Field::new("value", stored_type.clone(), true)]))?;
+        let batch = RecordBatch::try_from_iter([("VALUE", Arc::new(input) as ArrayRef)])?;
+        Ok(convert_batch(&table, &map_columns(&table, &batch.schema())?, &batch)?.remove(0))
+    }
+
+    #[track_caller]
+    fn assert_conversion(input: impl Array + 'static, expected: impl Array) {
+        assert_eq!(convert_column(input, expected.data_type()).unwrap().to_data(), expected.to_data());
+    }
+
+    #[track_caller]
+    fn assert_refusal(input: impl Array + 'static, stored_type: DataType, expected_message: &str) {
+        let error = convert_column(input, &stored_type).unwrap_err();
+        assert!(error.message.contains("\"value\"") && error.message.contains(expected_message), "{error}");
+    }
+
+    #[test]
+    fn lossless_conversions_are_accepted() {
+        assert_conversion(Int64Array::from(vec![Some(-128), None]), Int8Array::from(vec![Some(-128), None]));
+        assert_conversion(Float32Array::from(vec![-0.0, f32::NAN]), Float64Array::from(vec![-0.0, f64::NAN]));
+        assert_conversion(NullArray::new(1), StringArray::new_null(1));
+        assert_conversion(
+            DictionaryArray::<Int8Type>::from_iter(["a", "a"]),
+            StringArray::from(vec!["a", "a"]),
+        );
+        assert_conversion(
+            TimestampMillisecondArray::from(vec![2000]).with_timezone("Asia/Tokyo"),
+            TimestampSecondArray::from(vec![2]).with_timezone("UTC"),
+        );
+    }
+
+    #[test]
+    fn lossy_conversions_are_refused() {
+        let second_type = TimestampSecondArray::new_null(0).data_type().clone();
+        assert_refusal(Int64Array::from(vec![128]), DataType::Int8, "128");
+        assert_refusal(Int64Array::from(vec![(1 << 53) + 1]), DataType::Float64, "9007199254740993");
+        assert_refusal(Float64Array::from(vec![1.0, 1.5]), DataType::Int64, "1.5 would become 1");
+        assert_refusal(Float64Array::from(vec![0.1]), DataType::Float32, "0.1");
+        assert_refusal(Date64Array::from(vec![1]), DataType::Date32, "would become");
+        assert_refusal(TimestampMillisecondArray::from(vec![1]), second_type.clone(), "would become");
+        assert_refusal(TimestampSecondArray::from(vec![1]).with_timezone("UTC"), second_type, "has type");
+        assert_refusal(StringArray::from(vec!["1"]), DataType::Int64, "has type Utf8");
+    }
+
+    #[test]
+    fn columns_match_by_name_and_unknown_or_repeated_names_are_refused() {
+        let create_schema = |names: &[&str]| {
+            Schema::new(names.iter().map(|name| Field::new(*name, DataType::Int8, true)).collect::<Vec<_>>())
+        };
+        let table = TableSchema::from_arrow(&create_schema(&["a", "b", "c"])).unwrap();
+        assert_eq!(map_columns(&table, &create_schema(&["C", "a"])).unwrap(), [Some(1), None, Some(0)]);
+        assert!(map_columns(&table, &create_schema(&["a", "d"])).unwrap_err().message.contains("\"d\""));
+        assert!(map_columns(&table, &create_schema(&["a", "A"])).unwrap_err().message.contains("twice"));
+    }
+}

@@ -1,0 +1,171 @@
+//! Appends a stream of record batches as one atomic commit, in bounded memory.
+
+mod conversion;
+mod segments;
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use futures::{Stream, StreamExt, TryStreamExt};
+use restow_format::{EncodedBlock, StoredColumn};
+use restow_types::{Error, Result, TableVersion};
+
+use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
+use self::segments::{Segment, SegmentBuilder};
+use crate::{Client, Receipt, TableSnapshot};
+
+const MAX_ENCODING_THREADS: usize = 6;
+/// A batch is converted in slices of this many rows, since decoding a dictionary can multiply its size.
+const SLICE_ROWS: usize = 16_384;
+
+#[derive(Clone, Debug)]
+pub struct AppendOptions {
+    /// A retry with the same id, routing key and rows returns the first receipt for 24 hours. The same id and
+    /// routing key with other rows is an error.
+    pub id: String,
+    /// Selects the write stream. The default is `id`.
+    pub routing_key: Option<String>,
+}
+
+impl AppendOptions {
+    pub fn with_id(id: impl Into<String>) -> Self {
+        Self { id: id.into(), routing_key: None }
+    }
+}
+
+impl Default for AppendOptions {
+    /// Uses a random id.
+    fn default() -> Self {
+        Self::with_id(format!("{:032x}", rand::random::<u128>()))
+    }
+}
+
+impl Client {
+    /// Appends all of `batches` or nothing. An error in the stream aborts the append.
+    ///
+    /// Columns match by name, in any order and letter case, and values are converted only without loss. The
+    /// input needs every column that the table was created with; a column added later defaults to null.
+    pub async fn append(
+        &self,
+        table: &str,
+        batches: impl Stream<Item = Result<RecordBatch>>,
+        options: &AppendOptions,
+    ) -> Result<Receipt> {
+        let snapshot = self.get_table_snapshot(table).await?;
+        let routing_key = options.routing_key.as_ref().unwrap_or(&options.id);
+        let mut upload = self.open_append(&snapshot, &options.id, routing_key).await?;
+
+        let input = AppendInput {
+            client: self,
+            table,
+            snapshot: &snapshot,
+            batches: pin!(batches.fuse()),
+            remainder: None,
+            mapping: None,
+            builder: SegmentBuilder::default(),
+        };
+        let segments = futures::stream::try_unfold(input, AppendInput::read_segment);
+        let columns = StoredColumn::list_from_schema(&snapshot.schema);
+        let thread_count =
+            std::thread::available_parallelism().map_or(1, usize::from).min(MAX_ENCODING_THREADS);
+        let mut blocks = pin!(
+            segments.map_ok(|segment| encode_segment(segment, columns.clone())).try_buffered(thread_count)
+        );
+        while let Some(segment_blocks) = self.run_until_deadline(blocks.try_next()).await? {
+            for block in segment_blocks {
+                upload.write_block(block, Vec::new()).await?;
+            }
+        }
+        upload.commit(Vec::new()).await
+    }
+
+    /// Like [`Self::append`], for an iterator that may block, such as a file reader. It runs on its own thread.
+    pub async fn append_reader(
+        &self,
+        table: &str,
+        mut batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
+        options: &AppendOptions,
+    ) -> Result<Receipt> {
+        let (sender, receiver) = tokio::sync::mpsc::channel(2);
+        let reader = tokio::task::spawn_blocking(move || {
+            batches.try_for_each(|batch| sender.blocking_send(batch).ok())
+        });
+        let stream = futures::stream::try_unfold((receiver, reader), |(mut receiver, reader)| async move {
+            match receiver.recv().await {
+                Some(batch) => Ok(Some((batch?, (receiver, reader)))),
+                // A panic also closes the channel, and must not commit the rows before it.
+                None => reader
+                    .await
+                    .map(|_| None)
+                    .map_err(|error| Error::invalid_input(format!("cannot read the input: {error}"))),
+            }
+        });
+        self.append(table, stream, options).await
+    }
+}
+
+fn encode_segment(
+    segment: Segment,
+    columns: Vec<StoredColumn>,
+) -> impl Future<Output = Result<Vec<EncodedBlock>>> {
+    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(columns));
+    async { task.await.map_err(Error::internal)? }
+}
+
+struct AppendInput<'a, S> {
+    client: &'a Client,
+    table: &'a str,
+    snapshot: &'a TableSnapshot,
+    batches: S,
+    /// The rows of the current batch that have not been converted.
+    remainder: Option<RecordBatch>,
+    /// The mapping of the latest input schema.
+    mapping: Option<(SchemaRef, Arc<ColumnMapping>)>,
+    builder: SegmentBuilder,
+}
+
+impl<S: Stream<Item = Result<RecordBatch>> + Unpin> AppendInput<'_, S> {
+    async fn read_segment(mut self) -> Result<Option<(Segment, Self)>> {
+        loop {
+            let batch = match self.remainder.take() {
+                Some(batch) => Some(batch),
+                None => self.batches.try_next().await?,
+            };
+            let Some(batch) = batch else { return Ok(self.builder.finish().map(|segment| (segment, self))) };
+            let row_count = batch.num_rows().min(SLICE_ROWS);
+            self.remainder =
+                (batch.num_rows() > row_count).then(|| batch.slice(row_count, batch.num_rows() - row_count));
+            let (slice, schema) = (batch.slice(0, row_count), self.snapshot.schema.clone());
+            let mapping = self.get_mapping(slice.schema()).await?;
+            let arrays = if needs_conversion(&schema, &mapping, &slice) {
+                let task = tokio::task::spawn_blocking(move || convert_batch(&schema, &mapping, &slice));
+                task.await.map_err(Error::internal)??
+            } else {
+                convert_batch(&schema, &mapping, &slice)?
+            };
+            if let Some(segment) = self.builder.add_rows(arrays)? {
+                return Ok(Some((segment, self)));
+            }
+        }
+    }
+
+    async fn get_mapping(&mut self, input: SchemaRef) -> Result<Arc<ColumnMapping>> {
+        if let Some((_, mapping)) = self.mapping.as_ref().filter(|(schema, _)| *schema == input) {
+            return Ok(mapping.clone());
+        }
+        let mapping = Arc::new(map_columns(&self.snapshot.schema, &input)?);
+        if let Some(index) = mapping.iter().position(Option::is_none) {
+            let (_, first_version) = self.client.get_table_cut(self.table, TableVersion(0)).await?;
+            if index < first_version.schema.columns.len() {
+                let column = &self.snapshot.schema.columns[index];
+                return Err(Error::invalid_input(format!(
+                    "the input lacks column {:?} ({}) of table {:?}; add it, with nulls if it has no values",
+                    column.name, column.column_type, self.table
+                )));
+            }
+        }
+        Ok(self.mapping.insert((input, mapping)).1.clone())
+    }
+}

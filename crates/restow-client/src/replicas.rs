@@ -1,0 +1,73 @@
+//! Reads a container's history, and inspects and verifies its replicas.
+
+use futures::future::join_all;
+use restow_protocol::messages::container::{
+    GetReplicaStatus, ReadHistory, ReplicaStatus, ReplicaVerification, VerifyReplica,
+};
+use restow_state::container::CommitSummary;
+use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result};
+
+use crate::{Client, ContainerEntry, TableSnapshot};
+
+impl Client {
+    /// Lists the container's commits up to its version in `snapshot`, oldest first. A container keeps its last
+    /// 1,000.
+    pub async fn get_container_history(
+        &self,
+        snapshot: &TableSnapshot,
+        container: ContainerId,
+    ) -> Result<Vec<CommitSummary>> {
+        let (key, entry) = find_container(snapshot, container)?;
+        let request = ReadHistory { key, version: entry.publication.version };
+        if request.version.0 == 0 {
+            return Ok(Vec::new());
+        }
+        let deadline = self.get_call_deadline();
+        Ok(self.get_pool().call_leader(GroupId::Container(key), &entry.replicas, &request, deadline).await?.0)
+    }
+
+    pub async fn get_replica_status(&self, key: ContainerKey, node: NodeId) -> Result<ReplicaStatus> {
+        self.run_until_deadline(async { Ok(self.get_pool().call(node, &GetReplicaStatus { key }).await?) })
+            .await
+    }
+
+    /// Makes every replica read and validate all blocks of the container's version in `snapshot`.
+    ///
+    /// A replica whose manifest differs from the first intact replica's has that as a problem.
+    pub async fn verify_container(
+        &self,
+        snapshot: &TableSnapshot,
+        container: ContainerId,
+    ) -> Result<Vec<(NodeId, Result<ReplicaVerification>)>> {
+        let (key, entry) = find_container(snapshot, container)?;
+        let publication = &entry.publication;
+        let request =
+            VerifyReplica { key, version: publication.version, manifest_hash: publication.manifest_hash };
+        let verify_replica = async |&node: &NodeId| {
+            (node, self.run_until_deadline(async { Ok(self.get_pool().call(node, &request).await?) }).await)
+        };
+        let mut results = join_all(entry.replicas.iter().map(verify_replica)).await;
+
+        let mut intact_replicas = (results.iter_mut())
+            .filter_map(|(node, result)| Some((*node, result.as_mut().ok()?)))
+            .filter(|(_, verification)| verification.problems.is_empty());
+        if let Some((first_node, first)) = intact_replicas.next() {
+            for (_, other) in intact_replicas.filter(|(_, other)| other.content_hash != first.content_hash) {
+                let name = self.get_pool().get_node_name(first_node);
+                other.problems.push(format!("its manifest differs from the manifest on {name}"));
+            }
+        }
+        Ok(results)
+    }
+}
+
+fn find_container(
+    snapshot: &TableSnapshot,
+    container: ContainerId,
+) -> Result<(ContainerKey, &ContainerEntry)> {
+    let key = snapshot.get_container_key(container);
+    let entry = snapshot
+        .get_container(container)
+        .ok_or_else(|| Error::invalid_input(format!("{key} does not exist")))?;
+    Ok((key, entry))
+}

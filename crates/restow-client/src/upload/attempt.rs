@@ -1,0 +1,107 @@
+//! One upload on one leader. It ends with that leader's term, or when it expires.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use restow_protocol::ConnectionPool;
+use restow_protocol::messages::container::{AbortUpload, RENEWAL_INTERVAL, RenewUpload, WriteBlock};
+use restow_types::{BlockId, ContainerKey, Error, NodeId, Result, UploadId};
+use tokio::sync::oneshot;
+use tokio::task::{JoinHandle, JoinSet};
+
+use super::PendingBlock;
+
+/// Enough to overlap the transfer, the validation and the replication of consecutive blocks.
+const MAX_CONCURRENT_WRITES: usize = 6;
+/// An abort only frees the reservation early, so it is not worth a long wait.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Dropping it aborts the upload in the background.
+pub(super) struct Attempt {
+    pool: Arc<ConnectionPool>,
+    pub key: ContainerKey,
+    pub leader: NodeId,
+    pub upload: UploadId,
+    pub sent_block_count: u32,
+    writes: JoinSet<Result<()>>,
+    renewal_task: JoinHandle<()>,
+    /// Dropping it makes the renewal task abort the upload.
+    renewal_guard: oneshot::Sender<()>,
+}
+
+impl Attempt {
+    pub fn new(pool: Arc<ConnectionPool>, key: ContainerKey, leader: NodeId, upload: UploadId) -> Self {
+        let (renewal_guard, mut guard_dropped) = oneshot::channel();
+        let task_pool = pool.clone();
+        let renewal_task = tokio::spawn(async move {
+            while tokio::time::timeout(RENEWAL_INTERVAL, &mut guard_dropped).await.is_err() {
+                // If the upload has ended, its next write or its commit reports that.
+                let _ = task_pool.call(leader, &RenewUpload { key, upload }).await;
+            }
+            let _ = task_pool.call(leader, &AbortUpload { key, upload }).await;
+        });
+        Self {
+            pool,
+            key,
+            leader,
+            upload,
+            sent_block_count: 0,
+            writes: JoinSet::new(),
+            renewal_task,
+            renewal_guard,
+        }
+    }
+
+    /// Starts sending the next block, and adds its size to `bytes_written` once it is staged.
+    ///
+    /// `block` names the other blocks of its own upload under `original_upload`.
+    pub async fn send_block(
+        &mut self,
+        block: &PendingBlock,
+        bytes: Bytes,
+        original_upload: UploadId,
+        bytes_written: Arc<AtomicU64>,
+    ) -> Result<()> {
+        self.wait_for_writes(MAX_CONCURRENT_WRITES - 1).await?;
+        let translate_id = |&id: &BlockId| {
+            if id.upload == original_upload { BlockId { upload: self.upload, ..id } } else { id }
+        };
+        let request = WriteBlock {
+            key: self.key,
+            block: BlockId { upload: self.upload, index: self.sent_block_count },
+            preceding_row_count: block.preceding_row_count,
+            covered_blocks: block.covered_blocks.iter().map(translate_id).collect(),
+        };
+        let (pool, leader, byte_count) = (self.pool.clone(), self.leader, bytes.len() as u64);
+        self.writes.spawn(async move {
+            pool.call_with_payload(leader, &request, bytes).await?;
+            bytes_written.fetch_add(byte_count, Ordering::Relaxed);
+            Ok(())
+        });
+        self.sent_block_count += 1;
+        Ok(())
+    }
+
+    /// Waits until at most `max_count` writes are in flight, and reports a failure of any that has ended.
+    pub async fn wait_for_writes(&mut self, max_count: usize) -> Result<()> {
+        loop {
+            let is_over_limit = self.writes.len() > max_count;
+            let write =
+                if is_over_limit { self.writes.join_next().await } else { self.writes.try_join_next() };
+            let Some(result) = write else { return Ok(()) };
+            result.map_err(Error::internal)??;
+        }
+    }
+
+    /// Stops renewing an upload that the leader has ended.
+    pub fn finish(self) {
+        self.renewal_task.abort();
+    }
+
+    pub async fn abort(self) {
+        drop((self.writes, self.renewal_guard));
+        let _ = tokio::time::timeout(ABORT_TIMEOUT, self.renewal_task).await;
+    }
+}

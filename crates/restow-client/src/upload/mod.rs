@@ -1,0 +1,355 @@
+//! The block-level write API: open an upload, write blocks, commit.
+//!
+//! An upload outlives failovers, expiry and seals by sending its blocks again under the same commit id, which
+//! commits at most once (invariant I6).
+
+mod attempt;
+mod spool;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use restow_format::{DataBlockReader, EncodedBlock};
+use restow_protocol::CallError;
+use restow_protocol::messages::container::{
+    CommitUpload, CommitUploadResponse, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse,
+    PublishedCommit, UploadPurpose,
+};
+use restow_state::container::{CommitId, Refusal};
+use restow_types::{
+    BlockId, ContainerId, ContainerVersion, Error, ErrorKind, GroupId, Result, TableVersion, UploadId,
+};
+
+use self::attempt::Attempt;
+use self::spool::{Spool, SpooledBytes};
+use crate::{Client, TableSnapshot};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(1);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// A commit that is saved and visible to every later query. A retry returns the same receipt, except for
+/// `bytes_written`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Receipt {
+    /// The first table version that includes the commit.
+    pub version: TableVersion,
+    pub container: ContainerId,
+    pub container_version: ContainerVersion,
+    /// The rows appended or rewritten.
+    pub row_count: u64,
+    /// The bytes that this call uploaded, repeated uploads included.
+    pub bytes_written: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct ReorganizationRequest {
+    /// A retry with the same id and `request_digest` returns the first receipt.
+    pub id: String,
+    /// Identifies what was requested. The same id with another digest is an error.
+    pub request_digest: u128,
+    /// The container version that the reorganization was planned against.
+    pub base_version: ContainerVersion,
+    /// The blocks that it removes or indexes. An empty list bypasses reservations: a conflict then shows only
+    /// at the commit, after the upload.
+    pub reserved_blocks: Vec<BlockId>,
+    /// Shown in the history.
+    pub description: String,
+}
+
+pub enum OpenOutcome {
+    Opened(Box<Upload>),
+    /// An earlier attempt with this id has committed.
+    Committed(Receipt),
+}
+
+enum Target {
+    /// The open container of the stream that this routing key selects.
+    Stream(String),
+    Container(ContainerId),
+}
+
+struct PendingBlock {
+    bytes: SpooledBytes,
+    preceding_row_count: u64,
+    covered_blocks: Vec<BlockId>,
+}
+
+enum Step<'a> {
+    SendBlocks,
+    Commit { removed_blocks: &'a [BlockId] },
+}
+
+/// An append or a reorganization in progress. It renews itself until it is committed, aborted or dropped.
+pub struct Upload {
+    client: Client,
+    snapshot: Arc<TableSnapshot>,
+    target: Target,
+    commit_id: CommitId,
+    purpose: UploadPurpose,
+    description: String,
+    spool: Spool,
+    blocks: Vec<PendingBlock>,
+    appended_row_count: u64,
+    attempt: Option<Attempt>,
+    /// The first attempt's id, which the block ids given to the caller contain.
+    original_upload: Option<UploadId>,
+    /// The container that last refused the append because it is sealed.
+    sealed_container: Option<ContainerId>,
+    /// Whether a commit request went unanswered.
+    may_be_submitted: bool,
+    published: Option<PublishedCommit>,
+    bytes_written: Arc<AtomicU64>,
+}
+
+impl Client {
+    /// Opens an append of encoded blocks. [`Client::append`] encodes record batches.
+    pub async fn open_append(
+        &self,
+        snapshot: &Arc<TableSnapshot>,
+        id: &str,
+        routing_key: &str,
+    ) -> Result<Upload> {
+        let purpose = UploadPurpose::Append { column_count: snapshot.schema.columns.len() };
+        let (target, commit_id) =
+            (Target::Stream(routing_key.to_owned()), CommitId::for_append(routing_key, id));
+        Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
+    }
+
+    /// Reserves the blocks and opens a reorganization. Fails with `Conflict`, before any work, if another
+    /// reorganization has reserved one of them or has changed it since the base version.
+    pub async fn open_reorganization(
+        &self,
+        snapshot: &Arc<TableSnapshot>,
+        container: ContainerId,
+        request: ReorganizationRequest,
+    ) -> Result<OpenOutcome> {
+        let ReorganizationRequest { id, request_digest, base_version, reserved_blocks, description } =
+            request;
+        let purpose = UploadPurpose::Reorganization { request_digest, base_version, reserved_blocks };
+        let (target, commit_id) = (Target::Container(container), CommitId::for_reorganization(&id));
+        let upload = Upload::open(self, snapshot, target, commit_id, purpose, description).await?;
+        Ok(upload.get_receipt().map_or_else(|| OpenOutcome::Opened(Box::new(upload)), OpenOutcome::Committed))
+    }
+}
+
+impl Upload {
+    async fn open(
+        client: &Client,
+        snapshot: &Arc<TableSnapshot>,
+        target: Target,
+        commit_id: CommitId,
+        purpose: UploadPurpose,
+        mut description: String,
+    ) -> Result<Self> {
+        description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
+        let mut upload = Self {
+            client: client.clone(),
+            snapshot: snapshot.clone(),
+            target,
+            commit_id,
+            purpose,
+            description,
+            spool: Spool::default(),
+            blocks: Vec::new(),
+            appended_row_count: 0,
+            attempt: None,
+            original_upload: None,
+            sealed_container: None,
+            may_be_submitted: false,
+            published: None,
+            bytes_written: Arc::default(),
+        };
+        upload.run_step(Step::SendBlocks).await?;
+        Ok(upload)
+    }
+
+    /// Starts sending a block; a later call reports its failure. `covered_blocks` is empty for a data block.
+    ///
+    /// A later index block of this upload can cover the returned id. The committed id can differ.
+    pub async fn write_block(
+        &mut self,
+        block: EncodedBlock,
+        covered_blocks: Vec<BlockId>,
+    ) -> Result<BlockId> {
+        let id =
+            BlockId { upload: self.original_upload.unwrap_or_default(), index: self.blocks.len() as u32 };
+        let preceding_row_count = self.appended_row_count;
+        if matches!(self.target, Target::Stream(_)) {
+            let reader = DataBlockReader::from_block(&block)
+                .map_err(|error| error.with_kind(ErrorKind::InvalidInput))?;
+            self.appended_row_count += reader.get_row_count() as u64;
+        }
+        let bytes = self.spool.store_bytes(block.bytes).await?;
+        self.blocks.push(PendingBlock { bytes, preceding_row_count, covered_blocks });
+        self.run_step(Step::SendBlocks).await?;
+        Ok(id)
+    }
+
+    /// Commits the written blocks in place of `removed_blocks`, which is empty for an append.
+    ///
+    /// After `OutcomeUnknown`, call it again or repeat the request with the same id. After any other error,
+    /// this upload has committed nothing.
+    pub async fn commit(&mut self, removed_blocks: Vec<BlockId>) -> Result<Receipt> {
+        self.run_step(Step::Commit { removed_blocks: &removed_blocks }).await?;
+        self.get_receipt().ok_or_else(|| Error::internal("the commit ended without a receipt"))
+    }
+
+    /// Releases the reservation and the staged blocks. Dropping the upload does so in the background.
+    pub async fn abort(&mut self) {
+        if let Some(attempt) = self.attempt.take() {
+            attempt.abort().await;
+        }
+    }
+
+    /// Returns the bytes that leaders have staged so far, repeated uploads included.
+    pub fn get_bytes_written(&self) -> u64 {
+        self.bytes_written.load(Ordering::Relaxed)
+    }
+
+    fn get_receipt(&self) -> Option<Receipt> {
+        self.published.map(|PublishedCommit { receipt, table_version }| Receipt {
+            version: table_version,
+            container: receipt.container,
+            container_version: receipt.version,
+            row_count: receipt.row_count,
+            bytes_written: self.get_bytes_written(),
+        })
+    }
+
+    /// Runs `step`, with new attempts after transient failures, and gives an error its final kind.
+    async fn run_step(&mut self, step: Step<'_>) -> Result<()> {
+        let client = self.client.clone();
+        let Err(error) = client.run_until_deadline(self.retry_step(&step)).await else { return Ok(()) };
+        if client.get_deadline().is_none_or(|deadline| Instant::now() < deadline) {
+            self.abort().await;
+        }
+        self.attempt = None;
+        Err(match error.kind {
+            // These follow from the committed state, which has no commit with this id and these contents.
+            ErrorKind::Conflict | ErrorKind::InvalidInput => error,
+            _ if self.may_be_submitted => error.with_kind(ErrorKind::OutcomeUnknown),
+            ErrorKind::OutcomeUnknown => error.with_kind(ErrorKind::Unavailable),
+            _ => error,
+        })
+    }
+
+    async fn retry_step(&mut self, step: &Step<'_>) -> Result<()> {
+        let mut retry_deadline = None;
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            let previous_sealed_container = self.sealed_container;
+            let error = match self.try_step(step).await {
+                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => {
+                    error
+                }
+                result => return result,
+            };
+            self.attempt = None;
+            // A seal is progress of the table, so it does not count toward giving up.
+            if self.sealed_container != previous_sealed_container {
+                (retry_deadline, delay) = (None, MIN_RETRY_DELAY);
+                continue;
+            }
+            if Instant::now() + delay
+                >= *retry_deadline.get_or_insert_with(|| self.client.get_call_deadline())
+            {
+                return Err(error);
+            }
+            tokio::time::sleep(delay).await;
+            delay = (delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+
+    async fn try_step(&mut self, step: &Step<'_>) -> Result<()> {
+        if self.attempt.is_none() && self.published.is_none() {
+            self.open_attempt().await?;
+        }
+        let Some(attempt) = &mut self.attempt else { return Ok(()) };
+        let original_upload = *self.original_upload.get_or_insert(attempt.upload);
+        for block in &self.blocks[attempt.sent_block_count as usize..] {
+            let bytes = block.bytes.load_bytes().await?;
+            attempt.send_block(block, bytes, original_upload, self.bytes_written.clone()).await?;
+        }
+        let Step::Commit { removed_blocks } = step else { return Ok(()) };
+        attempt.wait_for_writes(0).await?;
+
+        let request = CommitUpload {
+            key: attempt.key,
+            upload: attempt.upload,
+            block_count: attempt.sent_block_count,
+            removed_blocks: removed_blocks.to_vec(),
+        };
+        let was_submitted_earlier = std::mem::replace(&mut self.may_be_submitted, true);
+        let result = self.client.get_pool().call(attempt.leader, &request).await;
+        match &result {
+            Err(CallError::ConnectionLost(_)) => {}
+            Err(CallError::Failed(Error {
+                kind: ErrorKind::OutcomeUnknown | ErrorKind::Internal, ..
+            })) => {}
+            _ => self.may_be_submitted = was_submitted_earlier,
+        }
+        let response = result?;
+        if let Some(attempt) = self.attempt.take() {
+            attempt.finish();
+        }
+        match response {
+            CommitUploadResponse::Committed(published) => self.published = Some(published),
+            CommitUploadResponse::Sealed => return Err(self.record_seal(request.key.container)),
+        }
+        Ok(())
+    }
+
+    /// Sets `attempt`, or `published` if the commit id is already committed.
+    async fn open_attempt(&mut self) -> Result<()> {
+        let container = self.find_container().await?;
+        let key = self.snapshot.get_container_key(container);
+        let entry = self.snapshot.get_container(container);
+        let replicas = &entry.ok_or_else(|| Error::invalid_input(format!("{key} does not exist")))?.replicas;
+        let mut purpose = self.purpose.clone();
+        // A rival's reservation would not prove that the earlier attempt has failed; only the log does.
+        if self.may_be_submitted
+            && let UploadPurpose::Reorganization { reserved_blocks, .. } = &mut purpose
+        {
+            reserved_blocks.clear();
+        }
+        let description = self.description.clone();
+        let request =
+            OpenUpload { key, request_id: rand::random(), commit_id: self.commit_id, purpose, description };
+        let pool = self.client.get_pool();
+        match pool
+            .call_leader(GroupId::Container(key), replicas, &request, self.client.get_call_deadline())
+            .await?
+        {
+            (OpenUploadResponse::Opened(upload), leader) => {
+                self.attempt = Some(Attempt::new(pool.clone(), key, leader, upload));
+            }
+            (OpenUploadResponse::Committed(published), _) => self.published = Some(published),
+            (OpenUploadResponse::Sealed, _) => return Err(self.record_seal(container)),
+        }
+        Ok(())
+    }
+
+    /// Returns the container to upload to, refreshing the snapshot if that container is sealed or unplaced.
+    async fn find_container(&mut self) -> Result<ContainerId> {
+        let routing_key = match &self.target {
+            Target::Container(container) => return Ok(*container),
+            Target::Stream(routing_key) => routing_key,
+        };
+        let find_open_container = |snapshot: &TableSnapshot| {
+            let entry = snapshot.route_append(routing_key)?;
+            let is_open = Some(entry.definition.id) != self.sealed_container && !entry.replicas.is_empty();
+            is_open.then_some(entry.definition.id)
+        };
+        if find_open_container(&self.snapshot).is_none() {
+            self.snapshot = self.client.refresh_table_snapshot(self.snapshot.id).await?;
+        }
+        find_open_container(&self.snapshot)
+            .ok_or_else(|| Error::unavailable("the successor of a sealed container is not open yet; retry"))
+    }
+
+    fn record_seal(&mut self, container: ContainerId) -> Error {
+        self.sealed_container = Some(container);
+        Refusal::Sealed.into()
+    }
+}

@@ -1,0 +1,183 @@
+//! Garbage collection (invariants I9 and I10).
+//!
+//! The leader decides, through the log, which versions have expired and which uploads are closed. Each
+//! replica then frees what its own applied state shows to be garbage.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use restow_state::container::ContainerCommand;
+use restow_types::{BlockId, ContainerVersion, Result};
+use tokio::sync::Notify;
+
+use super::ContainerReplica;
+use super::leadership::Leadership;
+use super::uploads::RESERVATION_TIMEOUT;
+use super::workers::run_blocking;
+
+/// The periods of garbage collection, which scale with `version_retention`.
+struct CollectionTiming {
+    /// The retention plus slack for differences in clock rate.
+    version_lifetime: Duration,
+    /// Collections and sweeps are batched to one per interval.
+    interval: Duration,
+    upload_timeout: Duration,
+}
+
+impl CollectionTiming {
+    fn new(version_retention: Duration) -> Self {
+        let slack = (version_retention / 30).max(Duration::from_secs(1));
+        Self {
+            // The limit keeps the sum with an `Instant` from overflowing.
+            version_lifetime: version_retention
+                .saturating_add(slack)
+                .min(Duration::from_secs(u32::MAX.into())),
+            interval: (version_retention / 10).clamp(Duration::from_millis(200), Duration::from_secs(10)),
+            upload_timeout: version_retention.clamp(RESERVATION_TIMEOUT, Duration::from_secs(60)),
+        }
+    }
+}
+
+/// When each version may become the oldest readable one.
+///
+/// It is only in memory. A new leader publishes again and so starts a whole new period.
+#[derive(Default)]
+pub(super) struct RetentionSchedule {
+    /// Sorted by both fields.
+    deadlines: VecDeque<(Instant, ContainerVersion)>,
+    has_deadline: Arc<Notify>,
+}
+
+impl RetentionSchedule {
+    /// `now` is at or after the publication of `version`.
+    fn add_publication(&mut self, version: ContainerVersion, timing: &CollectionTiming, now: Instant) {
+        let earliest_time = now + timing.version_lifetime;
+        match self.deadlines.back_mut() {
+            Some((_, last_version)) if *last_version >= version => {}
+            Some((deadline, last_version)) if *deadline >= earliest_time => *last_version = version,
+            _ => self.deadlines.push_back((earliest_time + timing.interval, version)),
+        }
+        self.has_deadline.notify_one();
+    }
+}
+
+impl Leadership {
+    pub async fn expire_versions(&self) {
+        let schedule = &self.replica.retention_schedule;
+        let has_deadline = schedule.lock().has_deadline.clone();
+        loop {
+            let Some((deadline, _)) = schedule.lock().deadlines.front().copied() else {
+                has_deadline.notified().await;
+                continue;
+            };
+            tokio::time::sleep_until(deadline.into()).await;
+            let Some((_, oldest_readable_version)) = schedule.lock().deadlines.pop_front() else { continue };
+            if oldest_readable_version > self.replica.storage.state.read().get_oldest_readable_version() {
+                self.commit_command("expire versions", ContainerCommand::Collect { oldest_readable_version })
+                    .await;
+            }
+        }
+    }
+
+    pub async fn close_abandoned_uploads(&self) {
+        // Any command of this term closes the uploads of earlier terms.
+        self.commit_command("close earlier uploads", ContainerCommand::CloseUploads(Vec::new())).await;
+        let timing = self.replica.get_collection_timing();
+        loop {
+            if self.uploads.lock().is_empty() {
+                self.has_opened_upload.notified().await;
+            }
+            tokio::time::sleep(timing.interval).await;
+            let uploads = self.uploads.lock().expire_uploads(timing.upload_timeout, Instant::now());
+            let upload_count = uploads.len();
+            if upload_count > 0 {
+                self.commit_command("close uploads", ContainerCommand::CloseUploads(uploads)).await;
+                self.uploads.lock().confirm_closed(upload_count);
+            }
+        }
+    }
+
+    async fn commit_command(&self, description: &str, command: ContainerCommand) {
+        self.retry_step(description, || async { Ok(self.propose_command(&command).await??) }).await;
+    }
+}
+
+impl ContainerReplica {
+    fn get_collection_timing(&self) -> CollectionTiming {
+        CollectionTiming::new(self.shared.node.config.version_retention)
+    }
+
+    /// Starts the retention period of the versions before `version`, which has been published.
+    pub(super) fn schedule_expiry(&self, version: ContainerVersion) {
+        self.retention_schedule.lock().add_publication(
+            version,
+            &self.get_collection_timing(),
+            Instant::now(),
+        );
+    }
+
+    /// Keeps the file equal to the applied state: frees garbage, and fetches the blocks that it lacks.
+    pub(super) async fn sweep_file(&self) {
+        let mut changes = self.storage.changes.subscribe();
+        loop {
+            changes.mark_unchanged();
+            let has_pending_work = self.sweep_once().await.unwrap_or_else(|error| {
+                tracing::warn!("{}: cannot free garbage: {error}", self.key);
+                true
+            });
+            if !has_pending_work {
+                let _ = changes.changed().await;
+            }
+            tokio::time::sleep(self.get_collection_timing().interval).await;
+            if has_pending_work && self.leadership.borrow().is_none() {
+                // If the leader of an idle group dies, nothing else would elect the one that collects.
+                self.group.wake();
+            }
+        }
+    }
+
+    /// Returns whether the file still differs from the live blocks.
+    async fn sweep_once(&self) -> Result<bool> {
+        let stored_blocks = self.storage.file.list_blocks();
+        let (garbage, retained_blocks, has_only_live_blocks) = {
+            let state = self.storage.state.read();
+            self.storage.missing_blocks.prune_known_garbage(&state);
+            let stored_ids = || stored_blocks.iter().map(|(id, _)| *id);
+            let garbage: Vec<BlockId> = stored_ids().filter(|id| state.is_block_garbage(*id)).collect();
+            let retained_blocks: Vec<_> = state.iter_blocks().map(|entry| entry.descriptor.clone()).collect();
+            let is_live = |id| state.get_block(id).is_some_and(|entry| entry.removed_at.is_none());
+            (garbage, retained_blocks, stored_ids().all(is_live))
+        };
+        let has_all_blocks = self.storage.require_blocks(None, retained_blocks.iter().map(Arc::as_ref));
+        if !garbage.is_empty() {
+            // Without the checkpoint, a restart could return to a state that names the freed blocks.
+            self.group.store_checkpoint().await?;
+            let storage = self.storage.clone();
+            run_blocking(move || storage.file.free_blocks(&garbage)).await?;
+        }
+        Ok(!has_only_live_blocks || !has_all_blocks)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_version_expires_before_its_retention_and_the_schedule_stays_small() {
+        let retention = Duration::from_secs(1800);
+        let (timing, start) = (CollectionTiming::new(retention), Instant::now());
+        let get_publication_time = |version: u64| start + Duration::from_millis(7 * version);
+        let mut schedule = RetentionSchedule::default();
+        for version in 1..=100_000 {
+            schedule.add_publication(ContainerVersion(version), &timing, get_publication_time(version));
+        }
+        assert!(schedule.deadlines.len() <= 71);
+        assert_eq!(schedule.deadlines.back().unwrap().1, ContainerVersion(100_000));
+        for (deadline, version) in schedule.deadlines {
+            let age = deadline - get_publication_time(version.0);
+            assert!(age > retention && age <= retention + Duration::from_secs(70), "{age:?}");
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! Verifies an upload (invariant I5), commits it and waits for its publication (invariant I1).
+
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use restow_protocol::HandlerError;
+use restow_protocol::messages::container::{CommitUpload, CommitUploadResponse, OpenUpload, UploadPurpose};
+use restow_rewrite::{ContainerView, UploadedBlock, verify_reorganization};
+use restow_state::container::{
+    Commit, CommitAnnotation, CommitKind, CommitReceipt, ContainerCommand, Refusal,
+};
+use restow_types::{
+    BlockContent, BlockDescriptor, BlockId, ContainerVersion, Error, ErrorKind, Result, UploadId,
+};
+
+use super::ContainerService;
+use super::leadership::Leadership;
+use super::uploads::{Author, StagedBlock};
+
+/// Abandons its upload unless the commit was applied, also after a panic or a cancellation.
+pub(super) struct UploadGuard<'a> {
+    pub leadership: &'a Leadership,
+    pub upload: UploadId,
+}
+
+impl Drop for UploadGuard<'_> {
+    fn drop(&mut self) {
+        self.leadership.uploads.lock().abandon_upload(self.upload);
+    }
+}
+
+pub(super) async fn handle_commit_upload(
+    service: Arc<ContainerService>,
+    request: CommitUpload,
+) -> Result<CommitUploadResponse, HandlerError> {
+    let leadership = service.get_leadership(request.key).await?;
+    let receipt = match leadership.commit_upload(request, Author::Client).await? {
+        Ok(receipt) => receipt,
+        Err(Refusal::Sealed) => return Ok(CommitUploadResponse::Sealed),
+        Err(refusal) => return Err(Error::from(refusal).into()),
+    };
+    let published = leadership.publish_receipt(receipt).await.map_err(|error| match error.kind {
+        // The table has been dropped.
+        ErrorKind::InvalidInput => error,
+        _ => error
+            .with_context("the commit is saved but not yet published")
+            .with_kind(ErrorKind::OutcomeUnknown),
+    })?;
+    Ok(CommitUploadResponse::Committed(published))
+}
+
+impl Leadership {
+    /// Returns the state machine's decision. Only an error of kind `OutcomeUnknown` can leave a commit behind.
+    pub async fn commit_upload(
+        &self,
+        request: CommitUpload,
+        author: Author,
+    ) -> Result<Result<CommitReceipt, Refusal>> {
+        let CommitUpload { upload, block_count, removed_blocks, .. } = request;
+        let (opening, blocks) = self.uploads.lock().start_verification(upload, block_count)?;
+        let _guard = UploadGuard { leadership: self, upload };
+        let blocks: Vec<_> = (0..).map(|index| BlockId { upload, index }).zip(blocks).collect();
+
+        let (kind, content_digest, added_blocks) = match opening.purpose {
+            UploadPurpose::Append { .. } if !removed_blocks.is_empty() => {
+                return Err(Error::invalid_input(
+                    "removed_blocks is not empty, but an append removes nothing",
+                ));
+            }
+            UploadPurpose::Append { .. } => {
+                let (content_digest, added_blocks) = describe_append(blocks)?;
+                (CommitKind::Append, content_digest, added_blocks)
+            }
+            UploadPurpose::Reorganization { request_digest, base_version, .. } => {
+                let covered_blocks = blocks.iter().flat_map(|(_, block)| &block.covered_blocks);
+                let existing_blocks = covered_blocks.filter(|id| id.upload != upload);
+                let named_blocks: Vec<_> = removed_blocks.iter().chain(existing_blocks).copied().collect();
+                let find_decision =
+                    || self.find_decision(&opening, request_digest, base_version, &named_blocks);
+                if let Some(decision) = find_decision() {
+                    return Ok(decision);
+                }
+                match self.verify_reorganization(removed_blocks.clone(), blocks).await {
+                    Ok(added) => {
+                        (CommitKind::Reorganization { base_version, removed_blocks }, request_digest, added)
+                    }
+                    // A rival that committed meanwhile can be the cause.
+                    Err(error) => return find_decision().ok_or(error),
+                }
+            }
+        };
+
+        let author = match author {
+            Author::Client => "client".to_owned(),
+            Author::Merge => self.replica.shared.node.pool.get_node_name(self.replica.shared.node.id),
+        };
+        let unix_time_ms =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let command = ContainerCommand::Commit(Box::new(Commit {
+            id: opening.commit_id,
+            content_digest,
+            upload,
+            kind,
+            added_blocks,
+            clock_ms: self.get_clock_ms(),
+            annotation: CommitAnnotation { author, description: opening.description.clone(), unix_time_ms },
+        }));
+        self.uploads.lock().start_proposal(upload)?;
+        let outcome = self.propose_command(&command).await?;
+        self.uploads.lock().finish_upload(upload);
+        outcome.transpose().ok_or_else(|| Error::internal("a commit was applied without a receipt"))
+    }
+
+    /// Returns the outcome of a reorganization if the applied state already determines it.
+    fn find_decision(
+        &self,
+        opening: &OpenUpload,
+        request_digest: u128,
+        base_version: ContainerVersion,
+        named_blocks: &[BlockId],
+    ) -> Option<Result<CommitReceipt, Refusal>> {
+        let state = self.replica.storage.state.read();
+        let earlier_outcome = state.find_receipt(opening.commit_id, request_digest).transpose();
+        earlier_outcome
+            .or_else(|| state.check_reorganization(named_blocks.iter().copied(), base_version).err().map(Err))
+    }
+
+    /// Verifies against the latest version. Blocks are immutable, so if the commit rule accepts the
+    /// reorganization, its blocks are the same at the base version, which may have expired.
+    async fn verify_reorganization(
+        &self,
+        removed_blocks: Vec<BlockId>,
+        blocks: Vec<(BlockId, StagedBlock)>,
+    ) -> Result<Vec<BlockDescriptor>> {
+        let replica = self.replica.clone();
+        let manifest = replica.get_latest_manifest()?;
+        let schema = replica.read_schema().await?;
+        let verify = move || {
+            let open_block = |(id, block): (BlockId, StagedBlock)| {
+                // The block is gone only if its upload has been closed.
+                let source = replica.open_stored_block(id).map_err(|_| Refusal::UploadClosed(id.upload))?;
+                Ok(UploadedBlock {
+                    id,
+                    fingerprint: block.fingerprint,
+                    source,
+                    covered_blocks: block.covered_blocks,
+                })
+            };
+            let added_blocks = blocks.into_iter().map(open_block).collect::<Result<Vec<_>>>()?;
+            let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
+            verify_reorganization(&view, &removed_blocks, &added_blocks)
+        };
+        self.replica.shared.workers.run_in_background(verify).await
+    }
+}
+
+/// Returns the content digest and the descriptors of an append, whose blocks were validated when staged.
+fn describe_append(blocks: Vec<(BlockId, StagedBlock)>) -> Result<(u128, Vec<BlockDescriptor>)> {
+    let (mut row_count, mut content_digest) = (0, 0_u128);
+    let mut descriptors = Vec::new();
+    for (id, block) in blocks {
+        let rows =
+            block.appended_rows.ok_or_else(|| Error::internal(format!("block {id} was not validated")))?;
+        if block.preceding_row_count != row_count {
+            return Err(Error::invalid_input(format!(
+                "block {id} has preceding_row_count {}, but the blocks before it hold {row_count} rows",
+                block.preceding_row_count
+            )));
+        }
+        row_count += rows.info.statistics.row_count;
+        content_digest = content_digest.wrapping_add(rows.digest);
+        descriptors.push(BlockDescriptor {
+            id,
+            fingerprint: block.fingerprint,
+            content: BlockContent::Data(rows.info),
+        });
+    }
+    Ok((content_digest, descriptors))
+}

@@ -1,0 +1,93 @@
+//! Reports a replica's history and disk use, and verifies its blocks.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::StreamExt;
+use restow_protocol::messages::container::{
+    GetReplicaStatus, ReadHistory, ReplicaStatus, ReplicaVerification, VerifyReplica,
+};
+use restow_rewrite::{ContainerView, verify_committed_block};
+use restow_state::container::CommitSummary;
+use restow_types::{ContentHash, ErrorKind, Result, serialize};
+
+use super::ContainerService;
+use super::leadership::{READINESS_TIMEOUT, get_call_deadline};
+
+const MAX_CONCURRENT_BLOCK_VERIFICATIONS: usize = 4;
+const MAX_REPORTED_PROBLEMS: usize = 100;
+
+pub(super) async fn handle_read_history(
+    service: Arc<ContainerService>,
+    request: ReadHistory,
+) -> Result<Vec<CommitSummary>> {
+    let replica = service.get_replica(request.key)?;
+    replica.wait_for_version(request.version, Instant::now() + READINESS_TIMEOUT).await?;
+    let state = replica.storage.state.read();
+    Ok(state.iter_history().filter(|summary| summary.receipt.version <= request.version).cloned().collect())
+}
+
+pub(super) async fn handle_get_replica_status(
+    service: Arc<ContainerService>,
+    request: GetReplicaStatus,
+) -> Result<ReplicaStatus> {
+    let replica = service.get_replica(request.key)?;
+    let stored_blocks = replica.storage.file.list_blocks();
+    let state = replica.storage.state.read();
+    let usage = state.get_block_usage();
+    let staged_blocks = stored_blocks.iter().filter(|(id, _)| state.get_block(*id).is_none());
+    let is_missing = |id| replica.storage.file.get_block(id).is_none();
+    Ok(ReplicaStatus {
+        version: state.get_version(),
+        oldest_readable_version: state.get_oldest_readable_version(),
+        live_bytes: usage.live_bytes,
+        retained_bytes: usage.retained_bytes,
+        staged_bytes: staged_blocks.map(|(_, length)| length).sum(),
+        missing_block_count: state.iter_blocks().filter(|entry| is_missing(entry.descriptor.id)).count(),
+    })
+}
+
+pub(super) async fn handle_verify_replica(
+    service: Arc<ContainerService>,
+    request: VerifyReplica,
+) -> Result<ReplicaVerification> {
+    let replica = service.get_replica(request.key)?;
+    let manifest =
+        replica.wait_for_manifest(request.version, Some(request.manifest_hash), get_call_deadline()).await?;
+    let schema = replica.read_schema().await?;
+    let mut verification = ReplicaVerification {
+        content_hash: ContentHash::compute(&serialize(&*manifest)),
+        block_count: manifest.blocks.len(),
+        byte_count: manifest.blocks.iter().map(|block| block.fingerprint.length).sum(),
+        problems: Vec::new(),
+    };
+    let stored_row_count: u64 = manifest.iter_data_blocks().map(|(_, data)| data.statistics.row_count).sum();
+    if stored_row_count != manifest.row_count {
+        let expected = manifest.row_count;
+        verification
+            .problems
+            .push(format!("the data blocks hold {stored_row_count} rows, expected {expected}"));
+    }
+
+    let verify_block = |index: usize| {
+        let (replica, schema, manifest) = (replica.clone(), schema.clone(), manifest.clone());
+        service.shared.workers.run_in_background(move || {
+            let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
+            let block = &manifest.blocks[index];
+            verify_committed_block(&view, block)
+                .map_err(|error| error.with_context(format_args!("block {}", block.id)))
+        })
+    };
+    let indexes = futures::stream::iter(0..manifest.blocks.len());
+    let mut results = indexes.map(verify_block).buffered(MAX_CONCURRENT_BLOCK_VERIFICATIONS);
+    while verification.problems.len() < MAX_REPORTED_PROBLEMS
+        && let Some(result) = results.next().await
+    {
+        match result {
+            Ok(()) => {}
+            Err(error) if error.kind == ErrorKind::VersionExpired => return Err(error),
+            Err(error) => verification.problems.push(error.message),
+        }
+    }
+    Ok(verification)
+}

@@ -1,0 +1,144 @@
+//! What a replica holds and does for one term as the leader.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use restow_consensus::{ConsensusError, GroupStatus};
+use restow_protocol::HandlerError;
+use restow_state::container::ContainerCommand;
+use restow_types::{ContainerKey, Result, TableSchema, serialize};
+use tokio::sync::Notify;
+
+use super::publication::PublishedRange;
+use super::state_machine::ApplyOutcome;
+use super::uploads::Uploads;
+use super::{ContainerReplica, ContainerService};
+use crate::check_leadership;
+
+/// How long a request waits for a new leader to become ready. The caller then retries.
+pub(super) const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long one call to another group is retried.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+pub(super) struct Leadership {
+    pub replica: Arc<ContainerReplica>,
+    pub term: u64,
+    /// Taken before the replica's state lock.
+    pub uploads: Mutex<Uploads>,
+    pub has_opened_upload: Notify,
+    /// Held during a call to the table log, so the commits that arrive meanwhile share the next call.
+    pub last_publication: tokio::sync::Mutex<Option<PublishedRange>>,
+    start_time: Instant,
+    start_clock_ms: u64,
+}
+
+impl ContainerReplica {
+    /// Runs the leader's tasks in each term that this replica leads. Returns when the group is removed.
+    pub(super) async fn follow_leadership(self: &Arc<Self>) {
+        let mut status = self.group.subscribe_to_status();
+        let get_ready_term = |status: &GroupStatus| status.is_ready_leader.then_some(status.term);
+        // A term gets one `Leadership`, so an upload id is never assigned twice.
+        let mut last_term = 0;
+        let is_new_term = |status: &GroupStatus, last_term| get_ready_term(status) > Some(last_term);
+        while let Ok(term) = status.wait_for(|status| is_new_term(status, last_term)).await.map(|it| it.term)
+        {
+            last_term = term;
+            let leadership = Arc::new(Leadership {
+                replica: self.clone(),
+                term,
+                uploads: Mutex::new(Uploads::new(term)),
+                has_opened_upload: Notify::new(),
+                last_publication: tokio::sync::Mutex::new(None),
+                start_time: Instant::now(),
+                start_clock_ms: self.storage.state.read().get_clock_ms(),
+            });
+            self.leadership.send_replace(Some(leadership.clone()));
+            tokio::select! {
+                _ = leadership.run_tasks() => {}
+                _ = status.wait_for(|status| get_ready_term(status) != Some(term)) => {}
+            }
+            self.leadership.send_replace(None);
+        }
+    }
+}
+
+impl ContainerService {
+    /// Redirects the caller unless this node leads the container.
+    pub(super) async fn get_leadership(&self, key: ContainerKey) -> Result<Arc<Leadership>, HandlerError> {
+        let replica = self.get_replica(key)?;
+        check_leadership(&replica.group)?;
+        let term = replica.group.get_status().term;
+        let mut receiver = replica.leadership.subscribe();
+        let ready = receiver.wait_for(|leadership| leadership.as_ref().is_some_and(|it| it.term >= term));
+        let leadership = tokio::time::timeout(READINESS_TIMEOUT, ready).await;
+        leadership
+            .ok()
+            .and_then(|result| result.ok()?.clone())
+            .ok_or(HandlerError::NotLeader { leader: None })
+    }
+}
+
+impl Leadership {
+    async fn run_tasks(self: &Arc<Self>) {
+        tokio::join!(
+            self.inherit_commit_ids(),
+            self.publish_commits(),
+            self.close_abandoned_uploads(),
+            self.expire_versions(),
+            self.merge_small_blocks(),
+        );
+    }
+
+    /// Returns the container's clock; see `Commit::clock_ms`.
+    pub fn get_clock_ms(&self) -> u64 {
+        self.start_clock_ms + self.start_time.elapsed().as_millis() as u64
+    }
+
+    pub async fn propose_command(&self, command: &ContainerCommand) -> Result<ApplyOutcome, ConsensusError> {
+        self.replica.group.propose_in_term(self.term, serialize(command)).await
+    }
+
+    /// Repeats a step of a background task until it succeeds. The end of the term cancels it.
+    pub async fn retry_step<T, F: Future<Output = Result<T>>>(
+        &self,
+        description: &str,
+        step: impl Fn() -> F,
+    ) -> T {
+        let mut delay = MIN_RETRY_DELAY;
+        loop {
+            match step().await {
+                Ok(value) => return value,
+                Err(error) if delay * 2 >= MAX_RETRY_DELAY && delay < MAX_RETRY_DELAY => {
+                    tracing::warn!("{}: cannot {description}, still retrying: {error}", self.replica.key);
+                }
+                Err(_) => {}
+            }
+            tokio::time::sleep(delay).await;
+            delay = (delay * 2).min(MAX_RETRY_DELAY);
+        }
+    }
+}
+
+impl ContainerReplica {
+    /// Returns the table's current schema, with a linearizable read.
+    pub(super) async fn read_schema(&self) -> Result<Arc<TableSchema>> {
+        let table = self.shared.node.get_table(self.key.table)?;
+        Ok(table.read_snapshot(get_call_deadline()).await?.schema.clone())
+    }
+
+    /// Returns a schema with `column_count` columns or more, if the table has that many. Columns are only
+    /// added and renamed, so an older schema validates the blocks that were written under it.
+    pub(super) async fn get_schema_with_columns(&self, column_count: usize) -> Result<Arc<TableSchema>> {
+        match self.shared.node.get_table(self.key.table)?.get_cached_snapshot() {
+            Some(snapshot) if snapshot.schema.columns.len() >= column_count => Ok(snapshot.schema.clone()),
+            _ => self.read_schema().await,
+        }
+    }
+}
+
+pub(super) fn get_call_deadline() -> Instant {
+    Instant::now() + CALL_TIMEOUT
+}

@@ -1,0 +1,162 @@
+//! The leader merges small blocks, through the same upload, verification and commit as a client.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use restow_format::EncodedBlock;
+use restow_protocol::messages::container::{CommitUpload, OpenUpload, UploadPurpose, WriteBlock};
+use restow_rewrite::{BlockSink, ContainerView, MergePolicy, RewriteOptions, plan_merge};
+use restow_state::container::CommitId;
+use restow_types::{BlockId, ContainerVersion, Error, ErrorKind, Manifest, Result, TableSchema};
+use tokio::runtime::Handle;
+
+use super::ContainerReplica;
+use super::commit::UploadGuard;
+use super::leadership::Leadership;
+use super::staging::OpenOutcome;
+use super::uploads::Author;
+
+/// The time from a commit to the merge, in which more small blocks can arrive.
+const MERGE_DELAY: Duration = Duration::from_secs(2);
+/// A client that read the manifest is expected to reserve its blocks within this time.
+const PLANNING_PERIOD: Duration = Duration::from_secs(3);
+/// Clients that keep planning postpone a merge for at most this long.
+const MAX_POSTPONEMENT: Duration = Duration::from_secs(30);
+const FAILURE_DELAY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct MergeTiming {
+    last_planning_time: Mutex<Option<Instant>>,
+}
+
+impl ContainerReplica {
+    /// Records that a client may be planning a reorganization, which a merge now could make conflict.
+    pub fn postpone_merge(&self) {
+        *self.merge_timing.last_planning_time.lock() = Some(Instant::now());
+    }
+
+    async fn wait_for_planners(&self, deadline: Instant) {
+        let get_end_time = || Some((*self.merge_timing.last_planning_time.lock())? + PLANNING_PERIOD);
+        while let Some(time) =
+            get_end_time().map(|time| time.min(deadline)).filter(|time| *time > Instant::now())
+        {
+            tokio::time::sleep_until(time.into()).await;
+        }
+    }
+}
+
+impl Leadership {
+    pub async fn merge_small_blocks(self: &Arc<Self>) {
+        if self.replica.shared.node.config.no_merge {
+            return;
+        }
+        let storage = &self.replica.storage;
+        let mut examined_version = ContainerVersion(0);
+        loop {
+            storage.wait_for_state(|state| state.get_version() > examined_version).await;
+            tokio::time::sleep(MERGE_DELAY).await;
+            let postponement_deadline = Instant::now() + MAX_POSTPONEMENT;
+            self.replica.wait_for_planners(postponement_deadline).await;
+            let version = storage.state.read().get_version();
+            match self.merge_repeatedly(postponement_deadline).await {
+                Ok(()) => examined_version = version,
+                Err(error) => {
+                    if matches!(error.kind, ErrorKind::Corruption | ErrorKind::Internal) {
+                        tracing::error!("{}: cannot merge small blocks: {error}", self.replica.key);
+                    }
+                    tokio::time::sleep(FAILURE_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn merge_repeatedly(self: &Arc<Self>, postponement_deadline: Instant) -> Result<()> {
+        let repetition_deadline = Instant::now() + MERGE_DELAY;
+        while self.merge_once(postponement_deadline).await? && Instant::now() < repetition_deadline {}
+        Ok(())
+    }
+
+    /// Returns whether it committed a merge.
+    async fn merge_once(self: &Arc<Self>, postponement_deadline: Instant) -> Result<bool> {
+        let (replica, workers) = (self.replica.clone(), &self.replica.shared.workers);
+        let permit = workers.merge_permit.acquire().await.map_err(Error::internal)?;
+        let mut manifest = Manifest::clone(&*replica.get_latest_manifest()?);
+        {
+            let uploads = self.uploads.lock();
+            manifest.blocks.retain(|block| block.as_data().is_none() || !uploads.is_block_reserved(block.id));
+        }
+        let stored_columns =
+            manifest.iter_data_blocks().filter_map(|(_, data)| data.statistics.columns.last());
+        let column_count = stored_columns.map(|(id, _)| id.0 as usize).max().unwrap_or(0);
+        let schema = replica.get_schema_with_columns(column_count).await?;
+        let inputs = Arc::new(MergeInputs { schema, manifest, replica });
+
+        let planner_inputs = inputs.clone();
+        let create_plan = move || plan_merge(&planner_inputs.get_view(), MergePolicy::Background);
+        let Some(plan) = workers.run_in_background(create_plan).await? else { return Ok(false) };
+        let (key, removed_blocks) = (self.replica.key, plan.get_removed_blocks());
+        let request = OpenUpload {
+            key,
+            request_id: rand::random(),
+            commit_id: CommitId(rand::random()),
+            purpose: UploadPurpose::Reorganization {
+                request_digest: 0,
+                base_version: inputs.manifest.version,
+                reserved_blocks: plan.get_touched_blocks(),
+            },
+            description: format!("merge {} small blocks", removed_blocks.len()),
+        };
+        let OpenOutcome::Opened(upload) = self.open_upload(request, Author::Merge)? else { return Ok(false) };
+        let _guard = UploadGuard { leadership: self, upload };
+
+        let mut sink = StagingSink {
+            leadership: self.clone(),
+            runtime: Handle::current(),
+            next_block: BlockId { upload, index: 0 },
+        };
+        let options = RewriteOptions {
+            temporary_directory: self.replica.shared.node.container_directory.clone(),
+            ..RewriteOptions::default()
+        };
+        let execute_plan = move || {
+            plan.execute(&inputs.get_view(), &options, &mut sink)?;
+            Ok(sink.next_block.index)
+        };
+        let block_count = workers.run_in_background(execute_plan).await?;
+        drop(permit);
+        self.replica.wait_for_planners(postponement_deadline).await;
+        self.commit_upload(CommitUpload { key, upload, block_count, removed_blocks }, Author::Merge)
+            .await??;
+        Ok(true)
+    }
+}
+
+struct MergeInputs {
+    schema: Arc<TableSchema>,
+    /// Without the data blocks that clients have reserved.
+    manifest: Manifest,
+    replica: Arc<ContainerReplica>,
+}
+
+impl MergeInputs {
+    fn get_view(&self) -> ContainerView<'_> {
+        ContainerView { schema: &self.schema, manifest: &self.manifest, store: &*self.replica }
+    }
+}
+
+struct StagingSink {
+    leadership: Arc<Leadership>,
+    runtime: Handle,
+    next_block: BlockId,
+}
+
+impl BlockSink for StagingSink {
+    fn write_block(&mut self, block: EncodedBlock, covered_blocks: Vec<BlockId>) -> Result<BlockId> {
+        let (key, id) = (self.leadership.replica.key, self.next_block);
+        let request = WriteBlock { key, block: id, preceding_row_count: 0, covered_blocks };
+        self.runtime.block_on(self.leadership.stage_block(request, block))?;
+        self.next_block.index += 1;
+        Ok(id)
+    }
+}

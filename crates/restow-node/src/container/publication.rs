@@ -1,0 +1,73 @@
+//! Publishes committed versions to the table log, in batches (invariant I1).
+
+use std::ops::RangeInclusive;
+
+use restow_protocol::messages::container::PublishedCommit;
+use restow_protocol::messages::table::FindTableVersion;
+use restow_state::container::CommitReceipt;
+use restow_types::{ContainerVersion, Error, Result, TableVersion};
+
+use super::leadership::{Leadership, get_call_deadline};
+
+/// The container versions that `table_version` was the first to include.
+#[derive(Clone)]
+pub(super) struct PublishedRange {
+    versions: RangeInclusive<ContainerVersion>,
+    table_version: TableVersion,
+}
+
+impl Leadership {
+    /// Publishes every commit, including those of earlier leaders and those whose client has gone.
+    pub async fn publish_commits(&self) {
+        let storage = &self.replica.storage;
+        let mut published_version = ContainerVersion(0);
+        loop {
+            storage.wait_for_state(|state| state.get_version() > published_version).await;
+            let version = storage.state.read().get_version();
+            published_version =
+                *self.retry_step("publish", || self.publish_version(version)).await.versions.end();
+        }
+    }
+
+    /// Waits until the commit is published. Every retry of the commit gets the same table version.
+    pub async fn publish_receipt(&self, receipt: CommitReceipt) -> Result<PublishedCommit> {
+        let key = self.replica.key;
+        // An inherited commit was published with its container's seal.
+        if receipt.container == key.container {
+            let range = self.publish_version(receipt.version).await?;
+            if range.versions.contains(&receipt.version) {
+                return Ok(PublishedCommit { receipt, table_version: range.table_version });
+            }
+        }
+        let table = self.replica.shared.node.get_table(key.table)?;
+        let request =
+            FindTableVersion { table: key.table, container: receipt.container, version: receipt.version };
+        let table_version = table.call_leader(&request, get_call_deadline()).await?;
+        Ok(PublishedCommit {
+            receipt,
+            table_version: table_version.ok_or_else(|| table.create_dropped_error())?,
+        })
+    }
+
+    /// Returns a publication that ends at or after `version`, which has been applied.
+    async fn publish_version(&self, version: ContainerVersion) -> Result<PublishedRange> {
+        let deadline = get_call_deadline();
+        let mut last_publication = tokio::time::timeout_at(deadline.into(), self.last_publication.lock())
+            .await
+            .map_err(|_| Error::unavailable("timed out waiting for the table log"))?;
+        if let Some(range) = last_publication.as_ref().filter(|range| *range.versions.end() >= version) {
+            return Ok(range.clone());
+        }
+        // A call that fails can still publish, so the start of the next range is then unknown.
+        let previous = last_publication.take();
+        let publication = self.replica.storage.state.read().get_publication();
+        let last_version = publication.version;
+        let first_version =
+            previous.map_or(last_version, |range| ContainerVersion(range.versions.end().0 + 1));
+        let table_version = self.replica.shared.node.publish(self.replica.key, publication, deadline).await?;
+        self.replica.schedule_expiry(last_version);
+        Ok(last_publication
+            .insert(PublishedRange { versions: first_version..=last_version, table_version })
+            .clone())
+    }
+}

@@ -1,0 +1,223 @@
+//! One replica of a container, and the reads that queries make on it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, RwLock};
+use restow_consensus::Group;
+use restow_format::{BlockSource, BlockStore, ContainerFile, StoredBlock};
+use restow_state::container::{ContainerDefinition, ContainerState};
+use restow_types::{
+    BlockDescriptor, BlockId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, Result,
+};
+use tokio::sync::watch;
+
+use super::SharedResources;
+use super::collection::RetentionSchedule;
+use super::leadership::Leadership;
+use super::merge::MergeTiming;
+use super::state_machine::ApplyOutcome;
+use super::transfer::MissingBlocks;
+
+/// Queries ask for the few latest published versions. A longer one rebuilds its manifest on a miss.
+const CACHED_MANIFEST_COUNT: usize = 16;
+/// A published version usually reaches a follower of an active group within this time, without a request.
+const WAKE_DELAY: Duration = Duration::from_millis(2);
+
+/// The part of a replica that its state machine shares.
+pub(super) struct ReplicaStorage {
+    pub file: ContainerFile,
+    /// The consensus thread writes it, so a reader holds the lock briefly and never during I/O.
+    pub state: RwLock<ContainerState>,
+    /// Signalled after each change to `state`, and after a block is staged.
+    pub changes: watch::Sender<()>,
+    pub missing_blocks: MissingBlocks,
+    /// A copy from `state`, so that a scan checks it without a lock.
+    oldest_readable_version: AtomicU64,
+    manifests: RwLock<VecDeque<Arc<Manifest>>>,
+}
+
+impl ReplicaStorage {
+    pub fn new(file: ContainerFile, definition: ContainerDefinition) -> Self {
+        Self {
+            file,
+            state: RwLock::new(ContainerState::new(definition)),
+            changes: watch::Sender::new(()),
+            missing_blocks: MissingBlocks::default(),
+            oldest_readable_version: AtomicU64::new(0),
+            manifests: RwLock::default(),
+        }
+    }
+
+    pub fn update_state<T>(&self, update: impl FnOnce(&mut ContainerState) -> T) -> T {
+        let mut state = self.state.write();
+        let result = update(&mut state);
+        self.oldest_readable_version.store(state.get_oldest_readable_version().0, Ordering::SeqCst);
+        drop(state);
+        self.changes.send_replace(());
+        result
+    }
+
+    /// Writes a block and syncs it.
+    pub fn store_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
+        self.file.write_block(id, bytes)?;
+        self.changes.send_replace(());
+        self.file.sync()
+    }
+
+    pub async fn wait_for_state(&self, condition: impl Fn(&ContainerState) -> bool) {
+        // The sender is part of `self`, so the channel cannot close.
+        let _ = self.changes.subscribe().wait_for(|()| condition(&self.state.read())).await;
+    }
+}
+
+pub struct ContainerReplica {
+    pub(super) key: ContainerKey,
+    pub(super) shared: Arc<SharedResources>,
+    pub(super) storage: Arc<ReplicaStorage>,
+    pub(super) group: Group<ApplyOutcome>,
+    /// Present while this replica leads and has applied the entries of earlier terms.
+    pub(super) leadership: watch::Sender<Option<Arc<Leadership>>>,
+    pub(super) retention_schedule: Mutex<RetentionSchedule>,
+    pub(super) merge_timing: MergeTiming,
+}
+
+impl ContainerReplica {
+    /// Starts the replica's task, which ends when its group is removed. An idle replica has no timer.
+    pub(super) fn start(
+        key: ContainerKey,
+        shared: Arc<SharedResources>,
+        storage: Arc<ReplicaStorage>,
+        group: Group<ApplyOutcome>,
+    ) -> Arc<Self> {
+        let replica = Arc::new(Self {
+            key,
+            shared,
+            storage,
+            group,
+            leadership: watch::Sender::new(None),
+            retention_schedule: Mutex::default(),
+            merge_timing: MergeTiming::default(),
+        });
+        tokio::spawn(replica.clone().run_tasks());
+        replica
+    }
+
+    async fn run_tasks(self: Arc<Self>) {
+        tokio::select! {
+            () = self.follow_leadership() => {}
+            () = self.fetch_missing_blocks() => {}
+            () = self.sweep_file() => {}
+        }
+        self.leadership.send_replace(None);
+    }
+
+    /// Returns the manifest of `version`, waiting until `deadline` if this replica lags (invariant I2).
+    ///
+    /// Fails with `VersionExpired`, with `Unavailable` at the deadline, and with `Corruption` if the
+    /// manifest's hash is not `expected_hash`.
+    pub async fn wait_for_manifest(
+        &self,
+        version: ContainerVersion,
+        expected_hash: Option<ContentHash>,
+        deadline: Instant,
+    ) -> Result<Arc<Manifest>> {
+        loop {
+            if let Some(manifest) = self.find_manifest(version, expected_hash)? {
+                return Ok(manifest);
+            }
+            self.wait_for_version(version, deadline).await?;
+        }
+    }
+
+    /// Like [`Self::wait_for_manifest`], but returns `None` if this replica lags.
+    pub fn find_manifest(
+        &self,
+        version: ContainerVersion,
+        expected_hash: Option<ContentHash>,
+    ) -> Result<Option<Arc<Manifest>>> {
+        self.check_readable(version)?;
+        let cached = find_version(&self.storage.manifests.read(), version);
+        let Some(manifest) =
+            cached.map_or_else(|| self.build_manifest(version), |cached| Ok(Some(cached)))?
+        else {
+            return Ok(None);
+        };
+        match expected_hash {
+            Some(expected_hash) if expected_hash != manifest.hash => Err(Error::corruption(format!(
+                "node {} has manifest hash {} for version {version} of {}, expected {expected_hash}",
+                self.shared.node.id, manifest.hash, self.key
+            ))),
+            _ => Ok(Some(manifest)),
+        }
+    }
+
+    /// Fails with `VersionExpired` if `version` is older than the oldest readable one (invariant I9).
+    pub fn check_readable(&self, version: ContainerVersion) -> Result<()> {
+        if version.0 >= self.storage.oldest_readable_version.load(Ordering::SeqCst) {
+            return Ok(());
+        }
+        self.storage.state.read().check_readable(version)
+    }
+
+    /// Fails with `VersionExpired` for a block that has been collected, and with `Unavailable` for one that
+    /// this replica has yet to copy.
+    pub fn open_stored_block(&self, id: BlockId) -> Result<Arc<StoredBlock>> {
+        self.storage.file.get_block(id).ok_or_else(|| {
+            let (key, node) = (self.key, self.shared.node.id);
+            if self.storage.missing_blocks.is_known_garbage(id)
+                || self.storage.state.read().is_block_garbage(id)
+            {
+                Error::version_expired(format!(
+                    "version expired: block {id} of {key} has been collected; run the query again"
+                ))
+            } else {
+                Error::unavailable(format!("node {node} has not copied block {id} of {key} yet"))
+            }
+        })
+    }
+
+    pub(super) async fn wait_for_version(&self, version: ContainerVersion, deadline: Instant) -> Result<()> {
+        let wait_for_apply = || self.storage.wait_for_state(|state| state.get_version() >= version);
+        if tokio::time::timeout(WAKE_DELAY, wait_for_apply()).await.is_ok() {
+            return Ok(());
+        }
+        self.group.wake();
+        let result = tokio::time::timeout_at(deadline.into(), wait_for_apply()).await;
+        result.or_else(|_| self.storage.state.read().check_readable(version))
+    }
+
+    fn build_manifest(&self, version: ContainerVersion) -> Result<Option<Arc<Manifest>>> {
+        let state = self.storage.state.read();
+        if version > state.get_version() {
+            return Ok(None);
+        }
+        let manifest = Arc::new(state.get_manifest(version)?);
+        drop(state);
+        let mut manifests = self.storage.manifests.write();
+        // Scans cache what they derive by the address of the manifest, so concurrent callers share one.
+        if let Some(existing) = find_version(&manifests, version) {
+            return Ok(Some(existing));
+        }
+        manifests.truncate(CACHED_MANIFEST_COUNT - 1);
+        manifests.push_front(manifest.clone());
+        Ok(Some(manifest))
+    }
+
+    pub(super) fn get_latest_manifest(&self) -> Result<Arc<Manifest>> {
+        let version = self.storage.state.read().get_version();
+        self.find_manifest(version, None)?.ok_or_else(|| Error::internal("the applied version decreased"))
+    }
+}
+
+fn find_version(manifests: &VecDeque<Arc<Manifest>>, version: ContainerVersion) -> Option<Arc<Manifest>> {
+    manifests.iter().find(|manifest| manifest.version == version).cloned()
+}
+
+impl BlockStore for ContainerReplica {
+    fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
+        Ok(self.open_stored_block(block.id)?)
+    }
+}

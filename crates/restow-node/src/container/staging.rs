@@ -1,0 +1,171 @@
+//! Opens uploads on the leader, and stages their blocks.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use restow_format::{BlockOrigin, EncodedBlock, RowDigest, RowHasher, validate_data_block};
+use restow_protocol::HandlerError;
+use restow_protocol::messages::container::{
+    AbortUpload, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, RenewUpload, UploadPurpose,
+    WriteBlock,
+};
+use restow_state::container::{CommitReceipt, ContainerState, Refusal};
+use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
+
+use super::ContainerService;
+use super::leadership::{Leadership, READINESS_TIMEOUT};
+use super::throttle::WriteKind;
+use super::uploads::{AppendedRows, Author};
+use super::workers::run_blocking;
+use crate::convert_consensus_error;
+
+/// The digest of an append is compared across nodes and restarts, so its key is fixed. A client that forges a
+/// collision only gets the first receipt of its own id.
+const APPEND_DIGEST_KEY: [u8; 32] = *b"restow append content digest v01";
+
+pub(super) enum OpenOutcome {
+    Opened(UploadId),
+    Committed(CommitReceipt),
+    Sealed,
+}
+
+pub(super) async fn handle_open_upload(
+    service: Arc<ContainerService>,
+    request: OpenUpload,
+) -> Result<OpenUploadResponse, HandlerError> {
+    if request.description.len() > MAX_DESCRIPTION_BYTES {
+        let length = request.description.len();
+        let message = format!("description has {length} bytes and the limit is {MAX_DESCRIPTION_BYTES}");
+        return Err(Error::invalid_input(message).into());
+    }
+    let leadership = service.get_leadership(request.key).await?;
+    let replica = &leadership.replica;
+    let opening =
+        tokio::time::timeout(READINESS_TIMEOUT, replica.storage.wait_for_state(ContainerState::is_open));
+    opening.await.map_err(|_| Error::from(Refusal::NotOpen))?;
+    if let UploadPurpose::Reorganization { base_version, .. } = request.purpose {
+        replica.postpone_merge();
+        // Either this leader has been deposed, or the version does not exist.
+        if base_version > replica.storage.state.read().get_version() {
+            replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
+        }
+    }
+    Ok(match leadership.open_upload(request, Author::Client)? {
+        OpenOutcome::Opened(upload) => OpenUploadResponse::Opened(upload),
+        OpenOutcome::Committed(receipt) => {
+            OpenUploadResponse::Committed(leadership.publish_receipt(receipt).await?)
+        }
+        OpenOutcome::Sealed => OpenUploadResponse::Sealed,
+    })
+}
+
+pub(super) async fn handle_write_block(
+    service: Arc<ContainerService>,
+    request: WriteBlock,
+    bytes: Bytes,
+) -> Result<((), Bytes), HandlerError> {
+    let leadership = service.get_leadership(request.key).await?;
+    let block = run_blocking(move || EncodedBlock::from_bytes(bytes)).await?;
+    leadership.stage_block(request, block).await?;
+    Ok(((), Bytes::new()))
+}
+
+pub(super) async fn handle_renew_upload(
+    service: Arc<ContainerService>,
+    request: RenewUpload,
+) -> Result<(), HandlerError> {
+    service.get_leadership(request.key).await?.uploads.lock().renew_upload(request.upload, Instant::now())?;
+    Ok(())
+}
+
+pub(super) async fn handle_abort_upload(
+    service: Arc<ContainerService>,
+    request: AbortUpload,
+) -> Result<(), HandlerError> {
+    service.get_leadership(request.key).await?.uploads.lock().abort_upload(request.upload);
+    Ok(())
+}
+
+impl Leadership {
+    pub fn open_upload(&self, request: OpenUpload, author: Author) -> Result<OpenOutcome> {
+        // A winner releases its reservation after its commit is applied. With this lock held, a rival thus
+        // sees the reservation or the commit.
+        let mut uploads = self.uploads.lock();
+        let state = self.replica.storage.state.read();
+        let (write_kind, reserved_blocks) = match &request.purpose {
+            UploadPurpose::Append { .. } if state.is_sealed() => return Ok(OpenOutcome::Sealed),
+            UploadPurpose::Append { .. } => (WriteKind::Append, BTreeSet::new()),
+            UploadPurpose::Reorganization { request_digest, base_version, reserved_blocks } => {
+                if let Some(receipt) = state.find_receipt(request.commit_id, *request_digest)? {
+                    return Ok(OpenOutcome::Committed(receipt));
+                }
+                let touched_blocks =
+                    state.check_reorganization(reserved_blocks.iter().copied(), *base_version)?;
+                self.replica.check_retained_garbage(&state)?;
+                (WriteKind::Reorganization, touched_blocks)
+            }
+        };
+        let reserved_entries = reserved_blocks.iter().filter_map(|id| state.get_block(*id));
+        let expected_bytes = reserved_entries.map(|entry| entry.descriptor.fingerprint.length).sum();
+        drop(state);
+        self.replica.check_free_space(write_kind, expected_bytes)?;
+        let upload = uploads.open_upload(request, author, reserved_blocks, Instant::now())?;
+        self.has_opened_upload.notify_one();
+        Ok(OpenOutcome::Opened(upload))
+    }
+
+    /// Syncs the block here and on a follower. A block of an append is validated meanwhile; the blocks of a
+    /// reorganization are verified together when it commits.
+    pub async fn stage_block(&self, request: WriteBlock, block: EncodedBlock) -> Result<()> {
+        let (id, preceding_row_count) = (request.block, request.preceding_row_count);
+        let upload = self.uploads.lock().renew_upload(id.upload, Instant::now())?;
+        let (write_kind, append_schema) = match upload.purpose {
+            UploadPurpose::Append { .. } if !request.covered_blocks.is_empty() => {
+                return Err(Error::invalid_input(
+                    "covered_blocks is not empty, but an append takes only data blocks",
+                ));
+            }
+            UploadPurpose::Append { column_count } => {
+                (WriteKind::Append, Some(self.replica.get_schema_with_columns(column_count).await?))
+            }
+            UploadPurpose::Reorganization { .. } => (WriteKind::Reorganization, None),
+        };
+        self.replica.check_free_space(write_kind, block.fingerprint.length)?;
+        self.uploads.lock().register_block(request, block.fingerprint)?;
+
+        let push = self.replica.push_block(id, &block);
+        let (storage, bytes) = (self.replica.storage.clone(), block.bytes.clone());
+        let store = run_blocking(move || storage.store_block(id, &bytes));
+        let validate = async {
+            let Some(schema) = append_schema else { return Ok(None) };
+            let validate = move || validate_appended_block(&block, &schema, preceding_row_count);
+            let result = self.replica.shared.workers.run_for_append(validate).await;
+            result.map(Some).map_err(|error| error.with_context(format_args!("uploaded block {id}")))
+        };
+        let ((), appended_rows) = tokio::try_join!(store, validate)?;
+        push.await;
+        self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())
+    }
+}
+
+/// The digest covers each row's position in the append, and does not depend on where blocks end.
+fn validate_appended_block(
+    block: &EncodedBlock,
+    schema: &TableSchema,
+    preceding_row_count: u64,
+) -> Result<AppendedRows> {
+    if preceding_row_count >= MAX_CONTAINER_ROWS {
+        return Err(Error::invalid_input(format!(
+            "preceding_row_count is {preceding_row_count} and must be below {MAX_CONTAINER_ROWS}"
+        )));
+    }
+    let hasher = RowHasher::new(APPEND_DIGEST_KEY);
+    let mut digest = RowDigest::default();
+    let info = validate_data_block(block, schema, BlockOrigin::Append, |zone| {
+        digest += hasher.digest_zone(zone, preceding_row_count)?;
+        Ok(())
+    })?;
+    Ok(AppendedRows { info, digest: digest.hash_sum })
+}

@@ -1,0 +1,71 @@
+//! Connects a container's state and file to its Raft group.
+
+use std::sync::Arc;
+
+use restow_consensus::{Checkpoint, CheckpointStore, LogPosition, StateMachine};
+use restow_format::ContainerFile;
+use restow_state::container::{CommitReceipt, ContainerCommand, ContainerState, Refusal};
+use restow_types::{ErrorKind, NodeId, Result, deserialize, serialize};
+use serde::de::DeserializeOwned;
+
+use super::replica::ReplicaStorage;
+
+pub(super) type ApplyOutcome = Result<Option<CommitReceipt>, Refusal>;
+
+pub(super) struct ContainerStateMachine(pub Arc<ReplicaStorage>);
+
+impl StateMachine for ContainerStateMachine {
+    type Output = ApplyOutcome;
+
+    fn apply(&mut self, position: LogPosition, command: &[u8]) -> ApplyOutcome {
+        let command = deserialize(command).map_err(|error| Refusal::Invalid(error.message))?;
+        self.0.update_state(|state| state.apply(position.term, command))
+    }
+
+    fn create_snapshot(&self) -> Vec<u8> {
+        serialize(&*self.0.state.read())
+    }
+
+    fn restore_snapshot(&mut self, _position: LogPosition, snapshot: &[u8]) -> Result<()> {
+        let restored = deserialize_stored(snapshot)?;
+        self.0.update_state(|state| *state = restored);
+        Ok(())
+    }
+
+    /// A command that cannot be decoded names no block, and `apply` refuses it.
+    fn has_entry_payload(&mut self, source: NodeId, _position: LogPosition, command: &[u8]) -> bool {
+        deserialize::<ContainerCommand>(command)
+            .map_or(true, |command| self.0.require_blocks(Some(source), command.get_added_blocks()))
+    }
+
+    fn has_snapshot_payload(&mut self, source: NodeId, _position: LogPosition, snapshot: &[u8]) -> bool {
+        deserialize::<ContainerState>(snapshot).map_or(true, |state| {
+            self.0.require_blocks(Some(source), state.iter_blocks().map(|entry| &*entry.descriptor))
+        })
+    }
+}
+
+impl CheckpointStore for ReplicaStorage {
+    fn load_checkpoint(&self) -> Result<Option<Checkpoint>> {
+        read_checkpoint(&self.file)
+    }
+
+    fn store_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
+        self.file.write_checkpoint(serialize(checkpoint).into())
+    }
+}
+
+/// Returns the state at the file's last checkpoint, or `None` if it has none. Later commits are in the
+/// node's Raft log.
+pub fn read_container_state(file: &ContainerFile) -> Result<Option<ContainerState>> {
+    read_checkpoint(file)?.map(|checkpoint| deserialize_stored(&checkpoint.state)).transpose()
+}
+
+fn read_checkpoint(file: &ContainerFile) -> Result<Option<Checkpoint>> {
+    let bytes = file.read_checkpoint()?;
+    (!bytes.is_empty()).then(|| deserialize_stored(&bytes)).transpose()
+}
+
+fn deserialize_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    deserialize(bytes).map_err(|error| error.with_kind(ErrorKind::Corruption))
+}

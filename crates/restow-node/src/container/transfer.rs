@@ -1,0 +1,197 @@
+//! Copies blocks between replicas, outside the Raft log (invariant I1).
+//!
+//! The leader pushes each block as it is staged. A push is only an optimization: a follower fetches the
+//! blocks that an entry or a snapshot names and that it lacks, before it accepts that entry or snapshot.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use restow_format::EncodedBlock;
+use restow_protocol::messages::container::{FetchBlock, FetchBlockResponse, PushBlock};
+use restow_state::container::ContainerState;
+use restow_types::{BlockDescriptor, BlockId, ContentHash, Error, NodeId, Result};
+use tokio::sync::{Notify, Semaphore};
+
+use super::replica::ReplicaStorage;
+use super::workers::run_blocking;
+use super::{ContainerReplica, ContainerService};
+
+/// A follower that is this far behind gets no more pushes, so it cannot hold the leader's memory.
+const MAX_PUSH_BYTES_PER_NODE: usize = 256 << 20;
+/// An entry can overtake the push of its last block. Waiting this long avoids copying that block twice.
+const FETCH_DELAY: Duration = Duration::from_millis(20);
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_CONCURRENT_FETCHES: usize = 4;
+
+#[derive(Default)]
+pub(super) struct PushBudgets(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
+
+impl PushBudgets {
+    fn get_budget(&self, node: NodeId) -> Arc<Semaphore> {
+        self.0.lock().entry(node).or_insert_with(|| Arc::new(Semaphore::new(MAX_PUSH_BYTES_PER_NODE))).clone()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct MissingBlocks {
+    /// The blocks to fetch, each with its hash and the node to ask first.
+    queue: Mutex<BTreeMap<BlockId, (ContentHash, Option<NodeId>)>>,
+    has_queued: Notify,
+    /// The blocks that a peer has collected. This replica will too, so it need not hold them.
+    known_garbage: Mutex<HashSet<BlockId>>,
+}
+
+impl MissingBlocks {
+    pub fn is_known_garbage(&self, id: BlockId) -> bool {
+        self.known_garbage.lock().contains(&id)
+    }
+
+    /// Drops the peers' answers that `state` now implies.
+    pub fn prune_known_garbage(&self, state: &ContainerState) {
+        self.known_garbage.lock().retain(|id| !state.is_block_garbage(*id));
+    }
+}
+
+impl ReplicaStorage {
+    /// Returns whether every block is durable here or is garbage, and queues a fetch of the others.
+    ///
+    /// An id identifies the bytes: the leader binds it to one hash, which each copy is checked against.
+    pub fn require_blocks<'a>(
+        &self,
+        source: Option<NodeId>,
+        blocks: impl IntoIterator<Item = &'a BlockDescriptor>,
+    ) -> bool {
+        let mut has_all_blocks = true;
+        for block in blocks.into_iter().filter(|block| self.is_block_missing(block.id)) {
+            has_all_blocks = false;
+            self.missing_blocks.queue.lock().insert(block.id, (block.fingerprint.hash, source));
+            self.missing_blocks.has_queued.notify_one();
+        }
+        has_all_blocks
+    }
+
+    fn is_block_missing(&self, id: BlockId) -> bool {
+        !self.file.is_block_durable(id)
+            && !self.missing_blocks.is_known_garbage(id)
+            && !self.state.read().is_block_garbage(id)
+    }
+}
+
+impl ContainerReplica {
+    /// Starts pushing `block` to every other replica. The future completes when one has synced it or all have
+    /// failed, so an upload runs at the speed of the fastest follower.
+    pub(super) fn push_block(&self, id: BlockId, block: &EncodedBlock) -> impl Future<Output = ()> + use<> {
+        let mut pushes = FuturesUnordered::new();
+        for peer in self.list_peers() {
+            let budget = self.shared.push_budgets.get_budget(peer);
+            let Ok(permit) = budget.try_acquire_many_owned(block.bytes.len() as u32) else { continue };
+            let request = PushBlock { key: self.key, block: id, hash: block.fingerprint.hash };
+            let (pool, bytes) = (self.shared.node.pool.clone(), block.bytes.clone());
+            pushes.push(tokio::spawn(async move {
+                let _permit = permit;
+                pool.call_with_payload(peer, &request, bytes).await.is_ok()
+            }));
+        }
+        async move { while pushes.next().await.is_some_and(|result| !matches!(result, Ok(true))) {} }
+    }
+
+    /// A failed fetch is not retried here. The entry, snapshot or sweep that still needs it queues it again.
+    pub(super) async fn fetch_missing_blocks(&self) {
+        let missing_blocks = &self.storage.missing_blocks;
+        loop {
+            missing_blocks.has_queued.notified().await;
+            tokio::time::sleep(FETCH_DELAY).await;
+            let queue = missing_blocks.queue.lock().clone();
+            let fetch_block = |(id, (hash, source))| async move {
+                let result = self.fetch_block(id, hash, source).await;
+                missing_blocks.queue.lock().remove(&id);
+                result.err().map(|error| error.with_context(format_args!("cannot fetch block {id}")))
+            };
+            let fetches =
+                futures::stream::iter(queue).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
+            if let Some(error) = fetches.fold(None, |first, error| async { first.or(error) }).await {
+                tracing::debug!("{}: {error}", self.key);
+                tokio::time::sleep(FETCH_RETRY_DELAY).await;
+            }
+            self.group.notify_payload_arrived();
+        }
+    }
+
+    async fn fetch_block(&self, id: BlockId, hash: ContentHash, source: Option<NodeId>) -> Result<()> {
+        if !self.storage.is_block_missing(id) {
+            return Ok(());
+        }
+        let pool = &self.shared.node.pool;
+        let other_peers = self.list_peers().into_iter().filter(|peer| Some(*peer) != source);
+        let mut peers: Vec<_> = source.into_iter().chain(other_peers).collect();
+        peers.sort_by_cached_key(|peer| pool.is_suspected(*peer));
+        let mut result = Err(Error::unavailable("the container has no other replica"));
+        for peer in peers {
+            result = match pool
+                .call_with_payload(peer, &FetchBlock { key: self.key, block: id }, Bytes::new())
+                .await
+            {
+                Ok((FetchBlockResponse::Found, bytes)) => self.store_copied_block(id, hash, bytes).await,
+                Ok((FetchBlockResponse::Garbage, _)) => {
+                    self.storage.missing_blocks.known_garbage.lock().insert(id);
+                    Ok(())
+                }
+                Err(error) => Err(error.into()),
+            };
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn store_copied_block(&self, id: BlockId, hash: ContentHash, bytes: Bytes) -> Result<()> {
+        let storage = self.storage.clone();
+        run_blocking(move || {
+            if ContentHash::compute(&bytes) != hash {
+                return Err(Error::corruption(format!("the copy of block {id} does not have hash {hash}")));
+            }
+            storage.store_block(id, &bytes)
+        })
+        .await
+    }
+
+    fn list_peers(&self) -> Vec<NodeId> {
+        let nodes = self.group.get_status().membership.get_nodes();
+        nodes.into_iter().filter(|node| *node != self.shared.node.id).collect()
+    }
+}
+
+pub(super) async fn handle_push_block(
+    service: Arc<ContainerService>,
+    request: PushBlock,
+    bytes: Bytes,
+) -> Result<((), Bytes)> {
+    let replica = service.get_replica(request.key)?;
+    replica.store_copied_block(request.block, request.hash, bytes).await?;
+    if replica.storage.missing_blocks.queue.lock().contains_key(&request.block) {
+        replica.group.notify_payload_arrived();
+    }
+    Ok(((), Bytes::new()))
+}
+
+pub(super) async fn handle_fetch_block(
+    service: Arc<ContainerService>,
+    request: FetchBlock,
+    _payload: Bytes,
+) -> Result<(FetchBlockResponse, Bytes)> {
+    let replica = service.get_replica(request.key)?;
+    run_blocking(move || match replica.open_stored_block(request.block).and_then(|block| block.read_all()) {
+        Ok(bytes) => Ok((FetchBlockResponse::Found, bytes)),
+        Err(_) if replica.storage.state.read().is_block_garbage(request.block) => {
+            Ok((FetchBlockResponse::Garbage, Bytes::new()))
+        }
+        Err(error) => Err(error),
+    })
+    .await
+}

@@ -1,0 +1,381 @@
+//! The open uploads of one leader, and their reservations. It does no I/O, and callers supply the time.
+//!
+//! Nothing here is replicated, and safety does not depend on it: the state machine decides every commit.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use restow_protocol::messages::container::{MAX_UPLOAD_BLOCK_COUNT, OpenUpload, WriteBlock};
+use restow_state::container::Refusal;
+use restow_types::{BlockFingerprint, BlockId, DataBlockInfo, Error, Result, UploadId};
+
+/// A reservation lapses this long after its last renewal.
+pub(super) const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A reservation also lapses this long after its last block, so a live client that is stuck frees it.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_OPEN_UPLOADS: usize = 4096;
+/// Limits the ids in the `covered_blocks` of one upload, which the leader holds in memory.
+const MAX_COVERED_BLOCK_COUNT: usize = 1 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Author {
+    Client,
+    /// The node's own merge. It yields its reservation to any client.
+    Merge,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Staging,
+    Verifying,
+    Proposed,
+}
+
+/// What validating a block of an append derived.
+pub(super) struct AppendedRows {
+    pub info: DataBlockInfo,
+    pub digest: u128,
+}
+
+pub(super) struct StagedBlock {
+    pub fingerprint: BlockFingerprint,
+    pub preceding_row_count: u64,
+    pub covered_blocks: Vec<BlockId>,
+    /// Present for a block of an append once it is staged.
+    pub appended_rows: Option<AppendedRows>,
+    is_staged: bool,
+}
+
+struct Upload {
+    request: Arc<OpenUpload>,
+    author: Author,
+    phase: Phase,
+    reserved_blocks: BTreeSet<BlockId>,
+    blocks: BTreeMap<u32, StagedBlock>,
+    covered_block_count: usize,
+    renewal_time: Instant,
+    progress_time: Instant,
+}
+
+impl Upload {
+    /// The node itself drives a merge and a commit, so neither needs renewal.
+    fn needs_renewal(&self) -> bool {
+        self.author == Author::Client && self.phase == Phase::Staging
+    }
+
+    fn is_reservation_valid(&self, now: Instant) -> bool {
+        !self.needs_renewal()
+            || (now < self.renewal_time + RESERVATION_TIMEOUT && now < self.progress_time + PROGRESS_TIMEOUT)
+    }
+}
+
+pub(super) struct Uploads {
+    next_id: UploadId,
+    open: BTreeMap<UploadId, Upload>,
+    holders: HashMap<BlockId, UploadId>,
+    /// The uploads that have ended here and that the log has yet to close (invariant I10).
+    abandoned: Vec<UploadId>,
+}
+
+impl Uploads {
+    pub fn new(term: u64) -> Self {
+        let next_id = UploadId { term, sequence: 0 };
+        Self { next_id, open: BTreeMap::new(), holders: HashMap::new(), abandoned: Vec::new() }
+    }
+
+    /// Opens an upload that reserves all of `reserved_blocks`, or changes nothing.
+    pub fn open_upload(
+        &mut self,
+        request: OpenUpload,
+        author: Author,
+        reserved_blocks: BTreeSet<BlockId>,
+        now: Instant,
+    ) -> Result<UploadId> {
+        if let Some((id, _)) =
+            self.open.iter().find(|(_, upload)| upload.request.request_id == request.request_id)
+        {
+            return Ok(*id);
+        }
+        if self.open.len() >= MAX_OPEN_UPLOADS {
+            return Err(Error::overloaded(format!(
+                "{} has {MAX_OPEN_UPLOADS} open uploads; retry later",
+                request.key
+            )));
+        }
+        let mut displaced_uploads = BTreeSet::new();
+        for block in &reserved_blocks {
+            let Some((&id, holder)) = self.holders.get(block).and_then(|id| self.open.get_key_value(id))
+            else {
+                continue;
+            };
+            let is_preemptible = holder.author == Author::Merge && holder.phase != Phase::Proposed;
+            if is_preemptible || !holder.is_reservation_valid(now) {
+                displaced_uploads.insert((id, is_preemptible));
+            } else if holder.request.commit_id == request.commit_id {
+                // The caller retries, and then gets either the receipt or the reservation.
+                return Err(Error::unavailable(
+                    "an earlier attempt with this id is still in progress; retry",
+                ));
+            } else {
+                return Err(Error::conflict(format!(
+                    "conflict: block {block} of {} is reserved by another reorganization ({}); drop this plan",
+                    request.key, holder.request.description
+                )));
+            }
+        }
+        for (id, is_preemptible) in displaced_uploads {
+            if is_preemptible { self.abandon_upload(id) } else { self.release_reservation(id) }
+        }
+
+        let id = self.next_id;
+        self.next_id.sequence += 1;
+        self.holders.extend(reserved_blocks.iter().map(|block| (*block, id)));
+        let upload = Upload {
+            request: Arc::new(request),
+            author,
+            phase: Phase::Staging,
+            reserved_blocks,
+            blocks: BTreeMap::new(),
+            covered_block_count: 0,
+            renewal_time: now,
+            progress_time: now,
+        };
+        self.open.insert(id, upload);
+        Ok(id)
+    }
+
+    /// Extends the upload, and returns the request that opened it.
+    pub fn renew_upload(&mut self, id: UploadId, now: Instant) -> Result<Arc<OpenUpload>> {
+        let upload = self.get_upload(id, Phase::Staging)?;
+        upload.renewal_time = now;
+        Ok(upload.request.clone())
+    }
+
+    /// Binds a block id to its bytes for good, before any replica stores them.
+    pub fn register_block(&mut self, request: WriteBlock, fingerprint: BlockFingerprint) -> Result<()> {
+        let WriteBlock { block: id, preceding_row_count, covered_blocks, .. } = request;
+        let upload = self.get_upload(id.upload, Phase::Staging)?;
+        if let Some(existing) = upload.blocks.get(&id.index) {
+            let is_repeat = existing.fingerprint == fingerprint
+                && existing.preceding_row_count == preceding_row_count
+                && existing.covered_blocks == covered_blocks;
+            let create_error =
+                || Error::invalid_input(format!("block {id} was already written with other contents"));
+            return is_repeat.then_some(()).ok_or_else(create_error);
+        }
+        if id.index >= MAX_UPLOAD_BLOCK_COUNT
+            || upload.covered_block_count + covered_blocks.len() > MAX_COVERED_BLOCK_COUNT
+        {
+            return Err(Error::invalid_input(format!(
+                "block {id} exceeds an upload's limits of {MAX_UPLOAD_BLOCK_COUNT} blocks and \
+                 {MAX_COVERED_BLOCK_COUNT} covered blocks; use several commits"
+            )));
+        }
+        upload.covered_block_count += covered_blocks.len();
+        let block = StagedBlock {
+            fingerprint,
+            preceding_row_count,
+            covered_blocks,
+            appended_rows: None,
+            is_staged: false,
+        };
+        upload.blocks.insert(id.index, block);
+        Ok(())
+    }
+
+    /// Records that a registered block is synced on the leader.
+    pub fn mark_block_staged(
+        &mut self,
+        id: BlockId,
+        appended_rows: Option<AppendedRows>,
+        now: Instant,
+    ) -> Result<()> {
+        let upload = self.get_upload(id.upload, Phase::Staging)?;
+        (upload.renewal_time, upload.progress_time) = (now, now);
+        if let Some(block) = upload.blocks.get_mut(&id.index) {
+            (block.appended_rows, block.is_staged) = (appended_rows, true);
+        }
+        Ok(())
+    }
+
+    /// Stops accepting blocks, and returns them in index order. The caller must end the upload.
+    pub fn start_verification(
+        &mut self,
+        id: UploadId,
+        block_count: u32,
+    ) -> Result<(Arc<OpenUpload>, Vec<StagedBlock>)> {
+        let upload = self.get_upload(id, Phase::Staging)?;
+        let is_staged = |index: &u32| upload.blocks.get(index).is_some_and(|block| block.is_staged);
+        let staged_count = (0..block_count).take_while(is_staged).count();
+        if staged_count != block_count as usize || staged_count != upload.blocks.len() {
+            let written_count = upload.blocks.len();
+            self.abandon_upload(id);
+            return Err(Error::invalid_input(format!(
+                "block_count is {block_count}, but upload {id} has {written_count} blocks, of which the first \
+                 {staged_count} are staged"
+            )));
+        }
+        upload.phase = Phase::Verifying;
+        Ok((upload.request.clone(), std::mem::take(&mut upload.blocks).into_values().collect()))
+    }
+
+    /// Fails if the upload was aborted or preempted during its verification.
+    pub fn start_proposal(&mut self, id: UploadId) -> Result<()> {
+        self.get_upload(id, Phase::Verifying)?.phase = Phase::Proposed;
+        Ok(())
+    }
+
+    /// Ends an upload whose commit has been applied, which has closed it in the log.
+    pub fn finish_upload(&mut self, id: UploadId) -> bool {
+        self.release_reservation(id);
+        self.open.remove(&id).is_some()
+    }
+
+    pub fn abandon_upload(&mut self, id: UploadId) {
+        if self.finish_upload(id) {
+            self.abandoned.push(id);
+        }
+    }
+
+    /// Abandons an upload unless its commit has been proposed.
+    pub fn abort_upload(&mut self, id: UploadId) {
+        if self.open.get(&id).is_some_and(|upload| upload.phase != Phase::Proposed) {
+            self.abandon_upload(id);
+        }
+    }
+
+    /// Abandons the uploads that were not renewed within `timeout`, and returns all that await closing.
+    pub fn expire_uploads(&mut self, timeout: Duration, now: Instant) -> Vec<UploadId> {
+        let is_expired = |upload: &Upload| upload.needs_renewal() && now >= upload.renewal_time + timeout;
+        let expired: Vec<_> =
+            self.open.iter().filter(|(_, upload)| is_expired(upload)).map(|(id, _)| *id).collect();
+        for id in expired {
+            self.abandon_upload(id);
+        }
+        self.abandoned.clone()
+    }
+
+    /// Records that the log has closed the first `count` results of [`Self::expire_uploads`].
+    pub fn confirm_closed(&mut self, count: usize) {
+        self.abandoned.drain(..count);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.open.is_empty() && self.abandoned.is_empty()
+    }
+
+    pub fn is_block_reserved(&self, block: BlockId) -> bool {
+        self.holders.contains_key(&block)
+    }
+
+    fn get_upload(&mut self, id: UploadId, phase: Phase) -> Result<&mut Upload> {
+        self.open
+            .get_mut(&id)
+            .filter(|upload| upload.phase == phase)
+            .ok_or_else(|| Refusal::UploadClosed(id).into())
+    }
+
+    fn release_reservation(&mut self, id: UploadId) {
+        for block in self
+            .open
+            .get_mut(&id)
+            .map(|upload| std::mem::take(&mut upload.reserved_blocks))
+            .unwrap_or_default()
+        {
+            self.holders.remove(&block);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use restow_protocol::messages::container::UploadPurpose;
+    use restow_state::container::CommitId;
+    use restow_types::{ContainerId, ContainerKey, ErrorKind, TableId};
+
+    use super::*;
+
+    const KEY: ContainerKey = ContainerKey { table: TableId(0), container: ContainerId(0) };
+
+    fn reserve_blocks(
+        uploads: &mut Uploads,
+        name: &str,
+        author: Author,
+        indexes: &[u32],
+        now: Instant,
+    ) -> Result<UploadId, ErrorKind> {
+        let request = OpenUpload {
+            key: KEY,
+            request_id: rand::random(),
+            commit_id: CommitId::for_reorganization(name),
+            purpose: UploadPurpose::Append { column_count: 1 },
+            description: name.to_owned(),
+        };
+        let blocks = indexes.iter().map(|&index| BlockId { index, ..BlockId::default() }).collect();
+        uploads.open_upload(request, author, blocks, now).map_err(|error| error.kind)
+    }
+
+    #[test]
+    fn refused_reservation_reserves_nothing() {
+        let (mut uploads, now) = (Uploads::new(1), Instant::now());
+        reserve_blocks(&mut uploads, "a", Author::Client, &[2], now).unwrap();
+        assert_eq!(reserve_blocks(&mut uploads, "b", Author::Client, &[1, 2], now), Err(ErrorKind::Conflict));
+        assert_eq!(reserve_blocks(&mut uploads, "a", Author::Client, &[2], now), Err(ErrorKind::Unavailable));
+        reserve_blocks(&mut uploads, "c", Author::Client, &[1], now).unwrap();
+    }
+
+    #[test]
+    fn reservation_lapses_without_renewal_or_without_progress() {
+        let (mut uploads, start) = (Uploads::new(1), Instant::now());
+        let holder = reserve_blocks(&mut uploads, "a", Author::Client, &[1], start).unwrap();
+        let renewal_time = start + RESERVATION_TIMEOUT / 2;
+        uploads.renew_upload(holder, renewal_time).unwrap();
+        reserve_blocks(&mut uploads, "b", Author::Client, &[1], start + RESERVATION_TIMEOUT).unwrap_err();
+        let lapse_time = renewal_time + RESERVATION_TIMEOUT;
+        let successor = reserve_blocks(&mut uploads, "b", Author::Client, &[1], lapse_time).unwrap();
+
+        uploads.abandon_upload(holder);
+        reserve_blocks(&mut uploads, "c", Author::Client, &[1], lapse_time).unwrap_err();
+        uploads.renew_upload(successor, lapse_time + PROGRESS_TIMEOUT).unwrap();
+        reserve_blocks(&mut uploads, "c", Author::Client, &[1], lapse_time + PROGRESS_TIMEOUT).unwrap();
+    }
+
+    #[test]
+    fn merge_yields_to_a_client_until_it_is_proposed() {
+        let (mut uploads, now) = (Uploads::new(1), Instant::now());
+        let [preempted, proposed] = [1, 2].map(|index| {
+            let id = reserve_blocks(&mut uploads, "merge", Author::Merge, &[index], now).unwrap();
+            uploads.start_verification(id, 0).unwrap();
+            id
+        });
+        uploads.start_proposal(proposed).unwrap();
+        reserve_blocks(&mut uploads, "a", Author::Client, &[1], now).unwrap();
+        uploads.start_proposal(preempted).unwrap_err();
+        assert_eq!(reserve_blocks(&mut uploads, "b", Author::Client, &[2], now), Err(ErrorKind::Conflict));
+    }
+
+    #[test]
+    fn block_id_is_bound_to_its_first_contents_and_must_be_staged_to_commit() {
+        let (mut uploads, now) = (Uploads::new(1), Instant::now());
+        let upload = reserve_blocks(&mut uploads, "a", Author::Client, &[], now).unwrap();
+        let block = BlockId { upload, index: 0 };
+        let request = WriteBlock { key: KEY, block, preceding_row_count: 0, covered_blocks: Vec::new() };
+        let fingerprint = BlockFingerprint::default();
+        uploads.register_block(request.clone(), fingerprint).unwrap();
+        uploads.register_block(request.clone(), fingerprint).unwrap();
+        uploads.register_block(request, BlockFingerprint { length: 1, ..fingerprint }).unwrap_err();
+        assert_eq!(uploads.start_verification(upload, 1).err().unwrap().kind, ErrorKind::InvalidInput);
+    }
+
+    #[test]
+    fn only_an_unrenewed_upload_that_is_not_committing_expires() {
+        let (mut uploads, start, timeout) = (Uploads::new(1), Instant::now(), Duration::from_secs(60));
+        let [idle, renewed, committing] = ["a", "b", "c"]
+            .map(|name| reserve_blocks(&mut uploads, name, Author::Client, &[], start).unwrap());
+        uploads.renew_upload(renewed, start + timeout / 2).unwrap();
+        uploads.start_verification(committing, 0).unwrap();
+        assert_eq!(uploads.expire_uploads(timeout, start + timeout), [idle]);
+        assert_eq!(uploads.start_verification(idle, 0).err().unwrap().kind, ErrorKind::Unavailable);
+    }
+}

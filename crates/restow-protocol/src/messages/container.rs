@@ -1,0 +1,252 @@
+//! Requests that write to a container, replicate its blocks and inspect its replicas.
+//!
+//! A commit is [`OpenUpload`], any number of [`WriteBlock`], then [`CommitUpload`], all on the container's
+//! leader. An upload ends with that leader's term; the client then uploads again under the same commit id.
+
+use std::time::Duration;
+
+use restow_state::container::{CommitId, CommitReceipt, CommitRecord, CommitSummary};
+use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, TableVersion, UploadId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Channel, Request};
+
+/// How often a client sends [`RenewUpload`].
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+pub const MAX_UPLOAD_BLOCK_COUNT: u32 = 1 << 17;
+pub const MAX_DESCRIPTION_BYTES: usize = 1024;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenUpload {
+    pub key: ContainerKey,
+    /// Random. A repeated request returns the same upload.
+    pub request_id: u128,
+    pub commit_id: CommitId,
+    pub purpose: UploadPurpose,
+    /// Shown in the history.
+    pub description: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UploadPurpose {
+    Append {
+        /// The size of the client's schema. A leader that knows fewer columns reads the table log.
+        column_count: usize,
+    },
+    Reorganization {
+        /// Identifies what was requested, to tell a retry from a reuse of the commit id.
+        request_digest: u128,
+        base_version: ContainerVersion,
+        /// Reserved all or none. An empty list bypasses reservations.
+        reserved_blocks: Vec<BlockId>,
+    },
+}
+
+/// A commit that a majority of replicas hold and that the table log has published (invariant I1).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedCommit {
+    pub receipt: CommitReceipt,
+    pub table_version: TableVersion,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum OpenUploadResponse {
+    Opened(UploadId),
+    /// The reorganization with this id has already committed.
+    Committed(PublishedCommit),
+    /// Append to the successor.
+    Sealed,
+}
+
+impl Request for OpenUpload {
+    const METHOD: &'static str = "container.open_upload";
+    /// It submits no commit, and an upload whose id was lost expires.
+    const IS_READ_ONLY: bool = true;
+    type Response = OpenUploadResponse;
+}
+
+/// Stages the payload as `block`. Indexes count from 0, and blocks may be sent concurrently.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WriteBlock {
+    pub key: ContainerKey,
+    pub block: BlockId,
+    /// In an append, the number of rows in the blocks with lower indexes.
+    pub preceding_row_count: u64,
+    /// The data blocks that an index block covers, live or of this upload. Empty for a data block.
+    pub covered_blocks: Vec<BlockId>,
+}
+
+impl Request for WriteBlock {
+    const METHOD: &'static str = "container.write_block";
+    const IS_READ_ONLY: bool = false;
+    const CHANNEL: Channel = Channel::Bulk;
+    type Response = ();
+}
+
+/// Verifies and commits an upload, and ends it whatever the outcome.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CommitUpload {
+    pub key: ContainerKey,
+    pub upload: UploadId,
+    pub block_count: u32,
+    pub removed_blocks: Vec<BlockId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CommitUploadResponse {
+    Committed(PublishedCommit),
+    /// Append to the successor.
+    Sealed,
+}
+
+impl Request for CommitUpload {
+    const METHOD: &'static str = "container.commit_upload";
+    const IS_READ_ONLY: bool = false;
+    type Response = CommitUploadResponse;
+}
+
+/// Extends an upload and its reservation.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RenewUpload {
+    pub key: ContainerKey,
+    pub upload: UploadId,
+}
+
+impl Request for RenewUpload {
+    const METHOD: &'static str = "container.renew_upload";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+}
+
+/// Ends an upload and releases its reservation, unless its commit has been submitted.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AbortUpload {
+    pub key: ContainerKey,
+    pub upload: UploadId,
+}
+
+impl Request for AbortUpload {
+    const METHOD: &'static str = "container.abort_upload";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+}
+
+/// Stores and syncs the payload, a staged block, on a follower.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PushBlock {
+    pub key: ContainerKey,
+    pub block: BlockId,
+    pub hash: ContentHash,
+}
+
+impl Request for PushBlock {
+    const METHOD: &'static str = "container.push_block";
+    const IS_READ_ONLY: bool = false;
+    const IS_NODE_ONLY: bool = true;
+    const CHANNEL: Channel = Channel::Bulk;
+    type Response = ();
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FetchBlock {
+    pub key: ContainerKey,
+    pub block: BlockId,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FetchBlockResponse {
+    /// The payload is the block.
+    Found,
+    /// No readable or future version contains the block.
+    Garbage,
+}
+
+impl Request for FetchBlock {
+    const METHOD: &'static str = "container.fetch_block";
+    const IS_READ_ONLY: bool = true;
+    const IS_NODE_ONLY: bool = true;
+    const CHANNEL: Channel = Channel::Bulk;
+    type Response = FetchBlockResponse;
+}
+
+/// Reads one page of the commit ids that a successor inherits. Any replica that has applied the seal answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadAppendRecords {
+    pub key: ContainerKey,
+    pub after: Option<CommitId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AppendRecordPage {
+    pub records: Vec<(CommitId, CommitRecord)>,
+    pub clock_ms: u64,
+    pub is_last_page: bool,
+}
+
+impl Request for ReadAppendRecords {
+    const METHOD: &'static str = "container.read_append_records";
+    const IS_READ_ONLY: bool = true;
+    const IS_NODE_ONLY: bool = true;
+    type Response = AppendRecordPage;
+}
+
+/// Lists the latest commits up to `version`, oldest first. Any replica that has that version answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadHistory {
+    pub key: ContainerKey,
+    pub version: ContainerVersion,
+}
+
+impl Request for ReadHistory {
+    const METHOD: &'static str = "container.read_history";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<CommitSummary>;
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetReplicaStatus {
+    pub key: ContainerKey,
+}
+
+/// What one replica has applied and stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub version: ContainerVersion,
+    pub oldest_readable_version: ContainerVersion,
+    pub live_bytes: u64,
+    /// The removed blocks that a readable version still contains.
+    pub retained_bytes: u64,
+    /// The blocks of open uploads, and garbage that has not been freed yet.
+    pub staged_bytes: u64,
+    /// The live and retained blocks that the file lacks.
+    pub missing_block_count: usize,
+}
+
+impl Request for GetReplicaStatus {
+    const METHOD: &'static str = "container.get_replica_status";
+    const IS_READ_ONLY: bool = true;
+    type Response = ReplicaStatus;
+}
+
+/// Reads and validates every block of a published version on one replica.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct VerifyReplica {
+    pub key: ContainerKey,
+    pub version: ContainerVersion,
+    pub manifest_hash: ContentHash,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReplicaVerification {
+    /// The hash of the whole manifest as this replica holds it, to compare replicas.
+    pub content_hash: ContentHash,
+    pub block_count: usize,
+    pub byte_count: u64,
+    pub problems: Vec<String>,
+}
+
+impl Request for VerifyReplica {
+    const METHOD: &'static str = "container.verify_replica";
+    const IS_READ_ONLY: bool = true;
+    type Response = ReplicaVerification;
+}
