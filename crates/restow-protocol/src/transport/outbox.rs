@@ -86,6 +86,8 @@ impl Outbox {
     pub async fn write_frames(&self, mut stream: OwnedWriteHalf) -> io::Result<()> {
         loop {
             self.has_frames.notified().await;
+            // Tasks that are ready to run queue their frames first, so that they share the system call.
+            tokio::task::yield_now().await;
             let batch = mem::take(&mut *self.batch.lock());
             let segments = batch.segments.iter().map(|segment| &segment[..]).chain([&batch.tail[..]]);
             let mut slices: Vec<_> =
