@@ -4,6 +4,7 @@ pub mod container;
 mod data_directory;
 mod directory;
 mod node;
+mod query;
 mod replicas;
 mod replicated;
 mod server;

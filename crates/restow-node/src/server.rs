@@ -16,6 +16,7 @@ use crate::Node;
 use crate::container::ContainerService;
 use crate::data_directory::DataDirectory;
 use crate::directory::DirectoryService;
+use crate::query::QueryService;
 use crate::replicas::{ReplicaManager, describe_replica};
 use crate::table_log::TableLogService;
 
@@ -78,6 +79,7 @@ async fn start_services(node: Arc<Node>, data_directory: &DataDirectory) -> Resu
     table_logs.register_handlers(&mut router);
     let containers = ContainerService::new(Arc::clone(&node))?;
     containers.register_handlers(&mut router);
+    QueryService::new(Arc::clone(&containers))?.register_handlers(&mut router);
 
     let record_directory = data_directory.replica_record_directory.clone();
     let replicas = ReplicaManager::start(node, table_logs, containers, record_directory)?;

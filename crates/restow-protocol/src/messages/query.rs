@@ -21,6 +21,8 @@ use crate::{Channel, Request};
 
 /// The limit of [`ScanPage::tasks`].
 pub const MAX_SCAN_TASKS: usize = 4096;
+/// The limit of [`ReadBlockRanges::ranges`].
+pub const MAX_READ_RANGES: usize = 1 << 16;
 /// The limit of the total length of [`ReadBlockRanges::ranges`].
 pub const MAX_READ_BYTES: u64 = 64 << 20;
 
