@@ -9,6 +9,8 @@
 mod build;
 mod entries;
 mod key_filter;
+#[cfg(test)]
+mod tests;
 mod validate;
 
 pub use build::build_index_blocks;

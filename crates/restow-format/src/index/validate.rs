@@ -1,12 +1,14 @@
 //! Checks an uploaded index block against the data blocks that it claims to cover (invariant I5).
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::Int64Type;
 use restow_types::{ColumnId, Error, ErrorKind, IndexDefinition, Result, TableSchema};
 
 use super::entries::{DistinctKeys, EntryLayout};
 use super::{CoveredBlock, IndexHeader, SOURCE_BLOCK_COLUMN, normalize_index_definition};
 use crate::{
-    BlockKind, DataBlockMetadata, EncodedBlock, MAX_BLOCK_ROWS, RowDigest, RowHasher, validate_columnar_block,
+    BlockKind, DataBlockMetadata, DecodedZone, EncodedBlock, MAX_BLOCK_ROWS, RowDigest, RowHasher,
+    validate_columnar_block,
 };
 
 /// Checks that the untrusted `block` has exactly the entries of `covered`, and returns its definition.
@@ -30,7 +32,15 @@ pub fn validate_index_block(
     let mut expected_digest = RowDigest::default();
     for (source_index, block) in covered.iter().enumerate() {
         layout.visit_entries(block, source_index, |arrays| {
-            expected_digest += digest_entries(&layout, arrays, hasher)?;
+            let (row_offsets, columns): (Vec<_>, Vec<_>) = layout
+                .columns
+                .iter()
+                .map(|column| column.id)
+                .zip(arrays)
+                .partition(|(id, _)| *id == ColumnId::ROW_ID);
+            let row_offsets =
+                row_offsets.first().map(|(_, array)| &array.as_primitive::<Int64Type>().values()[..]);
+            expected_digest += digest_entries(row_offsets, &columns, hasher)?;
             Ok(())
         })?;
     }
@@ -73,38 +83,25 @@ fn digest_stored_entries(
         )));
     }
     let mut digest = RowDigest::default();
-    validate_columnar_block(
-        block,
-        kind,
-        |_| Ok(()),
-        |zone| {
-            let arrays: Vec<ArrayRef> = (layout.columns.iter())
-                .map(|column| match column.id {
-                    ColumnId::ROW_ID => {
-                        std::sync::Arc::new(arrow::array::Int64Array::new(zone.row_offsets.clone(), None))
-                    }
-                    id => zone.get_column_or_nulls(id, &column.column_type),
-                })
-                .collect();
-            if !DistinctKeys::find(&arrays[0])?
-                .compute_hashes()?
-                .into_iter()
-                .all(|hash| key_filter.may_contain(hash))
-            {
-                return Err(Error::invalid_input(
-                    "the key filter of the index block omits a key of its entries",
-                ));
-            }
-            digest += digest_entries(&layout, arrays, hasher)?;
-            Ok(())
-        },
-    )?;
+    let check_zone = |zone: &DecodedZone| {
+        let keys = zone.get_column_or_nulls(key, &layout.columns[0].column_type);
+        if !DistinctKeys::find(&keys)?.compute_hashes()?.into_iter().all(|hash| key_filter.may_contain(hash))
+        {
+            return Err(Error::invalid_input("the key filter of the index block omits a key of its entries"));
+        }
+        let row_offsets = (kind == BlockKind::CoveringIndex).then_some(&zone.row_offsets[..]);
+        digest += digest_entries(row_offsets, &zone.columns, hasher)?;
+        Ok(())
+    };
+    validate_columnar_block(block, kind, |_| Ok(()), check_zone)?;
     Ok((definition, layout, digest))
 }
 
-/// Hashes the row offset of an entry, if it has one, as an ordinary value.
-fn digest_entries(layout: &EntryLayout, arrays: Vec<ArrayRef>, hasher: &RowHasher) -> Result<RowDigest> {
-    let row_offsets = vec![0; arrays[0].len()];
-    let columns: Vec<_> = layout.columns.iter().map(|column| column.id).zip(arrays).collect();
-    hasher.digest_rows(&row_offsets, 0, &columns)
+/// The entries of a secondary index have no `row_offsets`.
+fn digest_entries(
+    row_offsets: Option<&[i64]>,
+    columns: &[(ColumnId, ArrayRef)],
+    hasher: &RowHasher,
+) -> Result<RowDigest> {
+    hasher.digest_rows(row_offsets.unwrap_or(&vec![0; columns[0].1.len()]), 0, columns)
 }
