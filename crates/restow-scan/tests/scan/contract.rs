@@ -1,0 +1,64 @@
+//! Every access path, page size and stripe gives the model's answer.
+
+use restow_scan::{ScanPlan, ScanStatistics};
+use restow_types::ErrorKind;
+
+use crate::fixture::{Container, RunOptions, RunResult, convert_to_comparable, run_scan};
+use crate::generator::Generator;
+use crate::model::compute_result;
+
+/// Checks `plan` with and without pruning. Returns the result with pruning, or `None` if the plan must fail.
+pub fn check_plan(containers: &[Container], plan: &ScanPlan, options: &RunOptions) -> Option<RunResult> {
+    let expected = compute_result(containers, plan, options.row_count_limit);
+    let [_, result] = [false, true].map(|use_pruning| {
+        let plan = ScanPlan { use_pruning, ..plan.clone() };
+        match (run_scan(containers, &plan, options), &expected) {
+            (Ok(result), Ok(expected))
+                if convert_to_comparable(&plan, &result.rows) == convert_to_comparable(&plan, expected) =>
+            {
+                Some(result)
+            }
+            (Err(error), Err(_)) if error.kind == ErrorKind::InvalidInput => None,
+            (result, _) => panic!(
+                "{plan:?}\n{options:?}\nexpected {:.2000}\nfound {:.2000}",
+                format!("{expected:?}"),
+                format!("{result:?}")
+            ),
+        }
+    });
+    result
+}
+
+/// `RESTOW_SCAN_SEEDS` sets the number of tables, for a longer run.
+#[test]
+fn random_plans_over_random_layouts_match_the_model() {
+    let seed_count = std::env::var("RESTOW_SCAN_SEEDS").map_or(60, |count| count.parse().unwrap());
+    let (mut statistics, mut failure_count, mut nonempty_count) = (ScanStatistics::default(), 0, 0);
+    for seed in 0..seed_count {
+        println!("seed {seed}");
+        let mut generator = Generator::new(seed);
+        let containers = generator.generate_containers();
+        for _ in 0..40 {
+            match check_plan(&containers, &generator.generate_plan(), &generator.generate_run_options()) {
+                Some(result) => {
+                    statistics += result.statistics;
+                    nonempty_count += u64::from(result.statistics.rows_matched > 0);
+                }
+                None => failure_count += 1,
+            }
+        }
+    }
+    println!("{failure_count} failing and {nonempty_count} non-empty plans; {statistics:?}");
+    let ScanStatistics { zones_pruned, blocks_pruned, secondary_indexes_used, covering_indexes_used, .. } =
+        statistics;
+    for count in [
+        failure_count,
+        nonempty_count,
+        zones_pruned,
+        blocks_pruned,
+        secondary_indexes_used,
+        covering_indexes_used,
+    ] {
+        assert!(count >= seed_count, "the generated plans leave a path nearly untested");
+    }
+}

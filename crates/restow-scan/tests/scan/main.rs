@@ -1,0 +1,9 @@
+//! Tests of the scan engine through its public API, over blocks in memory.
+
+mod contract;
+mod edge_values;
+mod fixture;
+mod generator;
+mod invalid_plans;
+mod model;
+mod pruning;
