@@ -3,6 +3,7 @@
 mod cluster;
 mod node;
 mod status;
+mod verify;
 
 use restow_types::Result;
 
@@ -15,6 +16,8 @@ pub enum Command {
     Node(node::Arguments),
     /// Show the health of each node
     Status(status::Arguments),
+    /// Check a table's checksums and indexes on every replica, and replace damaged blocks
+    Verify(verify::Arguments),
 }
 
 impl Command {
@@ -23,6 +26,7 @@ impl Command {
             Self::Cluster(cluster::Command::Up(arguments)) => cluster::run(arguments).await,
             Self::Node(arguments) => node::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
+            Self::Verify(arguments) => verify::run(arguments).await,
         }
     }
 }

@@ -198,6 +198,19 @@ impl ContainerFile {
         Ok(())
     }
 
+    /// Overwrites a damaged block in place with an intact copy, and syncs it. Open handles stay valid.
+    pub fn repair_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
+        self.check_writable()?;
+        // Freeing needs this lock before it releases an extent, so the extent cannot be reused meanwhile.
+        let _journal = self.journal.lock();
+        let extent = self.get_block(id).map(|block| block.extent);
+        let extent = extent
+            .filter(|extent| (extent.length, extent.checksum) == (bytes.len() as u64, xxh3_64(bytes)))
+            .ok_or_else(|| Error::invalid_input(format!("block {id} was not stored with these bytes")))?;
+        self.device.write_bytes(extent.offset, bytes).map_err(convert_io_error)?;
+        self.sync_device()
+    }
+
     /// Makes every block written before this call durable. Concurrent callers share one system call.
     pub fn sync(&self) -> Result<()> {
         let required_change_count = {

@@ -1,4 +1,4 @@
-//! Reports a replica's history and disk use, and verifies its blocks.
+//! Reports a replica's history and disk use, and verifies and repairs its blocks.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -73,20 +73,24 @@ pub(super) async fn handle_verify_replica(
         let (replica, schema, manifest) = (replica.clone(), schema.clone(), manifest.clone());
         service.shared.workers.run_in_background(move || {
             let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
-            let block = &manifest.blocks[index];
-            verify_committed_block(&view, block)
-                .map_err(|error| error.with_context(format_args!("block {}", block.id)))
+            verify_committed_block(&view, &manifest.blocks[index])
         })
     };
     let indexes = futures::stream::iter(0..manifest.blocks.len());
-    let mut results = indexes.map(verify_block).buffered(MAX_CONCURRENT_BLOCK_VERIFICATIONS);
+    let mut results = indexes.map(verify_block).buffered(MAX_CONCURRENT_BLOCK_VERIFICATIONS).enumerate();
     while verification.problems.len() < MAX_REPORTED_PROBLEMS
-        && let Some(result) = results.next().await
+        && let Some((index, result)) = results.next().await
     {
         match result {
             Ok(()) => {}
             Err(error) if error.kind == ErrorKind::VersionExpired => return Err(error),
-            Err(error) => verification.problems.push(error.message),
+            Err(error) => {
+                verification.problems.push(match replica.repair_block(&manifest.blocks[index]).await {
+                    Ok(true) => format!("{error}; it has now been replaced with a copy from another replica"),
+                    Ok(false) => error.message,
+                    Err(cause) => format!("{error}; it could not be replaced: {cause}"),
+                })
+            }
         }
     }
     Ok(verification)

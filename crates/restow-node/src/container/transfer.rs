@@ -126,21 +126,47 @@ impl ContainerReplica {
         if !self.storage.is_block_missing(id) {
             return Ok(());
         }
+        let Some(bytes) = self.download_block(id, hash, source).await? else {
+            self.storage.missing_blocks.known_garbage.lock().insert(id);
+            return Ok(());
+        };
+        let storage = self.storage.clone();
+        run_blocking(move || storage.store_block(id, &bytes)).await
+    }
+
+    /// Replaces the block with a peer's copy if its stored bytes are damaged, and returns whether it did.
+    pub async fn repair_block(&self, block: &BlockDescriptor) -> Result<bool> {
+        let (id, stored) = (block.id, self.open_stored_block(block.id)?);
+        if run_blocking(move || stored.read_all()).await.is_ok() {
+            return Ok(false);
+        }
+        let Some(bytes) = self.download_block(id, block.fingerprint.hash, None).await? else {
+            return Ok(false);
+        };
+        let storage = self.storage.clone();
+        run_blocking(move || storage.file.repair_block(id, &bytes)).await?;
+        Ok(true)
+    }
+
+    /// Asks `source` first, then the other peers. Returns `None` if the block is garbage.
+    async fn download_block(
+        &self,
+        id: BlockId,
+        hash: ContentHash,
+        source: Option<NodeId>,
+    ) -> Result<Option<Bytes>> {
         let pool = &self.shared.node.pool;
         let other_peers = self.list_peers().into_iter().filter(|peer| Some(*peer) != source);
         let mut peers: Vec<_> = source.into_iter().chain(other_peers).collect();
         peers.sort_by_cached_key(|peer| pool.is_suspected(*peer));
+        let request = FetchBlock { key: self.key, block: id };
         let mut result = Err(Error::unavailable("the container has no other replica"));
         for peer in peers {
-            result = match pool
-                .call_with_payload(peer, &FetchBlock { key: self.key, block: id }, Bytes::new())
-                .await
-            {
-                Ok((FetchBlockResponse::Found, bytes)) => self.store_copied_block(id, hash, bytes).await,
-                Ok((FetchBlockResponse::Garbage, _)) => {
-                    self.storage.missing_blocks.known_garbage.lock().insert(id);
-                    Ok(())
+            result = match pool.call_with_payload(peer, &request, Bytes::new()).await {
+                Ok((FetchBlockResponse::Found, bytes)) => {
+                    run_blocking(move || check_hash(id, hash, &bytes).map(|()| Some(bytes))).await
                 }
+                Ok((FetchBlockResponse::Garbage, _)) => Ok(None),
                 Err(error) => Err(error.into()),
             };
             if result.is_ok() {
@@ -150,21 +176,17 @@ impl ContainerReplica {
         result
     }
 
-    async fn store_copied_block(&self, id: BlockId, hash: ContentHash, bytes: Bytes) -> Result<()> {
-        let storage = self.storage.clone();
-        run_blocking(move || {
-            if ContentHash::compute(&bytes) != hash {
-                return Err(Error::corruption(format!("the copy of block {id} does not have hash {hash}")));
-            }
-            storage.store_block(id, &bytes)
-        })
-        .await
-    }
-
     fn list_peers(&self) -> Vec<NodeId> {
         let nodes = self.group.get_status().membership.get_nodes();
         nodes.into_iter().filter(|node| *node != self.shared.node.id).collect()
     }
+}
+
+fn check_hash(id: BlockId, hash: ContentHash, bytes: &[u8]) -> Result<()> {
+    if ContentHash::compute(bytes) != hash {
+        return Err(Error::corruption(format!("the copy of block {id} does not have hash {hash}")));
+    }
+    Ok(())
 }
 
 pub(super) async fn handle_push_block(
@@ -173,8 +195,10 @@ pub(super) async fn handle_push_block(
     bytes: Bytes,
 ) -> Result<((), Bytes)> {
     let replica = service.get_replica(request.key)?;
-    replica.store_copied_block(request.block, request.hash, bytes).await?;
-    if replica.storage.missing_blocks.queue.lock().contains_key(&request.block) {
+    let (id, storage) = (request.block, replica.storage.clone());
+    run_blocking(move || check_hash(id, request.hash, &bytes).and_then(|()| storage.store_block(id, &bytes)))
+        .await?;
+    if replica.storage.missing_blocks.queue.lock().contains_key(&id) {
         replica.group.notify_payload_arrived();
     }
     Ok(((), Bytes::new()))
