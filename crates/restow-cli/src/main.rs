@@ -1,9 +1,9 @@
 //! The `restow` command.
 
 mod commands;
+mod input;
 mod options;
 mod output;
-#[allow(dead_code)]
 mod report;
 
 use std::process::ExitCode;

@@ -1,4 +1,8 @@
 //! Tests on clusters of real processes. They share one binary, because each binary links DataFusion.
 
-#[allow(dead_code)]
+mod append_command;
+mod catalog;
+mod cluster_command;
+mod failover;
 mod support;
+mod values;

@@ -1,0 +1,148 @@
+//! `restow inspect`: the containers, blocks and indexes of a table, or of a container file without a cluster.
+
+mod layout;
+
+use std::path::Path;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use restow_client::{Client, ContainerEntry, TableSnapshot};
+use restow_format::ContainerFile;
+use restow_node::container::read_container_state;
+use restow_types::{ContainerId, ContainerVersion, Error, Result};
+use serde::Serialize;
+use serde_json::json;
+
+use crate::options::ClientOptions;
+use crate::output::{print_json, print_line, print_table};
+use layout::Layout;
+
+const CONCURRENT_CONTAINER_COUNT: usize = 16;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A table, or the path of a container file if it contains "/" or ends in ".restow"
+    #[arg(value_name = "TABLE|FILE")]
+    target: String,
+    /// List every block. JSON output always does
+    #[arg(long)]
+    blocks: bool,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Serialize)]
+struct ContainerSummary {
+    id: ContainerId,
+    version: ContainerVersion,
+    row_count: u64,
+    is_sealed: bool,
+    replicas: Vec<String>,
+    #[serde(flatten)]
+    layout: Layout,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let path = Path::new(&arguments.target);
+    if path.is_file() && (arguments.target.contains('/') || arguments.target.ends_with(".restow")) {
+        return inspect_file(path, &arguments);
+    }
+    let client = arguments.client.connect().await?;
+    client.run_until_deadline(inspect_table(&client, &arguments)).await
+}
+
+async fn inspect_table(client: &Client, arguments: &Arguments) -> Result<()> {
+    let mut snapshot = client.get_table_snapshot(&arguments.target).await?;
+    if snapshot.containers.iter().any(|entry| entry.replicas.is_empty()) {
+        snapshot = client.wait_for_placement(snapshot.id).await?;
+    }
+    let containers =
+        stream::iter(&snapshot.containers).map(|entry| describe_container(client, &snapshot, entry));
+    let containers: Vec<_> = containers.buffered(CONCURRENT_CONTAINER_COUNT).try_collect().await?;
+    let (version, row_count, columns) =
+        (snapshot.version, snapshot.get_row_count(), &snapshot.schema.columns);
+    if arguments.json {
+        let columns = columns
+            .iter()
+            .map(|column| json!({ "name": column.name, "type": column.column_type.to_string() }));
+        return print_json(&json!({
+            "id": snapshot.id,
+            "version": version,
+            "row_count": row_count,
+            "options": snapshot.options,
+            "columns": columns.collect::<Vec<_>>(),
+            "containers": containers,
+        }));
+    }
+    print_line(format_args!("table {}: version {version}, {row_count} rows\n", arguments.target))?;
+    print_table(
+        ["COLUMN", "TYPE"],
+        columns.iter().map(|column| [column.name.clone(), column.column_type.to_string()]),
+    )?;
+    print_line("")?;
+    print_containers(&containers, arguments.blocks)
+}
+
+async fn describe_container(
+    client: &Client,
+    snapshot: &TableSnapshot,
+    entry: &ContainerEntry,
+) -> Result<ContainerSummary> {
+    let (id, publication) = (entry.definition.id, &entry.publication);
+    let manifest = client.get_manifest(snapshot, id, publication.version).await?;
+    Ok(ContainerSummary {
+        id,
+        version: publication.version,
+        row_count: publication.statistics.row_count,
+        is_sealed: publication.is_sealed,
+        replicas: entry.replicas.iter().map(|node| client.get_pool().get_node_name(*node)).collect(),
+        layout: Layout::new(&manifest, Some(&snapshot.schema)),
+    })
+}
+
+/// Describes the file's last checkpoint, which can be behind the node's Raft log.
+fn inspect_file(path: &Path, arguments: &Arguments) -> Result<()> {
+    let state = read_container_state(&ContainerFile::open_read_only(path)?)?.ok_or_else(|| {
+        Error::invalid_input(format!(
+            "{} has no checkpoint yet; its commits, if any, are in its node's Raft log",
+            path.display()
+        ))
+    })?;
+    let (version, row_count) = (state.get_version(), state.get_row_count());
+    let containers = [ContainerSummary {
+        id: state.get_definition().id,
+        version,
+        row_count,
+        is_sealed: state.is_sealed(),
+        replicas: Vec::new(),
+        layout: Layout::new(&state.get_manifest(version)?, None),
+    }];
+    if arguments.json {
+        return print_json(&json!({ "version": version, "row_count": row_count, "containers": containers }));
+    }
+    print_containers(&containers, true)
+}
+
+fn print_containers(containers: &[ContainerSummary], lists_blocks: bool) -> Result<()> {
+    let rows = containers.iter().map(|container| {
+        [
+            container.id.to_string(),
+            container.version.to_string(),
+            if container.is_sealed { "sealed" } else { "open" }.to_owned(),
+            container.row_count.to_string(),
+            container.layout.data_block_count.to_string(),
+            container.layout.byte_count.to_string(),
+            container.replicas.join(","),
+            container.layout.format_indexes(),
+        ]
+    });
+    print_table(["CONTAINER", "VERSION", "STATE", "ROWS", "BLOCKS", "BYTES", "REPLICAS", "INDEXES"], rows)?;
+    for container in containers.iter().filter(|container| lists_blocks && !container.layout.blocks.is_empty())
+    {
+        print_line(format_args!("\ncontainer {}", container.id))?;
+        container.layout.print_blocks()?;
+    }
+    Ok(())
+}

@@ -1,0 +1,93 @@
+//! Tables are created, changed and dropped.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use restow_client::{ErrorKind, SchemaChange, TableOptions};
+use restow_testkit::ClusterOptions;
+use restow_types::{ColumnId, ColumnType, TableVersion};
+
+use crate::support::{start_cluster, start_cluster_with, wait_until};
+use crate::values::{TABLE, append_batches, append_values, assert_values, create_table, get_schema};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_of_many_concurrent_creations_succeeds() {
+    let cluster = start_cluster().await;
+    let options = TableOptions { write_streams: 4, ..TableOptions::default() };
+    let results = join_all(
+        (0..8).map(async |_| cluster.create_client().create_table("Trips", get_schema(), options).await),
+    )
+    .await;
+    let (created, refused): (Vec<_>, Vec<_>) = results.into_iter().partition(Result::is_ok);
+    assert_eq!(created.len(), 1, "{refused:?}");
+    assert!(refused.into_iter().all(|result| result.unwrap_err().message.contains("already exists")));
+
+    let client = cluster.create_client();
+    assert_eq!(client.list_tables().await.unwrap(), ["Trips"]);
+    let snapshot = client.get_table_snapshot("TRIPS").await.unwrap();
+    assert_eq!(snapshot.containers.iter().map(|entry| entry.replicas.len()).collect::<Vec<_>>(), [3; 4]);
+    for name in ["", "line\nbreak", &"x".repeat(5 << 20)] {
+        assert_eq!(
+            client.create_table(name, get_schema(), options).await.unwrap_err().kind,
+            ErrorKind::InvalidInput
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cached_table_follows_other_clients_changes_and_keeps_its_old_versions() {
+    let cluster = start_cluster().await;
+    let (writer, reader) = (cluster.create_client(), cluster.create_client());
+    create_table(&writer, 20).await;
+    let old_version = append_values(&writer, 0..10).await.unwrap().version;
+    assert_eq!(reader.get_table_snapshot(TABLE).await.unwrap().get_row_count(), 10);
+
+    append_batches(&writer, 10..50).await;
+    let add_note = SchemaChange::AddColumn { name: "note".into(), column_type: ColumnType::String };
+    writer.alter_table(TABLE, add_note.clone()).await.unwrap();
+    assert_eq!(writer.alter_table(TABLE, add_note).await.unwrap_err().kind, ErrorKind::InvalidInput);
+    writer
+        .alter_table(TABLE, SchemaChange::RenameColumn { column: ColumnId(1), name: "amount".into() })
+        .await
+        .unwrap();
+
+    let snapshot = reader.get_table_snapshot(TABLE).await.unwrap();
+    assert_eq!(snapshot, cluster.create_client().get_table_snapshot(TABLE).await.unwrap());
+    assert_eq!(snapshot.get_row_count(), 50);
+    assert_eq!(
+        snapshot.schema.columns.iter().map(|column| &column.name).collect::<Vec<_>>(),
+        ["amount", "note"]
+    );
+
+    let (_, cut) = reader.get_table_cut(TABLE, old_version).await.unwrap();
+    assert_eq!(*cut.schema, get_schema());
+    assert_eq!(cut.containers.iter().map(|position| position.row_count).sum::<u64>(), 10);
+    let error = reader.get_table_cut(TABLE, TableVersion(snapshot.version.0 + 1)).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::InvalidInput);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dropped_table_frees_its_name_and_its_files_even_on_a_node_that_was_down() {
+    let options =
+        ClusterOptions { version_retention: Some(Duration::from_millis(200)), ..ClusterOptions::default() };
+    let mut cluster = start_cluster_with(options).await;
+    let (client, stale_client) = (cluster.create_client(), cluster.create_client());
+    let dropped_table = create_table(&client, 20).await;
+    append_batches(&stale_client, 100..130).await;
+
+    cluster.kill_node(2);
+    client.drop_table(TABLE).await.unwrap();
+    assert_eq!(client.list_tables().await.unwrap(), [""; 0]);
+    assert_eq!(client.drop_table(TABLE).await.unwrap_err().kind, ErrorKind::InvalidInput);
+    cluster.restart_stopped_nodes().await.unwrap();
+    let is_empty = |index, name| {
+        std::fs::read_dir(cluster.get_data_directory(index).join(name)).unwrap().next().is_none()
+    };
+    let are_files_deleted =
+        async || (0..3).all(|index| is_empty(index, "containers") && is_empty(index, "replicas"));
+    wait_until("the table's files are deleted", are_files_deleted).await;
+
+    assert_ne!(create_table(&client, 20).await, dropped_table);
+    append_batches(&stale_client, 0..10).await;
+    assert_values(&cluster, 0..10).await;
+}
