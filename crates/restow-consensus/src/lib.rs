@@ -3,10 +3,16 @@
 //! A node starts one [`Consensus`], opens each of its replicas with a [`StateMachine`], and uses the returned
 //! [`Group`] to propose commands and to order reads. Commands and snapshots are opaque bytes.
 
+mod effects;
 mod error;
+mod message;
+mod multi_raft;
+mod replica;
 mod runtime;
+mod settings;
 mod state_machine;
 mod status;
+mod storage;
 
 pub use error::ConsensusError;
 pub use runtime::{CheckpointStore, Consensus, ConsensusConfig, Group, GroupOptions, MessageSender};

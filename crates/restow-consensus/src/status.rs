@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use restow_types::NodeId;
+use restow_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::LogPosition;
@@ -35,6 +35,27 @@ impl Membership {
     pub fn is_joint(&self) -> bool {
         !self.outgoing_voters.is_empty()
     }
+
+    /// Returns the sets of which a decision needs a majority.
+    pub(crate) fn get_voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+        [&self.voters, &self.outgoing_voters].into_iter().filter(|voters| !voters.is_empty())
+    }
+
+    /// Returns whether the nodes that satisfy `predicate` can decide.
+    pub(crate) fn is_quorum(&self, predicate: impl Fn(NodeId) -> bool) -> bool {
+        self.get_voter_sets()
+            .all(|voters| voters.iter().filter(|&&voter| predicate(voter)).count() > voters.len() / 2)
+    }
+
+    pub(crate) fn validate(&self) -> Result<()> {
+        if self.voters.is_empty() || !self.voters.is_disjoint(&self.learners) {
+            return Err(Error::invalid_input(format!(
+                "voters {:?} must not be empty and must not overlap learners {:?}",
+                self.voters, self.learners
+            )));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,22 +71,31 @@ pub enum Role {
 pub enum MuteReason {
     /// Too few peers have answered to prove which commits the group has acknowledged.
     AwaitingPeers { missing: Vec<NodeId> },
+    /// A majority has lost synced writes, so acknowledged commits may be gone.
+    MajorityDamaged { damaged: Vec<NodeId> },
     /// The log ends before `floor`, the best position among the peers.
     CatchingUp { floor: LogPosition },
+}
+
+fn join_nodes(nodes: &[NodeId]) -> String {
+    nodes.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ")
 }
 
 impl fmt::Display for MuteReason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::AwaitingPeers { missing } => {
-                let missing: Vec<String> = missing.iter().map(NodeId::to_string).collect();
-                write!(
-                    formatter,
-                    "the replica restarted and cannot prove that it holds every acknowledged commit until \
-                     more peers answer; no answer from nodes [{}]",
-                    missing.join(", ")
-                )
-            }
+            Self::AwaitingPeers { missing } => write!(
+                formatter,
+                "the replica restarted and cannot prove that it holds every acknowledged commit until more \
+                 peers answer; no answer from nodes [{}]",
+                join_nodes(missing)
+            ),
+            Self::MajorityDamaged { damaged } => write!(
+                formatter,
+                "nodes [{}] lost synced log records, so acknowledged commits may be missing; restore their \
+                 disks or force recovery",
+                join_nodes(damaged)
+            ),
             Self::CatchingUp { floor } => write!(formatter, "the replica is copying the log up to {floor}"),
         }
     }

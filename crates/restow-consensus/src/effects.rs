@@ -1,0 +1,54 @@
+//! The requests that the core accepts, and the I/O that it asks for.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use restow_types::{GroupId, NodeId};
+
+use crate::message::Message;
+use crate::storage::WriteBatch;
+use crate::{Checkpoint, ConsensusError, GroupStatus, LogPosition};
+
+/// Chosen by the embedder. Each request gets exactly one reply.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug)]
+pub enum Request {
+    Propose { command: Bytes, required_term: Option<u64> },
+    ReadBarrier,
+    StoreCheckpoint,
+    TransferLeadership(NodeId),
+    ChangeMembership { voters: BTreeSet<NodeId>, learners: BTreeSet<NodeId> },
+}
+
+#[derive(Debug)]
+pub struct Reply<O> {
+    /// The applied position when the request completed.
+    pub position: LogPosition,
+    /// Set for a proposal.
+    pub output: Option<O>,
+}
+
+pub type Outcome<O> = Result<Reply<O>, ConsensusError>;
+
+pub struct Effects<O> {
+    /// Safe to send at once: a message that depends on a write is withheld until that write is durable.
+    pub messages: Vec<(NodeId, Message)>,
+    pub write_batch: Option<WriteBatch>,
+    /// Checkpoints of the groups that keep them outside the log store.
+    pub checkpoints: Vec<(GroupId, Checkpoint)>,
+    pub statuses: Vec<(GroupId, GroupStatus)>,
+    pub outcomes: Vec<(RequestId, Outcome<O>)>,
+}
+
+impl<O> Default for Effects<O> {
+    fn default() -> Self {
+        Self {
+            messages: Vec::new(),
+            write_batch: None,
+            checkpoints: Vec::new(),
+            statuses: Vec::new(),
+            outcomes: Vec::new(),
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! The recovery gate (I11). Any restart may have been from an old copy of the disk, so a replica starts muted.
+//!
+//! It probes its peers with a fresh nonce until the replies intersect every quorum that it may have been part
+//! of. It then adopts their highest term with its vote spent, and their best log position as a floor. From then
+//! on it accepts entries, and it votes once its durable log has reached the floor.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use raft::eraftpb::EntryType;
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use restow_types::{NodeId, deserialize};
+
+use super::copy::CopyProgress;
+use super::{Replica, to_raft_id};
+use crate::message::{Body, ReplicaReport};
+use crate::settings::{QUORUM_TIMEOUT_TICKS, RETRY_TICKS};
+use crate::{LogPosition, Membership, MuteReason, StateMachine};
+
+pub struct Gate {
+    nonce: u64,
+    reports: BTreeMap<NodeId, ReplicaReport>,
+    /// Whether `reports` is incomplete.
+    is_probing: bool,
+    /// Set by the first complete round of probes.
+    pub floor: Option<LogPosition>,
+    pub copy: CopyProgress,
+    is_damaged: bool,
+    /// The ticks since the gate's creation or its last progress.
+    pub stalled_ticks: u32,
+}
+
+impl Gate {
+    pub fn new(is_damaged: bool, random: &mut ChaCha8Rng) -> Self {
+        Self {
+            nonce: random.random(),
+            reports: BTreeMap::new(),
+            is_probing: true,
+            floor: None,
+            copy: CopyProgress::default(),
+            is_damaged,
+            stalled_ticks: 0,
+        }
+    }
+}
+
+/// The reports of one round of probes, including that of the probing replica.
+pub struct Evidence {
+    prober: NodeId,
+    pub reports: BTreeMap<NodeId, ReplicaReport>,
+}
+
+impl Evidence {
+    pub fn get_best_position(&self) -> LogPosition {
+        self.reports.values().map(|report| report.last).max().unwrap_or_default()
+    }
+
+    pub fn get_highest_term(&self) -> u64 {
+        self.reports.values().map(|report| report.term).max().unwrap_or_default()
+    }
+
+    /// Returns the latest applied membership and those that may have committed since.
+    ///
+    /// The reports intersect a quorum of each, so the best log holds the next one if it committed.
+    pub fn get_memberships(&self) -> Vec<&Membership> {
+        let latest = self.reports.values().max_by_key(|report| report.applied_index);
+        let best = self.reports.values().max_by_key(|report| report.last);
+        let (Some(latest), Some(best)) = (latest, best) else { return Vec::new() };
+        let pending = best.pending_memberships.iter().filter(|(index, _)| *index > latest.applied_index);
+        pending.map(|(_, membership)| membership).chain([&latest.membership]).collect()
+    }
+
+    pub fn get_voter_sets(&self) -> Vec<&BTreeSet<NodeId>> {
+        self.get_memberships().into_iter().flat_map(Membership::get_voter_sets).collect()
+    }
+
+    /// Returns the voters that have not answered.
+    fn get_missing_voters(&self) -> BTreeSet<NodeId> {
+        let voters = self.get_voter_sets().into_iter().flatten();
+        voters.filter(|voter| !self.reports.contains_key(voter)).copied().collect()
+    }
+
+    /// Returns the voters that are known to have lost writes, if they form a majority.
+    fn find_damaged_majority(&self) -> Option<Vec<NodeId>> {
+        self.get_voter_sets().into_iter().find_map(|voters| {
+            let is_damaged = |voter: &NodeId| self.reports.get(voter).is_some_and(|report| report.is_damaged);
+            let damaged: Vec<NodeId> = voters.iter().copied().filter(is_damaged).collect();
+            (damaged.len() > voters.len() / 2).then_some(damaged)
+        })
+    }
+
+    /// Returns whether every quorum has a member that answered from a disk with no sign of loss.
+    ///
+    /// When all voters have answered, no more can be learned: this is how a group of empty replicas starts.
+    fn is_sufficient(&self) -> bool {
+        let is_suspect = |voter: &&NodeId| {
+            **voter == self.prober
+                || self.reports.get(voter).is_none_or(|report| report.is_empty || report.is_damaged)
+        };
+        self.find_damaged_majority().is_none()
+            && self.get_voter_sets().into_iter().all(|voters| {
+                voters.iter().all(|voter| self.reports.contains_key(voter))
+                    || voters.iter().filter(is_suspect).count() <= voters.len() / 2
+            })
+    }
+}
+
+impl<M: StateMachine> Replica<M> {
+    /// Returns whether the replica does not know its term yet.
+    pub(super) fn is_awaiting_peers(&self) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.floor.is_none())
+    }
+
+    pub(super) fn is_damaged(&self) -> bool {
+        self.gate.as_ref().is_some_and(|gate| gate.is_damaged)
+    }
+
+    pub(super) fn get_mute_reason(&self) -> Option<MuteReason> {
+        if let Some(floor) = self.gate.as_ref()?.floor {
+            return Some(MuteReason::CatchingUp { floor });
+        }
+        let evidence = self.get_evidence()?;
+        Some(match evidence.find_damaged_majority() {
+            Some(damaged) => MuteReason::MajorityDamaged { damaged },
+            None => {
+                MuteReason::AwaitingPeers { missing: evidence.get_missing_voters().into_iter().collect() }
+            }
+        })
+    }
+
+    fn create_report(&self) -> ReplicaReport {
+        let log = &self.raft.raft_log;
+        let pending_memberships = self
+            .get_entries(log.applied + 1, log.last_index(), None)
+            .iter()
+            .filter(|entry| entry.get_entry_type() != EntryType::EntryNormal)
+            .filter_map(|entry| Some((entry.index, deserialize(&entry.data).ok()?)))
+            .collect();
+        ReplicaReport {
+            term: self.raft.term,
+            last: self.get_last_position(),
+            applied_index: log.applied,
+            membership: self.membership.clone(),
+            pending_memberships,
+            is_empty: self.gate.is_some() && log.last_index() == 0,
+            is_damaged: self.is_damaged(),
+        }
+    }
+
+    pub(super) fn get_evidence(&self) -> Option<Evidence> {
+        let mut reports = self.gate.as_ref()?.reports.clone();
+        reports.insert(self.node_id, self.create_report());
+        Some(Evidence { prober: self.node_id, reports })
+    }
+
+    pub(super) fn send_recovery_probes(&mut self) {
+        let Some(nonce) = self.gate.as_ref().filter(|gate| gate.is_probing).map(|gate| gate.nonce) else {
+            return;
+        };
+        let Some(evidence) = self.get_evidence() else { return };
+        let mut targets = evidence.get_missing_voters();
+        targets.extend(self.peer_hints.iter().filter(|hint| !evidence.reports.contains_key(hint)));
+        for target in targets {
+            self.send_request(target, Body::RecoveryProbe { nonce });
+        }
+    }
+
+    pub(super) fn answer_recovery_probe(&mut self, from: NodeId, nonce: u64) {
+        if std::mem::replace(&mut self.peers.entry(from).or_default().probe_nonce, nonce) != nonce {
+            self.change_session();
+            if self.get_leader() == Some(from) {
+                self.become_follower(self.raft.term);
+                self.schedule_early_election();
+            }
+            // The peer has just opened its replica, so it dropped the earlier probes of this one.
+            if let Some(gate) =
+                self.gate.as_ref().filter(|gate| gate.is_probing && !gate.reports.contains_key(&from))
+            {
+                self.send_request(from, Body::RecoveryProbe { nonce: gate.nonce });
+            }
+        }
+        self.record_activity();
+        let report = Box::new(self.create_report());
+        self.send_request(from, Body::RecoveryProbeResponse { nonce, report });
+    }
+
+    pub(super) fn receive_report(&mut self, from: NodeId, nonce: u64, report: ReplicaReport) {
+        let Some(gate) = self.gate.as_mut().filter(|gate| gate.is_probing && gate.nonce == nonce) else {
+            return;
+        };
+        if report.term <= u64::MAX / 2 {
+            gate.reports.insert(from, report);
+            self.advance_gate();
+        }
+    }
+
+    pub(super) fn advance_gate(&mut self) {
+        if let Some(evidence) = self.get_evidence().filter(Evidence::is_sufficient) {
+            self.adopt_floor(evidence.get_highest_term(), evidence.get_best_position());
+        }
+    }
+
+    pub(super) fn adopt_floor(&mut self, term: u64, floor: LogPosition) {
+        let Some(gate) = &mut self.gate else { return };
+        gate.is_probing = false;
+        gate.floor = Some(floor);
+        gate.stalled_ticks = 0;
+        self.observe_term(term);
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = to_raft_id(self.node_id);
+        }
+        // A leader answers with a heartbeat, and the first voter of a group without one starts an election.
+        for peer in self.get_other_members() {
+            self.send_request(peer, Body::Wake);
+        }
+    }
+
+    pub(super) fn open_gate_if_caught_up(&mut self) {
+        let Some(floor) = self.gate.as_ref().and_then(|gate| gate.floor) else { return };
+        if self.get_position(self.raft.raft_log.persisted) < floor {
+            return;
+        }
+        self.gate = None;
+        if self.get_leader().is_none() {
+            self.schedule_early_election();
+            self.campaign_if_first_candidate();
+        }
+    }
+
+    pub(super) fn tick_gate(&mut self) {
+        let has_leader = self.get_leader().is_some();
+        let Some(gate) = &mut self.gate else { return };
+        gate.stalled_ticks = gate.stalled_ticks.saturating_add(1);
+        let stalled_ticks = gate.stalled_ticks;
+        // Reports go stale: a peer may recover, or crash before it syncs the entry at the floor.
+        if !has_leader && stalled_ticks.is_multiple_of(2 * QUORUM_TIMEOUT_TICKS) {
+            if !gate.is_probing {
+                gate.nonce = self.random.random();
+                gate.reports.clear();
+            }
+            gate.is_probing = true;
+            let nonce = gate.nonce;
+            for peer in gate.reports.keys().copied().collect::<Vec<_>>() {
+                self.send_request(peer, Body::RecoveryProbe { nonce });
+            }
+        }
+        if stalled_ticks < RETRY_TICKS || stalled_ticks.is_multiple_of(RETRY_TICKS) {
+            self.send_recovery_probes();
+            self.request_copy_from_any_peer();
+        }
+    }
+}

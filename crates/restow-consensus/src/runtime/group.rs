@@ -1,0 +1,110 @@
+//! The async handle of one replica.
+
+use std::collections::BTreeSet;
+use std::marker::PhantomData;
+use std::sync::mpsc::Sender;
+
+use bytes::Bytes;
+use restow_types::{NodeId, Result};
+use tokio::sync::{oneshot, watch};
+
+use super::create_shutdown_error;
+use super::driver::{Input, ReplicaKey};
+use super::erased::AnyOutput;
+use crate::effects::{Outcome, Request};
+use crate::{ConsensusError, GroupStatus, LogPosition};
+
+/// One replica, whose state machine returns `O`. Dropping the handle does not close the replica.
+///
+/// Every request wakes an idle group and ends by itself within a few seconds.
+pub struct Group<O> {
+    key: ReplicaKey,
+    inputs: Sender<Input>,
+    status: watch::Receiver<GroupStatus>,
+    output: PhantomData<fn() -> O>,
+}
+
+impl<O> Clone for Group<O> {
+    fn clone(&self) -> Self {
+        Self { key: self.key, inputs: self.inputs.clone(), status: self.status.clone(), output: PhantomData }
+    }
+}
+
+impl<O: Send + 'static> Group<O> {
+    pub(super) fn new(key: ReplicaKey, inputs: Sender<Input>, status: watch::Receiver<GroupStatus>) -> Self {
+        Self { key, inputs, status, output: PhantomData }
+    }
+
+    async fn submit_request(&self, request: Request) -> Outcome<AnyOutput> {
+        let (reply, outcome) = oneshot::channel();
+        let input = Input::Request { key: self.key, request, reply };
+        self.inputs.send(input).map_err(|_| ConsensusError::NotSubmitted(create_shutdown_error()))?;
+        outcome.await.map_err(|_| ConsensusError::OutcomeUnknown(create_shutdown_error().message))?
+    }
+
+    async fn submit_proposal(&self, command: Bytes, required_term: Option<u64>) -> Result<O, ConsensusError> {
+        let reply = self.submit_request(Request::Propose { command, required_term }).await?;
+        let output = reply.output.and_then(|output| output.downcast().ok());
+        Ok(*output.expect("the key names a replica whose state machine returns an O for each command"))
+    }
+
+    /// Replicates `command`, which must not be empty, and returns the output of applying it on this replica.
+    pub async fn propose(&self, command: impl Into<Bytes>) -> Result<O, ConsensusError> {
+        self.submit_proposal(command.into(), None).await
+    }
+
+    /// Like `propose`, but fails with `NotLeader` unless the entry gets the term `term`.
+    pub async fn propose_in_term(&self, term: u64, command: impl Into<Bytes>) -> Result<O, ConsensusError> {
+        self.submit_proposal(command.into(), Some(term)).await
+    }
+
+    /// Waits until the local state machine has applied every command that committed before this call.
+    ///
+    /// It works on any replica; a follower asks the leader. Returns the applied position.
+    pub async fn wait_for_read_barrier(&self) -> Result<LogPosition, ConsensusError> {
+        Ok(self.submit_request(Request::ReadBarrier).await?.position)
+    }
+
+    /// Makes an idle replica contact its leader and catch up, or start an election if the leader is gone.
+    pub fn wake(&self) {
+        let _ = self.inputs.send(Input::Wake(self.key.group_id));
+    }
+
+    /// Repeats the pending `has_entry_payload` or `has_snapshot_payload` question.
+    pub fn notify_payload_arrived(&self) {
+        let _ = self.inputs.send(Input::PayloadArrived(self.key.group_id));
+    }
+
+    /// Stores a checkpoint of the applied state now, and waits until it is durable.
+    pub async fn store_checkpoint(&self) -> Result<()> {
+        self.submit_request(Request::StoreCheckpoint).await?;
+        Ok(())
+    }
+
+    pub fn get_status(&self) -> GroupStatus {
+        self.status.borrow().clone()
+    }
+
+    /// Returns a channel of status changes. It closes when the replica is removed.
+    pub fn subscribe_to_status(&self) -> watch::Receiver<GroupStatus> {
+        self.status.clone()
+    }
+
+    /// Hands the leadership to the voter `target`, and waits until this replica sees it lead.
+    pub async fn transfer_leadership(&self, target: NodeId) -> Result<(), ConsensusError> {
+        self.submit_request(Request::TransferLeadership(target)).await.map(drop)
+    }
+
+    /// Changes the membership by joint consensus, and waits until the change is complete. It is idempotent.
+    ///
+    /// A new voter must be a learner that has caught up, or the call fails with `Unavailable`: add it to
+    /// `learners` first, then retry. A leader that is not in `voters` transfers the leadership and returns
+    /// `NotLeader`.
+    pub async fn change_membership(
+        &self,
+        voters: BTreeSet<NodeId>,
+        learners: BTreeSet<NodeId>,
+    ) -> Result<(), ConsensusError> {
+        self.submit_request(Request::ChangeMembership { voters, learners }).await.map(drop)
+    }
+}

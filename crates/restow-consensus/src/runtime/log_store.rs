@@ -1,0 +1,250 @@
+//! The logs of all groups, in one raft-engine.
+//!
+//! raft-engine cannot tell a write that a crash tore from a corrupt record: one recovery mode refuses both, and
+//! the other silently drops everything after either. So each write carries a number, which is copied to a
+//! separate file after the sync. The log is opened in the tolerant mode. If it then ends before that number,
+//! synced records were lost, and every group is marked as damaged until it has passed the recovery gate.
+//!
+//! Entries are stored as key-value pairs, because raft-engine's entry index panics on the gaps that a damaged
+//! log can have.
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::{Path, PathBuf};
+
+use raft_engine::{Command, Config, Engine, LogBatch, ReadableSize, RecoveryMode};
+use restow_types::{Error, GroupId, Result, deserialize, serialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::storage::{CheckpointChange, GroupWrite, LogHeader, StoredGroup};
+
+const STORE_REGION: u64 = 0;
+const HEADER_KEY: &[u8] = b"header";
+const CHECKPOINT_KEY: &[u8] = b"checkpoint";
+const PURGE_INTERVAL_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+struct StoreHeader {
+    write_count: u64,
+    /// The number of the write that recorded the latest loss of synced records, or 0.
+    damage_write: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct GroupHeader {
+    log: LogHeader,
+    /// The store's `damage_write` when the group was last written.
+    damage_write: u64,
+}
+
+pub struct LogStore {
+    directory: PathBuf,
+    /// `None` after a failure, until the next operation reopens it.
+    engine: Option<Engine>,
+    header: StoreHeader,
+    /// Holds `header.write_count`. It is not synced, so after a power loss it may be lower.
+    count_file: File,
+    bytes_since_purge: usize,
+}
+
+fn get_region(group_id: GroupId) -> u64 {
+    match group_id {
+        GroupId::Directory => 1,
+        GroupId::Table(table) => 1 << 62 | u64::from(table.0),
+        GroupId::Container(key) => 1 << 63 | u64::from(key.table.0) << 30 | u64::from(key.container.0),
+    }
+}
+
+fn get_entry_key(index: u64) -> Vec<u8> {
+    [&b"e"[..], &index.to_be_bytes()].concat()
+}
+
+fn read_value<T: DeserializeOwned>(engine: &Engine, region: u64, key: &[u8]) -> Option<T> {
+    deserialize(&engine.get(region, key)?).ok()
+}
+
+/// raft-engine panics when a sync fails, and on some corrupt files.
+fn catch_engine_panic<T>(operation: impl FnOnce() -> raft_engine::Result<T>) -> raft_engine::Result<T> {
+    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map_or("raft-engine panicked", String::as_str);
+        Err(raft_engine::Error::Other(message.into()))
+    })
+}
+
+fn open_engine(directory: &Path) -> raft_engine::Result<Engine> {
+    let config = Config {
+        dir: directory.join("engine").to_string_lossy().into_owned(),
+        recovery_mode: RecoveryMode::TolerateTailCorruption,
+        recovery_threads: 1,
+        target_file_size: ReadableSize::mb(16),
+        purge_threshold: ReadableSize::mb(64),
+        purge_rewrite_threshold: Some(ReadableSize::mb(64)),
+        enable_log_recycle: false,
+        ..Config::default()
+    };
+    catch_engine_panic(|| Engine::open(config))
+}
+
+fn describe_failure(directory: &Path, cause: impl Display) -> Error {
+    Error::unavailable(format!(
+        "the Raft log in {} failed: {cause}; free space on that disk or replace it",
+        directory.display()
+    ))
+}
+
+/// Opens the engine. A log that cannot be read is moved to `corrupt`, and replaced by an empty one.
+fn open_or_replace_engine(directory: &Path) -> raft_engine::Result<(Engine, bool)> {
+    match open_engine(directory) {
+        Err(error @ (raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_))) => {
+            let corrupt_directory = directory.join("corrupt");
+            tracing::error!("moving the unreadable Raft log to {}: {error}", corrupt_directory.display());
+            if corrupt_directory.exists() {
+                fs::remove_dir_all(&corrupt_directory)?;
+            }
+            fs::rename(directory.join("engine"), corrupt_directory)?;
+            Ok((open_engine(directory)?, true))
+        }
+        result => Ok((result?, false)),
+    }
+}
+
+impl LogStore {
+    pub fn open(directory: &Path) -> Result<Self> {
+        Self::open_and_check(directory).map_err(|error| describe_failure(directory, error))
+    }
+
+    fn open_and_check(directory: &Path) -> raft_engine::Result<Self> {
+        fs::create_dir_all(directory)?;
+        let (engine, was_replaced) = open_or_replace_engine(directory)?;
+        let path = directory.join("write-count");
+        let count_file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        for synced_directory in directory.ancestors().take(2).filter(|path| path.is_dir()) {
+            File::open(synced_directory)?.sync_all()?;
+        }
+        let mut count_bytes = [0; 16];
+        let is_readable = count_file.read_exact_at(&mut count_bytes, 0).is_ok();
+        let count = u128::from_le_bytes(count_bytes);
+        let synced_count =
+            if is_readable && count as u64 == !((count >> 64) as u64) { count as u64 } else { 0 };
+        let header: StoreHeader = read_value(&engine, STORE_REGION, HEADER_KEY).unwrap_or_default();
+        let mut store = Self {
+            directory: directory.to_owned(),
+            engine: Some(engine),
+            header,
+            count_file,
+            bytes_since_purge: 0,
+        };
+        if was_replaced || header.write_count < synced_count {
+            tracing::error!(
+                "the Raft log in {} ends at write {} of {synced_count}; its replicas must recover from peers",
+                directory.display(),
+                header.write_count
+            );
+            store.header = StoreHeader { write_count: synced_count, damage_write: synced_count + 1 };
+        }
+        // After a process crash, the log can end with a write that is only in the page cache. This syncs it.
+        // A node with a full disk must still start; its first write syncs too, and precedes any vote.
+        if let Err(error) = store.write_groups(&[]) {
+            tracing::error!("{error}");
+        }
+        Ok(store)
+    }
+
+    /// Runs `operation`. After a failure the engine's state is unknown, so it is reopened from the files.
+    fn use_engine<T>(&mut self, operation: impl FnOnce(&Engine) -> raft_engine::Result<T>) -> Result<T> {
+        let engine = self.engine.take().map_or_else(|| open_engine(&self.directory), Ok);
+        let (result, engine) = engine
+            .and_then(|engine| catch_engine_panic(|| Ok((operation(&engine)?, engine))))
+            .map_err(|error| describe_failure(&self.directory, error))?;
+        self.engine = Some(engine);
+        Ok(result)
+    }
+
+    fn write_synced(
+        &mut self,
+        fill: impl FnOnce(&Engine, &mut LogBatch) -> raft_engine::Result<()>,
+    ) -> Result<()> {
+        let header = StoreHeader { write_count: self.header.write_count + 1, ..self.header };
+        self.bytes_since_purge += self.use_engine(|engine| {
+            let mut batch = LogBatch::default();
+            fill(engine, &mut batch)?;
+            batch.put(STORE_REGION, HEADER_KEY.to_vec(), serialize(&header))?;
+            engine.write(&mut batch, true)
+        })?;
+        self.header = header;
+        let count = u128::from(!header.write_count) << 64 | u128::from(header.write_count);
+        // A lower count only weakens the detection of damage, and the recovery gate does not depend on it.
+        let _ = self.count_file.write_all_at(&count.to_le_bytes(), 0);
+        Ok(())
+    }
+
+    /// Stores `writes` atomically and syncs them. It can be repeated after a failure.
+    pub fn write_groups(&mut self, writes: &[GroupWrite]) -> Result<()> {
+        let damage_write = self.header.damage_write;
+        self.write_synced(|engine, batch| {
+            let mut headers: HashMap<u64, LogHeader> = HashMap::new();
+            for write in writes {
+                let (region, new) = (get_region(write.group_id), write.header);
+                let old = headers.insert(region, new).unwrap_or_else(|| {
+                    read_value::<GroupHeader>(engine, region, HEADER_KEY)
+                        .map(|header| header.log)
+                        .unwrap_or_default()
+                });
+                let compacted = old.start.index + 1..=old.last_index.min(new.start.index);
+                let truncated = new.last_index.max(old.start.index) + 1..=old.last_index;
+                for index in compacted.chain(truncated) {
+                    batch.delete(region, get_entry_key(index));
+                }
+                for (index, entry) in (new.last_index + 1 - write.entries.len() as u64..).zip(&write.entries)
+                {
+                    batch.put(region, get_entry_key(index), serialize(entry))?;
+                }
+                match &write.checkpoint {
+                    CheckpointChange::Keep => {}
+                    CheckpointChange::Store(checkpoint) => {
+                        batch.put(region, CHECKPOINT_KEY.to_vec(), serialize(checkpoint))?;
+                    }
+                    CheckpointChange::Delete => batch.delete(region, CHECKPOINT_KEY.to_vec()),
+                }
+                batch.put(region, HEADER_KEY.to_vec(), serialize(&GroupHeader { log: new, damage_write }))?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn load_group(&mut self, group_id: GroupId) -> Result<StoredGroup> {
+        let (region, damage_write) = (get_region(group_id), self.header.damage_write);
+        self.use_engine(|engine| {
+            let stored = read_value(engine, region, HEADER_KEY);
+            let GroupHeader { log: mut header, damage_write: known_damage_write } =
+                stored.unwrap_or(GroupHeader { log: LogHeader::default(), damage_write: 0 });
+            let indexes = header.start.index + 1..=header.last_index;
+            let entries: Vec<_> =
+                indexes.map_while(|index| read_value(engine, region, &get_entry_key(index))).collect();
+            header.is_damaged |= known_damage_write != damage_write
+                || header.start.index + entries.len() as u64 != header.last_index;
+            Ok(StoredGroup { header, entries, checkpoint: read_value(engine, region, CHECKPOINT_KEY) })
+        })
+    }
+
+    pub fn remove_group(&mut self, group_id: GroupId) -> Result<()> {
+        self.write_synced(|_, batch| {
+            batch.add_command(get_region(group_id), Command::Clean);
+            Ok(())
+        })
+    }
+
+    /// Rewrites the live records of old files and deletes those files, if enough was written since the last time.
+    pub fn purge_obsolete_files(&mut self) {
+        if self.bytes_since_purge >= PURGE_INTERVAL_BYTES {
+            self.bytes_since_purge = 0;
+            if let Err(error) = self.use_engine(Engine::purge_expired_files) {
+                tracing::warn!("{error}");
+            }
+        }
+    }
+}

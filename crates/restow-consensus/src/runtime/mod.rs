@@ -1,0 +1,220 @@
+//! The threaded runtime and its async handles.
+//!
+//! The driver thread owns the core and never touches a disk. The log thread syncs the writes of all groups
+//! together, and the checkpoint thread calls each [`CheckpointStore`].
+#![allow(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod driver;
+mod erased;
+mod group;
+mod log_store;
+mod workers;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::mpsc::{self, Sender};
+use std::thread::JoinHandle;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use restow_types::{Error, GroupId, NodeId, Result};
+use tokio::sync::oneshot;
+
+use self::driver::{Driver, Input};
+use self::erased::erase_output;
+pub use self::group::Group;
+use self::log_store::LogStore;
+use self::workers::{CheckpointTask, LogTask};
+use crate::{Checkpoint, StateMachine};
+
+/// Received messages are dropped while this many bytes wait for the driver thread.
+const MAX_QUEUED_MESSAGE_BYTES: usize = 256 << 20;
+
+/// The network. The receiving node passes each buffer to [`Consensus::receive_message`].
+pub trait MessageSender: Send + Sync + 'static {
+    /// Queues `message` for node `to` without blocking. Messages may be lost, duplicated or reordered.
+    fn send_message(&self, to: NodeId, message: Bytes);
+}
+
+/// Durable storage for a group's latest checkpoint. Both methods run on a background thread and may block.
+pub trait CheckpointStore: Send + Sync + 'static {
+    /// Returns the latest stored checkpoint. It is called once, by `open_group`.
+    fn load_checkpoint(&self) -> Result<Option<Checkpoint>>;
+
+    /// Replaces the checkpoint atomically and syncs it. The log is compacted only after `Ok`.
+    fn store_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()>;
+}
+
+#[derive(Clone, Debug)]
+pub struct ConsensusConfig {
+    pub node_id: NodeId,
+    /// The directory of the log store, which all groups share. It is created if it is missing.
+    pub log_directory: PathBuf,
+}
+
+impl ConsensusConfig {
+    pub fn new(node_id: NodeId, log_directory: impl Into<PathBuf>) -> Self {
+        Self { node_id, log_directory: log_directory.into() }
+    }
+}
+
+#[derive(Clone)]
+pub struct GroupOptions {
+    pub group_id: GroupId,
+    /// The voters with which the group was created, the same on every replica and at every start.
+    ///
+    /// The first one starts the first election at once.
+    pub initial_voters: Vec<NodeId>,
+    /// Other nodes that may hold replicas now. A replica that joins later, or lost its disk, probes them too.
+    pub peer_hints: Vec<NodeId>,
+    /// Skips the recovery gate. Set it only if this replica cannot have existed before: its placement was
+    /// decided during this boot of this node. It is ignored if the group has stored state.
+    pub is_trusted: bool,
+    /// Where checkpoints are stored. With `None`, they are stored in the log store.
+    pub checkpoint_store: Option<Arc<dyn CheckpointStore>>,
+}
+
+impl GroupOptions {
+    /// Returns the options of a replica that passes the recovery gate and keeps checkpoints in the log store.
+    pub fn new(group_id: GroupId, initial_voters: Vec<NodeId>) -> Self {
+        Self { group_id, initial_voters, peer_hints: Vec::new(), is_trusted: false, checkpoint_store: None }
+    }
+}
+
+/// All replicas of one node. Clones share one runtime.
+#[derive(Clone)]
+pub struct Consensus {
+    threads: Arc<Threads>,
+}
+
+struct Threads {
+    inputs: Sender<Input>,
+    log_tasks: Sender<LogTask>,
+    checkpoint_tasks: Sender<CheckpointTask>,
+    queued_message_bytes: Arc<AtomicUsize>,
+    handles: Mutex<Vec<JoinHandle<()>>>,
+    /// Excludes opening during removal, so that a replica never opens from a log that is still being written.
+    lifecycle_lock: tokio::sync::RwLock<()>,
+}
+
+impl Threads {
+    fn request_stop(&self) {
+        let _ = self.inputs.send(Input::Stop);
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.request_stop();
+    }
+}
+
+fn create_shutdown_error() -> Error {
+    Error::unavailable("the node is shutting down; retry on another node")
+}
+
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
+    let builder = std::thread::Builder::new().name(name.to_owned());
+    builder.spawn(run).map_err(|error| Error::internal(format!("cannot start thread {name}: {error}")))
+}
+
+/// Sends a task to a thread and waits for its reply.
+async fn call_thread<T, R>(
+    tasks: &Sender<T>,
+    create_task: impl FnOnce(oneshot::Sender<R>) -> T,
+) -> Result<R> {
+    let (reply, result) = oneshot::channel();
+    tasks.send(create_task(reply)).map_err(|_| create_shutdown_error())?;
+    result.await.map_err(|_| create_shutdown_error())
+}
+
+impl Consensus {
+    /// Opens the log store and starts the threads. It blocks while the log store is read.
+    pub fn start(config: ConsensusConfig, sender: Arc<dyn MessageSender>) -> Result<Self> {
+        let store = LogStore::open(&config.log_directory)?;
+        let (inputs, input_queue) = mpsc::channel();
+        let (log_tasks, log_queue) = mpsc::channel();
+        let (checkpoint_tasks, checkpoint_queue) = mpsc::channel();
+        let queued_message_bytes = Arc::new(AtomicUsize::new(0));
+        let driver = Driver::new(
+            config.node_id,
+            sender,
+            log_tasks.clone(),
+            checkpoint_tasks.clone(),
+            queued_message_bytes.clone(),
+        );
+        let (log_inputs, checkpoint_inputs) = (inputs.clone(), inputs.clone());
+        let handles = vec![
+            spawn_thread("raft-driver", move || driver.run(&input_queue))?,
+            spawn_thread("raft-log", move || workers::run_log_tasks(store, &log_queue, &log_inputs))?,
+            spawn_thread("raft-checkpoint", move || {
+                workers::run_checkpoint_tasks(&checkpoint_queue, &checkpoint_inputs)
+            })?,
+        ];
+        let threads = Threads {
+            inputs,
+            log_tasks,
+            checkpoint_tasks,
+            queued_message_bytes,
+            handles: Mutex::new(handles),
+            lifecycle_lock: tokio::sync::RwLock::new(()),
+        };
+        Ok(Self { threads: Arc::new(threads) })
+    }
+
+    /// Queues a buffer that node `from` passed to its [`MessageSender`]. It does not block.
+    pub fn receive_message(&self, from: NodeId, message: Bytes) {
+        let queued_bytes = &self.threads.queued_message_bytes;
+        if queued_bytes.load(Ordering::Relaxed) < MAX_QUEUED_MESSAGE_BYTES {
+            queued_bytes.fetch_add(message.len(), Ordering::Relaxed);
+            let _ = self.threads.inputs.send(Input::Messages { from, bytes: message });
+        }
+    }
+
+    /// Creates or reopens a replica. On return, `state_machine` has applied the locally known commits.
+    ///
+    /// Fails with `InvalidInput` if the group is already open.
+    pub async fn open_group<S: StateMachine>(
+        &self,
+        options: GroupOptions,
+        state_machine: S,
+    ) -> Result<Group<S::Output>> {
+        let threads = &self.threads;
+        let _guard = threads.lifecycle_lock.read().await;
+        let group_id = options.group_id;
+        let stored = call_thread(&threads.log_tasks, |reply| LogTask::Load(group_id, reply)).await??;
+        let external_checkpoint = match options.checkpoint_store.clone() {
+            Some(store) => {
+                call_thread(&threads.checkpoint_tasks, |reply| CheckpointTask::Load(store, reply)).await??
+            }
+            None => None,
+        };
+        let group = Box::new(driver::NewGroup {
+            options,
+            stored,
+            external_checkpoint,
+            state_machine: erase_output(state_machine),
+        });
+        let (key, status) = call_thread(&threads.inputs, |reply| Input::Open(group, reply)).await??;
+        Ok(Group::new(key, threads.inputs.clone(), status))
+    }
+
+    /// Closes the replica if it is open, and deletes its log. A later `open_group` starts empty.
+    pub async fn remove_group(&self, group_id: GroupId) -> Result<()> {
+        let threads = &self.threads;
+        let _guard = threads.lifecycle_lock.write().await;
+        call_thread(&threads.inputs, |reply| Input::Remove(group_id, reply)).await??;
+        // The embedder may delete the checkpoint store next, so no call to it may be pending.
+        call_thread(&threads.checkpoint_tasks, CheckpointTask::Flush).await
+    }
+
+    /// Stops the threads and closes the log store. Pending requests fail.
+    pub fn shut_down(&self) {
+        self.threads.request_stop();
+        for handle in self.threads.handles.lock().drain(..) {
+            // A panic has been reported by the thread itself.
+            let _ = handle.join();
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The threads that block on disks.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, Sender};
+use std::time::{Duration, Instant};
+
+use restow_types::{Error, GroupId, Result};
+use tokio::sync::oneshot;
+
+use super::CheckpointStore;
+use super::driver::{Input, ReplicaKey};
+use super::log_store::LogStore;
+use crate::Checkpoint;
+use crate::storage::{GroupWrite, StoredGroup, WriteBatch};
+
+const WRITE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// No more batches join a sync once it has this many bytes.
+const MAX_SYNC_BYTES: usize = 64 << 20;
+
+pub enum LogTask {
+    Write(WriteBatch),
+    Load(GroupId, oneshot::Sender<Result<StoredGroup>>),
+    Remove(GroupId, oneshot::Sender<Result<()>>),
+    Stop,
+}
+
+pub enum CheckpointTask {
+    Load(Arc<dyn CheckpointStore>, oneshot::Sender<Result<Option<Checkpoint>>>),
+    Store(ReplicaKey, Arc<dyn CheckpointStore>, Checkpoint),
+    Flush(oneshot::Sender<()>),
+    Stop,
+}
+
+fn count_entry_bytes(writes: &[GroupWrite]) -> usize {
+    writes.iter().flat_map(|write| &write.entries).map(|entry| entry.data.len()).sum()
+}
+
+/// Runs tasks in order. All write batches that queue up during one sync share the next.
+pub fn run_log_tasks(mut store: LogStore, queue: &Receiver<LogTask>, inputs: &Sender<Input>) {
+    let mut tasks = VecDeque::new();
+    while let Some(task) = tasks.pop_front().or_else(|| queue.recv().ok()) {
+        match task {
+            LogTask::Write(mut batch) => {
+                tasks.extend(queue.try_iter());
+                let mut byte_count = count_entry_bytes(&batch.writes);
+                while let Some(LogTask::Write(next)) = tasks
+                    .pop_front_if(|task| matches!(task, LogTask::Write(_)) && byte_count < MAX_SYNC_BYTES)
+                {
+                    byte_count += count_entry_bytes(&next.writes);
+                    batch.sequence = next.sequence;
+                    batch.writes.extend(next.writes);
+                }
+                while let Err(error) = store.write_groups(&batch.writes) {
+                    tracing::error!("{error}");
+                    let _ = inputs.send(Input::WriteFailed(error.clone()));
+                    if !wait_before_retry(queue, &mut tasks, &error) {
+                        return;
+                    }
+                }
+                let _ = inputs.send(Input::WritesCompleted { sequence: batch.sequence });
+                store.purge_obsolete_files();
+            }
+            LogTask::Load(group_id, reply) => drop(reply.send(store.load_group(group_id))),
+            LogTask::Remove(group_id, reply) => drop(reply.send(store.remove_group(group_id))),
+            LogTask::Stop => return,
+        }
+    }
+}
+
+/// Keeps the queued writes and fails the other tasks with `error`. Returns `false` if the thread must stop.
+fn wait_before_retry(queue: &Receiver<LogTask>, tasks: &mut VecDeque<LogTask>, error: &Error) -> bool {
+    let deadline = Instant::now() + WRITE_RETRY_INTERVAL;
+    let arrivals =
+        std::iter::from_fn(|| queue.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok());
+    for task in std::mem::take(tasks).into_iter().chain(arrivals) {
+        match task {
+            LogTask::Write(_) => tasks.push_back(task),
+            LogTask::Load(_, reply) => drop(reply.send(Err(error.clone()))),
+            LogTask::Remove(_, reply) => drop(reply.send(Err(error.clone()))),
+            LogTask::Stop => return false,
+        }
+    }
+    true
+}
+
+pub fn run_checkpoint_tasks(queue: &Receiver<CheckpointTask>, inputs: &Sender<Input>) {
+    for task in queue {
+        match task {
+            CheckpointTask::Load(store, reply) => drop(reply.send(store.load_checkpoint())),
+            CheckpointTask::Store(key, store, checkpoint) => {
+                let _ = inputs.send(Input::CheckpointCompleted(key, store.store_checkpoint(&checkpoint)));
+            }
+            CheckpointTask::Flush(reply) => drop(reply.send(())),
+            CheckpointTask::Stop => return,
+        }
+    }
+}

@@ -1,0 +1,261 @@
+//! Nodes in one process, each with a list of commands as its state machine.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use restow_consensus::{
+    Consensus, ConsensusConfig, ConsensusError, Group, GroupOptions, LogPosition, MessageSender, StateMachine,
+};
+use restow_types::{GroupId, NodeId, Result, deserialize, serialize};
+use tempfile::TempDir;
+
+pub const GROUP: GroupId = GroupId::Directory;
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Default)]
+pub struct ListState {
+    pub commands: Vec<Bytes>,
+    pub lacks_payloads: bool,
+    pub payload_question_count: usize,
+    pub restore_count: usize,
+}
+
+#[derive(Clone, Default)]
+pub struct List(pub Arc<Mutex<ListState>>);
+
+impl List {
+    fn has_payload(&self) -> bool {
+        let mut state = self.0.lock();
+        state.payload_question_count += 1;
+        !state.lacks_payloads
+    }
+}
+
+impl StateMachine for List {
+    type Output = usize;
+
+    fn apply(&mut self, _position: LogPosition, command: &[u8]) -> usize {
+        let commands = &mut self.0.lock().commands;
+        commands.push(Bytes::copy_from_slice(command));
+        commands.len()
+    }
+
+    fn create_snapshot(&self) -> Vec<u8> {
+        serialize(&self.0.lock().commands)
+    }
+
+    fn restore_snapshot(&mut self, _position: LogPosition, snapshot: &[u8]) -> Result<()> {
+        let mut state = self.0.lock();
+        state.commands = deserialize(snapshot)?;
+        state.restore_count += 1;
+        Ok(())
+    }
+
+    fn has_entry_payload(&mut self, _source: NodeId, _position: LogPosition, _command: &[u8]) -> bool {
+        self.has_payload()
+    }
+
+    fn has_snapshot_payload(&mut self, _source: NodeId, _position: LogPosition, _snapshot: &[u8]) -> bool {
+        self.has_payload()
+    }
+}
+
+#[derive(Default)]
+pub struct Network {
+    nodes: Mutex<BTreeMap<NodeId, Consensus>>,
+    isolated_nodes: Mutex<BTreeSet<NodeId>>,
+    pub message_count: AtomicUsize,
+}
+
+struct Link(NodeId, Arc<Network>);
+
+impl MessageSender for Link {
+    fn send_message(&self, to: NodeId, message: Bytes) {
+        let Self(from, network) = self;
+        network.message_count.fetch_add(1, Ordering::Relaxed);
+        let isolated_nodes = network.isolated_nodes.lock();
+        if let Some(node) = network.nodes.lock().get(&to)
+            && !isolated_nodes.contains(from)
+            && !isolated_nodes.contains(&to)
+        {
+            node.receive_message(*from, message);
+        }
+    }
+}
+
+#[derive(Clone)]
+pub struct TestReplica {
+    pub group: Group<usize>,
+    pub list: List,
+}
+
+impl TestReplica {
+    pub fn get_commands(&self) -> Vec<Bytes> {
+        self.list.0.lock().commands.clone()
+    }
+
+    /// Returns the commands after a read barrier, retrying until the group is available.
+    pub async fn read_commands(&self) -> Vec<Bytes> {
+        wait_for("a read barrier", async || self.group.wait_for_read_barrier().await.ok()).await;
+        self.get_commands()
+    }
+}
+
+pub struct Cluster {
+    directory: TempDir,
+    voter_count: u32,
+    pub network: Arc<Network>,
+    pub replicas: BTreeMap<u32, TestReplica>,
+}
+
+pub async fn wait_for<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
+    let start = Instant::now();
+    loop {
+        if let Some(value) = poll().await {
+            return value;
+        }
+        assert!(start.elapsed() < TIMEOUT, "timed out waiting for {description}");
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+pub async fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    wait_for(description, async || condition().then_some(())).await;
+}
+
+pub fn copy_directory(source: &Path, destination: &Path) {
+    std::fs::create_dir_all(destination).unwrap();
+    for entry in std::fs::read_dir(source).unwrap().map(Result::unwrap) {
+        let target = destination.join(entry.file_name());
+        if entry.path().is_dir() {
+            copy_directory(&entry.path(), &target);
+        } else {
+            std::fs::copy(entry.path(), target).unwrap();
+        }
+    }
+}
+
+impl Cluster {
+    pub fn new(voter_count: u32) -> Self {
+        Self {
+            directory: TempDir::new().unwrap(),
+            voter_count,
+            network: Arc::default(),
+            replicas: BTreeMap::new(),
+        }
+    }
+
+    /// Starts nodes 0 to `voter_count - 1` with trusted replicas of [`GROUP`].
+    pub async fn start(voter_count: u32) -> Self {
+        let mut cluster = Self::new(voter_count);
+        for node in 0..voter_count {
+            cluster
+                .start_node_with(node, GroupOptions { is_trusted: true, ..cluster.get_options(GROUP) })
+                .await;
+        }
+        cluster
+    }
+
+    pub fn get_options(&self, group_id: GroupId) -> GroupOptions {
+        GroupOptions::new(group_id, (0..self.voter_count).map(NodeId).collect())
+    }
+
+    pub fn get_path(&self, name: impl ToString) -> PathBuf {
+        self.directory.path().join(name.to_string())
+    }
+
+    pub fn get_consensus(&self, node: u32) -> Consensus {
+        self.network.nodes.lock()[&NodeId(node)].clone()
+    }
+
+    pub async fn start_node(&mut self, node: u32) -> TestReplica {
+        self.start_node_with(node, self.get_options(GROUP)).await
+    }
+
+    pub async fn start_node_with(&mut self, node: u32, options: GroupOptions) -> TestReplica {
+        let config = ConsensusConfig::new(NodeId(node), self.get_path(node));
+        let consensus = Consensus::start(config, Arc::new(Link(NodeId(node), self.network.clone()))).unwrap();
+        self.network.nodes.lock().insert(NodeId(node), consensus);
+        let replica = self.open_group(node, options).await;
+        self.replicas.insert(node, replica.clone());
+        replica
+    }
+
+    pub async fn open_group(&self, node: u32, options: GroupOptions) -> TestReplica {
+        let list = List::default();
+        TestReplica { group: self.get_consensus(node).open_group(options, list.clone()).await.unwrap(), list }
+    }
+
+    pub fn stop_node(&mut self, node: u32) {
+        let consensus = self.network.nodes.lock().remove(&NodeId(node));
+        consensus.unwrap().shut_down();
+        self.replicas.remove(&node);
+    }
+
+    pub fn isolate_nodes(&self, nodes: impl IntoIterator<Item = u32>) {
+        *self.network.isolated_nodes.lock() = nodes.into_iter().map(NodeId).collect();
+    }
+
+    /// Returns a reachable leader that a quorum has confirmed.
+    pub async fn wait_for_leader(&self) -> u32 {
+        wait_for("a leader", async || {
+            for (&node, replica) in &self.replicas {
+                replica.group.wake();
+                let is_isolated = self.network.isolated_nodes.lock().contains(&NodeId(node));
+                let is_leader = !is_isolated && replica.group.get_status().is_ready_leader;
+                if is_leader && replica.group.wait_for_read_barrier().await.is_ok() {
+                    return Some(node);
+                }
+            }
+            None
+        })
+        .await
+    }
+
+    pub async fn move_leader(&self, target: u32) {
+        wait_for("a leader transfer", async || {
+            let leader = self.wait_for_leader().await;
+            let _ = self.replicas[&leader].group.transfer_leadership(NodeId(target)).await;
+            (leader == target).then_some(())
+        })
+        .await;
+    }
+
+    /// Commits `command` exactly once.
+    pub async fn commit(&self, command: impl Into<Bytes>) {
+        let command = command.into();
+        wait_for("a commit", async || {
+            let replica = &self.replicas[&self.wait_for_leader().await];
+            match replica.group.propose(command.clone()).await {
+                Ok(_) => Some(()),
+                Err(ConsensusError::OutcomeUnknown(_)) => {
+                    replica.read_commands().await.contains(&command).then_some(())
+                }
+                Err(_) => None,
+            }
+        })
+        .await;
+    }
+
+    /// Waits until no node has sent a message for `duration`.
+    pub async fn wait_for_silence(&self, duration: Duration) {
+        wait_for("idle groups", async || {
+            let message_count = self.network.message_count.load(Ordering::Relaxed);
+            tokio::time::sleep(duration).await;
+            (self.network.message_count.load(Ordering::Relaxed) == message_count).then_some(())
+        })
+        .await;
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let nodes = std::mem::take(&mut *self.network.nodes.lock());
+        nodes.values().for_each(Consensus::shut_down);
+    }
+}

@@ -1,0 +1,138 @@
+use std::fs;
+use std::path::PathBuf;
+
+use restow_consensus::MuteReason;
+use restow_types::NodeId;
+
+use crate::cluster::{Cluster, copy_directory, wait_until};
+
+fn get_log_file(cluster: &Cluster, node: u32) -> PathBuf {
+    let paths =
+        fs::read_dir(cluster.get_path(node).join("engine")).unwrap().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "raftlog")).max().unwrap()
+}
+
+/// Flips a bit of the stored `command`.
+fn corrupt_command(cluster: &Cluster, node: u32, command: &str) {
+    let path = get_log_file(cluster, node);
+    let mut bytes = fs::read(&path).unwrap();
+    let offset = bytes.windows(command.len()).position(|window| window == command.as_bytes()).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Commits on nodes 0 and 1 while node 2 lags, applies `damage_disk` to node 1, and isolates node 0.
+async fn check_commit_survives(damage_disk: impl FnOnce(&Cluster)) {
+    let mut cluster = Cluster::start(3).await;
+    cluster.commit("first").await;
+    cluster.stop_node(1);
+    copy_directory(&cluster.get_path(1), &cluster.get_path("backup"));
+    let restarted = cluster.start_node(1).await;
+    restarted.read_commands().await;
+    cluster.isolate_nodes([2]);
+    cluster.commit("second").await;
+    cluster.stop_node(1);
+    damage_disk(&cluster);
+    cluster.isolate_nodes([0]);
+    let damaged = cluster.start_node(1).await;
+
+    let expected = Some(MuteReason::AwaitingPeers { missing: vec![NodeId(0)] });
+    wait_until("the report of node 2", || damaged.group.get_status().mute_reason == expected).await;
+    assert!(cluster.replicas[&2].group.wait_for_read_barrier().await.is_err());
+    let error = damaged.group.wait_for_read_barrier().await.unwrap_err();
+    assert!(error.to_string().contains("no answer from nodes [0]"), "{error}");
+
+    cluster.isolate_nodes([]);
+    for replica in cluster.replicas.values() {
+        assert_eq!(replica.read_commands().await, ["first", "second"]);
+    }
+}
+
+#[tokio::test]
+async fn wiped_replica_and_lagging_replica_never_serve_a_state_without_a_commit() {
+    check_commit_survives(|cluster| fs::remove_dir_all(cluster.get_path(1)).unwrap()).await;
+}
+
+#[tokio::test]
+async fn rolled_back_replica_and_lagging_replica_never_serve_a_state_without_a_commit() {
+    check_commit_survives(|cluster| {
+        fs::remove_dir_all(cluster.get_path(1)).unwrap();
+        copy_directory(&cluster.get_path("backup"), &cluster.get_path(1));
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn corrupt_replica_and_lagging_replica_never_serve_a_state_without_a_commit() {
+    check_commit_survives(|cluster| corrupt_command(cluster, 1, "second")).await;
+}
+
+#[tokio::test]
+async fn untrusted_empty_replicas_bootstrap_once_all_have_answered() {
+    let mut cluster = Cluster::new(3);
+    for node in 0..3 {
+        cluster.start_node(node).await;
+    }
+    cluster.commit("a").await;
+    assert_eq!(cluster.replicas[&2].read_commands().await, ["a"]);
+}
+
+#[tokio::test]
+async fn cold_start_of_four_out_of_five_recovers_a_commit_that_two_of_them_hold() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.commit("a").await;
+    for replica in cluster.replicas.values() {
+        replica.read_commands().await;
+        replica.group.store_checkpoint().await.unwrap();
+    }
+    cluster.isolate_nodes([0, 1]);
+    cluster.commit("b").await;
+    (0..5).for_each(|node| cluster.stop_node(node));
+    cluster.isolate_nodes([]);
+    for node in 0..4 {
+        cluster.start_node(node).await;
+    }
+    assert_eq!(cluster.replicas[&0].read_commands().await, ["a", "b"]);
+}
+
+#[tokio::test]
+async fn sole_replica_recovers_from_a_torn_write() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit("a").await;
+    cluster.stop_node(0);
+    let path = get_log_file(&cluster, 0);
+    let bytes = fs::read(&path).unwrap();
+    fs::write(path, [&bytes[..], &bytes[40..70]].concat()).unwrap();
+    assert_eq!(cluster.start_node(0).await.read_commands().await, ["a"]);
+}
+
+#[tokio::test]
+async fn sole_replica_that_lost_synced_records_stays_unavailable_across_restarts() {
+    let mut cluster = Cluster::start(1).await;
+    for command in ["first", "second", "third"] {
+        cluster.commit(command).await;
+    }
+    cluster.stop_node(0);
+    corrupt_command(&cluster, 0, "second");
+    for _ in 0..2 {
+        let group = cluster.start_node(0).await.group;
+        assert_eq!(
+            group.get_status().mute_reason,
+            Some(MuteReason::MajorityDamaged { damaged: vec![NodeId(0)] })
+        );
+        assert!(group.propose("fourth").await.unwrap_err().to_string().contains("lost synced log records"));
+        cluster.stop_node(0);
+    }
+}
+
+#[tokio::test]
+async fn replica_with_an_unreadable_log_rebuilds_from_its_peers() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.commit("a").await;
+    cluster.stop_node(2);
+    let path = get_log_file(&cluster, 2);
+    fs::write(&path, [0x55; 100]).unwrap();
+    fs::write(path.with_file_name("0000000000000002.raftlog"), [0x55; 100]).unwrap();
+    assert_eq!(cluster.start_node(2).await.read_commands().await, ["a"]);
+    assert!(cluster.get_path(2).join("corrupt").exists());
+}
