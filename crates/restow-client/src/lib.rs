@@ -3,6 +3,7 @@
 mod append;
 mod catalog;
 mod client;
+mod reorganize;
 mod replicas;
 mod scan;
 mod sql;
@@ -11,6 +12,11 @@ mod upload;
 
 pub use append::AppendOptions;
 pub use client::Client;
+pub use reorganize::{
+    ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation, ReorganizeOptions,
+    ReorganizeReport,
+};
+pub use restow_format::quad_tree::BoundingBox;
 pub use restow_protocol::ClusterFile;
 pub use restow_protocol::messages::table::PublishedVersion;
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};

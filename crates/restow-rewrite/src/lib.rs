@@ -12,8 +12,10 @@ mod verify;
 use restow_format::{BlockStore, CoveredBlock, DataBlockReader};
 use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 
-pub use execute::{BlockSink, RewriteOptions, convert_zone, list_rewritten_columns};
-pub use plan::{BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_merge, plan_reorganization};
+pub use execute::{BlockSink, RewriteOptions, convert_zone, list_rewritten_columns, read_rows_by_id};
+pub use plan::{
+    BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_copy, plan_merge, plan_reorganization,
+};
 pub use tree::{QuadTree, read_quad_trees};
 pub use verify::{
     MAX_COVERED_BLOCKS, UploadedBlock, read_block, verify_committed_block, verify_reorganization,
@@ -29,11 +31,11 @@ pub struct ContainerView<'a> {
 }
 
 impl ContainerView<'_> {
-    fn open_data_block(&self, block: &BlockDescriptor) -> Result<DataBlockReader> {
+    pub fn open_data_block(&self, block: &BlockDescriptor) -> Result<DataBlockReader> {
         DataBlockReader::open(self.store.open_block(block)?, &block.fingerprint)
     }
 
-    fn open_covered_block(&self, block: &BlockDescriptor) -> Result<CoveredBlock> {
+    pub fn open_covered_block(&self, block: &BlockDescriptor) -> Result<CoveredBlock> {
         let row_offset_base = block.as_data().map_or(0, |data| data.row_offset_base);
         Ok(CoveredBlock { reader: self.open_data_block(block)?, row_offset_base })
     }

@@ -5,8 +5,10 @@ mod cluster;
 mod history;
 mod inspect;
 mod node;
+mod reorganize;
 mod status;
 mod verify;
+mod transfer;
 
 use restow_types::Result;
 
@@ -27,6 +29,12 @@ pub enum Command {
     Status(status::Arguments),
     /// Check a table's checksums and indexes on every replica, and replace damaged blocks
     Verify(verify::Arguments),
+    #[command(flatten)]
+    Reorganize(reorganize::Command),
+    /// Write each container of a table to a file
+    Export(transfer::ExportArguments),
+    /// Append the rows of exported files to a table, and restore their layout
+    Import(transfer::ImportArguments),
 }
 
 impl Command {
@@ -39,6 +47,9 @@ impl Command {
             Self::Inspect(arguments) => inspect::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Verify(arguments) => verify::run(arguments).await,
+            Self::Reorganize(command) => reorganize::run(command).await,
+            Self::Export(arguments) => transfer::run_export(arguments).await,
+            Self::Import(arguments) => transfer::run_import(arguments).await,
         }
     }
 }

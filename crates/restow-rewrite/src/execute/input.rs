@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, new_null_array};
-use arrow::compute::concat;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::compute::kernels::substring::substring;
+use arrow::compute::{cast, concat};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use restow_format::{DecodedZone, StoredColumn};
 use restow_types::{BlockDescriptor, Column, ColumnId, Result, TableSchema};
 
@@ -99,9 +100,6 @@ impl<'a> InputRows<'a> {
 
 /// Converts strings to binary values, and keeps their first `MAX_SAMPLE_VALUE_BYTES`. Keeps other arrays.
 pub(super) fn truncate_values(array: &ArrayRef) -> Result<ArrayRef> {
-    use arrow::compute::{cast, kernels::substring::substring};
-    use arrow::datatypes::DataType;
-
     if !matches!(array.data_type(), DataType::Utf8 | DataType::Binary) {
         return Ok(array.clone());
     }

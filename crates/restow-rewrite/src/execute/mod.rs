@@ -17,6 +17,7 @@ use crate::plan::{Layout, LeafRule, Rewrite};
 use crate::{ContainerView, Plan};
 use input::InputRows;
 pub use input::{convert_zone, list_rewritten_columns};
+pub use order::read_rows_by_id;
 use output::OutputWriter;
 
 /// Receives the blocks of one commit.
@@ -96,6 +97,13 @@ fn execute_rewrite(
     let input = InputRows::new(view, &rewrite.inputs);
     match &rewrite.layout {
         Layout::InputOrder => input.for_each_batch(|batch| output.write_rows(batch.columns()))?,
+        Layout::Copy(leaf) => {
+            if let Some((grid, cell)) = leaf {
+                output.start_cell(grid, *cell)?;
+            }
+            input
+                .for_each_batch(|zone| output.write_rows(zone.columns()).and_then(|()| output.end_zone()))?;
+        }
         Layout::Sorted(order) => order::write_sorted_rows(&input, order, options, output)?,
         Layout::NewTree { x, y } => {
             let grid = root::derive_grid(&input, *x, *y)?;

@@ -1,6 +1,7 @@
 //! Sort keys for a recluster: by columns, or along a Hilbert curve.
 
-use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use arrow::row::{RowConverter, Rows, SortField};
 use restow_types::{ColumnId, Result};
 
@@ -8,7 +9,7 @@ use super::RewriteOptions;
 use super::input::{InputRows, get_array, truncate_values};
 use super::output::OutputWriter;
 use super::sort::{SortKey, Sorter};
-use crate::RowOrder;
+use crate::{ContainerView, RowOrder};
 
 /// Each column is divided into `2^RANK_BITS` ranges with equal numbers of sampled rows.
 const RANK_BITS: u32 = 10;
@@ -21,11 +22,7 @@ pub(super) fn write_sorted_rows(
 ) -> Result<()> {
     let mut sorter = Sorter::new(&input.arrow_schema, options);
     match order {
-        RowOrder::Columns(columns) => input.for_each_batch(|batch| {
-            let ids = columns.iter().chain([&ColumnId::ROW_ID]);
-            let arrays: Vec<_> = ids.map(|id| get_array(&batch, *id).clone()).collect();
-            sorter.push_batch(&batch, encode_rows(&arrays)?.try_into_binary()?)
-        })?,
+        RowOrder::Columns(columns) => push_by_columns(input, columns, &mut sorter)?,
         RowOrder::Curve(columns) => {
             let samples = input.sample_columns(columns)?.into_iter().map(|sample| encode_rows(&[sample]));
             let samples = samples.collect::<Result<Vec<_>>>()?;
@@ -36,6 +33,29 @@ pub(super) fn write_sorted_rows(
         }
     }
     sorter.finish()?.try_for_each(|batch| output.write_rows(batch?.get_columns()))
+}
+
+/// Returns every row of a container in the order of appending, with the columns of the table.
+pub fn read_rows_by_id(
+    view: &ContainerView,
+    options: &RewriteOptions,
+) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send + use<>> {
+    let blocks: Vec<_> = view.manifest.iter_data_blocks().map(|(block, _)| block.clone()).collect();
+    let input = InputRows::new(view, &blocks);
+    let mut sorter = Sorter::new(&input.arrow_schema, options);
+    push_by_columns(&input, &[], &mut sorter)?;
+    let schema = view.schema.to_arrow();
+    Ok(sorter
+        .finish()?
+        .map(move |batch| Ok(RecordBatch::try_new(schema.clone(), batch?.get_columns()[1..].to_vec())?)))
+}
+
+fn push_by_columns(input: &InputRows, columns: &[ColumnId], sorter: &mut Sorter) -> Result<()> {
+    input.for_each_batch(|batch| {
+        let ids = columns.iter().chain([&ColumnId::ROW_ID]);
+        let arrays: Vec<_> = ids.map(|id| get_array(&batch, *id).clone()).collect();
+        sorter.push_batch(&batch, encode_rows(&arrays)?.try_into_binary()?)
+    })
 }
 
 /// Encodes each row as bytes that order like its values.
@@ -57,9 +77,6 @@ fn compute_curve_keys(
     columns: &[ColumnId],
     boundaries: &[Vec<SortKey>],
 ) -> Result<BinaryArray> {
-    use arrow::array::AsArray;
-    use arrow::datatypes::Int64Type;
-
     let mut axes = Vec::new();
     for (id, boundaries) in columns.iter().zip(boundaries) {
         let values = encode_rows(&[truncate_values(get_array(batch, *id))?])?;

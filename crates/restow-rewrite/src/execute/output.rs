@@ -68,6 +68,10 @@ impl<'a> OutputWriter<'a> {
         Ok(())
     }
 
+    pub fn end_zone(&mut self) -> Result<()> {
+        self.writer.end_zone()?.into_iter().try_for_each(|block| self.write_data_block(block))
+    }
+
     pub fn end_block(&mut self) -> Result<()> {
         self.writer.flush_blocks()?.into_iter().try_for_each(|block| self.write_data_block(block))?;
         self.cell = None;

@@ -69,7 +69,7 @@ impl KeyedBatch {
     }
 }
 
-type BatchIterator = Box<dyn Iterator<Item = Result<KeyedBatch>>>;
+type BatchIterator = Box<dyn Iterator<Item = Result<KeyedBatch>> + Send>;
 
 pub(super) struct Sorter<'a> {
     options: &'a RewriteOptions,

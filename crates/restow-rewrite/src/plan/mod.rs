@@ -4,7 +4,7 @@ mod index;
 mod merge;
 mod split;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use restow_format::normalize_index_definition;
@@ -18,7 +18,7 @@ use serde::Serialize;
 
 pub use merge::{MergePolicy, plan_merge};
 
-use crate::{ContainerView, QuadTree};
+use crate::{ContainerView, QuadTree, read_quad_trees};
 
 /// The most columns that one order can have.
 const MAX_ORDER_COLUMN_COUNT: usize = 8;
@@ -76,6 +76,8 @@ pub(crate) struct Rewrite {
 #[derive(Clone, Debug)]
 pub(crate) enum Layout {
     InputOrder,
+    /// The same zones, in the same leaf if there is one.
+    Copy(Option<(Grid, Cell)>),
     Sorted(RowOrder),
     /// The leaves of a tree whose root is derived from the rows.
     NewTree {
@@ -187,6 +189,22 @@ pub fn plan_reorganization(
         }
     };
     Ok(Plan::from_rewrites(view.manifest, rewrites))
+}
+
+/// Plans to write every data block again with its zones, its leaf and the container's indexes, but with whole
+/// row offsets. The result can replace the same rows in another container.
+pub fn plan_copy(view: &ContainerView) -> Result<Option<Plan>> {
+    let mut leaves = BTreeMap::new();
+    for tree in read_quad_trees(view)? {
+        for (cell, blocks) in &tree.leaves {
+            leaves.extend(blocks.iter().map(|block| (block.id, (tree.grid, *cell))));
+        }
+    }
+    let plan_block = |(block, _): (&Arc<BlockDescriptor>, _)| Rewrite {
+        inputs: vec![block.clone()],
+        layout: Layout::Copy(leaves.get(&block.id).copied()),
+    };
+    Ok(Plan::from_rewrites(view.manifest, view.manifest.iter_data_blocks().map(plan_block).collect()))
 }
 
 pub(crate) fn get_column(schema: &TableSchema, id: ColumnId) -> Result<&Column> {

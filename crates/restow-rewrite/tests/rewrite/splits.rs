@@ -71,14 +71,20 @@ fn every_special_point_gets_its_own_leaf_and_splitting_terminates() {
         [-180.0, -90.0, 0.0, 1e-9, 45.0, 90.0, 180.0, 181.0, -1e300, f64::INFINITY, f64::NAN].map(Some);
     let coordinates = [&coordinates[..], &[None]].concat();
     let points = coordinates.iter().flat_map(|x| coordinates.iter().map(|y| (*x, *y)));
-    // The repeated point makes the root geographic. The other two equal points of the list.
+    // The repeated point makes the root geographic. The other two points equal points of the list.
     let duplicates =
         repeat_n((Some(45.0), Some(45.0)), 5000).chain([(Some(-0.0), Some(0.0)), (Some(-f64::NAN), None)]);
-    let mut container = TestContainer::new(&[create_points(points.chain(duplicates))]);
-    split_until_unchanged(&mut container);
-    assert_eq!(container.read_tree().grid.root, BoundingBox::GEOGRAPHIC);
-    let leaf_rows = container.count_leaf_rows();
-    assert_eq!((leaf_rows.len(), leaf_rows.iter().sum()), (144, 144 + 5002));
+    let batches = [create_points(points.chain(duplicates))];
+    // No box contains a null or a NaN, so only the row limit separates all such points.
+    for (max_leaf_rows, expected_leaf_counts) in [(10_000, 100..=144), (1, 144..=144)] {
+        let mut container = TestContainer::new(&batches);
+        container.options.max_leaf_rows = max_leaf_rows;
+        split_until_unchanged(&mut container);
+        assert_eq!(container.read_tree().grid.root, BoundingBox::GEOGRAPHIC);
+        let leaf_rows = container.count_leaf_rows();
+        assert!(expected_leaf_counts.contains(&leaf_rows.len()), "{leaf_rows:?}");
+        assert_eq!((leaf_rows.iter().max(), leaf_rows.iter().sum()), (Some(&5001), 144 + 5002));
+    }
 }
 
 #[test]

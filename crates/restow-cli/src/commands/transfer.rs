@@ -1,0 +1,123 @@
+//! `restow export` and `restow import`.
+
+use std::path::{Path, PathBuf};
+
+use restow_client::{AppendOptions, Client, ExportedContainer, ImportOutcome};
+use restow_types::{ContainerId, Error, Result};
+
+use crate::options::ClientOptions;
+use crate::output::print_diagnostic;
+use crate::report::{Item, Report};
+
+#[derive(clap::Args)]
+pub struct ExportArguments {
+    table: String,
+    /// Gets one file per container, all of one table version; created if missing
+    directory: PathBuf,
+    /// Export only this container [default: every container that has rows]
+    #[arg(long, value_name = "ID")]
+    container: Option<u32>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+pub struct ImportArguments {
+    /// Created from the first file's schema and options if missing
+    table: String,
+    /// Files from `restow export`; each is one atomic append
+    #[arg(value_name = "FILE", required = true)]
+    files: Vec<PathBuf>,
+    /// Each file gets the id ID/position, so repeating the command imports nothing twice [default: random]
+    #[arg(long)]
+    id: Option<String>,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run_export(arguments: ExportArguments) -> Result<()> {
+    let mut report = Report::new(Some("export".to_owned()), arguments.json);
+    let result = export_containers(&arguments, &mut report).await;
+    report.finish(result)
+}
+
+async fn export_containers(arguments: &ExportArguments, report: &mut Report) -> Result<()> {
+    let client = arguments.client.connect().await?;
+    let table = client.get_table_snapshot(&arguments.table).await?;
+    report.set_base_version(table.version);
+    std::fs::create_dir_all(&arguments.directory).map_err(|error| {
+        Error::invalid_input(format!(
+            "cannot create the directory {}: {error}",
+            arguments.directory.display()
+        ))
+    })?;
+    let filled_entries = table.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0);
+    let containers = match arguments.container {
+        Some(id) => vec![ContainerId(id)],
+        None => filled_entries.map(|entry| entry.definition.id).collect(),
+    };
+    for container in containers {
+        // Padding makes a shell's glob list the files in container order.
+        let path = arguments.directory.join(format!("container-{:07}.restow", container.0));
+        let result = client.export_container(&table, container, path.clone()).await;
+        let entry = table.get_container(container).filter(|_| result.is_ok());
+        report.add_item(Item {
+            name: path.display().to_string(),
+            id: container.to_string(),
+            row_count: entry.map_or(0, |entry| entry.publication.statistics.row_count),
+            bytes_written: *result.as_ref().unwrap_or(&0),
+            outcome: result.map(|_| table.version),
+        });
+    }
+    Ok(())
+}
+
+pub async fn run_import(arguments: ImportArguments) -> Result<()> {
+    let mut report = Report::new(arguments.id.clone(), arguments.json);
+    let result = import_files(&arguments, &mut report).await;
+    report.finish(result)
+}
+
+async fn import_files(arguments: &ImportArguments, report: &mut Report) -> Result<()> {
+    let client = arguments.client.connect().await?;
+    let (first, _) = ExportedContainer::open_file(&arguments.files[0])?;
+    let table = client
+        .create_table_if_missing(&arguments.table, (*first.schema).clone(), first.table_options)
+        .await?;
+    report.set_base_version(table.version);
+    for (position, path) in arguments.files.iter().enumerate() {
+        let id = format!("{}/{position}", report.get_id());
+        report.add_item(import_file(&client, &arguments.table, path, id).await);
+    }
+    Ok(())
+}
+
+async fn import_file(client: &Client, table: &str, path: &Path, id: String) -> Item {
+    let name = path.display().to_string();
+    let options = AppendOptions { id: id.clone(), routing_key: None };
+    let ImportOutcome { append, layout } =
+        match client.import_container(table, path.to_owned(), &options).await {
+            Ok(outcome) => outcome,
+            Err(error) => return Item { name, id, row_count: 0, bytes_written: 0, outcome: Err(error) },
+        };
+    let layout = layout.transpose().unwrap_or_else(|error| {
+        print_diagnostic(format_args!(
+            "warning: {name}: the rows are imported, but not their layout: {error}"
+        ));
+        None
+    });
+    let bytes_written = append.bytes_written + layout.map_or(0, |receipt| receipt.bytes_written);
+    Item {
+        name,
+        id,
+        row_count: append.row_count,
+        bytes_written,
+        outcome: Ok(layout.unwrap_or(append).version),
+    }
+}

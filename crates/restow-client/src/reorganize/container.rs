@@ -1,0 +1,111 @@
+//! The block-level API: read the blocks of one container version, write new ones, and commit.
+
+use std::sync::Arc;
+
+use restow_format::EncodedBlock;
+use restow_rewrite::{BlockSink, ContainerView};
+use restow_types::{BlockId, ContainerId, ContainerVersion, Error, Manifest, Result};
+use tokio::sync::{mpsc, oneshot};
+
+use super::run_blocking;
+use crate::{Client, OpenOutcome, Receipt, RemoteBlockStore, ReorganizationRequest, TableSnapshot, Upload};
+
+/// One version of one container. It stays readable for the version retention period after it is replaced.
+#[derive(Clone)]
+pub struct ContainerSnapshot {
+    pub table: Arc<TableSnapshot>,
+    pub id: ContainerId,
+    pub manifest: Arc<Manifest>,
+    store: RemoteBlockStore,
+}
+
+impl ContainerSnapshot {
+    /// Reads through the view block the thread, so make them outside async tasks.
+    pub fn get_view(&self) -> ContainerView<'_> {
+        ContainerView { schema: &self.table.schema, manifest: &self.manifest, store: &self.store }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct ContainerOutcome {
+    pub container: ContainerId,
+    /// The bytes uploaded, even if the commit was refused.
+    pub bytes_written: u64,
+    pub result: Result<Receipt>,
+}
+
+type BlockMessage = (EncodedBlock, Vec<BlockId>, oneshot::Sender<BlockId>);
+
+/// Hands blocks from a blocking thread to the task that owns the upload.
+struct ChannelSink(mpsc::Sender<BlockMessage>);
+
+impl BlockSink for ChannelSink {
+    fn write_block(&mut self, block: EncodedBlock, covered_blocks: Vec<BlockId>) -> Result<BlockId> {
+        let (id_sender, id_receiver) = oneshot::channel();
+        _ = self.0.blocking_send((block, covered_blocks, id_sender));
+        id_receiver.blocking_recv().map_err(|_| Error::unavailable("the upload has ended"))
+    }
+}
+
+impl Client {
+    /// Opens `container` at `version`, which is its version in `table` or an earlier one.
+    pub async fn open_container(
+        &self,
+        table: &Arc<TableSnapshot>,
+        container: ContainerId,
+        version: ContainerVersion,
+    ) -> Result<ContainerSnapshot> {
+        let manifest = self.get_manifest(table, container, version).await?;
+        let store = self.open_remote_store(table, container, version);
+        Ok(ContainerSnapshot { table: table.clone(), id: container, manifest, store })
+    }
+
+    /// Reserves the blocks of `request`, runs `write_blocks` on a blocking thread, and commits the blocks that
+    /// it wrote in place of `removed_blocks`.
+    ///
+    /// `write_blocks` does not run if the reservation is refused, or if the id has already committed. The node
+    /// refuses the commit unless the rows are unchanged and every index is complete (invariant I5).
+    pub async fn rewrite_container(
+        &self,
+        base: &ContainerSnapshot,
+        request: ReorganizationRequest,
+        removed_blocks: Vec<BlockId>,
+        write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,
+    ) -> ContainerOutcome {
+        let (bytes_written, result) = match self.open_reorganization(&base.table, base.id, request).await {
+            Err(error) => (0, Err(error)),
+            Ok(OpenOutcome::Committed(receipt)) => (0, Ok(receipt)),
+            Ok(OpenOutcome::Opened(mut upload)) => {
+                match self.run_until_deadline(upload_blocks(&mut upload, base.clone(), write_blocks)).await {
+                    Ok(()) => {
+                        let result = upload.commit(removed_blocks).await;
+                        (upload.get_bytes_written(), result)
+                    }
+                    Err(error) => {
+                        let bytes_written = upload.get_bytes_written();
+                        upload.abort().await;
+                        (bytes_written, Err(error))
+                    }
+                }
+            }
+        };
+        ContainerOutcome { container: base.id, bytes_written, result }
+    }
+}
+
+async fn upload_blocks(
+    upload: &mut Upload,
+    base: ContainerSnapshot,
+    write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    let (sender, mut receiver) = mpsc::channel(1);
+    let producer = run_blocking(move || write_blocks(&base.get_view(), &mut ChannelSink(sender)));
+    let consumer = async {
+        while let Some((block, covered_blocks, id_sender)) = receiver.recv().await {
+            _ = id_sender.send(upload.write_block(block, covered_blocks).await?);
+        }
+        Ok(())
+    };
+    // The consumer is polled first, so its error is reported and not the producer's that it causes.
+    tokio::try_join!(biased; consumer, producer).map(drop)
+}

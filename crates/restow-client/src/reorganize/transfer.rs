@@ -1,0 +1,183 @@
+//! Export of a container version to a container file, and import of such a file into any table.
+//!
+//! An import is an append, which keeps the order of the rows, and then a reorganization that restores their
+//! layout. So the nodes verify it like any other upload.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use restow_format::container_file::ContainerFile;
+
+use restow_rewrite::{
+    ContainerView, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
+};
+use restow_types::{
+    BlockContent, ColumnId, ContainerId, ContainerVersion, Error, Manifest, Result, TableSchema,
+    TableVersion, deserialize, serialize,
+};
+use serde::{Deserialize, Serialize};
+
+use super::run_blocking;
+use crate::{AppendOptions, Client, Receipt, ReorganizationRequest, TableOptions, TableSnapshot};
+
+/// Tells the checkpoint of an exported file from a replica's.
+const EXPORT_MAGIC: &[u8] = b"restow export 1\n";
+
+/// The checkpoint of an exported container file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportedContainer {
+    pub table_version: TableVersion,
+    pub table_options: TableOptions,
+    pub schema: Arc<TableSchema>,
+    pub container: ContainerId,
+    pub manifest: Arc<Manifest>,
+}
+
+#[derive(Clone, Debug)]
+pub struct ImportOutcome {
+    pub append: Receipt,
+    /// `None` if the file has no layout to restore. After an error the rows are imported, in arrival order.
+    pub layout: Option<Result<Receipt>>,
+}
+
+impl ExportedContainer {
+    /// Returns `None` for the file of a replica, and for an export that did not finish.
+    pub fn read(file: &ContainerFile) -> Result<Option<Self>> {
+        let checkpoint = file.read_checkpoint()?;
+        let exported: Option<Self> = checkpoint.strip_prefix(EXPORT_MAGIC).map(deserialize).transpose()?;
+        exported.map(|exported| exported.schema.validate().map(|()| exported)).transpose()
+    }
+
+    pub fn open_file(path: &Path) -> Result<(Self, ContainerFile)> {
+        let file = ContainerFile::open_read_only(path)?;
+        let exported = Self::read(&file)?.ok_or_else(|| {
+            Error::invalid_input(format!(
+                "{} is not a complete export (a replica's own file lacks the schema and the latest commits); \
+                 write it with `restow export`",
+                path.display()
+            ))
+        })?;
+        Ok((exported, file))
+    }
+
+    fn get_view<'a>(&'a self, file: &'a ContainerFile) -> ContainerView<'a> {
+        ContainerView { schema: &self.schema, manifest: &self.manifest, store: file }
+    }
+}
+
+impl Client {
+    /// Writes `container` at its version in `table` to `path`, and returns the bytes of its blocks.
+    ///
+    /// The file appears at `path` only once it is complete and durable.
+    pub async fn export_container(
+        &self,
+        table: &Arc<TableSnapshot>,
+        container: ContainerId,
+        path: PathBuf,
+    ) -> Result<u64> {
+        let entry = table.get_container(container).ok_or_else(|| {
+            Error::invalid_input(format!(
+                "the table has no container {container}; `restow inspect` lists them"
+            ))
+        })?;
+        let source = self.open_container(table, container, entry.publication.version).await?;
+        let exported = ExportedContainer {
+            table_version: table.version,
+            table_options: table.options,
+            schema: table.schema.clone(),
+            container,
+            manifest: source.manifest.clone(),
+        };
+        let write_file = move || {
+            let describe_failure =
+                |cause| Error::invalid_input(format!("cannot write {}: {cause}", path.display()));
+            let partial_path = tempfile::TempPath::try_from_path(path.with_added_extension("partial"))
+                .map_err(describe_failure)?;
+            let file = ContainerFile::create(&partial_path, Default::default())?;
+            for block in &source.manifest.blocks {
+                let block_source = source.get_view().store.open_block(block)?;
+                file.write_block(block.id, &read_block(block_source.as_ref(), &block.fingerprint)?.bytes)?;
+            }
+            file.write_checkpoint([EXPORT_MAGIC, &serialize(&exported)].concat().into())?;
+            partial_path.persist(&path).map_err(|error| describe_failure(error.error))?;
+            let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+            std::fs::File::open(directory.unwrap_or(Path::new(".")))
+                .and_then(|directory| directory.sync_all())
+                .map_err(describe_failure)?;
+            Ok(source.manifest.blocks.iter().map(|block| block.fingerprint.length).sum())
+        };
+        self.run_until_deadline(run_blocking(write_file)).await
+    }
+
+    /// Appends the rows of the exported file at `path` atomically, then restores its layout and indexes.
+    pub async fn import_container(
+        &self,
+        table: &str,
+        path: PathBuf,
+        options: &AppendOptions,
+    ) -> Result<ImportOutcome> {
+        let read_file = move || {
+            let (exported, file) = ExportedContainer::open_file(&path)?;
+            let view = exported.get_view(&file);
+            exported.manifest.blocks.iter().try_for_each(|block| verify_committed_block(&view, block))?;
+            let rows = read_rows_by_id(&view, &RewriteOptions::default())?;
+            Ok((has_layout(&view)?, exported, file, rows))
+        };
+        let (has_layout, exported, file, rows) = self.run_until_deadline(run_blocking(read_file)).await?;
+        let append = self.append_reader(table, rows, options).await?;
+        let layout = match has_layout {
+            true => Some(self.restore_layout(table, &options.id, append, exported, file).await),
+            false => None,
+        };
+        Ok(ImportOutcome { append, layout })
+    }
+
+    async fn restore_layout(
+        &self,
+        table: &str,
+        id: &str,
+        append: Receipt,
+        mut exported: ExportedContainer,
+        file: ContainerFile,
+    ) -> Result<Receipt> {
+        let table = self.get_table_snapshot(table).await?;
+        if !table.schema.columns.starts_with(&exported.schema.columns) {
+            return Err(Error::invalid_input("the table's columns are not in the order of the file's"));
+        }
+        let previous_version = ContainerVersion(append.container_version.0 - 1);
+        let previous = self.get_manifest(&table, append.container, previous_version).await?;
+        let base = self.open_container(&table, append.container, append.container_version).await?;
+        let ids = base.manifest.blocks.iter().map(|block| block.id);
+        let appended_blocks: Vec<_> = ids.filter(|id| previous.find_block(*id).is_none()).collect();
+
+        for block in &mut Arc::make_mut(&mut exported.manifest).blocks {
+            if let BlockContent::Data(data) = &mut Arc::make_mut(block).content {
+                data.row_offset_base += previous.row_count;
+            }
+        }
+        let request = ReorganizationRequest {
+            id: format!("{id}/layout"),
+            request_digest: append.container_version.0.into(),
+            base_version: append.container_version,
+            reserved_blocks: appended_blocks.clone(),
+            description: format!("restore the layout of import {id}"),
+        };
+        let outcome = self.rewrite_container(&base, request, appended_blocks, move |_, sink| {
+            let view = exported.get_view(&file);
+            plan_copy(&view)?.map_or(Ok(()), |plan| plan.execute(&view, &RewriteOptions::default(), sink))
+        });
+        outcome.await.result
+    }
+}
+
+/// Returns whether the container has an index, or a block whose rows may not be in arrival order.
+fn has_layout(view: &ContainerView) -> Result<bool> {
+    for block in &view.manifest.blocks {
+        if block.as_index().is_some()
+            || view.open_data_block(block)?.get_column_type(ColumnId::ROW_ID).is_some()
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
