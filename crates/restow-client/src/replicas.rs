@@ -1,5 +1,6 @@
 //! Reads a container's history, and inspects and verifies its replicas.
 
+use futures::TryFutureExt;
 use futures::future::join_all;
 use restow_protocol::messages::container::{
     GetReplicaStatus, ReadHistory, ReplicaStatus, ReplicaVerification, VerifyReplica,
@@ -43,10 +44,12 @@ impl Client {
         let publication = &entry.publication;
         let request =
             VerifyReplica { key, version: publication.version, manifest_hash: publication.manifest_hash };
-        let verify_replica = async |&node: &NodeId| {
-            (node, self.run_until_deadline(async { Ok(self.get_pool().call(node, &request).await?) }).await)
-        };
-        let mut results = join_all(entry.replicas.iter().map(verify_replica)).await;
+        let mut calls = Vec::new();
+        for &node in &entry.replicas {
+            let call = self.get_pool().call(node, &request).err_into();
+            calls.push(self.run_until_deadline(call));
+        }
+        let mut results: Vec<_> = entry.replicas.iter().copied().zip(join_all(calls).await).collect();
 
         let mut intact_replicas = (results.iter_mut())
             .filter_map(|(node, result)| Some((*node, result.as_mut().ok()?)))

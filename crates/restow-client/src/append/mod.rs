@@ -3,11 +3,11 @@
 mod conversion;
 mod segments;
 
-use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use restow_format::{EncodedBlock, StoredColumn};
 use restow_types::{Error, Result, TableVersion};
@@ -16,7 +16,9 @@ use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversi
 use self::segments::{Segment, SegmentBuilder};
 use crate::{Client, Receipt, TableSnapshot};
 
-const MAX_ENCODING_THREADS: usize = 6;
+/// Each thread holds one segment, so the limit bounds the memory of an append.
+static ENCODING_THREAD_COUNT: LazyLock<usize> =
+    LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(6));
 /// A batch is converted in slices of this many rows, since decoding a dictionary can multiply its size.
 const SLICE_ROWS: usize = 16_384;
 
@@ -50,7 +52,7 @@ impl Client {
     pub async fn append(
         &self,
         table: &str,
-        batches: impl Stream<Item = Result<RecordBatch>>,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
         options: &AppendOptions,
     ) -> Result<Receipt> {
         let snapshot = self.get_table_snapshot(table).await?;
@@ -61,18 +63,12 @@ impl Client {
             client: self,
             table,
             snapshot: &snapshot,
-            batches: pin!(batches.fuse()),
+            batches: batches.fuse().boxed(),
             remainder: None,
             mapping: None,
             builder: SegmentBuilder::default(),
         };
-        let segments = futures::stream::try_unfold(input, AppendInput::read_segment);
-        let columns = StoredColumn::list_from_schema(&snapshot.schema);
-        let thread_count =
-            std::thread::available_parallelism().map_or(1, usize::from).min(MAX_ENCODING_THREADS);
-        let mut blocks = pin!(
-            segments.map_ok(|segment| encode_segment(segment, columns.clone())).try_buffered(thread_count)
-        );
+        let mut blocks = input.encode_blocks();
         while let Some(segment_blocks) = self.run_until_deadline(blocks.try_next()).await? {
             for block in segment_blocks {
                 upload.write_block(block, Vec::new()).await?;
@@ -114,11 +110,11 @@ fn encode_segment(
     async { task.await.map_err(Error::internal)? }
 }
 
-struct AppendInput<'a, S> {
+struct AppendInput<'a> {
     client: &'a Client,
     table: &'a str,
     snapshot: &'a TableSnapshot,
-    batches: S,
+    batches: BoxStream<'a, Result<RecordBatch>>,
     /// The rows of the current batch that have not been converted.
     remainder: Option<RecordBatch>,
     /// The mapping of the latest input schema.
@@ -126,7 +122,15 @@ struct AppendInput<'a, S> {
     builder: SegmentBuilder,
 }
 
-impl<S: Stream<Item = Result<RecordBatch>> + Unpin> AppendInput<'_, S> {
+impl<'a> AppendInput<'a> {
+    /// Returns the blocks of each segment, in input order.
+    fn encode_blocks(self) -> BoxStream<'a, Result<Vec<EncodedBlock>>> {
+        let columns = StoredColumn::list_from_schema(&self.snapshot.schema);
+        let segments = futures::stream::try_unfold(self, Self::read_segment);
+        let encodings = segments.map_ok(move |segment| encode_segment(segment, columns.clone()));
+        encodings.try_buffered(*ENCODING_THREAD_COUNT).boxed()
+    }
+
     async fn read_segment(mut self) -> Result<Option<(Segment, Self)>> {
         loop {
             let batch = match self.remainder.take() {
