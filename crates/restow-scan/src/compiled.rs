@@ -93,6 +93,12 @@ impl CompiledScan {
                 && self.predicates.iter().all(|predicate| predicate.may_match(&bounds)))
     }
 
+    /// Returns false only if no row of `block`, a data block of `container`, can match.
+    pub fn may_match_block(&self, container: ContainerId, block: &restow_types::DataBlockInfo) -> bool {
+        let bounds = RowSetBounds::for_block(container, block);
+        !self.use_pruning || self.predicates.iter().all(|predicate| predicate.may_match(&bounds))
+    }
+
     /// Like [`Self::may_match`], and also false if every row of `container` sorts after `bound`.
     pub fn may_match_within(
         &self,

@@ -7,8 +7,8 @@ mod inspect;
 mod node;
 mod reorganize;
 mod status;
-mod verify;
 mod transfer;
+mod verify;
 
 use restow_types::Result;
 

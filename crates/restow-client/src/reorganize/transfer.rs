@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use restow_format::container_file::ContainerFile;
+use restow_format::ContainerFile;
 
 use restow_rewrite::{
     ContainerView, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
