@@ -10,6 +10,8 @@ mod frame;
 mod handshake;
 mod outbox;
 mod server;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 

@@ -28,7 +28,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connection is not read while its running requests are this large. A larger request runs alone.
 const MAX_RUNNING_REQUEST_BYTES: usize = 128 << 20;
 /// A read-only response that does not fit the outbox for this long is replaced by `Overloaded`.
-const RESPONSE_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const RESPONSE_QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves `listener` forever. Dropping the future closes every connection.
 pub async fn serve(listener: TcpListener, identity: ServerIdentity, router: Router) {

@@ -1,0 +1,111 @@
+//! The server's limits, tested with frames that [`super::Connection`] never sends.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use bytes::Bytes;
+use restow_types::{ErrorKind, NodeId, Result, deserialize, serialize};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::frame::{Frame, FrameKind, FrameReader};
+use super::server::RESPONSE_QUEUE_TIMEOUT;
+use super::{Credentials, MAX_CALLS_IN_FLIGHT, ServerIdentity, handshake, serve};
+use crate::request::compute_method_id;
+use crate::{HandlerError, Request, Router, Token};
+
+/// Returns a payload of this size, or never responds.
+#[derive(Serialize, Deserialize)]
+struct Read(Option<usize>);
+
+impl Request for Read {
+    const METHOD: &'static str = "read";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+}
+
+async fn connect_to_new_server() -> TcpStream {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let identity = ServerIdentity { id: NodeId(1), token: Token::generate(), node_token: Token::generate() };
+    let credentials = Credentials::Client { token: identity.token.clone() };
+    let mut router = Router::default();
+    router.register_with_payload(&Arc::new(Bytes::from(vec![0; 16 << 20])), async |data, Read(length), _| {
+        match length {
+            Some(length) => Result::<_>::Ok(((), data.slice(..length))),
+            None => std::future::pending().await,
+        }
+    });
+    tokio::spawn(serve(listener, identity, router));
+    handshake::connect(&address, NodeId(1), &credentials).await.unwrap()
+}
+
+fn encode_requests(call_ids: impl IntoIterator<Item = u64>, message: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    for call_id in call_ids {
+        let method_id = compute_method_id(Read::METHOD);
+        Frame { method_id, message: message.to_vec(), ..Frame::new(FrameKind::Request, call_id) }
+            .encode_prefix(&mut bytes);
+    }
+    bytes
+}
+
+/// Returns the error kind of each of the next `count` responses, or `None` for a success.
+async fn read_outcomes(stream: TcpStream, count: usize) -> Vec<Option<ErrorKind>> {
+    let ((read_half, _write_half), has_received) = (stream.into_split(), AtomicBool::new(false));
+    let mut reader = FrameReader::new(read_half, &has_received);
+    let mut outcomes = Vec::new();
+    while outcomes.len() < count {
+        let header = reader.read_header().await.unwrap();
+        let frame = reader.read_body(header).await.unwrap();
+        match (frame.kind, deserialize(&frame.message)) {
+            (FrameKind::Failure, Ok(HandlerError::Failed(error))) => outcomes.push(Some(error.kind)),
+            (FrameKind::Response, _) => outcomes.push(None),
+            (kind, _) => assert_eq!(kind, FrameKind::Heartbeat),
+        }
+    }
+    outcomes
+}
+
+#[tokio::test]
+async fn an_invalid_header_closes_the_connection() {
+    // The kind, the message length and the payload length.
+    for range in [0..1, 13..17, 17..21] {
+        let mut stream = connect_to_new_server().await;
+        let mut header = encode_requests([0], &[]);
+        header[range].fill(0xff);
+        stream.write_all(&header).await.unwrap();
+        stream.read_to_end(&mut Vec::new()).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn an_undecodable_message_and_a_repeated_call_id_are_refused() {
+    let mut stream = connect_to_new_server().await;
+    stream.write_all(&encode_requests([0], &[0xff; 20])).await.unwrap();
+    stream.write_all(&encode_requests([1, 1], &serialize(&Read(None)))).await.unwrap();
+    assert_eq!(read_outcomes(stream, 2).await, [Some(ErrorKind::InvalidInput); 2]);
+}
+
+#[tokio::test]
+async fn calls_past_the_limit_are_refused() {
+    let mut stream = connect_to_new_server().await;
+    stream
+        .write_all(&encode_requests(0..MAX_CALLS_IN_FLIGHT as u64 + 3, &serialize(&Read(None))))
+        .await
+        .unwrap();
+    assert_eq!(read_outcomes(stream, 3).await, [Some(ErrorKind::Overloaded); 3]);
+}
+
+#[tokio::test]
+async fn responses_that_the_caller_does_not_read_are_released() {
+    let mut stream = connect_to_new_server().await;
+    stream.write_all(&encode_requests(0..16, &serialize(&Read(Some(16 << 20))))).await.unwrap();
+    // The server runs on this thread, so its timers expire before this longer one.
+    stream.peek(&mut [0]).await.unwrap();
+    tokio::time::sleep(RESPONSE_QUEUE_TIMEOUT * 3 / 2).await;
+    let outcomes = read_outcomes(stream, 16).await;
+    let refused_count = outcomes.iter().filter(|outcome| **outcome == Some(ErrorKind::Overloaded)).count();
+    assert!((12..16).contains(&refused_count), "{outcomes:?}");
+}
