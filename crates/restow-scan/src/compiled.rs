@@ -7,10 +7,11 @@ use restow_sandbox::Program;
 use restow_types::{Column, ColumnId, ContainerId, Result, Statistics};
 
 use crate::columns::{ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
-use crate::expression::compile::{Compiler, Node, Stage};
+use crate::expression::compile::{Compiler, Node, Stage, check_limit};
 use crate::index_lookup::IndexableTest;
 use crate::manifest_summary::KeyRange;
 use crate::output::{OutputKind, OutputPlan, TopKPlan};
+use crate::plan::MAX_PLAN_BYTES;
 use crate::predicate::{Predicate, RowSetBounds, split_filter};
 use crate::{ScanPlan, TopKBound};
 
@@ -44,6 +45,7 @@ impl CompiledScan {
         // Skipping rows by the top-k bound would make a failure depend on the order of the scan.
         let is_infallible = filter.as_ref().is_none_or(|filter| filter.stage == Stage::Infallible);
         let output = OutputPlan::compile(&mut compiler, &plan.output, plan.use_pruning && is_infallible)?;
+        check_limit("bytes", plan.serialize_fields().len(), MAX_PLAN_BYTES)?;
         let columns = compiler.slots.into_columns();
         let (mut predicates, residual) =
             filter.map(|filter| split_filter(filter, &columns)).transpose()?.unwrap_or_default();

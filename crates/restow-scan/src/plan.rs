@@ -1,12 +1,13 @@
 //! The serializable description of a scan.
 
 use restow_types::{Column, ColumnId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::Expression;
+use crate::expression::compile::check_limit;
 
 /// What to read from a table. [`crate::CompiledScan::new`] validates it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ScanPlan {
     /// The stored columns that the plan refers to. `_row_id` need not be listed.
     pub columns: Vec<Column>,
@@ -19,6 +20,31 @@ pub struct ScanPlan {
     pub output: ScanOutput,
     /// `false` reads every zone of every data block, and uses no statistics and no index.
     pub use_pruning: bool,
+}
+
+/// A plan takes up to 40 times its serialized size in memory, so that size is checked before decoding.
+pub(crate) const MAX_PLAN_BYTES: usize = 4 << 20;
+
+impl ScanPlan {
+    pub(crate) fn serialize_fields(&self) -> Vec<u8> {
+        restow_types::serialize(&(&self.columns, &self.filter, &self.output, self.use_pruning))
+    }
+}
+
+impl Serialize for ScanPlan {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.serialize_fields())
+    }
+}
+
+impl<'de> Deserialize<'de> for ScanPlan {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = <&[u8]>::deserialize(deserializer)?;
+        let fields =
+            check_limit("bytes", bytes.len(), MAX_PLAN_BYTES).and_then(|()| restow_types::deserialize(bytes));
+        let (columns, filter, output, use_pruning) = fields.map_err(serde::de::Error::custom)?;
+        Ok(Self { columns, filter, output, use_pruning })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -33,6 +33,14 @@ fn deeply_nested_bytes_do_not_overflow_the_stack() {
 }
 
 #[test]
+fn an_oversized_plan_is_refused_by_both_sender_and_receiver() {
+    let filter = Expression::StartsWith { input: create_column(2), prefix: vec![b'x'; 5 << 20] };
+    let plan = create_select_plan(&create_test_schema(), filter);
+    assert_refused(&plan, "bytes and the limit");
+    assert_eq!(deserialize::<ScanPlan>(&serialize(&plan)).unwrap_err().kind, ErrorKind::InvalidInput);
+}
+
+#[test]
 fn invalid_filters_are_refused() {
     let schema = create_test_schema();
     let operator = ComparisonOperator::Less;
