@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, Scalar};
+use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, Datum, Scalar};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::cmp;
 use arrow::datatypes::{DataType, Float32Type, Float64Type};
-use restow_types::Result;
+use multiversion::multiversion;
+use restow_types::{Result, get_f32_order_key, get_f64_order_key};
 
 use crate::ComparisonOperator;
 
@@ -42,10 +44,48 @@ pub fn compare_arrays(
         ComparisonOperator::Greater => cmp::gt,
         ComparisonOperator::GreaterOrEqual => cmp::gt_eq,
     };
+    if let ((left, false), (right, false)) = (left.get(), right.get())
+        && left.len() == right.len()
+        && let Some(result) = compare_float_arrays::<Float64Type, _>(operator, left, right, get_f64_order_key)
+            .or_else(|| compare_float_arrays::<Float32Type, _>(operator, left, right, get_f32_order_key))
+    {
+        return Ok(result);
+    }
     if left.get().0.data_type().is_floating() {
         return Ok(kernel(&*canonicalize_datum(left), &*canonicalize_datum(right))?);
     }
     Ok(kernel(left, right)?)
+}
+
+/// Compares in one vectorized pass, where canonicalizing first takes three. Returns `None` for another type.
+fn compare_float_arrays<T: ArrowPrimitiveType, K: Ord>(
+    operator: ComparisonOperator,
+    left: &dyn Array,
+    right: &dyn Array,
+    get_key: impl Fn(T::Native) -> K,
+) -> Option<BooleanArray> {
+    use ComparisonOperator::*;
+    let nulls = NullBuffer::union(left.nulls(), right.nulls());
+    let (left, right) = (left.as_primitive_opt::<T>()?.values(), right.as_primitive_opt::<T>()?.values());
+    let is_less = |left, right| get_key(left) < get_key(right);
+    let matches = match operator {
+        Equal | NotEqual => test_pairs(left, right, |left, right| get_key(left) == get_key(right)),
+        Less | GreaterOrEqual => test_pairs(left, right, is_less),
+        Greater | LessOrEqual => test_pairs(right, left, is_less),
+    };
+    let is_negated = matches!(operator, NotEqual | GreaterOrEqual | LessOrEqual);
+    Some(BooleanArray::new(if is_negated { !&matches } else { matches }, nulls))
+}
+
+#[multiversion(targets = "simd")]
+fn test_pairs<T: Copy, F: Fn(T, T) -> bool>(left: &[T], right: &[T], test: F) -> BooleanBuffer {
+    let mut words = vec![0u64; left.len().div_ceil(64)];
+    for (word, (left, right)) in words.iter_mut().zip(left.chunks(64).zip(right.chunks(64))) {
+        for (bit, (left, right)) in left.iter().zip(right).enumerate() {
+            *word |= u64::from(test(*left, *right)) << bit;
+        }
+    }
+    BooleanBuffer::new(words.into(), 0, left.len())
 }
 
 fn canonicalize_datum(datum: &dyn Datum) -> Box<dyn Datum> {

@@ -31,7 +31,7 @@ pub(crate) struct Zone<'a> {
     /// `None` selects every row.
     mask: Option<BooleanBuffer>,
     selected_count: usize,
-    /// The indices of the set bits of `mask`.
+    /// The indices of the selected rows. Once set, it takes precedence over `mask`.
     selected_rows: OnceCell<Vec<u32>>,
 }
 
@@ -78,11 +78,12 @@ impl<'a> Zone<'a> {
     pub fn retain_selected_rows(&mut self, matches: &BooleanBuffer) {
         self.selected_count = matches.count_set_bits();
         if self.selected_count < matches.len() {
-            let rows = match self.get_selected_rows() {
-                Some(rows) => matches.set_indices().map(|index| rows[index]).collect(),
-                None => matches.set_indices_u32().collect::<Vec<_>>(),
-            };
-            self.selected_rows = rows.into();
+            match self.get_selected_rows() {
+                Some(rows) => {
+                    self.selected_rows = Vec::from_iter(matches.set_indices().map(|index| rows[index])).into()
+                }
+                None => self.mask = Some(matches.clone()),
+            }
         }
     }
 

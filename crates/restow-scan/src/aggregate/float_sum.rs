@@ -65,10 +65,19 @@ impl FloatSum {
         let exponent = (bits >> 52) as u32 & 0x7ff;
         let magnitude = i128::from(bits & ((1 << 52) - 1) | u64::from(exponent != 0) << 52);
         let shift = exponent.saturating_sub(1);
+        let multiplier = if value < 0.0 { -magnitude } else { magnitude };
+        // A small term fits if its bits below the window are zero, as those of a batch sum's low part are.
+        if let Some(deficit) = self.window_shift.checked_sub(shift)
+            && deficit <= multiplier.trailing_zeros()
+            && let Some(sum) = self.window.checked_add(multiplier >> deficit)
+        {
+            self.window = sum;
+            return;
+        }
         // The window follows the latest term, so that one outlier does not slow the terms after it.
         self.flush_window();
         self.window_shift = shift.saturating_sub(WINDOW_MARGIN).min(MAX_SHIFT + 1 - WINDOW_WIDTH);
-        self.window = (if value < 0.0 { -magnitude } else { magnitude }) << (shift - self.window_shift);
+        self.window = multiplier << (shift - self.window_shift);
     }
 
     fn flush_window(&mut self) {

@@ -1,11 +1,17 @@
 //! The states of `sum` and `avg`.
 
+use std::borrow::Cow;
+
 use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, i256};
+use arrow::datatypes::{Float32Type, Float64Type, i256};
 use restow_types::{ColumnType, Error, Result, Value, deserialize, serialize};
 
+use super::float_split::sum_batch;
 use super::float_sum::{FloatSum, FloatSumState};
-use super::keys::{visit_keys, visit_values};
+use super::keys::{visit_keys, visit_valid_rows};
+
+/// A batch sum leaves two terms per group, so it pays only if groups have several rows in the batch.
+const MIN_SPLIT_ROWS_PER_GROUP: usize = 8;
 
 /// An exact sum of the values of one group, and their number.
 pub(super) trait GroupSum: Default {
@@ -110,26 +116,34 @@ pub(super) struct FloatGroupSum {
     count: u64,
 }
 
-#[inline(always)]
-fn visit_floats(values: &dyn Array, mut visit: impl FnMut(usize, f64)) {
-    match values.data_type() {
-        DataType::Float32 => visit_values::<Float32Type>(values, |row, value| visit(row, value.into())),
-        _ => visit_values::<Float64Type>(values, visit),
+/// Returns the values as `f64`, with 0.0 for each null.
+fn convert_to_floats(array: &dyn Array) -> Cow<'_, [f64]> {
+    let mut floats: Cow<[f64]> = match array.as_primitive_opt::<Float32Type>() {
+        Some(array) => array.values().iter().map(|value| f64::from(*value)).collect(),
+        None => Cow::Borrowed(array.as_primitive::<Float64Type>().values()),
+    };
+    if let Some(nulls) = array.nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| floats.to_mut()[row] = 0.0);
     }
+    floats
 }
 
 impl GroupSum for FloatGroupSum {
     fn add_values(sums: &mut [Self], values: &dyn Array, group_indices: Option<&[usize]>) -> Result<()> {
-        if let Some(indices) = group_indices {
-            visit_floats(values, |row, value| {
-                let group = &mut sums[indices[row]];
-                group.sum.add(value);
-                group.count += 1;
-            });
+        match group_indices {
+            Some(indices) => visit_valid_rows(values, |row| sums[indices[row]].count += 1),
+            None => sums[0].count += (values.len() - values.null_count()) as u64,
+        }
+        let floats = convert_to_floats(values);
+        let is_worth_splitting = (1..=floats.len() / MIN_SPLIT_ROWS_PER_GROUP).contains(&sums.len());
+        if is_worth_splitting && let Some(parts) = sum_batch(&floats, group_indices, sums.len()) {
+            for (group, parts) in sums.iter_mut().zip(parts) {
+                parts.into_iter().for_each(|part| group.sum.add(part));
+            }
         } else {
-            let group = &mut sums[0];
-            visit_floats(values, |_, value| group.sum.add(value));
-            group.count += (values.len() - values.null_count()) as u64;
+            for (row, value) in floats.iter().enumerate() {
+                sums[group_indices.map_or(0, |indices| indices[row])].sum.add(*value);
+            }
         }
         Ok(())
     }
