@@ -119,7 +119,9 @@ impl ContainerReplica {
 
     /// Keeps the file equal to the applied state: frees garbage, and fetches the blocks that it lacks.
     pub(super) async fn sweep_file(&self) {
+        let timing = self.get_collection_timing();
         let mut changes = self.storage.changes.subscribe();
+        let mut wake_time = Instant::now();
         loop {
             changes.mark_unchanged();
             let has_pending_work = self.sweep_once().await.unwrap_or_else(|error| {
@@ -129,10 +131,14 @@ impl ContainerReplica {
             if !has_pending_work {
                 let _ = changes.changed().await;
             }
-            tokio::time::sleep(self.get_collection_timing().interval).await;
-            if has_pending_work && self.leadership.borrow().is_none() {
+            tokio::time::sleep(timing.interval).await;
+            if has_pending_work
+                && wake_time.elapsed() >= timing.upload_timeout
+                && self.leadership.borrow().is_none()
+            {
                 // If the leader of an idle group dies, nothing else would elect the one that collects.
                 self.group.wake();
+                wake_time = Instant::now();
             }
         }
     }

@@ -110,6 +110,7 @@ impl ContainerReplica {
             () = self.follow_leadership() => {}
             () = self.fetch_missing_blocks() => {}
             () = self.sweep_file() => {}
+            () = self.store_checkpoints_when_idle() => {}
         }
         self.leadership.send_replace(None);
     }

@@ -1,14 +1,21 @@
 //! Connects a container's state and file to its Raft group.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use restow_consensus::{Checkpoint, CheckpointStore, LogPosition, StateMachine};
 use restow_format::ContainerFile;
 use restow_state::container::{CommitReceipt, ContainerCommand, ContainerState, Refusal};
-use restow_types::{ErrorKind, NodeId, Result, deserialize, serialize};
+use restow_types::{ContainerVersion, ErrorKind, NodeId, Result, deserialize, serialize};
 use serde::de::DeserializeOwned;
 
+use super::ContainerReplica;
 use super::replica::ReplicaStorage;
+
+/// A replica stores a checkpoint once it has had no commit for this long.
+const IDLE_CHECKPOINT_DELAY: Duration = Duration::from_secs(2);
+/// Each such checkpoint is followed by a pause of this many times its duration, which bounds their cost.
+const IDLE_CHECKPOINT_PAUSE_FACTOR: u32 = 20;
 
 pub(super) type ApplyOutcome = Result<Option<CommitReceipt>, Refusal>;
 
@@ -52,6 +59,28 @@ impl CheckpointStore for ReplicaStorage {
 
     fn store_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()> {
         self.file.write_checkpoint(serialize(checkpoint).into())
+    }
+}
+
+impl ContainerReplica {
+    /// Keeps the file of an idle container complete without the Raft log, for copies and offline inspection.
+    pub(super) async fn store_checkpoints_when_idle(&self) {
+        let mut version = ContainerVersion(0);
+        loop {
+            self.storage.wait_for_state(|state| state.get_version() > version).await;
+            loop {
+                version = self.storage.state.read().get_version();
+                tokio::time::sleep(IDLE_CHECKPOINT_DELAY).await;
+                if self.storage.state.read().get_version() == version {
+                    break;
+                }
+            }
+            let start = Instant::now();
+            if let Err(error) = self.group.store_checkpoint().await {
+                tracing::warn!("{}: cannot store a checkpoint: {error}", self.key);
+            }
+            tokio::time::sleep(start.elapsed() * IDLE_CHECKPOINT_PAUSE_FACTOR).await;
+        }
     }
 }
 
