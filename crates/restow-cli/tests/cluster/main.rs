@@ -6,3 +6,4 @@ mod cluster_command;
 mod failover;
 mod support;
 mod values;
+mod write_path;
