@@ -33,5 +33,5 @@ mod rewrite;
 
 pub use arguments::{Argument, ParameterType};
 pub use filter::Filter;
-pub use limits::MAX_PROGRAM_BYTES;
+pub use limits::{MAX_FILE_BYTES, MAX_PROGRAM_BYTES};
 pub use program::{Program, convert_to_binary};

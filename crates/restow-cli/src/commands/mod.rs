@@ -6,6 +6,7 @@ mod history;
 mod inspect;
 mod node;
 mod reorganize;
+mod sql;
 mod status;
 mod transfer;
 mod verify;
@@ -25,6 +26,8 @@ pub enum Command {
     History(history::Arguments),
     /// Show the containers, blocks and indexes of a table or of a container file
     Inspect(inspect::Arguments),
+    /// Run one SQL statement
+    Sql(sql::Arguments),
     /// Show the health of each node
     Status(status::Arguments),
     /// Check a table's checksums and indexes on every replica, and replace damaged blocks
@@ -45,6 +48,7 @@ impl Command {
             Self::Append(arguments) => append::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,
             Self::Inspect(arguments) => inspect::run(arguments).await,
+            Self::Sql(arguments) => sql::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Verify(arguments) => verify::run(arguments).await,
             Self::Reorganize(command) => reorganize::run(command).await,

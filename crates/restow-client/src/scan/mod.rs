@@ -6,6 +6,7 @@ mod remote_store;
 mod replica_choice;
 mod table_view;
 
+use std::ops::AddAssign;
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll};
@@ -49,6 +50,17 @@ pub struct ScanSummary {
     pub retry_count: u64,
     pub containers_scanned: u64,
     pub containers_pruned: u64,
+}
+
+impl AddAssign for ScanSummary {
+    fn add_assign(&mut self, other: Self) {
+        self.scan += other.scan;
+        self.bytes_received += other.bytes_received;
+        self.request_count += other.request_count;
+        self.retry_count += other.retry_count;
+        self.containers_scanned += other.containers_scanned;
+        self.containers_pruned += other.containers_pruned;
+    }
 }
 
 /// What the scans of one client share. The caches are keyed by content hash, and unused with pushdown.

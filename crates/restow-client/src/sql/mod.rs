@@ -1,57 +1,124 @@
 //! SQL statements.
+//!
+//! A query is planned by [`direct`] if it is one scan, and otherwise by DataFusion in [`general`]. Both
+//! produce [`scan::Scan`]s. [`catalog`] runs the statements that create, change and list tables.
 
+mod catalog;
+mod constant;
+mod direct;
+mod explain;
+mod general;
 mod options;
+mod ordered_scan;
+mod parse;
+mod query;
+mod result;
+mod scan;
+mod sort;
+mod time_bucket;
 
-use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::sync::Arc;
+use std::time::Instant;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use restow_types::{Result, TableVersion};
+use datafusion::sql::sqlparser::ast::{Query, Statement};
+use futures::{TryStreamExt, future};
+use restow_types::{Error, Result};
 
-pub use options::SqlOptions;
+use self::direct::{DirectPlan, SimpleSelect};
+use self::general::GeneralPlan;
+pub(crate) use self::general::parse_predicate;
+pub use self::options::SqlOptions;
+use self::query::{QueryContext, QueryTable};
+use self::result::BatchStream;
+pub use self::result::{SqlResult, SqlStatistics};
+use crate::Client;
 
-/// The work that a statement has done so far.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize)]
-pub struct SqlStatistics {
-    /// The version of the first table that the statement names, if it names one that still exists.
-    pub version: Option<TableVersion>,
-    /// The rows in the zones read.
-    pub rows_scanned: u64,
-    pub rows_returned: u64,
-    pub bytes_received: u64,
+enum Plan {
+    Direct(DirectPlan),
+    General(GeneralPlan),
 }
 
-/// A stream of rows. They are a complete result only if the stream ends without an error.
-pub struct SqlResult {}
-
-impl SqlResult {
-    pub fn get_schema(&self) -> &SchemaRef {
-        todo!()
-    }
-
-    /// The counts are final once the stream has ended.
-    pub fn get_statistics(&self) -> SqlStatistics {
-        todo!()
-    }
-
-    /// Reads the remaining rows into memory.
-    pub async fn collect_batches(&mut self) -> Result<Vec<RecordBatch>> {
-        todo!()
-    }
-}
-
-impl futures::Stream for SqlResult {
-    type Item = Result<RecordBatch>;
-
-    fn poll_next(self: Pin<&mut Self>, _context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        todo!()
+impl Client {
+    /// Runs one statement. A query reads one version of each table that it names.
+    pub async fn sql(&self, statement: &str, options: &SqlOptions) -> Result<SqlResult> {
+        let context = QueryContext::new(self, options);
+        match parse::parse_statement(statement)? {
+            Statement::Query(query) => {
+                let (plan, batches) = self.run_until_deadline(start_query(&query, &context)).await?;
+                Ok(SqlResult::new(plan.get_schema(), batches, context))
+            }
+            Statement::Explain { analyze, statement, format: None, options: None, .. } => {
+                let Statement::Query(query) = *statement else {
+                    return Err(Error::invalid_input("EXPLAIN applies only to a SELECT"));
+                };
+                let lines =
+                    self.run_until_deadline(Box::pin(explain_query(&query, analyze, &context))).await?;
+                Ok(SqlResult::from_batch(create_text_batch([("plan", lines)])?, context))
+            }
+            statement => {
+                let batch = Box::pin(catalog::execute_statement(statement, &context)).await?;
+                Ok(SqlResult::from_batch(batch, context))
+            }
+        }
     }
 }
 
-impl crate::Client {
-    /// Runs one statement.
-    pub async fn sql(&self, _statement: &str, _options: &SqlOptions) -> Result<SqlResult> {
-        todo!()
+impl Plan {
+    fn get_schema(&self) -> SchemaRef {
+        match self {
+            Self::Direct(plan) => plan.schema.clone(),
+            Self::General(plan) => plan.schema.clone(),
+        }
     }
+
+    fn describe_plan(&self) -> Vec<String> {
+        match self {
+            Self::Direct(plan) => plan.describe_plan(),
+            Self::General(plan) => plan.describe_plan(),
+        }
+    }
+}
+
+/// Also returns the table that it opened, which the general planner must reuse.
+async fn plan_directly(
+    query: &Query,
+    context: &Arc<QueryContext>,
+) -> Result<(Option<DirectPlan>, Option<Arc<QueryTable>>)> {
+    let Some(select) = SimpleSelect::recognize_query(query) else { return Ok((None, None)) };
+    let table = context.open_table(select.table_name).await?;
+    Ok((direct::plan_select(&select, &table), Some(table)))
+}
+
+async fn start_query(query: &Query, context: &Arc<QueryContext>) -> Result<(Plan, BatchStream)> {
+    let (direct_plan, table) = plan_directly(query, context).await?;
+    if let Some(plan) = direct_plan
+        && let Some(batches) = plan.execute().await?
+    {
+        return Ok((Plan::Direct(plan), batches));
+    }
+    let plan = Box::pin(general::plan_query(query, context, table)).await?;
+    let batches = plan.execute()?;
+    Ok((Plan::General(plan), batches))
+}
+
+async fn explain_query(query: &Query, analyze: bool, context: &Arc<QueryContext>) -> Result<Vec<String>> {
+    if !analyze {
+        return Ok(match plan_directly(query, context).await? {
+            (Some(plan), _) => plan.describe_plan(),
+            (None, table) => general::plan_query(query, context, table).await?.describe_plan(),
+        });
+    }
+    let started_at = Instant::now();
+    let (plan, batches) = start_query(query, context).await?;
+    let row_count = batches.try_fold(0, |count, batch| future::ok(count + batch.num_rows())).await?;
+    let mut lines = plan.describe_plan();
+    lines.push(format!("Result: rows_returned={row_count} elapsed={:.1?}", started_at.elapsed()));
+    Ok(lines)
+}
+
+fn create_text_batch<const N: usize>(columns: [(&str, Vec<String>); N]) -> Result<RecordBatch> {
+    let convert_column = |(name, values)| (name, Arc::new(StringArray::from(values)) as ArrayRef, true);
+    Ok(RecordBatch::try_from_iter_with_nullable(columns.map(convert_column))?)
 }

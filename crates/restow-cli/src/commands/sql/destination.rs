@@ -1,0 +1,82 @@
+//! Where the bytes of a result go: stdout, or a file that appears only when it is complete.
+
+use std::fs::{self, File, Permissions};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use restow_types::{Error, Result};
+use tempfile::TempPath;
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+pub type Writer = BufWriter<Sink>;
+
+/// Records a closed pipe, whose error the encoders turn into text.
+pub struct Sink {
+    target: Box<dyn Write + Send>,
+    is_pipe_closed: Arc<AtomicBool>,
+}
+
+/// Dropping it without [`Self::commit`] deletes the partial file.
+pub struct Destination {
+    /// The file being written, and its final path.
+    rename: Option<(TempPath, PathBuf)>,
+    is_pipe_closed: Arc<AtomicBool>,
+}
+
+impl Destination {
+    pub fn open(path: Option<&Path>) -> Result<(Self, Writer)> {
+        let mut destination = Self { rename: None, is_pipe_closed: Arc::default() };
+        let target: Box<dyn Write + Send> = match path {
+            None => Box::new(io::stdout()),
+            Some(path) => Box::new(destination.open_file(path).map_err(|error| create_error(path, error))?),
+        };
+        let sink = Sink { target, is_pipe_closed: destination.is_pipe_closed.clone() };
+        Ok((destination, BufWriter::with_capacity(BUFFER_BYTES, sink)))
+    }
+
+    fn open_file(&mut self, path: &Path) -> io::Result<File> {
+        // A rename would replace a device or a pipe instead of writing to it.
+        if fs::metadata(path).is_ok_and(|metadata| !metadata.is_file()) {
+            return File::options().write(true).open(path);
+        }
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path))?;
+        let mut builder = tempfile::Builder::new();
+        builder.prefix(".restow-").permissions(Permissions::from_mode(0o666));
+        let (file, temporary_path) = builder.tempfile_in(path.parent().unwrap_or(&path))?.into_parts();
+        self.rename = Some((temporary_path, path));
+        Ok(file)
+    }
+
+    pub fn is_pipe_closed(&self) -> bool {
+        self.is_pipe_closed.load(Ordering::Relaxed)
+    }
+
+    pub fn commit(self) -> Result<()> {
+        let Some((temporary_path, path)) = self.rename else { return Ok(()) };
+        temporary_path.persist(&path).map_err(|failure| create_error(&path, failure.error))
+    }
+}
+
+fn create_error(path: &Path, error: io::Error) -> Error {
+    Error::invalid_input(format!("cannot write --output {}: {error}", path.display()))
+}
+
+impl Sink {
+    fn record_error(&self, error: &io::Error) {
+        self.is_pipe_closed.fetch_or(error.kind() == io::ErrorKind::BrokenPipe, Ordering::Relaxed);
+    }
+}
+
+impl Write for Sink {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.target.write(bytes).inspect_err(|error| self.record_error(error))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.target.flush().inspect_err(|error| self.record_error(error))
+    }
+}

@@ -1,0 +1,151 @@
+//! Encodes a result in bounded memory.
+
+use std::error::Error as StandardError;
+use std::io::Write;
+use std::path::Path;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, SchemaRef};
+use arrow::error::ArrowError;
+use arrow::ipc::writer::StreamWriter;
+use arrow::util::display::FormatOptions;
+use arrow::util::pretty::pretty_format_batches_with_options;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::Compression;
+use parquet::file::properties::WriterProperties;
+use restow_types::{Error, Result};
+
+use super::destination::Writer;
+use super::json::{JsonWriter, create_json_writer};
+
+/// Aligning columns needs all their rows, so a longer result is printed as several tables.
+const TABLE_ROWS: usize = 10_000;
+const MAX_ROW_GROUP_BYTES: usize = 64 << 20;
+
+type EncodeResult<T> = Result<T, Box<dyn StandardError>>;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Format {
+    /// Aligned text
+    Table,
+    /// With a header line
+    Csv,
+    /// An array with one object per row
+    Json,
+    /// The Arrow IPC stream format
+    Arrow,
+    /// Compressed with Snappy
+    Parquet,
+}
+
+pub enum Encoder {
+    Table { writer: Writer, pending: Vec<RecordBatch> },
+    Csv(Box<arrow::csv::Writer<Writer>>),
+    Json(JsonWriter),
+    Arrow(Box<StreamWriter<Writer>>),
+    Parquet(Box<ArrowWriter<Writer>>),
+}
+
+impl Format {
+    pub fn from_path(path: &Path) -> Option<Self> {
+        clap::ValueEnum::from_str(path.extension()?.to_str()?, true).ok()
+    }
+
+    pub fn create_encoder(self, schema: &SchemaRef, writer: Writer) -> Result<Encoder> {
+        self.start_output(schema, writer).map_err(convert_error)
+    }
+
+    fn start_output(self, schema: &SchemaRef, writer: Writer) -> EncodeResult<Encoder> {
+        // An empty batch makes the text formats print their header even if no rows follow.
+        let header = Some(RecordBatch::new_empty(schema.clone())).filter(|batch| batch.num_columns() > 0);
+        Ok(match self {
+            Self::Table => Encoder::Table { writer, pending: Vec::from_iter(header) },
+            Self::Csv => {
+                let mut csv = Box::new(arrow::csv::Writer::new(writer));
+                header.map_or(Ok(()), |header| csv.write(&flatten_columns(&header)?))?;
+                Encoder::Csv(csv)
+            }
+            Self::Json => Encoder::Json(create_json_writer(writer)),
+            Self::Arrow => Encoder::Arrow(Box::new(StreamWriter::try_new(writer, schema)?)),
+            Self::Parquet => {
+                let properties = WriterProperties::builder()
+                    .set_compression(Compression::SNAPPY)
+                    .set_max_row_group_bytes(Some(MAX_ROW_GROUP_BYTES));
+                Encoder::Parquet(Box::new(ArrowWriter::try_new(
+                    writer,
+                    schema.clone(),
+                    Some(properties.build()),
+                )?))
+            }
+        })
+    }
+}
+
+impl Encoder {
+    pub fn write_batch(&mut self, batch: RecordBatch) -> Result<()> {
+        self.encode_batch(batch).map_err(convert_error)
+    }
+
+    pub fn finish(self) -> Result<()> {
+        self.finish_output().map_err(convert_error)
+    }
+
+    fn encode_batch(&mut self, batch: RecordBatch) -> EncodeResult<()> {
+        match self {
+            Self::Table { writer, pending } => {
+                pending.push(batch);
+                if pending.iter().map(RecordBatch::num_rows).sum::<usize>() >= TABLE_ROWS {
+                    write_table(writer, &std::mem::take(pending))?;
+                }
+            }
+            Self::Csv(csv) => csv.write(&flatten_columns(&batch)?)?,
+            Self::Json(json) => json.write(&batch)?,
+            Self::Arrow(stream) => stream.write(&batch)?,
+            Self::Parquet(file) => file.write(&batch)?,
+        }
+        Ok(())
+    }
+
+    fn finish_output(self) -> EncodeResult<()> {
+        let mut writer = match self {
+            Self::Table { mut writer, pending } => write_table(&mut writer, &pending).map(|()| writer)?,
+            // It flushes after every batch.
+            Self::Csv(_) => return Ok(()),
+            Self::Json(mut json) => {
+                json.finish()?;
+                let mut writer = json.into_inner();
+                writeln!(writer).map(|()| writer)?
+            }
+            Self::Arrow(stream) => stream.into_inner()?,
+            Self::Parquet(file) => file.into_inner()?,
+        };
+        Ok(writer.flush()?)
+    }
+}
+
+fn write_table(writer: &mut Writer, batches: &[RecordBatch]) -> EncodeResult<()> {
+    if !batches.is_empty() {
+        writeln!(
+            writer,
+            "{}",
+            pretty_format_batches_with_options(batches, &FormatOptions::new().with_null("NULL"))?
+        )?;
+    }
+    Ok(())
+}
+
+/// Turns lists and structs, which CSV lacks, into text.
+fn flatten_columns(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
+    let mut columns: Vec<(&String, ArrayRef)> = Vec::new();
+    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
+        let is_nested = field.data_type().is_nested();
+        columns.push((field.name(), if is_nested { cast(column, &DataType::Utf8)? } else { column.clone() }));
+    }
+    RecordBatch::try_from_iter(columns)
+}
+
+/// The causes are the user's to fix: a full disk, or a type that the format lacks.
+fn convert_error(error: Box<dyn StandardError>) -> Error {
+    Error::invalid_input(format!("cannot write the result: {error}"))
+}

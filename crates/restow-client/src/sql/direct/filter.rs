@@ -1,0 +1,168 @@
+//! Translates a `WHERE` clause of comparisons with literals and program calls.
+
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, DataType, Expr, UnaryOperator};
+use restow_scan::{ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH};
+use restow_types::{Column, ColumnType, Value};
+
+use super::Scope;
+use super::syntax::recognize_call;
+use crate::sql::constant::Constant;
+
+/// Leaves room for the levels that a leaf and the scan's own conjunction add.
+const MAX_FILTER_DEPTH: usize = MAX_EXPRESSION_DEPTH - 8;
+
+impl Scope<'_> {
+    /// Returns the operands of a chain of `operator`, which is `AND` or `OR`.
+    pub(super) fn convert_chain(
+        &self,
+        chain: &Expr,
+        operator: &BinaryOperator,
+        depth: usize,
+    ) -> Option<Vec<Expression>> {
+        let (mut operands, mut pending) = (Vec::new(), vec![chain]);
+        while let Some(expr) = pending.pop() {
+            match expr {
+                Expr::BinaryOp { left, op, right } if op == operator => pending.extend([&**right, &**left]),
+                Expr::Nested(inner) => pending.push(inner),
+                _ => match self.convert_predicate(expr, depth + 1)? {
+                    Expression::And(bounds) if *operator == BinaryOperator::And => operands.extend(bounds),
+                    operand => operands.push(operand),
+                },
+            }
+        }
+        Some(operands)
+    }
+
+    fn convert_predicate(&self, expr: &Expr, depth: usize) -> Option<Expression> {
+        if depth > MAX_FILTER_DEPTH {
+            return None;
+        }
+        let negate_if = |negated: bool, predicate: Expression| if negated { !predicate } else { predicate };
+        let test_null =
+            |input| Some(Expression::IsNull(Box::new(Expression::Column(self.resolve_column(input)?.id))));
+        Some(match expr {
+            Expr::Nested(inner) => self.convert_predicate(inner, depth)?,
+            Expr::BinaryOp { op: op @ BinaryOperator::And, .. } => {
+                Expression::And(self.convert_chain(expr, op, depth)?)
+            }
+            Expr::BinaryOp { op: op @ BinaryOperator::Or, .. } => {
+                Expression::Or(self.convert_chain(expr, op, depth)?)
+            }
+            Expr::BinaryOp { left, op, right } => {
+                let operator = convert_operator(op)?;
+                match self.resolve_column(left) {
+                    Some(column) => compare_with_literal(column, operator, right)?,
+                    None => {
+                        compare_with_literal(self.resolve_column(right)?, operator.swap_operands(), left)?
+                    }
+                }
+            }
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => !self.convert_predicate(expr, depth + 1)?,
+            Expr::IsNull(input) => test_null(input)?,
+            Expr::IsNotNull(input) => !test_null(input)?,
+            Expr::Between { expr, negated, low, high } => {
+                let column = self.resolve_column(expr)?;
+                let lower_bound = compare_with_literal(column, ComparisonOperator::GreaterOrEqual, low)?;
+                let upper_bound = compare_with_literal(column, ComparisonOperator::LessOrEqual, high)?;
+                negate_if(*negated, Expression::And(vec![lower_bound, upper_bound]))
+            }
+            Expr::InList { expr, list, negated } => {
+                negate_if(*negated, convert_in_list(self.resolve_column(expr)?, list)?)
+            }
+            Expr::Function(function) => self.convert_program_call(function)?,
+            _ => {
+                let column =
+                    self.resolve_column(expr).filter(|column| column.column_type == ColumnType::Boolean)?;
+                Expression::compare_column(column, ComparisonOperator::Equal, Value::Boolean(true))
+            }
+        })
+    }
+
+    fn convert_program_call(&self, function: &ast::Function) -> Option<Expression> {
+        let (name, arguments) = recognize_call(function)?;
+        let (program_index, program) = self.table.query.options.find_program(name)?;
+        let (mut expressions, mut types) = (Vec::new(), Vec::new());
+        for argument in arguments {
+            let (expression, column_type) = self.convert_program_argument(argument?)?;
+            expressions.push(expression);
+            types.push(column_type.to_arrow());
+        }
+        program.check_arguments(&types).ok()?;
+        Some(Expression::Program { program_index, arguments: expressions })
+    }
+
+    /// A literal gets the type that DataFusion gives it.
+    fn convert_program_argument(&self, argument: &Expr) -> Option<(Expression, ColumnType)> {
+        if let Some(column) = self.resolve_column(argument) {
+            return Some((Expression::Column(column.id), column.column_type.clone()));
+        }
+        let (value, column_type) = match parse_literal(argument)? {
+            Constant::Boolean(value) => (Value::Boolean(value), ColumnType::Boolean),
+            Constant::Text(text) => (Value::Bytes(text.into()), ColumnType::String),
+            Constant::Number(text) if text.contains(['.', 'e', 'E']) => {
+                (Value::Float(text.parse().ok()?), ColumnType::Float64)
+            }
+            Constant::Number(text) => (Value::Int(text.parse().ok()?), ColumnType::Int64),
+            Constant::Instant(_) => return None,
+        };
+        Some((Expression::Literal { value: Some(value), column_type: column_type.clone() }, column_type))
+    }
+}
+
+fn convert_operator(operator: &BinaryOperator) -> Option<ComparisonOperator> {
+    Some(match operator {
+        BinaryOperator::Eq => ComparisonOperator::Equal,
+        BinaryOperator::NotEq => ComparisonOperator::NotEqual,
+        BinaryOperator::Lt => ComparisonOperator::Less,
+        BinaryOperator::LtEq => ComparisonOperator::LessOrEqual,
+        BinaryOperator::Gt => ComparisonOperator::Greater,
+        BinaryOperator::GtEq => ComparisonOperator::GreaterOrEqual,
+        _ => return None,
+    })
+}
+
+fn compare_with_literal(column: &Column, operator: ComparisonOperator, literal: &Expr) -> Option<Expression> {
+    let (operator, value) = parse_literal(literal)?.bind_comparison(operator, &column.column_type)?;
+    Some(Expression::compare_column(column, operator, value))
+}
+
+fn convert_in_list(column: &Column, list: &[Expr]) -> Option<Expression> {
+    let mut values = Vec::with_capacity(list.len());
+    for literal in list {
+        values.extend(parse_literal(literal)?.find_equal_value(&column.column_type)?.map(Some));
+    }
+    if values.is_empty() {
+        return compare_with_literal(column, ComparisonOperator::Equal, list.first()?);
+    }
+    Some(Expression::InList { input: Box::new(Expression::Column(column.id)), values })
+}
+
+pub(super) fn parse_literal(expr: &Expr) -> Option<Constant> {
+    match expr {
+        Expr::Value(value) => match &value.value {
+            ast::Value::Number(text, _) => Some(Constant::Number(text.clone())),
+            ast::Value::SingleQuotedString(text) => Some(Constant::Text(text.clone())),
+            ast::Value::Boolean(value) => Some(Constant::Boolean(*value)),
+            _ => None,
+        },
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
+            let Constant::Number(text) = parse_literal(expr)? else { return None };
+            Some(Constant::Number(format!("-{text}")))
+        }
+        Expr::TypedString(typed) => parse_typed_string(&typed.data_type, &typed.value.value),
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+            let Expr::Value(value) = &**expr else { return None };
+            parse_typed_string(data_type, &value.value)
+        }
+        _ => None,
+    }
+}
+
+fn parse_typed_string(data_type: &DataType, value: &ast::Value) -> Option<Constant> {
+    let ast::Value::SingleQuotedString(text) = value else { return None };
+    match data_type {
+        DataType::Timestamp(None, _) => Constant::parse_instant(text),
+        DataType::Date if text.len() == "YYYY-MM-DD".len() => Constant::parse_instant(text),
+        _ => None,
+    }
+}

@@ -1,0 +1,131 @@
+//! DataFusion aggregates that use the scan's exact accumulator, so that their results have the same bits
+//! whether or not they are pushed down.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Result, plan_datafusion_err, plan_err};
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, GroupsAccumulator, LogicalPlan, Signature, Volatility,
+};
+use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
+use restow_scan::AggregateFunction;
+use restow_types::ColumnType;
+
+use super::accumulators::{DistinctAccumulator, ExactAccumulator, SlidingAccumulator};
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct ExactAggregate {
+    function: AggregateFunction,
+    name: String,
+    aliases: Vec<String>,
+    signature: Signature,
+}
+
+pub(super) fn create_exact_aggregate(function: AggregateFunction) -> Arc<AggregateUDF> {
+    let name = format!("{function:?}").to_lowercase();
+    let aliases = if function == AggregateFunction::Avg { vec!["mean".to_owned()] } else { Vec::new() };
+    let signature = Signature::user_defined(Volatility::Immutable);
+    Arc::new(ExactAggregate { function, name, aliases, signature }.into())
+}
+
+impl ExactAggregate {
+    fn get_input_type(&self, data_type: &DataType) -> Result<ColumnType> {
+        match data_type {
+            DataType::Null => Ok(ColumnType::Int64),
+            _ => ColumnType::from_arrow(data_type)
+                .ok_or_else(|| plan_datafusion_err!("{} does not apply to type {data_type}", self.name)),
+        }
+    }
+
+    fn create_accumulator(&self, data_type: &DataType) -> Result<ExactAccumulator> {
+        ExactAccumulator::new(self.function, self.get_input_type(data_type)?)
+    }
+}
+
+impl AggregateUDFImpl for ExactAggregate {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn aliases(&self) -> &[String] {
+        &self.aliases
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        match types {
+            [data_type] => Ok(vec![self.get_input_type(data_type)?.to_arrow()]),
+            _ => plan_err!("{} takes 1 argument, not {}", self.name, types.len()),
+        }
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        Ok(self.create_accumulator(&types[0])?.get_result_type())
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::Insensitive
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let input_type = call.input_fields[0].data_type();
+        let state_type = if call.is_distinct {
+            DataType::new_list(input_type.clone(), true)
+        } else {
+            self.create_accumulator(input_type)?.get_state_type()
+        };
+        Ok(vec![Arc::new(Field::new(format_state_name(call.name, "state"), state_type, true))])
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let exact = self.create_accumulator(call.expr_fields[0].data_type())?;
+        Ok(if call.is_distinct { Box::new(DistinctAccumulator::new(exact)) } else { Box::new(exact) })
+    }
+
+    fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if call.is_distinct {
+            return self.accumulator(call);
+        }
+        Ok(Box::new(SlidingAccumulator::new(self.create_accumulator(call.expr_fields[0].data_type())?)))
+    }
+
+    fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
+        !call.is_distinct
+    }
+
+    fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(Box::new(self.create_accumulator(call.expr_fields[0].data_type())?))
+    }
+}
+
+/// DataFusion's rule that turns `count(DISTINCT x)` into a grouping by `x`, which a scan can compute, limited
+/// to nodes in which every aggregate is distinct. It would compute a plain `sum` as a sum of rounded sums.
+#[derive(Debug)]
+pub(super) struct DistinctAggregatesToGroups(pub Arc<dyn OptimizerRule + Send + Sync>);
+
+impl OptimizerRule for DistinctAggregatesToGroups {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let is_distinct = |expr: &Expr| matches!(expr, Expr::AggregateFunction(call) if call.params.distinct);
+        match &plan {
+            LogicalPlan::Aggregate(node) if node.aggr_expr.iter().all(is_distinct) => {
+                self.0.rewrite(plan, config)
+            }
+            _ => Ok(Transformed::no(plan)),
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Resolves the names in a query's syntax tree.
+//!
+//! DataFusion matches names exactly, so it sees every identifier and column in lowercase, and the result's
+//! columns get their letter case back afterwards.
+
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::ast::{
+    ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    WildcardAdditionalOptions,
+};
+use restow_types::{Error, ROW_ID_COLUMN_NAME, Result};
+
+use super::constants::quote_long_numbers;
+use crate::sql::parse::get_table_name;
+use crate::sql::query::QueryTable;
+
+/// Each use of a common table expression counts as all the relations in it.
+const MAX_RELATION_COUNT: usize = 128;
+
+#[derive(Default)]
+pub(super) struct Names {
+    /// The stored tables that the query reads, with repetitions.
+    pub tables: Vec<String>,
+    /// The names that the outermost select list gives.
+    output_names: Vec<String>,
+    /// The first spelling of each identifier, by its lowercase form.
+    spellings: HashMap<String, String>,
+}
+
+/// The common table expressions of one query.
+#[derive(Default)]
+struct Scope {
+    /// Each with its number of relations.
+    visible: HashMap<String, usize>,
+    /// Those whose definitions have not been visited yet, in order.
+    pending: VecDeque<String>,
+    relation_count: usize,
+}
+
+#[derive(Default)]
+struct Resolver {
+    names: Names,
+    scopes: Vec<Scope>,
+    has_row_id: bool,
+}
+
+pub(super) fn resolve_names(query: &mut Query, has_row_id: bool) -> Result<Names> {
+    let mut resolver = Resolver { has_row_id, ..Resolver::default() };
+    resolver.names.output_names = name_outputs(&mut query.body);
+    match query.visit(&mut resolver) {
+        ControlFlow::Continue(()) => Ok(resolver.names),
+        ControlFlow::Break(error) => Err(error),
+    }
+}
+
+/// Names each output that is not a column by its SQL text, and returns the aliases.
+fn name_outputs(mut body: &mut SetExpr) -> Vec<String> {
+    let select = loop {
+        match body {
+            SetExpr::Select(select) => break select,
+            SetExpr::Query(query) => body = &mut query.body,
+            SetExpr::SetOperation { left, .. } => body = left,
+            _ => return Vec::new(),
+        }
+    };
+    let (mut aliases, mut used_names) = (Vec::new(), HashSet::new());
+    for item in &mut select.projection {
+        if let SelectItem::UnnamedExpr(expr) = item {
+            let (text, is_column) = match expr {
+                Expr::Identifier(name) => (name.value.clone(), true),
+                _ => (expr.to_string(), matches!(expr, Expr::CompoundIdentifier(_))),
+            };
+            let name = make_name_unique(&text, &mut used_names);
+            if !is_column || name != text {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            }
+        }
+        if let SelectItem::ExprWithAlias { alias, .. } = item {
+            aliases.push(alias.value.clone());
+        }
+    }
+    aliases
+}
+
+/// Returns `name`, or `name:1`, `name:2` and so on if it is taken in any letter case.
+pub(super) fn make_name_unique(name: &str, used_names: &mut HashSet<String>) -> String {
+    let (mut candidate, mut suffix) = (name.to_owned(), 0);
+    while !used_names.insert(candidate.to_ascii_lowercase()) {
+        suffix += 1;
+        candidate = format!("{name}:{suffix}");
+    }
+    candidate
+}
+
+impl Names {
+    pub fn restore_case<'a>(&'a self, name: &'a str, tables: &'a [Arc<QueryTable>]) -> &'a str {
+        let alias = self.output_names.iter().find(|alias| alias.eq_ignore_ascii_case(name));
+        let find_column = || tables.iter().find_map(|table| Some(&table.find_column(name)?.name));
+        alias.or_else(find_column).or_else(|| self.spellings.get(name)).map_or(name, String::as_str)
+    }
+}
+
+impl Resolver {
+    /// Returns the number of relations in the common table expression that `name` refers to.
+    fn find_common_table(&self, name: &ObjectName) -> Option<usize> {
+        let name = get_table_name(name).ok()?.to_ascii_lowercase();
+        self.scopes.iter().rev().find_map(|scope| scope.visible.get(&name).copied())
+    }
+
+    fn add_relations(&mut self, count: usize) -> ControlFlow<Error> {
+        let Some(scope) = self.scopes.last_mut() else { return ControlFlow::Continue(()) };
+        scope.relation_count += count;
+        if scope.relation_count > MAX_RELATION_COUNT {
+            return ControlFlow::Break(Error::invalid_input(format!(
+                "the query has more than {MAX_RELATION_COUNT} tables and subqueries in FROM clauses, counting \
+                 each use of a WITH query separately"
+            )));
+        }
+        ControlFlow::Continue(())
+    }
+
+    /// Lists the qualifier of each relation in `from`, with whether it is a stored table. Returns `None` if
+    /// the columns of `*` are not simply those of each relation in turn.
+    fn list_relations(
+        &self,
+        from: &TableWithJoins,
+        relations: &mut Vec<(Option<Ident>, bool)>,
+    ) -> Option<()> {
+        let mut is_concatenation = Some(());
+        for factor in [&from.relation].into_iter().chain(from.joins.iter().map(|join| &join.relation)) {
+            match factor {
+                TableFactor::Table { name, alias, args: None, .. } => {
+                    let qualifier = alias.as_ref().map(|alias| &alias.name).or(name.0.last()?.as_ident());
+                    relations.push((qualifier.cloned(), self.find_common_table(name).is_none()));
+                }
+                TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                    is_concatenation = self.list_relations(table_with_joins, relations).and(is_concatenation);
+                }
+                TableFactor::Derived { alias, .. } | TableFactor::UNNEST { alias, .. } => {
+                    relations.push((alias.as_ref().map(|alias| alias.name.clone()), false));
+                }
+                _ => relations.push((None, true)),
+            }
+        }
+        let keeps_all_columns =
+            |operator| !matches!(get_constraint(operator), None | Some(JoinConstraint::Using(_)));
+        is_concatenation.filter(|()| from.joins.iter().all(|join| keeps_all_columns(&join.join_operator)))
+    }
+
+    /// Excludes `_row_id` from the wildcards of `select`. Returns `None` if that is not possible.
+    fn hide_row_id(&self, select: &mut Select) -> Option<()> {
+        let mut relations = Vec::new();
+        let mut is_concatenation = true;
+        for from in &select.from {
+            is_concatenation &= self.list_relations(from, &mut relations).is_some();
+        }
+        let has_stored_table = relations.iter().any(|(_, is_stored)| *is_stored);
+        for mut item in std::mem::take(&mut select.projection) {
+            match &mut item {
+                SelectItem::Wildcard(options) if has_stored_table && relations.len() == 1 => {
+                    exclude_row_id(options)
+                }
+                SelectItem::Wildcard(options) if has_stored_table => {
+                    if !is_concatenation || *options != WildcardAdditionalOptions::default() {
+                        return None;
+                    }
+                    for (qualifier, is_stored) in &relations {
+                        let kind = SelectItemQualifiedWildcardKind::ObjectName(qualifier.clone()?.into());
+                        let mut options = options.clone();
+                        if *is_stored {
+                            exclude_row_id(&mut options);
+                        }
+                        select.projection.push(SelectItem::QualifiedWildcard(kind, options));
+                    }
+                    continue;
+                }
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options) => {
+                    let name = get_table_name(name).ok()?;
+                    let has_name = |qualifier: &Ident| qualifier.value.eq_ignore_ascii_case(name);
+                    if relations
+                        .iter()
+                        .any(|(qualifier, is_stored)| *is_stored && qualifier.as_ref().is_some_and(has_name))
+                    {
+                        exclude_row_id(options);
+                    }
+                }
+                _ => {}
+            }
+            select.projection.push(item);
+        }
+        Some(())
+    }
+}
+
+/// Returns the constraint of a join whose result has the columns of both sides.
+fn get_constraint(operator: &JoinOperator) -> Option<&JoinConstraint> {
+    match operator {
+        JoinOperator::Join(constraint)
+        | JoinOperator::Inner(constraint)
+        | JoinOperator::Left(constraint)
+        | JoinOperator::LeftOuter(constraint)
+        | JoinOperator::Right(constraint)
+        | JoinOperator::RightOuter(constraint)
+        | JoinOperator::FullOuter(constraint)
+        | JoinOperator::CrossJoin(constraint) => Some(constraint),
+        _ => None,
+    }
+}
+
+fn has_natural_join(from: &TableWithJoins) -> bool {
+    let is_natural = |factor: &TableFactor| matches!(factor, TableFactor::NestedJoin { table_with_joins, .. } if has_natural_join(table_with_joins));
+    is_natural(&from.relation)
+        || from.joins.iter().any(|join| {
+            is_natural(&join.relation)
+                || get_constraint(&join.join_operator) == Some(&JoinConstraint::Natural)
+        })
+}
+
+fn exclude_row_id(options: &mut WildcardAdditionalOptions) {
+    let mut names = match options.opt_exclude.take() {
+        Some(ExcludeSelectItem::Multiple(names)) => names,
+        Some(ExcludeSelectItem::Single(name)) => vec![name],
+        None => Vec::new(),
+    };
+    names.retain(|name| !name.to_string().eq_ignore_ascii_case(ROW_ID_COLUMN_NAME));
+    names.push(Ident::new(ROW_ID_COLUMN_NAME).into());
+    options.opt_exclude = Some(ExcludeSelectItem::Multiple(names));
+}
+
+impl VisitorMut for Resolver {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        let mut scope = Scope::default();
+        if let Some(with) = &mut query.with {
+            for definition in &mut with.cte_tables {
+                // The hint changes no result, and a materialized result would block pushdown.
+                definition.materialized = None;
+                let name = definition.alias.name.value.to_ascii_lowercase();
+                if with.recursive {
+                    scope.visible.insert(name.clone(), 1);
+                }
+                scope.pending.push_back(name);
+            }
+        }
+        self.scopes.push(scope);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _query: &mut Query) -> ControlFlow<Error> {
+        let relation_count = self.scopes.pop().map_or(0, |scope| scope.relation_count) + 1;
+        // The definitions of a WITH clause are visited before any other subquery.
+        if let Some(parent) = self.scopes.last_mut()
+            && let Some(name) = parent.pending.pop_front()
+        {
+            parent.visible.insert(name, relation_count);
+            return ControlFlow::Continue(());
+        }
+        self.add_relations(relation_count)
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        let TableFactor::Table { name, args: None, .. } = factor else { return ControlFlow::Continue(()) };
+        if let Some(relation_count) = self.find_common_table(name) {
+            return self.add_relations(relation_count);
+        }
+        match get_table_name(name) {
+            Ok(name) => self.names.tables.push(name.to_owned()),
+            Err(error) => return ControlFlow::Break(error),
+        }
+        self.add_relations(1)
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
+        if self.has_row_id && (select.from.iter().any(has_natural_join) || self.hide_row_id(select).is_none())
+        {
+            return ControlFlow::Break(Error::invalid_input(
+                "a query that names _row_id cannot use NATURAL JOIN, and can use * over a join only if it has \
+                 no USING, no EXCLUDE and no unnamed subquery; use JOIN ... ON, or list the columns",
+            ));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        quote_long_numbers(expr);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_ident(&mut self, identifier: &mut Ident) -> ControlFlow<Error> {
+        if identifier.value.contains(|character: char| character.is_ascii_uppercase()) {
+            let lowercase = identifier.value.to_ascii_lowercase();
+            let spelling = std::mem::replace(&mut identifier.value, lowercase.clone());
+            self.names.spellings.entry(lowercase).or_insert(spelling);
+        }
+        ControlFlow::Continue(())
+    }
+}

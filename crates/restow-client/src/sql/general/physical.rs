@@ -1,0 +1,165 @@
+//! The physical optimizer: one partition and stable sorts, so that the output of every operator is a
+//! function of the order of its input.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::{
+    EquivalenceProperties, LexOrdering, Partitioning, PhysicalExpr, PhysicalSortExpr, ScalarFunctionExpr,
+};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
+use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
+use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
+use datafusion::physical_optimizer::join_selection::JoinSelection;
+use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
+use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{
+    DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::ordinal::ORDINAL;
+use super::session::SESSION;
+
+type Plan = Arc<dyn ExecutionPlan>;
+
+/// Applies a function to each node, from the leaves up.
+#[derive(Debug)]
+struct NodeRule {
+    name: &'static str,
+    rewrite_node: fn(Plan) -> Result<Plan>,
+}
+
+/// Reads the partitions of its input one after another. DataFusion's own operator interleaves them by timing.
+#[derive(Debug)]
+struct ConcatenateExec {
+    input: Plan,
+    properties: Arc<PlanProperties>,
+}
+
+pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
+    vec![
+        Arc::new(NodeRule { name: "concatenate_partitions", rewrite_node: concatenate_partitions }),
+        Arc::new(JoinSelection::new()),
+        Arc::new(CombinePartialFinalAggregate::new()),
+        Arc::new(NodeRule { name: "add_required_sorts", rewrite_node: add_required_sorts }),
+        Arc::new(LimitPushdown::new()),
+        Arc::new(NodeRule { name: "stabilize_sort", rewrite_node: stabilize_sort }),
+        Arc::new(EnsureCooperative::new()),
+    ]
+}
+
+fn concatenate_partitions(plan: Plan) -> Result<Plan> {
+    Ok(if plan.output_partitioning().partition_count() > 1 {
+        ConcatenateExec::wrap_input(plan)
+    } else {
+        plan
+    })
+}
+
+fn add_required_sorts(plan: Plan) -> Result<Plan> {
+    let mut inputs = Vec::new();
+    for (input, requirements) in plan.children().into_iter().zip(plan.required_input_ordering()) {
+        inputs.push(match requirements.map(|requirements| requirements.into_single()) {
+            Some(required)
+                if !input.equivalence_properties().ordering_satisfy_requirement(required.clone())? =>
+            {
+                Arc::new(SortExec::new(LexOrdering::from(required), input.clone()))
+            }
+            _ => input.clone(),
+        });
+    }
+    replace_children_if_necessary(plan, inputs)
+}
+
+/// Adds the position in the input as the last key.
+fn stabilize_sort(plan: Plan) -> Result<Plan> {
+    let Some(sort) = plan.downcast_ref::<SortExec>() else { return Ok(plan) };
+    let schema = sort.input().schema();
+    let create_column =
+        |name: &str, index| (Arc::new(Column::new(name, index)) as Arc<dyn PhysicalExpr>, name.to_owned());
+    let columns: Vec<_> =
+        schema.fields().iter().enumerate().map(|(index, field)| create_column(field.name(), index)).collect();
+    let (ordinal_column, ordinal_name) = create_column("Position", columns.len());
+    let ordinal =
+        ScalarFunctionExpr::try_new(ORDINAL.clone(), Vec::new(), &schema, SESSION.config_options().clone())?;
+    let numbered_columns = columns.iter().cloned().chain([(Arc::new(ordinal) as _, ordinal_name)]);
+    let numbered = ProjectionExec::try_new(numbered_columns, sort.input().clone())?;
+    let mut keys = sort.expr().clone();
+    keys.push(PhysicalSortExpr::new_default(ordinal_column));
+    let sorted = SortExec::new(keys, Arc::new(numbered)).with_fetch(sort.fetch());
+    Ok(Arc::new(ProjectionExec::try_new(columns, Arc::new(sorted))?))
+}
+
+impl PhysicalOptimizerRule for NodeRule {
+    fn optimize(&self, plan: Plan, _config: &ConfigOptions) -> Result<Plan> {
+        Ok(plan.transform_up(|node| (self.rewrite_node)(node).map(Transformed::yes))?.data)
+    }
+
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn schema_check(&self) -> bool {
+        true
+    }
+}
+
+impl ConcatenateExec {
+    fn wrap_input(input: Plan) -> Plan {
+        let properties = PlanProperties::new(
+            EquivalenceProperties::new(input.schema()),
+            Partitioning::UnknownPartitioning(1),
+            input.pipeline_behavior(),
+            input.boundedness(),
+        );
+        Arc::new(Self { input, properties: Arc::new(properties) })
+    }
+}
+
+impl DisplayAs for ConcatenateExec {
+    fn fmt_as(&self, _format: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl ExecutionPlan for ConcatenateExec {
+    fn name(&self) -> &str {
+        Self::static_name()
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        vec![&self.input]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Plan>) -> Result<Plan> {
+        Ok(Self::wrap_input(children.swap_remove(0)))
+    }
+
+    fn apply_expressions(
+        &self,
+        _visit: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let input = self.input.clone();
+        let partitions = stream::iter(0..input.output_partitioning().partition_count());
+        let batches =
+            partitions.map(move |partition| input.execute(partition, context.clone())).try_flatten();
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
+    }
+}

@@ -1,0 +1,136 @@
+//! Filter programs as SQL functions, for the calls that are not pushed down.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, Filter, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility, binary_expr, when,
+};
+use restow_sandbox::{Argument, Program};
+use restow_types::{ColumnType, Error};
+
+use super::expression::rewrite_expressions;
+use super::wrap_error;
+
+#[derive(Debug)]
+struct ProgramFunction {
+    name: String,
+    program: Arc<Program>,
+    signature: Signature,
+}
+
+/// A program is pure, but it is declared volatile so that the optimizer does not move a call to rows that the
+/// query would not have passed to it, on which it could trap.
+pub(super) fn create_program_function(name: &str, program: &Arc<Program>) -> Arc<ScalarUDF> {
+    let signature = Signature::user_defined(Volatility::Volatile);
+    Arc::new(ProgramFunction { name: name.to_owned(), program: program.clone(), signature }.into())
+}
+
+pub(super) fn is_program_call(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.inner().is::<ProgramFunction>())
+}
+
+pub(super) fn contains_program_call(expr: &Expr) -> bool {
+    expr.exists(|node| Ok(is_program_call(node))).unwrap_or(true)
+}
+
+/// Makes each program run only on the rows that the ordinary predicates beside it leave undecided
+/// (invariant I8). DataFusion's own short-circuiting depends on the contents of a batch.
+pub(super) fn defer_program_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let plan = plan.transform_up_with_subqueries(split_filter)?.data;
+    rewrite_expressions(plan, |expr, _| expr.transform_up(guard_program_operand))
+}
+
+/// Moves each conjunct that calls a program into a filter of its own, above the other conjuncts.
+fn split_filter(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let filter = match &plan {
+        LogicalPlan::Filter(filter) if contains_program_call(&filter.predicate) => filter,
+        _ => return Ok(Transformed::no(plan)),
+    };
+    let (calls, others): (Vec<_>, Vec<_>) =
+        split_conjunction(&filter.predicate).into_iter().cloned().partition(contains_program_call);
+    let mut input = filter.input.clone();
+    for predicate in conjunction(others).into_iter().chain(calls) {
+        input = Arc::new(LogicalPlan::Filter(Filter::try_new(predicate, input)?));
+    }
+    Ok(Transformed::yes(Arc::unwrap_or_clone(input)))
+}
+
+fn guard_program_operand(expr: Expr) -> Result<Transformed<Expr>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) = &expr else {
+        return Ok(Transformed::no(expr));
+    };
+    let (ordinary, call) = match (contains_program_call(left), contains_program_call(right)) {
+        (false, true) => (*left.clone(), *right.clone()),
+        (true, false) => (*right.clone(), *left.clone()),
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let is_undecided =
+        if *op == Operator::And { ordinary.clone().is_not_false() } else { ordinary.clone().is_not_true() };
+    Ok(Transformed::yes(binary_expr(ordinary, *op, when(is_undecided, call).end()?)))
+}
+
+impl ProgramFunction {
+    fn add_context(&self, error: Error) -> datafusion::common::DataFusionError {
+        wrap_error(error.with_context(format_args!("program {:?}", self.name)))
+    }
+}
+
+impl PartialEq for ProgramFunction {
+    fn eq(&self, other: &Self) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for ProgramFunction {}
+
+impl Hash for ProgramFunction {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl ScalarUDFImpl for ProgramFunction {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
+        let convert_type = |data_type: &DataType| {
+            ColumnType::from_arrow(data_type)
+                .map_or_else(|| data_type.clone(), |column_type| column_type.to_arrow())
+        };
+        Ok(types.iter().map(convert_type).collect())
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        if !types.contains(&DataType::Null) {
+            self.program.check_arguments(types).map_err(|error| self.add_context(error))?;
+        }
+        Ok(DataType::Boolean)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let types: Vec<_> = call.args.iter().map(ColumnarValue::data_type).collect();
+        if types.contains(&DataType::Null) {
+            return Ok(ColumnarValue::Scalar(ScalarValue::Boolean(None)));
+        }
+        let convert_argument = |argument| match argument {
+            ColumnarValue::Array(array) => Ok(Argument::Column(array)),
+            ColumnarValue::Scalar(scalar) => scalar.to_array().map(Argument::Constant),
+        };
+        let arguments: Vec<_> = call.args.into_iter().map(convert_argument).collect::<Result<_>>()?;
+        let verdicts =
+            self.program.bind(&types).and_then(|filter| filter.evaluate(&arguments, call.number_rows, None));
+        Ok(ColumnarValue::Array(Arc::new(verdicts.map_err(|error| self.add_context(error))?)))
+    }
+}

@@ -1,0 +1,122 @@
+//! Makes the order of rows follow `_row_id` wherever it can affect an answer (invariant I7).
+//!
+//! The need for order propagates from the root to the scans. Most operators keep the order of their input.
+//! Those that do not (joins, windows and grouping) get inputs with an ordinal column, and their output is
+//! sorted by it. See `journal/deterministic-answers.md`.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Sort, SortExpr};
+use restow_scan::ScanOutput;
+
+use super::ordinal::{ORDINAL, create_ordinal_name};
+use super::provider::ScanProvider;
+use super::pushdown::find_input_column;
+
+const ORDER_INSENSITIVE_AGGREGATES: [&str; 11] =
+    ["avg", "bit_and", "bit_or", "bit_xor", "bool_and", "bool_or", "count", "max", "median", "min", "sum"];
+
+/// With `is_order_needed`, the result's order and batch boundaries do not depend on the layout.
+pub(super) fn enforce_row_order(plan: LogicalPlan, is_order_needed: bool) -> Result<LogicalPlan> {
+    let plan = plan.map_subqueries(|subquery| enforce_row_order(subquery, false).map(Transformed::yes))?.data;
+    if let Some(mut provider) = ScanProvider::from_plan(&plan) {
+        provider.is_in_row_id_order = is_order_needed;
+        return Ok(provider.into_plan());
+    }
+    let needs_input_order = match &plan {
+        LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::AsOfJoin(_) => true,
+        LogicalPlan::Sort(sort) => {
+            can_tie(&sort.input, sort.expr.iter().filter_map(|key| key.expr.try_as_col()).collect())
+        }
+        LogicalPlan::Aggregate(aggregate) => {
+            is_order_needed && !aggregate.group_expr.is_empty()
+                || aggregate.aggr_expr.iter().any(is_order_sensitive)
+        }
+        _ => is_order_needed,
+    };
+    let plan =
+        plan.map_children(|input| enforce_row_order(input, needs_input_order).map(Transformed::yes))?.data;
+    match &plan {
+        LogicalPlan::Aggregate(aggregate) if is_order_needed && !aggregate.group_expr.is_empty() => {
+            order_groups(aggregate)
+        }
+        LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Window(_) if is_order_needed => {
+            restore_input_order(plan)
+        }
+        _ => Ok(plan),
+    }
+}
+
+fn is_order_sensitive(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => is_order_sensitive(&alias.expr),
+        Expr::AggregateFunction(call) => !ORDER_INSENSITIVE_AGGREGATES.contains(&call.func.name()),
+        _ => true,
+    }
+}
+
+/// Returns false if `columns` include every group key of `plan`, so that no two rows are equal in them.
+fn can_tie(plan: &LogicalPlan, columns: Vec<&Column>) -> bool {
+    let key_count = match plan {
+        LogicalPlan::Filter(filter) => return can_tie(&filter.input, columns),
+        LogicalPlan::Projection(node) => {
+            return can_tie(
+                &node.input,
+                columns.into_iter().filter_map(|column| find_input_column(node, column)).collect(),
+            );
+        }
+        LogicalPlan::Aggregate(node) if !matches!(node.group_expr[..], [Expr::GroupingSet(_)]) => {
+            node.group_expr.len()
+        }
+        _ => match ScanProvider::from_plan(plan).map(|provider| provider.scan.output) {
+            Some(ScanOutput::Aggregates { group_keys, .. }) => group_keys.len(),
+            _ => return true,
+        },
+    };
+    (0..key_count)
+        .any(|key| columns.iter().all(|column| plan.schema().maybe_index_of_column(column) != Some(key)))
+}
+
+/// Orders groups by their first rows.
+fn order_groups(node: &Aggregate) -> Result<LogicalPlan> {
+    let name = create_ordinal_name(0);
+    let input = add_ordinal(node.input.clone(), &name)?;
+    let mut aggregates = node.aggr_expr.clone();
+    aggregates.push(min(Column::from_name(&name).into()).alias(&name));
+    let plan = LogicalPlan::Aggregate(Aggregate::try_new(input, node.group_expr.clone(), aggregates)?);
+    // The grouping sets of one row share its ordinal, and differ in the grouping id.
+    sort_and_project(plan, &[name, Aggregate::INTERNAL_GROUPING_ID.to_owned()], &node.schema)
+}
+
+/// Orders the output by the position in the first input, and then in the second.
+fn restore_input_order(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let schema = plan.schema().clone();
+    let mut names = Vec::new();
+    let numbered = plan.map_children(|input| {
+        names.push(create_ordinal_name(names.len()));
+        let numbered_input = add_ordinal(Arc::new(input), &names[names.len() - 1])?;
+        Ok(Transformed::yes(Arc::unwrap_or_clone(numbered_input)))
+    })?;
+    sort_and_project(numbered.data.recompute_schema()?, &names, &schema)
+}
+
+fn list_columns(schema: &DFSchema) -> Vec<Expr> {
+    schema.columns().into_iter().map(Expr::Column).collect()
+}
+
+fn add_ordinal(input: Arc<LogicalPlan>, name: &str) -> Result<Arc<LogicalPlan>> {
+    let mut columns = list_columns(input.schema());
+    columns.push(ORDINAL.call(Vec::new()).alias(name));
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, input)?)))
+}
+
+/// Sorts by those of `key_names` that `plan` has, with nulls last, and keeps the columns of `schema`.
+fn sort_and_project(plan: LogicalPlan, key_names: &[String], schema: &DFSchema) -> Result<LogicalPlan> {
+    let present_names = key_names.iter().filter(|name| plan.schema().has_column_with_unqualified_name(name));
+    let keys = present_names.map(|name| SortExpr::new(Column::from_name(name).into(), true, false)).collect();
+    let sorted = LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(plan), fetch: None });
+    Ok(LogicalPlan::Projection(Projection::try_new(list_columns(schema), Arc::new(sorted))?))
+}

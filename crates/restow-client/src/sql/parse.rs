@@ -1,0 +1,82 @@
+//! Parses one SQL statement within fixed limits.
+
+use datafusion::sql::sqlparser::ast::{Ident, ObjectName, Statement};
+use datafusion::sql::sqlparser::dialect::GenericDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use restow_types::{Error, Result};
+
+const MAX_STATEMENT_BYTES: usize = 1 << 20;
+/// The parser builds a chain of operators in a loop, so its recursion limit does not bound the depth of the
+/// tree, and dropping the tree recurses. Every level of a chain has an operator or a keyword.
+const MAX_OPERATOR_COUNT: usize = 8192;
+const MAX_NESTING_DEPTH: usize = 50;
+
+pub(super) fn parse_statement(text: &str) -> Result<Statement> {
+    if text.len() > MAX_STATEMENT_BYTES {
+        return Err(Error::invalid_input(format!(
+            "the statement has {} bytes; the limit is {MAX_STATEMENT_BYTES}",
+            text.len()
+        )));
+    }
+    let dialect = GenericDialect {};
+    let tokens = Tokenizer::new(&dialect, text)
+        .tokenize_with_location()
+        .map_err(|error| convert_parser_error(error.into()))?;
+    let operator_count = tokens.iter().filter(|token| is_operator(&token.token)).count();
+    if operator_count > MAX_OPERATOR_COUNT {
+        return Err(Error::invalid_input(format!(
+            "the statement has {operator_count} operators and keywords; the limit is {MAX_OPERATOR_COUNT}; \
+             use IN in place of a long chain of OR"
+        )));
+    }
+    let mut parser =
+        Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH).with_tokens_with_locations(tokens);
+    let mut statements = parser.parse_statements().map_err(convert_parser_error)?;
+    match statements.len() {
+        1 => Ok(statements.swap_remove(0)),
+        count => Err(Error::invalid_input(format!("expected one SQL statement, found {count}"))),
+    }
+}
+
+fn is_operator(token: &Token) -> bool {
+    match token {
+        Token::Word(word) => word.keyword != Keyword::NoKeyword,
+        Token::Whitespace(_)
+        | Token::Number(..)
+        | Token::SingleQuotedString(_)
+        | Token::Comma
+        | Token::LParen
+        | Token::RParen => false,
+        _ => true,
+    }
+}
+
+fn convert_parser_error(error: ParserError) -> Error {
+    match error {
+        ParserError::RecursionLimitExceeded => {
+            Error::invalid_input(format!("the statement is nested more than {MAX_NESTING_DEPTH} levels deep"))
+        }
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            Error::invalid_input(format!("SQL syntax error: {message}"))
+        }
+    }
+}
+
+/// Returns the only part of an unqualified name.
+pub(super) fn get_single_identifier(name: &ObjectName) -> Option<&Ident> {
+    match name.0.as_slice() {
+        [part] => part.as_ident(),
+        _ => None,
+    }
+}
+
+pub(super) fn get_table_name(name: &ObjectName) -> Result<&str> {
+    let identifier = get_single_identifier(name).ok_or_else(|| {
+        Error::invalid_input(format!(
+            "table name {name} has several parts; there are no schemas, so put a name with a dot in double quotes"
+        ))
+    })?;
+    Ok(&identifier.value)
+}

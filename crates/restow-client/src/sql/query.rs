@@ -1,0 +1,108 @@
+//! The state that the scans of one statement share.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, LazyLock, OnceLock};
+
+use parking_lot::Mutex;
+use restow_types::{Column, ColumnId, Result, TableSchema, TableVersion};
+
+use super::SqlOptions;
+use crate::{Client, ScanSummary, TableView};
+
+static ROW_ID_COLUMN: LazyLock<Column> = LazyLock::new(Column::for_row_id);
+
+/// Identifies a scan in a plan. One scan can run several times.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct ScanId(usize);
+
+pub(super) struct QueryContext {
+    pub client: Client,
+    pub options: SqlOptions,
+    version: OnceLock<TableVersion>,
+    scan_count: AtomicUsize,
+    statistics: Mutex<BTreeMap<ScanId, ScanSummary>>,
+}
+
+/// The one version of a table that a statement reads (promise P2).
+pub(super) struct QueryTable {
+    pub query: Arc<QueryContext>,
+    pub name: String,
+    pub view: TableView,
+}
+
+impl QueryContext {
+    pub fn new(client: &Client, options: &SqlOptions) -> Arc<Self> {
+        Arc::new(Self {
+            client: client.clone(),
+            options: options.clone(),
+            version: OnceLock::new(),
+            scan_count: AtomicUsize::new(0),
+            statistics: Mutex::default(),
+        })
+    }
+
+    pub async fn open_table(self: &Arc<Self>, name: &str) -> Result<Arc<QueryTable>> {
+        let view = self.client.get_table_view(name, self.options.at_version).await?;
+        self.record_version(view.get_version());
+        Ok(Arc::new(QueryTable { query: self.clone(), name: name.to_owned(), view }))
+    }
+
+    /// Keeps the first version recorded.
+    pub fn record_version(&self, version: TableVersion) {
+        self.version.get_or_init(|| version);
+    }
+
+    pub fn get_version(&self) -> Option<TableVersion> {
+        self.version.get().copied()
+    }
+
+    pub fn allocate_scan_id(&self) -> ScanId {
+        ScanId(self.scan_count.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn add_statistics(&self, scan: ScanId, summary: ScanSummary) {
+        *self.statistics.lock().entry(scan).or_default() += summary;
+    }
+
+    /// Sums the finished runs of one scan, or of all. Returns `None` if there are none.
+    pub fn sum_statistics(&self, scan: Option<ScanId>) -> Option<ScanSummary> {
+        let statistics = self.statistics.lock();
+        let selected = statistics.iter().filter(|(id, _)| scan.is_none_or(|scan| scan == **id));
+        selected.map(|(_, summary)| *summary).reduce(|mut total, summary| {
+            total += summary;
+            total
+        })
+    }
+}
+
+impl QueryTable {
+    pub fn get_schema(&self) -> &TableSchema {
+        self.view.get_schema()
+    }
+
+    pub fn get_column(&self, id: ColumnId) -> Option<&Column> {
+        if id == ColumnId::ROW_ID { Some(&ROW_ID_COLUMN) } else { self.get_schema().get_column(id) }
+    }
+
+    /// Finds a stored column or `_row_id` by name in any letter case.
+    pub fn find_column(&self, name: &str) -> Option<&Column> {
+        let mut columns = self.get_schema().columns.iter().chain([&*ROW_ID_COLUMN]);
+        columns.find(|column| column.name.eq_ignore_ascii_case(name))
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.view.iter_row_counts().map(|(_, row_count)| row_count).sum()
+    }
+
+    /// Returns the `_row_id` that `position` others precede, or `None` past the last row.
+    pub fn find_row_id(&self, mut position: u64) -> Option<i64> {
+        for (container, row_count) in self.view.iter_row_counts() {
+            if position < row_count {
+                return Some(container.get_first_row_id() + position as i64);
+            }
+            position -= row_count;
+        }
+        None
+    }
+}

@@ -1,0 +1,75 @@
+"""One cluster serves all tests; each test uses its own tables, or only reads the shared ones."""
+
+import shutil
+
+import duckdb
+import pytest
+
+pytest.register_assert_rewrite("cluster", "comparison")
+
+from cluster import start_cluster  # noqa: E402
+from sample_data import generate_rows  # noqa: E402
+
+APPEND_COUNT = 6
+APPEND_ROWS = 5000
+REORGANIZATIONS = {
+    "appended": [],
+    "split": [("split", "--columns", "lon,lat", "--box=-180,-90,180,90")] * 3,
+    "indexed": [
+        *[("index", "--column", column) for column in ["i32", "f64", "label", "ts_us", "price"]],
+        ("index", "--column", "i16", "--include", "id,f32,label"),
+    ],
+    "reclustered": [
+        ("index", "--column", "i8"),
+        ("recluster", "--by", "label,f64", "--where", "id >= 10000"),
+        ("recluster", "--by", "ts_us", "--where", "id < 5000"),
+    ],
+}
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("cluster")
+    with start_cluster(directory) as running_cluster:
+        yield running_cluster
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="session")
+def sample_rows():
+    return generate_rows(APPEND_COUNT * APPEND_ROWS)
+
+
+@pytest.fixture(scope="session")
+def layouts(cluster, sample_rows):
+    """The names of tables that hold `sample_rows` in one order of `_row_id` and in different layouts."""
+    for table_name, commands in REORGANIZATIONS.items():
+        for offset in range(0, len(sample_rows), APPEND_ROWS):
+            rows = sample_rows.slice(offset, APPEND_ROWS)
+            cluster.append_rows(table_name, rows, "--container-rows", 3 * APPEND_ROWS)
+        for command, *options in commands:
+            cluster.run_command(command, table_name, *options)
+    return list(REORGANIZATIONS)
+
+
+@pytest.fixture
+def engine():
+    """The independent engine."""
+    with duckdb.connect(config={"threads": 2}) as connection:
+        connection.execute("SET TimeZone = 'UTC'")
+        # Restow sorts nulls as the greatest value, as PostgreSQL does.
+        connection.execute("SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
+        yield connection
+
+
+@pytest.fixture
+def oracle(engine, sample_rows):
+    """The independent engine, with `sample_rows` as the table `sample`."""
+    engine.register("arrow_rows", sample_rows)
+    engine.execute("CREATE TABLE sample AS SELECT * FROM arrow_rows")
+    return engine
+
+
+@pytest.fixture
+def table_name(request):
+    return "".join(character if character.isalnum() else "_" for character in request.node.name).lower()

@@ -1,0 +1,57 @@
+"""The output formats and destinations of `restow sql`."""
+
+import csv
+import io
+import json
+import subprocess
+
+import pyarrow.parquet as parquet
+import pytest
+from cluster import TIMEOUT_SECONDS
+from comparison import assert_same_bits
+
+QUERY = (
+    "SELECT 1 AS n, 'a,\"b' AS s, NULL::INT AS missing, 'NaN'::DOUBLE AS x, 0.1::REAL AS y, [1, 2] AS list"
+)
+
+
+def test_text_formats(cluster):
+    def render_query(format_name: str, query: str = QUERY) -> str:
+        return cluster.run_command("sql", query, "--format", format_name).stdout.decode()
+
+    expected_row = {"n": 1, "s": 'a,"b', "missing": None, "x": "NaN", "y": 0.1, "list": [1, 2]}
+    assert json.loads(render_query("json")) == [expected_row]
+    expected_lines = [list(expected_row), ["1", 'a,"b', "", "NaN", "0.1", "[1, 2]"]]
+    assert list(csv.reader(io.StringIO(render_query("csv")))) == expected_lines
+    assert '| 1 | a,"b | NULL    | NaN | 0.1 | [1, 2] |' in render_query("table")
+    empty_query = "SELECT 1 AS n WHERE false"
+    assert (render_query("json", empty_query), render_query("csv", empty_query)) == ("[]\n", "n\n")
+    assert "| n |" in render_query("table", empty_query)
+
+
+def test_parquet_output_keeps_types_and_bits(cluster, layouts, sample_rows, tmp_path):
+    path = tmp_path / "rows.parquet"
+    cluster.run_command("sql", f"SELECT * EXCLUDE (ts_s) FROM {layouts[-1]} ORDER BY id", "--output", path)
+    assert_same_bits(parquet.read_table(path), sample_rows.drop_columns("ts_s"), "parquet")
+    assert list(tmp_path.iterdir()) == [path]
+
+
+@pytest.mark.parametrize("previous_contents", [[], ["previous"]])
+def test_a_failed_query_leaves_the_output_as_it_was(cluster, layouts, tmp_path, previous_contents):
+    for contents in previous_contents:
+        (tmp_path / "rows.csv").write_text(contents)
+    cluster.get_refusal(f"SELECT 1 / (id - 29999) FROM {layouts[0]}", "--output", tmp_path / "rows.csv")
+    assert [path.read_text() for path in tmp_path.iterdir()] == previous_contents
+
+
+def test_an_unwritable_output_is_refused(cluster, tmp_path):
+    assert "--output" in cluster.get_refusal("SELECT 1", "--output", tmp_path / "missing/rows.csv")
+
+
+@pytest.mark.parametrize("format_name", ["table", "csv", "json", "arrow", "parquet"])
+def test_a_closed_pipe_ends_the_command_without_an_error(cluster, layouts, format_name):
+    command = cluster.build_command("sql", f"SELECT * FROM {layouts[0]}", "--format", format_name)
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+        assert process.stdout.read(10)
+        process.stdout.close()
+        assert (process.wait(TIMEOUT_SECONDS), process.stderr.read()) == (0, b"")

@@ -1,0 +1,166 @@
+"""Names, table definitions, versions, plans and refused statements."""
+
+import pyarrow as pa
+import pytest
+
+UNAVAILABLE = 6
+DOUBLING_QUERIES = ", ".join(f"t{n + 1} AS (SELECT 1 FROM t{n} a, t{n} b)" for n in range(40))
+BAD_STATEMENTS = {
+    "": "one SQL statement",
+    "SELECT 1; SELECT 2": "one SQL statement",
+    "SELEC 1": "syntax error",
+    "SELECT 'open": "syntax error",
+    "SELECT * FROM missing_table": "missing_table",
+    "SELECT missing_column FROM appended": "missing_column",
+    "SELECT missing_function(id) FROM appended": "missing_function",
+    "SELECT id, count(*) FROM appended": "GROUP BY",
+    "SELECT sum(label) FROM appended": "sum",
+    "SELECT id FROM appended WHERE ts_us > 'tomorrow'": "tomorrow",
+    "SELECT id FROM appended WHERE 1 / (id - 7) > 0": "zero",
+    "SELECT CAST(label AS INT) FROM appended": "cast",
+    "SELECT * FROM 'rows.parquet'": "does not exist",
+    "SELECT * FROM read_parquet('rows.parquet')": "restow append",
+    "SELECT * INTO copied FROM appended": "not supported",
+    "COPY appended TO 'rows.csv'": "not supported",
+    "CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION 'rows.parquet'": "restow append",
+    "CREATE TABLE t AS SELECT 1": "restow append",
+    "CREATE TABLE t (a INT NOT NULL)": "NOT NULL",
+    "CREATE TABLE t (a INT[])": "unsupported type",
+    "CREATE TABLE t (a INT) WITH (color = 1)": "color",
+    "CREATE TABLE appended (a INT)": "already exists",
+    "INSERT INTO appended (id) VALUES (1)": "restow append",
+    "WITH t AS (SELECT 1) DELETE FROM appended": "cannot change rows",
+    "ALTER TABLE appended DROP COLUMN id": "ADD COLUMN",
+    "SET datafusion.execution.batch_size = 1": "not supported",
+    "EXPLAIN ANALYZE DROP TABLE appended": "only to a SELECT",
+    "SELECT " + "(" * 20_000 + "1" + ")" * 20_000: "nested",
+    "SELECT * FROM " + "(" * 200 + "appended" + ")" * 200: "nested",
+    "SELECT " + "CAST(" * 200 + "1" + " AS INT)" * 200: "nested",
+    "SELECT " + "NOT " * 5000 + "true": "nested",
+    "SELECT 1" + "+1" * 50_000: "operators",
+    "SELECT 1" + "+1" * 8000: "deep",
+    "SELECT count(*) FROM appended WHERE id" + "+1" * 8000: "deep",
+    "SELECT 1" + " UNION SELECT 1" * 4000: "set operations",
+    "SELECT 1 FROM appended" + ", appended" * 5000: "tables",
+    "SELECT " + "coalesce(" * 30 + "id" + ", 1)" * 30 + " FROM appended": "nested",
+    f"WITH t0 AS (SELECT 1), {DOUBLING_QUERIES} SELECT * FROM t40": "tables",
+}
+
+
+@pytest.mark.parametrize("statement", BAD_STATEMENTS, ids=lambda statement: statement[:50])
+def test_a_bad_statement_is_refused_with_a_reason(cluster, layouts, statement):
+    assert BAD_STATEMENTS[statement].lower() in cluster.get_refusal(statement).lower()
+
+
+def test_long_statements_within_the_limits_run(cluster, layouts):
+    count_query = f"SELECT count(*) FROM {layouts[0]} WHERE "
+    for query, expected in [
+        (count_query + " OR ".join(f"id = {n}" for n in range(3000)), 3000),
+        (count_query + f"id IN ({','.join(map(str, range(20_000)))})", 20_000),
+        (count_query + f"id + 1 IN ({','.join(map(str, range(20_000)))})", 19_999),
+        (count_query + " OR ".join(f"gcd(id, 0) = {n} + id % 1" for n in range(250)), 250),
+        (f"SELECT id{' + id' * 250} FROM {layouts[0]} WHERE id = 1", 251),
+        (f"SELECT count(*) FROM (SELECT 1{' UNION ALL SELECT 1' * 250})", 251),
+    ]:
+        assert cluster.fetch_column(query) == [expected]
+
+
+def test_an_endless_query_stops_at_the_timeout(cluster):
+    query = "WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + 1 FROM t) SELECT max(n) FROM t"
+    cluster.run_command("sql", query, "--timeout", "300ms", expected_code=UNAVAILABLE)
+
+
+def test_a_table_is_created_altered_and_dropped(cluster):
+    definition = "Orders (Id BIGINT, at TIMESTAMPTZ, price DECIMAL(9, 2)) WITH (container_rows = 10)"
+    for statement in [
+        f"CREATE TABLE {definition}",
+        "CREATE TABLE IF NOT EXISTS orders (other INT)",
+        "ALTER TABLE orders ADD COLUMN note TEXT",
+        "ALTER TABLE orders ADD COLUMN IF NOT EXISTS NOTE INT",
+        'ALTER TABLE orders RENAME COLUMN price TO "Unit Price"',
+    ]:
+        assert cluster.run_command("sql", statement).stdout == b""
+    types = [pa.int64(), pa.timestamp("us", "UTC"), pa.decimal128(9, 2), pa.string()]
+    expected_schema = pa.schema(zip(["Id", "at", "Unit Price", "note"], types, strict=True))
+    assert cluster.run_query("SELECT * FROM orders") == expected_schema.empty_table()
+    assert cluster.fetch_column("SELECT count(*) FROM orders") == [0]
+    assert cluster.fetch_column("DESCRIBE orders") == expected_schema.names
+    assert "Orders" in cluster.fetch_column("SHOW TABLES")
+    cluster.run_command("sql", "DROP TABLE orders")
+    cluster.run_command("sql", "DROP TABLE IF EXISTS orders")
+    assert "Orders" not in cluster.fetch_column("SHOW TABLES")
+    assert "does not exist" in cluster.get_refusal("DROP TABLE orders")
+
+
+def test_names_match_in_any_case_and_keep_their_spelling(cluster):
+    cluster.append_rows("Trips", pa.table({"VendorID": [1, 1], "Total Fare": [2.0, 3.0]}))
+    for query, expected_names in {
+        "SELECT * FROM trips": ["VendorID", "Total Fare"],
+        'SELECT vendorid, T."total fare" AS Fare FROM TRIPS t ORDER BY fare': ["VendorID", "Fare"],
+        "SELECT VENDORID, Max(VendorID), COUNT(*) FROM trips GROUP BY 1": [
+            "VendorID",
+            "Max(VendorID)",
+            "COUNT(*)",
+        ],
+        "SELECT vendorid + 1, 'a', 'A' FROM trips": ["vendorid + 1", "'a'", "'A':1"],
+        "SELECT VendorID, VendorID FROM trips": ["VendorID", "VendorID:1"],
+        "WITH Trips AS (SELECT vendorid AS Vendor FROM trips) SELECT * FROM trips": ["Vendor"],
+    }.items():
+        for variant in [query, f"({query})"]:
+            assert cluster.run_query(variant).column_names == expected_names, variant
+
+
+def test_row_id_is_selectable_but_not_in_a_wildcard(cluster, table_name):
+    cluster.append_rows(table_name, pa.table({"a": [7, 8]}))
+    for query, expected_names in {
+        "SELECT * FROM {t} WHERE _row_id >= 0": ["a"],
+        "SELECT _row_id, * FROM {t}": ["_row_id", "a"],
+        "SELECT x.* FROM {t} x ORDER BY x._row_id": ["a"],
+        "SELECT * FROM {t} x JOIN {t} y ON x._row_id = y._row_id": ["a", "a:1"],
+        "SELECT * FROM (SELECT _row_id FROM {t}) x JOIN {t} y ON x._row_id = y._row_id": ["_row_id", "a"],
+        "WITH x AS (SELECT *, _row_id FROM {t}) SELECT * FROM x": ["a", "_row_id"],
+    }.items():
+        for variant in [query, f"({query})"]:
+            result = cluster.run_query(variant.format(t=table_name))
+            assert (result.column_names, len(result)) == (expected_names, 2), variant
+
+
+def test_an_earlier_version_has_its_own_rows_and_names(cluster, table_name):
+    version = cluster.append_rows(table_name, pa.table({"a": [3, 2]}))
+    cluster.append_rows(table_name, pa.table({"a": [1]}))
+    cluster.run_command("recluster", table_name, "--by", "a")
+    cluster.run_command("sql", f"ALTER TABLE {table_name} RENAME COLUMN a TO b")
+    for query in [f"SELECT a FROM {table_name} LIMIT 9", f"SELECT unnest(array_agg(a)) FROM {table_name}"]:
+        assert cluster.fetch_column(query, "--at-version", version) == [3, 2]
+        assert cluster.fetch_statistics(query, "--at-version", version)["version"] == version
+    assert cluster.fetch_column(f"SELECT b FROM {table_name} LIMIT 9") == [3, 2, 1]
+    assert "version" in cluster.get_refusal(f"SELECT * FROM {table_name}", "--at-version", version + 100)
+
+
+@pytest.mark.parametrize(
+    ("query", "expected_line"),
+    [
+        ("SELECT id + 1 FROM appended WHERE lat * 2 > lon", "filter: (lat * 2.0) > lon"),
+        ("SELECT id + 1 FROM appended WHERE length(label) = 1 AND i8 > 1.5", "filter: i8 > 1"),
+        ("SELECT id + 1 FROM appended t WHERE i8 > 1", "columns: id"),
+        ("SELECT id + 1 FROM appended LIMIT 5 OFFSET 2", "first 7 rows by _row_id"),
+        ("SELECT id + 1, lat FROM appended ORDER BY lat DESC LIMIT 5", "first 5 rows by lat DESC, _row_id"),
+        ("SELECT u8 FROM appended GROUP BY u8 HAVING avg(lat + 1) > 0", "aggregates: avg((lat + 1.0))"),
+        ("SELECT count(DISTINCT label) FROM appended", "group by: label"),
+        ("SELECT DISTINCT i8, u8 FROM appended", "group by: i8, u8"),
+        ("SELECT count(*) FROM appended WHERE ts_us > now() - INTERVAL '1 day'", "aggregates: count(*)"),
+    ],
+)
+def test_the_general_planner_pushes_work_into_the_scan(cluster, layouts, query, expected_line):
+    assert expected_line in [line.strip() for line in cluster.explain_query(query).splitlines()]
+
+
+def test_statistics_show_pruning_and_pushdown(cluster, layouts, sample_rows):
+    query = "SELECT label FROM appended WHERE id BETWEEN 10 AND 19"
+    pushed = cluster.fetch_statistics(query)
+    assert pushed["rows_returned"] == 10 <= pushed["rows_scanned"] < len(sample_rows) / 4
+    assert cluster.fetch_statistics(query, "--no-index")["rows_scanned"] == len(sample_rows)
+    assert cluster.fetch_statistics(query, "--no-pushdown")["bytes_received"] > pushed["bytes_received"]
+    for variant in [query, f"({query})"]:
+        analysis = cluster.explain_query(f"ANALYZE {variant}")
+        assert f"rows_scanned={pushed['rows_scanned']} " in analysis and "rows_returned=10 " in analysis
