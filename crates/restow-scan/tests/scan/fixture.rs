@@ -56,10 +56,16 @@ impl Container {
         }
     }
 
-    /// Appends one block.
+    /// Appends one block, in the order of `rows`.
     pub fn append_rows(&mut self, rows: Vec<Row>, zone_rows: usize) {
-        let offsets: Vec<usize> = (self.rows.len()..self.rows.len() + rows.len()).collect();
+        self.append_sorted_rows(rows, ColumnId::ROW_ID, zone_rows);
+    }
+
+    /// Appends one block that is sorted by `column`, and so may store a permutation of row offsets.
+    pub fn append_sorted_rows(&mut self, rows: Vec<Row>, column: ColumnId, zone_rows: usize) {
+        let mut offsets: Vec<usize> = (self.rows.len()..self.rows.len() + rows.len()).collect();
         self.rows.extend(rows);
+        offsets.sort_by_key(|offset| self.get_value(*offset, column));
         Arc::make_mut(&mut self.manifest).row_count = self.rows.len() as u64;
         self.write_block(offsets, BlockOrigin::Append, zone_rows);
     }
@@ -124,10 +130,11 @@ impl Container {
             build_array(&column.column_type, values.iter().map(Option::as_ref)).unwrap()
         };
         let mut arrays: Vec<_> = columns.iter().map(build_column).collect();
-        if origin == BlockOrigin::Rewrite {
+        let base = if origin == BlockOrigin::Append { self.rows.len() - offsets.len() } else { 0 };
+        if origin == BlockOrigin::Rewrite || !offsets.is_sorted() {
             columns.push(StoredColumn::for_row_offsets());
             arrays.push(Arc::new(arrow::array::Int64Array::from_iter_values(
-                offsets.iter().map(|offset| *offset as i64),
+                offsets.iter().map(|offset| (offset - base) as i64),
             )));
         }
         let mut writer =
@@ -136,7 +143,7 @@ impl Container {
         let block = writer.flush_blocks().unwrap().remove(0);
         let mut data = validate_data_block(&block, &self.schema, origin, |_| Ok(())).unwrap();
         if origin == BlockOrigin::Append {
-            data.row_offset_base = offsets[0] as u64;
+            data.row_offset_base = base as u64;
             data.row_offsets = data.row_offset_base..data.row_offset_base + offsets.len() as u64;
         }
         let descriptor = self.add_block(&block, BlockContent::Data(data));

@@ -159,7 +159,12 @@ impl Generator {
                 let selection: u64 = self.random.random::<u64>() | self.random.random::<u64>();
                 let is_selected = |position: usize| selection >> position & 1 == 1;
                 match self.random.random_range(0..5) {
-                    0 | 1 => container.append_rows(self.generate_rows(usize::MAX), zone_rows),
+                    0 => container.append_rows(self.generate_rows(usize::MAX), zone_rows),
+                    1 => container.append_sorted_rows(
+                        self.generate_rows(usize::MAX),
+                        self.choose_column(),
+                        zone_rows,
+                    ),
                     2 => container.recluster_blocks(
                         |position| !is_selected(position),
                         self.choose_column(),
