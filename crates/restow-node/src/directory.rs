@@ -21,6 +21,8 @@ use crate::replicated::{Replicated, ReplicatedState};
 
 /// A node that does not answer in this time gets a new replica only if too few others answer.
 const PING_TIMEOUT: Duration = Duration::from_millis(300);
+/// Enough to reconnect to a node that is back, without delaying every seal while a node is paused.
+const SUSPECTED_NODE_PING_TIMEOUT: Duration = Duration::from_millis(20);
 /// After an empty page, the node asks another replica, in case this one is partitioned.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PAGE_ASSIGNMENTS: usize = 64;
@@ -168,7 +170,9 @@ impl DirectoryService {
     async fn find_unavailable_nodes(&self) -> Vec<NodeId> {
         let pool = &self.node.pool;
         let probe_node = async |node: NodeId| {
-            let is_available = matches!(timeout(PING_TIMEOUT, pool.call(node, &Ping)).await, Ok(Ok(())));
+            let ping_timeout =
+                if pool.is_suspected(node) { SUSPECTED_NODE_PING_TIMEOUT } else { PING_TIMEOUT };
+            let is_available = matches!(timeout(ping_timeout, pool.call(node, &Ping)).await, Ok(Ok(())));
             (!is_available).then_some(node)
         };
         let nodes = self.node.config.cluster.nodes.iter().map(|entry| entry.id);

@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use crate::Node;
 use crate::replicated::{Replicated, ReplicatedState};
 
-const MAX_LISTED_PUBLICATIONS: usize = 1_000_000;
+const MAX_LISTED_PUBLICATIONS: usize = 100_000;
 const MAX_PLACEMENT_BATCH: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 

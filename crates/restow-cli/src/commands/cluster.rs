@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use restow_client::NodeReport;
 use restow_testkit::{ClusterOptions, ProcessCluster};
 use restow_types::{Error, Result};
 use tokio::signal::unix::{SignalKind, signal};
@@ -58,6 +59,11 @@ async fn supervise_nodes(arguments: Arguments) -> Result<()> {
         "{node_count} nodes are serving; the cluster file is {}",
         cluster_file.display()
     ));
+    for NodeReport { node, status } in cluster.create_client().get_status().await {
+        if status.is_ok_and(|status| !status.is_ready()) {
+            print_diagnostic(format_args!("{} is still recovering; `restow status` says why", node.name));
+        }
+    }
     while child_exits.recv().await.is_some() {
         for (index, status) in cluster.reap_exited_nodes() {
             print_diagnostic(format_args!(

@@ -8,12 +8,14 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use restow_client::{Client, NodeReport};
+use restow_protocol::messages::node::NodeStatus;
 use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const LOG_TAIL_LINE_COUNT: usize = 20;
 
@@ -48,7 +50,8 @@ pub struct ProcessCluster {
 }
 
 impl ProcessCluster {
-    /// Starts the nodes with the `restow` executable `binary`, and writes `cluster.json` once all are ready.
+    /// Starts the nodes with the `restow` executable `binary`, and writes `cluster.json` once all are ready,
+    /// or 30 seconds after they have registered if a replica is still recovering.
     pub async fn start(binary: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
         let mut temporary_directory = None;
         let directory = match &options.directory {
@@ -71,7 +74,11 @@ impl ProcessCluster {
         };
         // Scripts wait for this file, so the one of an earlier run must not be there.
         let _ = std::fs::remove_file(cluster.get_cluster_file());
-        cluster.restart_stopped_nodes().await?;
+        (0..cluster.processes.len()).try_for_each(|index| cluster.spawn_node(index))?;
+        cluster.wait_for_nodes(|status| status.is_registered, READINESS_TIMEOUT).await??;
+        // One replica that cannot recover must not make every other table unreachable.
+        let _ = cluster.wait_for_nodes(NodeStatus::is_ready, RECOVERY_TIMEOUT).await?;
+        write_private_json_file(&cluster.get_cluster_file(), &cluster.cluster)?;
         Ok(cluster)
     }
 
@@ -170,8 +177,17 @@ impl ProcessCluster {
 
     /// Waits until every replica on every running node can vote, so that any one node may fail.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
+        self.wait_for_nodes(NodeStatus::is_ready, READINESS_TIMEOUT).await?
+    }
+
+    /// The outer error is the exit of a node, and the inner one is the timeout.
+    async fn wait_for_nodes(
+        &mut self,
+        condition: fn(&NodeStatus) -> bool,
+        timeout: Duration,
+    ) -> Result<Result<()>> {
         let client = self.create_client();
-        let deadline = Instant::now() + READINESS_TIMEOUT;
+        let deadline = Instant::now() + timeout;
         loop {
             if let Some(&(index, status)) = self.reap_exited_nodes().first() {
                 let message = format!(
@@ -183,21 +199,19 @@ impl ProcessCluster {
             }
             let reports = client.get_status().await;
             let is_ready = |report: &NodeReport, process: &Child| {
-                report.status.as_ref().is_ok_and(|status| status.is_ready() && status.pid == process.id())
+                report.status.as_ref().is_ok_and(|status| condition(status) && status.pid == process.id())
             };
             let mut running = reports
                 .iter()
                 .zip(&self.processes)
                 .filter_map(|(report, process)| Some((report, process.as_ref()?)));
             let Some((report, _)) = running.find(|(report, process)| !is_ready(report, process)) else {
-                return Ok(());
+                return Ok(Ok(()));
             };
             if Instant::now() >= deadline {
                 let NodeReport { node, status } = report;
-                return Err(Error::unavailable(format!(
-                    "{} is not ready after {READINESS_TIMEOUT:?}: {status:?}",
-                    node.name
-                )));
+                let message = format!("{} is not ready after {timeout:?}: {status:?}", node.name);
+                return Ok(Err(Error::unavailable(message)));
             }
             tokio::time::sleep(READINESS_POLL_INTERVAL).await;
         }
