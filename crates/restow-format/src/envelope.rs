@@ -40,8 +40,10 @@ impl Section {
     }
 }
 
-pub(crate) fn compute_checksum(bytes: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(bytes)
+/// A hostile client can compute checksums and a fuzzer cannot, so fuzz builds make them constant.
+#[allow(unexpected_cfgs)]
+fn compute_checksum(bytes: &[u8]) -> u64 {
+    if cfg!(fuzzing) { 0 } else { xxhash_rust::xxh3::xxh3_64(bytes) }
 }
 
 /// A whole block in memory.

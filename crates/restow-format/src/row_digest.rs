@@ -23,7 +23,7 @@ use multiversion::multiversion;
 use restow_types::{ColumnId, ColumnType, Error, Result};
 
 use crate::encoding::{collect_mapped, read_u64};
-use crate::values::{Number, StringBuffers, get_column_type, match_column_type};
+use crate::values::{Number, StringBuffers, get_column_type, match_column_type, read_prefix};
 use crate::{DataBlockReader, DecodedZone};
 
 const LANE_COUNT: usize = 4;
@@ -155,9 +155,7 @@ struct Tile {
 impl Tile {
     /// Adds one word to each row.
     fn add_words(&mut self, keys: &SlotKeys, words: &[u64]) {
-        for (lane, key) in self.lanes.iter_mut().zip(keys) {
-            accumulate_terms(lane, *key, words);
-        }
+        accumulate_terms(&mut self.lanes, *keys, words);
     }
 
     fn add_column(&mut self, keys: &ColumnKeys, column_type: &ColumnType, array: &dyn Array) {
@@ -187,10 +185,14 @@ impl Tile {
     }
 }
 
+#[allow(unsafe_code)]
+#[multiversion(targets = "simd")]
 fn expand_to_masks(nulls: &NullBuffer) -> Vec<u64> {
     let mut masks = vec![0; nulls.len()];
     for (masks, word) in masks.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
-        masks.iter_mut().enumerate().for_each(|(bit, mask)| *mask = (word >> bit & 1).wrapping_neg());
+        for (bit, mask) in masks.iter_mut().enumerate() {
+            *mask = (word >> bit & 1).wrapping_neg();
+        }
     }
     masks
 }
@@ -213,33 +215,37 @@ fn split_strings(strings: &StringBuffers, mut add_slot: impl FnMut(usize, Vec<u6
             long_ranges.map(|(row, (start, length))| (row, blake3::hash(&strings.bytes[start..][..length]))),
         );
     }
-    for offset in (0..max_length.min(MAX_INLINE_BYTES)).step_by(8) {
-        let read_word = |(start, length): (usize, usize)| {
-            let byte_count = length.saturating_sub(offset).min(8);
-            read_u64(strings.bytes, start + offset) & ((1u128 << (8 * byte_count)) - 1) as u64
-        };
-        let mut words: Vec<u64> = ranges().map(read_word).collect();
-        for (row, hash) in &long_hashes {
-            words[*row] = read_u64(hash.as_bytes(), offset);
+    for offset in (0..max_length.min(MAX_INLINE_BYTES)).step_by(16) {
+        let (mut low, mut high) = (vec![0; ranges().len()], vec![0; ranges().len()]);
+        for ((low, high), (start, length)) in low.iter_mut().zip(&mut high).zip(ranges()) {
+            let words = read_prefix(strings.bytes, start + offset, length.saturating_sub(offset));
+            (*low, *high) = (words as u64, (words >> 64) as u64);
         }
-        add_slot(1 + offset / 8, words);
+        for (row, hash) in &long_hashes {
+            (low[*row], high[*row]) =
+                (read_u64(hash.as_bytes(), offset), read_u64(hash.as_bytes(), offset + 8));
+        }
+        add_slot(1 + offset / 8, low);
+        add_slot(2 + offset / 8, high);
     }
 }
 
 #[inline(always)]
 fn compute_term(key: u64, word: u64) -> u64 {
+    // In 64-bit lanes, because the compiler vectorizes that to one unsigned multiplication.
     let multiply_halves = |word: u64| {
-        let low = (word as u32).wrapping_add(key as u32);
-        let high = ((word >> 32) as u32).wrapping_add((key >> 32) as u32);
-        u64::from(low).wrapping_mul(high.into())
+        let (low, high) = (word.wrapping_add(key), (word >> 32).wrapping_add(key >> 32));
+        (low & 0xffff_ffff).wrapping_mul(high & 0xffff_ffff)
     };
     multiply_halves(word).wrapping_sub(multiply_halves(0))
 }
 
 #[allow(unsafe_code)]
 #[multiversion(targets = "simd")]
-fn accumulate_terms(sums: &mut [u64], key: u64, words: &[u64]) {
-    for (sum, word) in sums.iter_mut().zip(words) {
-        *sum = sum.wrapping_add(compute_term(key, *word));
+fn accumulate_terms(lanes: &mut [[u64; TILE_ROWS]; LANE_COUNT], keys: SlotKeys, words: &[u64]) {
+    for row in 0..words.len().min(TILE_ROWS) {
+        for lane in 0..LANE_COUNT {
+            lanes[lane][row] = lanes[lane][row].wrapping_add(compute_term(keys[lane], words[row]));
+        }
     }
 }

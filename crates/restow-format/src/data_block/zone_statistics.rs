@@ -13,12 +13,9 @@ const NO_KEYS: [i64; 2] = [i64::MAX, i64::MIN];
 
 enum Zones {
     /// The least and greatest order key of each zone, for types of up to 64 bits.
-    Keys {
-        bounds: Vec<[i64; 2]>,
-        null_counts: Vec<u16>,
-        convert_key: fn(i64) -> Value,
-    },
-    Values(Vec<ColumnStatistics>),
+    Keys { bounds: Vec<[i64; 2]>, null_counts: Vec<u16>, convert_key: fn(i64) -> Value },
+    /// `is_searchable` if the zones are sorted, as those of an index key are.
+    Values { zones: Vec<ColumnStatistics>, is_searchable: bool },
 }
 
 /// The bounds and null counts of one column in every zone of a block.
@@ -37,7 +34,8 @@ fn get_key_converter(column_type: &ColumnType) -> Option<fn(i64) -> Value> {
 impl ZoneStatistics {
     pub(super) fn new(column_type: &ColumnType, zones: Vec<ColumnStatistics>) -> Result<Self> {
         let Some(convert_key) = get_key_converter(column_type) else {
-            return Ok(Self { column_type: column_type.clone(), zones: Zones::Values(zones) });
+            let zones = Zones::Values { is_searchable: ValueSet::is_searchable(&zones), zones };
+            return Ok(Self { column_type: column_type.clone(), zones });
         };
         // A bound must survive the round trip, so that `get_zone` shows validation what pruning will use.
         let get_key = |bound: &Option<Value>| {
@@ -83,14 +81,14 @@ impl ZoneStatistics {
                 let [min, max] = bounds[zone].map(|key| (bounds[zone] != NO_KEYS).then(|| convert_key(key)));
                 ColumnStatistics { null_count: null_counts[zone].into(), min, max }
             }
-            Zones::Values(zones) => zones[zone].clone(),
+            Zones::Values { zones, .. } => zones[zone].clone(),
         }
     }
 
     pub fn get_null_count(&self, zone: usize) -> usize {
         match &self.zones {
             Zones::Keys { null_counts, .. } => null_counts[zone].into(),
-            Zones::Values(zones) => zones[zone].null_count as usize,
+            Zones::Values { zones, .. } => zones[zone].null_count as usize,
         }
     }
 
@@ -106,7 +104,14 @@ impl ZoneStatistics {
                 let [min, max] = bounds[zone];
                 !is_comparable || min <= max && !find_overlapping_ranges(ranges, min, max).is_empty()
             }),
-            (Zones::Values(zones), _) => BooleanBuffer::collect_bool(zones.len(), |zone| {
+            (Zones::Values { zones, is_searchable: true }, _)
+                if is_comparable && set.get_ranges().len() < zones.len() =>
+            {
+                let mut mask = Bitmask::new_unset(zones.len());
+                set.search_bounds(zones).flatten().for_each(|zone| mask.set_bit(zone, true));
+                mask.into_buffer()
+            }
+            (Zones::Values { zones, .. }, _) => BooleanBuffer::collect_bool(zones.len(), |zone| {
                 !is_comparable || set.overlaps_bounds(&zones[zone])
             }),
         }
@@ -123,7 +128,7 @@ impl ZoneStatistics {
                 (find_overlapping_ranges(set.get_key_ranges(), min, max).first())
                     .is_some_and(|range| range.contains(&min) && range.contains(&max))
             }
-            Zones::Values(zones) => set.contains_bounds(&zones[zone]),
+            Zones::Values { zones, .. } => set.contains_bounds(&zones[zone]),
         }
     }
 }

@@ -7,6 +7,7 @@ use multiversion::multiversion;
 
 /// Up to this many ranges are each tested in a vectorized pass. More are searched per value.
 pub(super) const MAX_VECTORIZED_RANGES: usize = 12;
+const FLAG_COUNT: usize = 1024;
 
 /// One bit per value. Bits past `length` are zero.
 #[derive(Clone, Debug)]
@@ -45,26 +46,44 @@ impl Bitmask {
 /// Sets bit `i` of `words` if `test(values[i])`, and leaves the other bits unchanged.
 #[multiversion(targets = "simd")]
 pub(super) fn set_matching_bits<T: Copy, F: Fn(T) -> bool>(words: &mut [u64], values: &[T], test: F) {
-    let (full_words, tail) = values.as_chunks::<64>();
-    for (word, values) in words.iter_mut().zip(full_words) {
-        let mut flags = [0u8; 64];
+    // Two simple loops vectorize reliably, and one fused loop does not.
+    let mut flags = [0u8; FLAG_COUNT];
+    for (words, values) in words.chunks_mut(FLAG_COUNT / 64).zip(values.chunks(FLAG_COUNT)) {
         for (flag, value) in flags.iter_mut().zip(values) {
-            *flag = u8::from(test(*value));
+            *flag = if test(*value) { u8::MAX } else { 0 };
         }
-        *word |= pack_flags(&flags);
-    }
-    for (bit, value) in tail.iter().enumerate() {
-        words[full_words.len()] |= u64::from(test(*value)) << bit;
+        let flags = &mut flags[..values.len().next_multiple_of(64)];
+        flags[values.len()..].fill(0);
+        for (word, flags) in words.iter_mut().zip(flags.as_chunks().0) {
+            *word |= pack_flags(flags);
+        }
     }
 }
 
-/// Packs 64 bytes, each 0 or 1, into bits.
+/// Packs 64 bytes, each 0 or 255, into bits.
+#[cfg(target_arch = "x86_64")]
 #[inline(always)]
 fn pack_flags(flags: &[u8; 64]) -> u64 {
+    use std::arch::x86_64::{_mm_loadu_si128, _mm_movemask_epi8};
+    let mut word = 0;
+    for (index, flags) in flags.as_chunks::<16>().0.iter().enumerate() {
+        // SAFETY: every x86-64 CPU has SSE2, and `flags` has 16 bytes.
+        word |= (unsafe { _mm_movemask_epi8(_mm_loadu_si128(flags.as_ptr().cast())) } as u64) << (16 * index);
+    }
+    word
+}
+
+#[cfg(not(target_arch = "x86_64"))]
+use pack_flags_portably as pack_flags;
+
+#[cfg(any(test, not(target_arch = "x86_64")))]
+#[inline(always)]
+fn pack_flags_portably(flags: &[u8; 64]) -> u64 {
     let mut word = 0;
     for (index, flags) in flags.as_chunks::<8>().0.iter().enumerate() {
         // The product moves bit 0 of byte `i` to bit `56 + i`.
-        word |= (u64::from_le_bytes(*flags).wrapping_mul(0x0102_0408_1020_4080) >> 56) << (8 * index);
+        let bits = u64::from_le_bytes(*flags) & 0x0101_0101_0101_0101;
+        word |= (bits.wrapping_mul(0x0102_0408_1020_4080) >> 56) << (8 * index);
     }
     word
 }
@@ -102,4 +121,17 @@ pub(crate) fn filter_keys<T: Copy>(
         });
     }
     mask
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_flag_packers_invert_bit_expansion() {
+        for word in (0..1000u64).map(|seed| seed.wrapping_mul(0x9e37_79b9_7f4a_7c15)).chain([u64::MAX]) {
+            let flags = std::array::from_fn(|bit| (word >> bit & 1).wrapping_neg() as u8);
+            assert_eq!((pack_flags(&flags), pack_flags_portably(&flags)), (word, word));
+        }
+    }
 }

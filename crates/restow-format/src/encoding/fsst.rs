@@ -7,8 +7,10 @@ use restow_types::Result;
 
 use super::bit_packing::read_u64;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
+use super::string_list::DecodedStrings;
 
-pub(super) const MAX_SYMBOL_BYTES: usize = 8;
+const MAX_SYMBOL_BYTES: usize = 8;
+const TRAILING_ESCAPE: &str = "a compressed string ends with an escape";
 /// Below this size a symbol table rarely pays for itself, and never for its training time.
 const MIN_INPUT_BYTES: usize = 4096;
 /// Strings that compress to more than this share of their size are stored plain.
@@ -103,22 +105,45 @@ impl SymbolTable {
         Ok(table)
     }
 
-    /// Appends the string that `codes` encode. A trailing escape decodes to a zero byte.
-    #[inline]
-    pub fn decompress_string(&self, codes: &[u8], output: &mut Vec<u8>) {
+    /// Decompresses the strings at `code_offsets` in one pass, which has no branch at the end of each string.
+    pub fn decompress_strings(&self, codes: &[u8], code_offsets: &[i32]) -> Result<DecodedStrings> {
+        // The literal after an escape keeps -1, so that no string can start there.
+        let mut byte_offsets = vec![-1; codes.len() + 1];
+        let mut bytes = Vec::new();
+        self.decompress_codes(codes, &mut bytes, |index, offset| byte_offsets[index] = offset as i32)?;
+        byte_offsets[codes.len()] = bytes.len() as i32;
+        let offsets: Vec<i32> = code_offsets.iter().map(|index| byte_offsets[*index as usize]).collect();
+        if offsets.contains(&-1) {
+            return Err(report_malformed(TRAILING_ESCAPE));
+        }
+        Ok(DecodedStrings { offsets, bytes })
+    }
+
+    /// Appends what `codes` encode. Calls `visit_code` with the index of each code and its offset in `output`.
+    #[inline(always)]
+    pub fn decompress_codes(
+        &self,
+        codes: &[u8],
+        output: &mut Vec<u8>,
+        mut visit_code: impl FnMut(usize, usize),
+    ) -> Result<()> {
         output.reserve(codes.len() * MAX_SYMBOL_BYTES);
-        let (start, mut length) = (output.as_mut_ptr(), output.len());
-        let mut codes = codes.iter();
-        while let Some(&code) = codes.next() {
-            let (symbol, symbol_length) = match code {
-                ESCAPE_CODE => (codes.next().copied().unwrap_or(0).into(), 1),
-                _ => (self.symbols[usize::from(code)], self.lengths[usize::from(code)]),
+        let (start, mut length, mut index) = (output.as_mut_ptr(), output.len(), 0);
+        while let Some(&code) = codes.get(index) {
+            visit_code(index, length);
+            let (symbol, symbol_length) = if code == ESCAPE_CODE {
+                index += 1;
+                (u64::from(*codes.get(index).ok_or_else(|| report_malformed(TRAILING_ESCAPE))?), 1)
+            } else {
+                (self.symbols[usize::from(code)], self.lengths[usize::from(code)])
             };
             // SAFETY: 8 bytes are reserved for each code, and each code advances `length` by at most 8.
             unsafe { start.add(length).cast::<u64>().write_unaligned(symbol) };
             length += usize::from(symbol_length);
+            index += 1;
         }
         // SAFETY: the writes above initialized every byte below `length`.
         unsafe { output.set_len(length) };
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! chunk    = validity, then numbers | decimals | strings
-//! numbers  = integers, optionally scaled by ALP with patches
+//! numbers  = integers, optionally through a float map with patches
 //! integers = sequence, optionally indexing a dictionary
 //! sequence = frame of reference with patches, optionally of deltas
 //! ```
@@ -15,17 +15,18 @@
 //! and a filter compares packed codes only when the header alone proves that decoding is monotonic.
 #![allow(unsafe_code)]
 
-mod alp;
 mod bit_packing;
 mod bitmask;
 mod chunk;
 mod cursor;
 mod decimals;
+mod floats;
 mod frame;
 mod fsst;
 mod integers;
 mod numbers;
 mod patches;
+mod scatter;
 mod sequence;
 mod string_list;
 mod strings;

@@ -1,6 +1,6 @@
 //! Booleans, integers and floats of up to 64 bits.
 //!
-//! A float that ALP cannot scale is stored as its bit pattern in total order, so nearby values share their
+//! A float without a [`FloatMap`] is stored as its bit pattern in total order, so nearby values share their
 //! leading bits, and the frame, delta and dictionary encodings and their filters apply to it unchanged.
 
 use std::ops::RangeInclusive;
@@ -8,9 +8,9 @@ use std::ops::RangeInclusive;
 use restow_types::Result;
 
 use super::Selection;
-use super::alp::{Scale, scale_floats};
 use super::bitmask::{Bitmask, contains_key};
 use super::cursor::Cursor;
+use super::floats::{FloatMap, choose_float_map, with_decoder};
 use super::frame::collect_mapped;
 use super::integers::{Integers, write_integers};
 use super::patches::Patches;
@@ -18,10 +18,10 @@ use crate::values::Number;
 
 pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T]) {
     if T::IS_FLOAT {
-        let scaled = scale_floats(values);
-        output.push(scaled.is_some().into());
-        if let Some((scale, integers, patches)) = scaled {
-            scale.write_to(output);
+        let map = choose_float_map(values);
+        FloatMap::write_to(map, output);
+        if let Some(map) = map {
+            let (integers, patches) = map.encode_values(values);
             patches.write_to(output);
             return write_integers(output, &integers);
         }
@@ -30,53 +30,49 @@ pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T]) {
 }
 
 pub(super) struct Numbers<'a> {
-    scaling: Option<(Scale, Patches<'a>)>,
+    float_map: Option<(FloatMap, Patches<'a>)>,
     integers: Integers<'a>,
 }
 
 impl<'a> Numbers<'a> {
     /// Parses the rest of a chunk.
     pub fn parse<T: Number>(mut cursor: Cursor<'a>, count: usize) -> Result<Self> {
-        let scaling = if T::IS_FLOAT && cursor.read_flag()? {
-            Some((Scale::parse(&mut cursor)?, Patches::parse(&mut cursor, count)?))
-        } else {
-            None
-        };
+        let mut float_map = None;
+        if T::IS_FLOAT
+            && let Some(map) = FloatMap::parse(&mut cursor)?
+        {
+            float_map = Some((map, Patches::parse(&mut cursor, count)?));
+        }
         let integers = Integers::parse(&mut cursor, count)?;
         cursor.check_end()?;
-        Ok(Self { scaling, integers })
+        Ok(Self { float_map, integers })
     }
 
     pub fn decode_values<T: Number>(&self, selection: Selection) -> Vec<T> {
-        let (true, Some((scale, patches))) = (T::IS_FLOAT, &self.scaling) else {
-            return self.integers.decode_values(selection, T::from_stored);
-        };
-        let mut values = self.integers.decode_values(selection, scale.get_decoder());
-        match selection {
-            Selection::All => patches.for_each_patch(|index, stored| values[index] = T::from_stored(stored)),
-            Selection::Indexes(indexes) => {
-                for (value, index) in values.iter_mut().zip(indexes) {
-                    if let Some(stored) = patches.find_value(*index as usize) {
-                        *value = T::from_stored(stored);
-                    }
-                }
-            }
+        if T::IS_FLOAT
+            && let Some((map, patches)) = &self.float_map
+        {
+            let mut values = with_decoder!(*map, T, decode => self.integers.decode_values(selection, decode));
+            patches.apply_patches(&mut values, selection, T::from_stored);
+            return values;
         }
-        values
+        self.integers.decode_values(selection, T::from_stored)
     }
 
     /// Marks the values whose order key is in `ranges`.
     pub fn filter_values<T: Number>(&self, ranges: &[RangeInclusive<i64>]) -> Bitmask {
-        let get_stored_key = |stored| T::from_stored(stored).get_order_key();
-        let (true, Some((scale, patches))) = (T::IS_FLOAT, &self.scaling) else {
-            return self.integers.filter_values(get_stored_key, &T::get_monotonic_domain(), ranges);
-        };
-        let decode_integer = scale.get_decoder::<T>();
-        let get_key = move |integer| decode_integer(integer).get_order_key();
-        let mut mask = self.integers.filter_values(get_key, &(i64::MIN..=i64::MAX), ranges);
-        patches.for_each_patch(|index, stored| {
-            mask.set_bit(index, contains_key(ranges, get_stored_key(stored)))
-        });
-        mask
+        let get_key = |stored| T::from_stored(stored).get_order_key();
+        if T::IS_FLOAT
+            && let Some((map, patches)) = &self.float_map
+        {
+            let domain = map.get_monotonic_domain::<T>();
+            let mut mask = with_decoder!(*map, T, decode => {
+                self.integers.filter_values(move |integer| decode(integer).get_order_key(), &domain, ranges)
+            });
+            patches
+                .for_each_patch(|index, stored| mask.set_bit(index, contains_key(ranges, get_key(stored))));
+            return mask;
+        }
+        self.integers.filter_values(get_key, &T::get_monotonic_domain(), ranges)
     }
 }

@@ -2,6 +2,7 @@
 
 use restow_types::Result;
 
+use super::Selection;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
 use super::frame::{Frame, FramePlan};
 
@@ -19,10 +20,6 @@ impl PatchList {
     pub fn add_patch(&mut self, index: usize, value: i64) {
         self.indexes.push(index as u16);
         self.values.push(value);
-    }
-
-    pub fn get_count(&self) -> usize {
-        self.indexes.len()
     }
 
     pub fn write_to(&self, output: &mut Vec<u8>) {
@@ -58,11 +55,19 @@ impl<'a> Patches<'a> {
         Ok(Self { indexes, values: Some(Frame::parse(cursor, count)?) })
     }
 
-    #[inline]
-    pub fn find_value(&self, index: usize) -> Option<i64> {
-        let values = self.values.as_ref()?;
-        let patch = self.indexes.binary_search_by_key(&index, |index| u16::from_le_bytes(*index).into());
-        Some(values.get_value(patch.ok()?))
+    /// Patches `values`, which were decoded for `selection`.
+    pub fn apply_patches<T>(&self, values: &mut [T], selection: Selection, convert: impl Fn(i64) -> T) {
+        let Some(patch_values) = &self.values else { return };
+        let Selection::Indexes(indexes) = selection else {
+            return self.for_each_patch(|index, value| values[index] = convert(value));
+        };
+        for (value, index) in values.iter_mut().zip(indexes) {
+            if let Ok(patch) =
+                self.indexes.binary_search_by_key(index, |index| u16::from_le_bytes(*index).into())
+            {
+                *value = convert(patch_values.get_value(patch));
+            }
+        }
     }
 
     pub fn for_each_patch(&self, mut apply_patch: impl FnMut(usize, i64)) {

@@ -162,30 +162,35 @@ impl<'a> Sequence<'a> {
 
     fn decode_frame<T: Copy>(&self, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
         let mut values = self.frame.decode_all(convert);
-        self.patches.for_each_patch(|index, value| values[index] = convert(value));
+        self.patches.apply_patches(&mut values, Selection::All, convert);
         values
     }
 
-    pub fn decode_integers(&self) -> Vec<i64> {
+    fn decode_integers(&self) -> Vec<i64> {
         let mut values = self.decode_frame(identity);
-        if let Some(mut sum) = self.delta_origin {
-            for value in &mut values {
-                sum = sum.wrapping_add(*value);
-                *value = sum;
-            }
+        if let Some(origin) = self.delta_origin {
+            accumulate_deltas(&mut values, origin);
         }
         values
     }
 
     fn select_integers(&self, indexes: &[u32]) -> Vec<i64> {
-        let indexes = indexes.iter().map(|index| *index as usize);
-        if self.delta_origin.is_none() && indexes.len() * RANDOM_ACCESS_COST <= self.get_count() {
-            return indexes
-                .map(|index| self.patches.find_value(index).unwrap_or_else(|| self.frame.get_value(index)))
-                .collect();
+        let is_sparse = indexes.len() * RANDOM_ACCESS_COST <= self.get_count();
+        match self.delta_origin {
+            None if is_sparse => {
+                let mut values: Vec<_> =
+                    indexes.iter().map(|index| self.frame.get_value(*index as usize)).collect();
+                self.patches.apply_patches(&mut values, Selection::Indexes(indexes), identity);
+                values
+            }
+            Some(origin) if is_sparse && indexes.is_sorted() => {
+                sum_deltas(&self.decode_frame(identity), origin, indexes)
+            }
+            _ => {
+                let values = self.decode_integers();
+                indexes.iter().map(|index| values[*index as usize]).collect()
+            }
         }
-        let values = self.decode_integers();
-        indexes.map(|index| values[index]).collect()
     }
 
     /// Marks the values whose key is in `ranges`. `get_key` is non-decreasing on `monotonic_domain`.
@@ -212,4 +217,35 @@ impl<'a> Sequence<'a> {
         let last_code = (entry_count - 1) as u16;
         self.decode_values(selection, move |code| (code as u16).min(last_code))
     }
+}
+
+/// Replaces deltas by their running sum.
+fn accumulate_deltas(values: &mut [i64], mut sum: i64) {
+    let (quads, tail) = values.as_chunks_mut::<4>();
+    // Only one addition in four depends on the previous iteration.
+    for quad in quads {
+        let two = quad[0].wrapping_add(quad[1]);
+        let three = two.wrapping_add(quad[2]);
+        *quad = [quad[0], two, three, three.wrapping_add(quad[3])].map(|partial| sum.wrapping_add(partial));
+        sum = quad[3];
+    }
+    for value in tail {
+        sum = sum.wrapping_add(*value);
+        *value = sum;
+    }
+}
+
+/// Returns the running sum at each of the sorted `indexes`. Unlike the whole running sum, this vectorizes.
+#[multiversion(targets = "simd")]
+fn sum_deltas(deltas: &[i64], origin: i64, indexes: &[u32]) -> Vec<i64> {
+    let (mut sums, mut sum, mut start) = (Vec::with_capacity(indexes.len()), origin, 0);
+    for index in indexes {
+        let end = *index as usize + 1;
+        for delta in &deltas[start..end] {
+            sum = sum.wrapping_add(*delta);
+        }
+        sums.push(sum);
+        start = end;
+    }
+    sums
 }

@@ -8,8 +8,8 @@ use super::fsst::{FsstEncoder, SymbolTable};
 use super::sequence::{Sequence, SequencePlan};
 use crate::{MAX_VALUE_BYTES, MAX_ZONE_DECODED_BYTES};
 
-/// Strings up to this length are copied with one fixed-size move.
-const SHORT_STRING_BYTES: usize = 32;
+/// Decompressing in bulk takes 12 bytes of memory for each code, so longer lists go string by string.
+const MAX_BULK_CODES: usize = 1 << 20;
 
 pub(super) fn write_string_list(output: &mut Vec<u8>, strings: &Vec<&[u8]>, fsst: &mut FsstEncoder) {
     let compressed = fsst.compress_strings(strings);
@@ -41,35 +41,44 @@ impl DecodedStrings {
     }
 
     /// Returns the strings at `indexes`, each of which is below the string count.
-    pub fn gather_strings(mut self, indexes: &[u16]) -> Result<Self> {
-        let ranges: Vec<(u32, u32)> =
-            self.offsets.windows(2).map(|range| (range[0] as u32, (range[1] - range[0]) as u32)).collect();
-        let size = indexes.iter().map(|index| ranges[usize::from(*index)].1 as usize).sum();
-        check_decoded_size(size)?;
-
-        self.bytes.extend_from_slice(&[0; SHORT_STRING_BYTES]);
-        let mut bytes: Vec<u8> = Vec::with_capacity(size + SHORT_STRING_BYTES);
-        let mut offsets = vec![0; indexes.len() + 1];
-        let (source, destination, mut end) = (self.bytes.as_ptr(), bytes.as_mut_ptr(), 0);
-        for (index, offset) in indexes.iter().zip(&mut offsets[1..]) {
-            let (start, length) = ranges[usize::from(*index)];
-            let (start, length) = (start as usize, length as usize);
-            // SAFETY: the string lies within `self.bytes`, `end + length` is at most `size`, and both
-            // buffers have `SHORT_STRING_BYTES` more.
-            unsafe {
-                if length <= SHORT_STRING_BYTES {
-                    destination.add(end).copy_from_nonoverlapping(source.add(start), SHORT_STRING_BYTES);
-                } else {
-                    destination.add(end).copy_from_nonoverlapping(source.add(start), length);
-                }
-            }
-            end += length;
-            *offset = end as i32;
+    pub fn gather_strings(self, indexes: &[u16]) -> Result<Self> {
+        let strings: Vec<&[u8]> = self.iter_strings().collect();
+        match strings.iter().map(|string| string.len()).max().unwrap_or(0) {
+            0..=16 => return Ok(gather_short_strings::<16>(&strings, indexes)),
+            17..=32 => return Ok(gather_short_strings::<32>(&strings, indexes)),
+            _ => {}
         }
-        // SAFETY: the copies initialized `size` bytes.
-        unsafe { bytes.set_len(size) };
+        let size = indexes.iter().map(|index| strings[usize::from(*index)].len()).sum();
+        check_decoded_size(size)?;
+        let (mut bytes, mut offsets) = (Vec::with_capacity(size), vec![0; indexes.len() + 1]);
+        for (index, offset) in indexes.iter().zip(&mut offsets[1..]) {
+            bytes.extend_from_slice(strings[usize::from(*index)]);
+            *offset = bytes.len() as i32;
+        }
         Ok(Self { offsets, bytes })
     }
+}
+
+/// Gathers strings of up to `N` bytes, each with one fixed-size move.
+fn gather_short_strings<const N: usize>(strings: &[&[u8]], indexes: &[u16]) -> DecodedStrings {
+    let mut slots = vec![([0u8; N], 0); strings.len()];
+    for ((slot, length), string) in slots.iter_mut().zip(strings) {
+        slot[..string.len()].copy_from_slice(string);
+        *length = string.len();
+    }
+    let mut bytes: Vec<u8> = Vec::with_capacity(indexes.len() * N);
+    let (destination, mut end) = (bytes.as_mut_ptr(), 0);
+    let mut offsets = vec![0; indexes.len() + 1];
+    for (index, offset) in indexes.iter().zip(&mut offsets[1..]) {
+        let (slot, length) = &slots[usize::from(*index)];
+        // SAFETY: `N` bytes are reserved for each index, and each advances `end` by at most `N`.
+        unsafe { destination.add(end).cast::<[u8; N]>().write(*slot) };
+        end += length;
+        *offset = end as i32;
+    }
+    // SAFETY: the writes above initialized every byte below `end`.
+    unsafe { bytes.set_len(end) };
+    DecodedStrings { offsets, bytes }
 }
 
 fn check_decoded_size(size: usize) -> Result<()> {
@@ -110,12 +119,17 @@ impl<'a> StringList<'a> {
     }
 
     pub fn decode_strings(&self, selection: Selection) -> Result<DecodedStrings> {
-        let strings = match selection {
-            Selection::All if self.symbols.is_none() => {
+        let strings = match (selection, &self.symbols) {
+            (Selection::All, None) => {
                 DecodedStrings { offsets: self.offsets.clone(), bytes: self.bytes.to_vec() }
             }
-            Selection::All => self.decode_each(0..self.get_count())?,
-            Selection::Indexes(indexes) => self.decode_each(indexes.iter().map(|index| *index as usize))?,
+            (Selection::All, Some(symbols)) if self.bytes.len() <= MAX_BULK_CODES => {
+                symbols.decompress_strings(self.bytes, &self.offsets)?
+            }
+            (Selection::All, Some(_)) => self.decode_each(0..self.get_count())?,
+            (Selection::Indexes(indexes), _) => {
+                self.decode_each(indexes.iter().map(|index| *index as usize))?
+            }
         };
         if strings.bytes.len() > MAX_VALUE_BYTES
             && strings.iter_strings().any(|string| string.len() > MAX_VALUE_BYTES)
@@ -134,7 +148,7 @@ impl<'a> StringList<'a> {
         for index in indexes {
             let stored = &self.bytes[self.offsets[index] as usize..self.offsets[index + 1] as usize];
             match &self.symbols {
-                Some(symbols) => symbols.decompress_string(stored, &mut bytes),
+                Some(symbols) => symbols.decompress_codes(stored, &mut bytes, |_, _| {})?,
                 None => bytes.extend_from_slice(stored),
             }
             check_decoded_size(bytes.len())?;

@@ -8,6 +8,7 @@ use restow_types::Result;
 use super::bit_packing::{get_max_code, read_u64};
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed};
+use super::scatter::{deposit_bits, scatter_values};
 
 const NO_NULLS: u8 = 0;
 const SOME_NULLS: u8 = 1;
@@ -139,56 +140,4 @@ fn rank_rows(words: &[u64], rows: &[u32]) -> Vec<u32> {
     }
     ranks.truncate(count);
     ranks
-}
-
-#[multiversion(targets("x86_64+popcnt+bmi1+bmi2+avx2"))]
-fn scatter_values<T: Copy>(rows: &mut [[T; 64]], values: &[T], words: &[u64]) {
-    let mut remaining = values;
-    for (rows, &word) in rows.iter_mut().zip(words) {
-        let values;
-        (values, remaining) = remaining.split_at(word.count_ones() as usize);
-        if word == u64::MAX {
-            rows.copy_from_slice(values);
-            continue;
-        }
-        let mut word = word;
-        for value in values {
-            rows[word.trailing_zeros() as usize % 64] = *value;
-            word &= word.wrapping_sub(1);
-        }
-    }
-}
-
-/// Moves the low bits of `source` to the positions of the set bits of `mask`.
-fn deposit_bits(source: u64, mask: u64) -> u64 {
-    #[cfg(target_arch = "x86_64")]
-    if std::arch::is_x86_feature_detected!("bmi2") {
-        // SAFETY: the CPU supports BMI2.
-        return unsafe { std::arch::x86_64::_pdep_u64(source, mask) };
-    }
-    deposit_bits_portably(source, mask)
-}
-
-fn deposit_bits_portably(mut source: u64, mut mask: u64) -> u64 {
-    let mut result = 0;
-    while mask != 0 && source != 0 {
-        result |= (source & 1) << mask.trailing_zeros();
-        (source, mask) = (source >> 1, mask & (mask - 1));
-    }
-    result
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn portable_deposit_matches_the_instruction() {
-        assert_eq!(deposit_bits_portably(0b1_1101, 0b1011_0100), 0b1010_0100);
-        for seed in 0..1000u64 {
-            let source = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15);
-            let mask = source.rotate_left(17).wrapping_mul(source) | seed << 54;
-            assert_eq!(deposit_bits_portably(source, mask), deposit_bits(source, mask));
-        }
-    }
 }

@@ -8,6 +8,7 @@ use arrow::buffer::NullBuffer;
 use restow_types::{ColumnType, Error, Result};
 
 use super::match_column_type;
+use crate::encoding::read_u64;
 
 /// Returns the column type whose `to_arrow` is the type of `array`.
 pub(crate) fn get_column_type(array: &dyn Array) -> Result<ColumnType> {
@@ -28,6 +29,11 @@ pub(crate) fn select_non_null<'a, T: Copy>(values: &'a [T], nulls: Option<&NullB
     };
     let (mut selected, mut count) = (values.to_vec(), 0);
     for (values, word) in values.chunks(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        if word == u64::MAX {
+            selected[count..][..values.len()].copy_from_slice(values);
+            count += values.len();
+            continue;
+        }
         for (bit, value) in values.iter().enumerate() {
             selected[count] = *value;
             count += (word >> bit & 1) as usize;
@@ -35,6 +41,25 @@ pub(crate) fn select_non_null<'a, T: Copy>(values: &'a [T], nulls: Option<&NullB
     }
     selected.truncate(count);
     Cow::Owned(selected)
+}
+
+/// Reads `length` bytes from `start`, at most 16, as a little-endian integer.
+#[inline(always)]
+pub(crate) fn read_prefix(bytes: &[u8], start: usize, length: usize) -> u128 {
+    static MASKS: [u128; 17] = {
+        let mut masks = [0; 17];
+        let mut length = 1;
+        while length <= 16 {
+            masks[length] = u128::MAX >> (128 - 8 * length);
+            length += 1;
+        }
+        masks
+    };
+    let unmasked = match bytes.get(start..start + 16).and_then(<[u8]>::first_chunk) {
+        Some(prefix) => u128::from_le_bytes(*prefix),
+        None => u128::from(read_u64(bytes, start)) | u128::from(read_u64(bytes, start + 8)) << 64,
+    };
+    unmasked & MASKS[length.min(16)]
 }
 
 /// The buffers of a string or binary array.

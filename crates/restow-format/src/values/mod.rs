@@ -6,7 +6,7 @@ mod number;
 mod statistics;
 mod value_set;
 
-pub(crate) use arrays::{StringBuffers, get_column_type, get_decoded_size, select_non_null};
+pub(crate) use arrays::{StringBuffers, get_column_type, get_decoded_size, read_prefix, select_non_null};
 pub use conversion::{build_array, get_array_value, is_value_of_type};
 pub(crate) use number::{Number, get_value_key, match_column_type};
 pub(crate) use statistics::find_key_bounds;

@@ -7,8 +7,7 @@ use arrow::datatypes::Decimal128Type;
 use multiversion::multiversion;
 use restow_types::{ColumnStatistics, ColumnType, Result, Value};
 
-use super::{Number, StringBuffers, get_column_type, match_column_type, select_non_null};
-use crate::encoding::read_u64;
+use super::{Number, StringBuffers, get_column_type, match_column_type, read_prefix, select_non_null};
 
 /// String and binary bounds are truncated to this length.
 pub const MAX_BOUND_BYTES: usize = 64;
@@ -75,10 +74,8 @@ impl PrefixKey {
 
     #[inline(always)]
     pub fn new(bytes: &[u8], range: Range<usize>) -> Self {
-        let read_word = |offset| u128::from(read_u64(bytes, offset).swap_bytes());
-        let prefix = read_word(range.start) << 64 | read_word(range.start + 8);
-        let padding = u128::MAX >> (8 * range.len().min(Self::MAX_EXACT_BYTES));
-        Self(prefix & !padding | range.len().min(Self::MAX_EXACT_BYTES + 1) as u128)
+        let prefix = read_prefix(bytes, range.start, range.len().min(Self::MAX_EXACT_BYTES));
+        Self(prefix.swap_bytes() | range.len().min(Self::MAX_EXACT_BYTES + 1) as u128)
     }
 
     #[inline(always)]
@@ -88,14 +85,16 @@ impl PrefixKey {
 }
 
 fn find_string_bounds<'a>(strings: &StringBuffers<'a>) -> Option<(&'a [u8], &'a [u8])> {
-    let bytes = strings.bytes;
-    let mut entries =
-        strings.iter_non_null().map(|range| (PrefixKey::new(bytes, range.clone()), &bytes[range]));
-    let mut min = entries.next()?;
+    let get_entry =
+        |range: Range<usize>| (PrefixKey::new(strings.bytes, range.clone()), &strings.bytes[range]);
+    let mut min = get_entry(strings.iter_non_null().next()?);
     let mut max = min;
-    for entry @ (key, _) in entries {
-        if (key < min.0) | (key > max.0) | key.is_truncated() {
-            (min, max) = (min.min(entry), max.max(entry));
+    for range in strings.iter_non_null() {
+        let key = PrefixKey::new(strings.bytes, range.clone());
+        // One branch that is rarely taken, also when many values equal a bound.
+        let is_tied = key.is_truncated() & ((key == min.0) | (key == max.0));
+        if (key.0.wrapping_sub(min.0.0) > max.0.0 - min.0.0) | is_tied {
+            (min, max) = (min.min(get_entry(range.clone())), max.max(get_entry(range)));
         }
     }
     Some((min.1, max.1))

@@ -1,7 +1,7 @@
 //! Sets of values: what a range, equality, `IN` or prefix predicate on one column accepts.
 
 use std::mem::{Discriminant, discriminant};
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
@@ -190,6 +190,20 @@ impl ValueSet {
         range.is_some_and(|range| get_start(range) < get_upper_cut(statistics))
     }
 
+    /// Returns, for each range of the set, the indexes of the `zones` that overlap it.
+    /// `zones` passed [`Self::is_searchable`].
+    pub(crate) fn search_bounds(&self, zones: &[ColumnStatistics]) -> impl Iterator<Item = Range<usize>> {
+        self.ranges.iter().map(|range| {
+            let start = zones.partition_point(|zone| get_upper_cut(zone) <= get_start(range));
+            start..zones.partition_point(|zone| get_lower_cut(zone) < get_end(range)).max(start)
+        })
+    }
+
+    /// Returns true if zones of only nulls come first, and neither bound of the others ever decreases.
+    pub(crate) fn is_searchable(zones: &[ColumnStatistics]) -> bool {
+        zones.is_sorted_by_key(get_lower_cut) && zones.is_sorted_by_key(get_upper_cut)
+    }
+
     /// Returns true only if every non-null value within `statistics` is in the set.
     pub fn contains_bounds(&self, statistics: &ColumnStatistics) -> bool {
         let Some(min) = &statistics.min else { return true };
@@ -222,19 +236,23 @@ impl ValueSet {
 
     /// Marks the strings in the set, given in the layout of an Arrow array.
     pub(crate) fn filter_strings(&self, offsets: &[i32], bytes: &[u8]) -> Bitmask {
-        let mut mask = Bitmask::new_unset(offsets.len() - 1);
-        for (index, range) in offsets.windows(2).enumerate() {
-            let range = range[0] as usize..range[1] as usize;
+        let cuts = self.string_cuts.as_slice();
+        let contains_string = |start: i32, end: i32| {
+            let range = start as usize..end as usize;
             let key = PrefixKey::new(bytes, range.clone());
-            let mut cuts_below = self.string_cuts.partition_point(|cut| cut.0 < key);
-            if self.string_cuts.get(cuts_below).is_some_and(|cut| cut.0 == key) {
-                let string = &bytes[range];
-                cuts_below += self.string_cuts[cuts_below..]
-                    .partition_point(|cut| cut.0 == key && cut.1.as_slice() <= string);
-            }
-            mask.words[index / 64] |= (cuts_below as u64 & 1) << (index % 64);
-        }
-        mask
+            let cuts_below = match cuts {
+                _ if key.is_truncated() => {
+                    let string = &bytes[range];
+                    cuts.partition_point(|cut| (cut.0, cut.1.as_slice()) <= (key, string))
+                }
+                [first, second] => usize::from(first.0 <= key) + usize::from(second.0 <= key),
+                _ => cuts.partition_point(|cut| cut.0 <= key),
+            };
+            cuts_below % 2 == 1
+        };
+        let matches: Vec<_> =
+            offsets.iter().zip(&offsets[1..]).map(|(start, end)| contains_string(*start, *end)).collect();
+        Bitmask::from_values(&matches, |is_match| is_match)
     }
 }
 
@@ -249,6 +267,15 @@ fn convert_to_string(cut: Cut<'_>) -> Option<(PrefixKey, Vec<u8>)> {
     Some((PrefixKey::new(&string, 0..string.len()), string))
 }
 
+fn get_lower_cut(statistics: &ColumnStatistics) -> Cut<'_> {
+    statistics.min.as_ref().map_or(Cut::Lowest, |min| Cut::Beside(min, Side::Below))
+}
+
+/// Without values both cuts are the lowest, so no range overlaps them.
 fn get_upper_cut(statistics: &ColumnStatistics) -> Cut<'_> {
-    statistics.max.as_ref().map_or(Cut::Highest, |max| Cut::Beside(max, Side::Above))
+    match (&statistics.min, &statistics.max) {
+        (None, _) => Cut::Lowest,
+        (Some(_), None) => Cut::Highest,
+        (Some(_), Some(max)) => Cut::Beside(max, Side::Above),
+    }
 }

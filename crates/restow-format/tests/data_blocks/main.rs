@@ -1,5 +1,11 @@
 //! Tests of data blocks through the public API.
 
 mod consistency;
+mod digest;
+mod golden;
+mod hostile;
+mod reading;
 mod round_trip;
+mod statistics;
+mod stream;
 mod support;

@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, BinaryArray, BooleanArray, StringArray, make_array};
+use arrow::array::{
+    Array, ArrayData, ArrayRef, BinaryArray, BooleanArray, Float32Array, Float64Array, Int64Array,
+    StringArray, make_array,
+};
 use arrow::buffer::{Buffer, NullBuffer};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -145,4 +148,87 @@ pub fn write_block(zones: &[Vec<ArrayRef>]) -> (EncodedBlock, TableSchema) {
 
 pub fn validate_append(block: &EncodedBlock, schema: &TableSchema) -> Result<DataBlockInfo> {
     validate_data_block(block, schema, BlockOrigin::Append, |_| Ok(()))
+}
+
+fn collect_rows<A: Array + FromIterator<T> + 'static, T>(
+    row_count: usize,
+    generate: impl Fn(&mut Random, i64) -> T,
+) -> ArrayRef {
+    let mut random = create_random(3);
+    Arc::new((0..row_count as i64).map(|row| generate(&mut random, row)).collect::<A>())
+}
+
+/// Returns an array for each encoding, with its name and the bits per row that it needs at 4,000 rows.
+pub fn list_shapes(row_count: usize) -> [(&'static str, f64, ArrayRef); 13] {
+    [
+        ("constant", 0.1, collect_rows::<Int64Array, _>(row_count, |_, _| 1 << 50)),
+        ("regular interval", 0.1, collect_rows::<Int64Array, _>(row_count, |_, row| (1 << 50) + row * 1000)),
+        (
+            "runs",
+            0.7,
+            collect_rows::<Int64Array, _>(row_count, |_, row| {
+                (row / 100).wrapping_mul(0x1234_5678_9abc_def1) >> 20
+            }),
+        ),
+        (
+            "coarse unit",
+            10.1,
+            collect_rows::<Int64Array, _>(row_count, |random, _| random.random_range(0..1024) * 1_000_000),
+        ),
+        (
+            "outliers",
+            9.0,
+            collect_rows::<Int64Array, _>(row_count, |random, row| {
+                random.random_range(0..200) << if row % 100 == 9 { 30 } else { 0 }
+            }),
+        ),
+        (
+            "dictionary",
+            4.4,
+            collect_rows::<Int64Array, _>(row_count, |random, _| 3i64.pow(random.random_range(20..36)) + 1),
+        ),
+        (
+            "mostly null",
+            2.0,
+            collect_rows::<Int64Array, _>(row_count, |random, row| (row % 100 == 0).then(|| random.random())),
+        ),
+        (
+            "short decimals",
+            10.5,
+            collect_rows::<Float64Array, _>(row_count, |random, _| {
+                f64::from(random.random_range(-500..500)) / 100.0
+            }),
+        ),
+        (
+            "short Float32",
+            10.1,
+            collect_rows::<Float32Array, _>(row_count, |random, _| {
+                random.random_range(0..1000) as f32 / 10.0
+            }),
+        ),
+        (
+            "nearby floats",
+            41.1,
+            collect_rows::<Float64Array, _>(row_count, |random, _| random.random_range(48.0..48.01)),
+        ),
+        (
+            "floats of both signs",
+            57.5,
+            collect_rows::<Float64Array, _>(row_count, |random, _| random.random_range(-90.0..90.0)),
+        ),
+        (
+            "few strings",
+            2.3,
+            collect_rows::<StringArray, _>(row_count, |random, _| {
+                Some(["in transit", "idle", "lost", ""][random.random_range(0..4)])
+            }),
+        ),
+        (
+            "distinct strings",
+            64.0,
+            collect_rows::<StringArray, _>(row_count, |random, _| {
+                Some(format!("shipment/{:010}", random.random_range(0..1 << 20)))
+            }),
+        ),
+    ]
 }
