@@ -12,7 +12,8 @@ use crate::{
 
 /// A table's columns, and a few more for row offsets and the entries of an index.
 const MAX_STORED_COLUMNS: usize = MAX_COLUMN_COUNT + 8;
-pub(super) const MAX_FOOTER_BYTES: usize = 1 << 20;
+/// Room for the key filter of an index, which takes up to 1 MiB.
+pub(super) const MAX_FOOTER_BYTES: usize = 2 << 20;
 /// The greatest serialized size of a [`DirectoryEntry`].
 pub(super) const MAX_DIRECTORY_ENTRY_BYTES: usize = 2 * MAX_BOUND_BYTES + 32;
 
