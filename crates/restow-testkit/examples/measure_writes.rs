@@ -2,6 +2,7 @@
 //!
 //! Usage: `cargo run --release -p restow-testkit --example measure_writes -- target/release/restow`
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -45,11 +46,16 @@ async fn main() -> Result<()> {
     }
     let small_batches = [parts[0].slice(0, SMALL_APPEND_ROW_COUNT as usize)];
     measure_small_appends(&client, "parts", &small_batches).await?;
-    println!("appending to the container that is being reorganized:");
-    tokio::try_join!(
-        measure_reorganizations(&cluster),
-        measure_small_appends(&client, "parts", &small_batches)
-    )?;
+    for client_count in [4, PART_COUNT] {
+        // Its own runtime keeps the appender's tasks out of the rewriters' queues.
+        let cluster_file = cluster.get_cluster_file();
+        let rewriters = tokio::task::spawn_blocking(move || {
+            let runtime = tokio::runtime::Runtime::new().map_err(Error::internal)?;
+            runtime.block_on(measure_reorganizations(&cluster_file, client_count))
+        });
+        measure_small_appends(&client, "parts", &small_batches).await?;
+        rewriters.await.map_err(Error::internal)??;
+    }
     Ok(())
 }
 
@@ -109,10 +115,10 @@ async fn measure_small_appends(client: &Client, table: &str, batches: &[RecordBa
 }
 
 /// Each client reclusters its own part again and again, while the small appends run.
-async fn measure_reorganizations(cluster: &ProcessCluster) -> Result<()> {
+async fn measure_reorganizations(cluster_file: &Path, client_count: i64) -> Result<()> {
     let start = Instant::now();
     let rewrite_part = async |part| {
-        let client = cluster.create_client();
+        let client = Client::connect(cluster_file).await?;
         let mut commit_count = 0;
         while start.elapsed() < SMALL_APPEND_INTERVAL * SMALL_APPEND_COUNT {
             recluster_part(&client, part, ColumnId(2 + commit_count as u32 % 2)).await?;
@@ -120,10 +126,10 @@ async fn measure_reorganizations(cluster: &ProcessCluster) -> Result<()> {
         }
         Ok::<_, Error>(commit_count)
     };
-    let commit_count: usize = try_join_all((1..=PART_COUNT).map(&rewrite_part)).await?.iter().sum();
+    let commit_count: usize = try_join_all((1..=client_count).map(&rewrite_part)).await?.iter().sum();
     let rate = commit_count as f64 / start.elapsed().as_secs_f64();
     println!(
-        "{PART_COUNT} clients reclustering disjoint parts of {PART_ROW_COUNT} rows: {rate:.0} commits/s"
+        "  beside {client_count} clients reclustering disjoint parts of {PART_ROW_COUNT} rows: {rate:.0} commits/s"
     );
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Verifies an upload (invariant I5), commits it and waits for its publication (invariant I1).
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -15,7 +16,7 @@ use restow_types::{
 
 use super::ContainerService;
 use super::leadership::Leadership;
-use super::uploads::{Author, StagedBlock};
+use super::uploads::{Author, StagedBlock, collect_named_blocks};
 
 /// Abandons its upload unless the commit was applied, also after a panic or a cancellation.
 pub(super) struct UploadGuard<'a> {
@@ -74,7 +75,7 @@ impl Leadership {
             UploadPurpose::Reorganization { request_digest, base_version, .. } => {
                 let covered_blocks = blocks.iter().flat_map(|(_, block)| &block.covered_blocks);
                 let existing_blocks = covered_blocks.filter(|id| id.upload != upload);
-                let named_blocks: Vec<_> = removed_blocks.iter().chain(existing_blocks).copied().collect();
+                let named_blocks = collect_named_blocks(removed_blocks.iter().chain(existing_blocks))?;
                 let find_decision =
                     || self.find_decision(&opening, request_digest, base_version, &named_blocks);
                 if let Some(decision) = find_decision() {
@@ -117,7 +118,7 @@ impl Leadership {
         opening: &OpenUpload,
         request_digest: u128,
         base_version: ContainerVersion,
-        named_blocks: &[BlockId],
+        named_blocks: &BTreeSet<BlockId>,
     ) -> Option<Result<CommitReceipt, Refusal>> {
         let state = self.replica.storage.state.read();
         let earlier_outcome = state.find_receipt(opening.commit_id, request_digest).transpose();

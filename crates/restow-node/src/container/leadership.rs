@@ -15,11 +15,10 @@ use super::state_machine::ApplyOutcome;
 use super::uploads::Uploads;
 use super::{ContainerReplica, ContainerService};
 use crate::check_leadership;
+use crate::node::CALL_TIMEOUT;
 
 /// How long a request waits for a new leader to become ready. The caller then retries.
 pub(super) const READINESS_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long one call to another group is retried.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
 

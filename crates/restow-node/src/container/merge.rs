@@ -59,7 +59,10 @@ impl Leadership {
             let postponement_deadline = Instant::now() + MAX_POSTPONEMENT;
             self.replica.wait_for_planners(postponement_deadline).await;
             let version = storage.state.read().get_version();
+            let had_reservations = self.uploads.lock().has_reservations();
             match self.merge_repeatedly(postponement_deadline).await {
+                // A reservation can end without a commit, and its blocks may then qualify.
+                Ok(()) if had_reservations => {}
                 Ok(()) => examined_version = version,
                 Err(error) => {
                     if matches!(error.kind, ErrorKind::Corruption | ErrorKind::Internal) {

@@ -17,7 +17,7 @@ use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 use super::ContainerService;
 use super::leadership::{Leadership, READINESS_TIMEOUT};
 use super::throttle::WriteKind;
-use super::uploads::{AppendedRows, Author};
+use super::uploads::{AppendedRows, Author, collect_named_blocks};
 use super::workers::run_blocking;
 use crate::convert_consensus_error;
 
@@ -90,6 +90,10 @@ pub(super) async fn handle_abort_upload(
 
 impl Leadership {
     pub fn open_upload(&self, request: OpenUpload, author: Author) -> Result<OpenOutcome> {
+        let named_blocks = match &request.purpose {
+            UploadPurpose::Append { .. } => BTreeSet::new(),
+            UploadPurpose::Reorganization { reserved_blocks, .. } => collect_named_blocks(reserved_blocks)?,
+        };
         // A winner releases its reservation after its commit is applied. With this lock held, a rival thus
         // sees the reservation or the commit.
         let mut uploads = self.uploads.lock();
@@ -97,12 +101,11 @@ impl Leadership {
         let (write_kind, reserved_blocks) = match &request.purpose {
             UploadPurpose::Append { .. } if state.is_sealed() => return Ok(OpenOutcome::Sealed),
             UploadPurpose::Append { .. } => (WriteKind::Append, BTreeSet::new()),
-            UploadPurpose::Reorganization { request_digest, base_version, reserved_blocks } => {
+            UploadPurpose::Reorganization { request_digest, base_version, .. } => {
                 if let Some(receipt) = state.find_receipt(request.commit_id, *request_digest)? {
                     return Ok(OpenOutcome::Committed(receipt));
                 }
-                let touched_blocks =
-                    state.check_reorganization(reserved_blocks.iter().copied(), *base_version)?;
+                let touched_blocks = state.check_reorganization(named_blocks, *base_version)?;
                 self.replica.check_retained_garbage(&state)?;
                 (WriteKind::Reorganization, touched_blocks)
             }

@@ -18,6 +18,7 @@ use restow_types::{BlockDescriptor, BlockId, ContentHash, Error, NodeId, Result}
 use tokio::sync::{Notify, Semaphore};
 
 use super::replica::ReplicaStorage;
+use super::throttle::WriteKind;
 use super::workers::run_blocking;
 use super::{ContainerReplica, ContainerService};
 
@@ -126,6 +127,7 @@ impl ContainerReplica {
         if !self.storage.is_block_missing(id) {
             return Ok(());
         }
+        self.check_free_space(WriteKind::Append, 0)?;
         let Some(bytes) = self.download_block(id, hash, source).await? else {
             self.storage.missing_blocks.known_garbage.lock().insert(id);
             return Ok(());
@@ -195,6 +197,7 @@ pub(super) async fn handle_push_block(
     bytes: Bytes,
 ) -> Result<((), Bytes)> {
     let replica = service.get_replica(request.key)?;
+    replica.check_free_space(WriteKind::Append, bytes.len() as u64)?;
     let (id, storage) = (request.block, replica.storage.clone());
     run_blocking(move || check_hash(id, request.hash, &bytes).and_then(|()| storage.store_block(id, &bytes)))
         .await?;

@@ -14,6 +14,8 @@ use restow_types::{BlockFingerprint, BlockId, DataBlockInfo, Error, Result, Uplo
 pub(super) const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A reservation also lapses this long after its last block, so a live client that is stuck frees it.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
+/// A sort reads all its input before it writes, so each reserved block extends that timeout by this much.
+const READ_TIME_PER_BLOCK: Duration = Duration::from_secs(1);
 const MAX_OPEN_UPLOADS: usize = 4096;
 /// Limits the ids in the `covered_blocks` of one upload, which the leader holds in memory.
 const MAX_COVERED_BLOCK_COUNT: usize = 1 << 20;
@@ -65,9 +67,27 @@ impl Upload {
     }
 
     fn is_reservation_valid(&self, now: Instant) -> bool {
+        let progress_timeout = PROGRESS_TIMEOUT + READ_TIME_PER_BLOCK * self.reserved_blocks.len() as u32;
         !self.needs_renewal()
-            || (now < self.renewal_time + RESERVATION_TIMEOUT && now < self.progress_time + PROGRESS_TIMEOUT)
+            || (now < self.renewal_time + RESERVATION_TIMEOUT && now < self.progress_time + progress_timeout)
     }
+}
+
+/// Removes repeats and limits the count, because the commit rule is checked under the lock that the consensus
+/// thread needs.
+pub(super) fn collect_named_blocks<'a>(
+    ids: impl IntoIterator<Item = &'a BlockId>,
+) -> Result<BTreeSet<BlockId>> {
+    let mut blocks = BTreeSet::new();
+    for id in ids {
+        blocks.insert(*id);
+        if blocks.len() > MAX_UPLOAD_BLOCK_COUNT as usize {
+            return Err(Error::invalid_input(format!(
+                "the reorganization names more than {MAX_UPLOAD_BLOCK_COUNT} existing blocks; use several commits"
+            )));
+        }
+    }
+    Ok(blocks)
 }
 
 pub(super) struct Uploads {
@@ -265,6 +285,10 @@ impl Uploads {
         self.open.is_empty() && self.abandoned.is_empty()
     }
 
+    pub fn has_reservations(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
     pub fn is_block_reserved(&self, block: BlockId) -> bool {
         self.holders.contains_key(&block)
     }
@@ -337,8 +361,9 @@ mod tests {
 
         uploads.abandon_upload(holder);
         reserve_blocks(&mut uploads, "c", Author::Client, &[1], lapse_time).unwrap_err();
-        uploads.renew_upload(successor, lapse_time + PROGRESS_TIMEOUT).unwrap();
-        reserve_blocks(&mut uploads, "c", Author::Client, &[1], lapse_time + PROGRESS_TIMEOUT).unwrap();
+        let stall_time = lapse_time + PROGRESS_TIMEOUT + READ_TIME_PER_BLOCK;
+        uploads.renew_upload(successor, stall_time).unwrap();
+        reserve_blocks(&mut uploads, "c", Author::Client, &[1], stall_time).unwrap();
     }
 
     #[test]
