@@ -16,8 +16,8 @@ use crate::predicate::{Predicate, RowSetBounds};
 use crate::zone_pruning::ZoneBounds;
 use crate::{CompiledScan, ScanCache, ScanStatistics, ScanTarget};
 
-/// An index is used if it reads this many times fewer entries than its data blocks have rows, because the
-/// other predicates usually prune the data blocks and not the index.
+/// An index is used if the entries to read are this many times fewer than both all its entries and the rows
+/// of its data blocks, because the other predicates usually prune the data blocks and not the index.
 const MIN_INDEX_ADVANTAGE: usize = 4;
 /// The entries of one key can straddle two zones, and reading two is always cheap.
 const ALWAYS_USED_ZONE_COUNT: usize = 2;
@@ -181,7 +181,7 @@ impl<'a> Planner<'a, '_> {
             let row_count: u64 = data_blocks.map(|data| data.statistics.row_count).sum();
             let advantage =
                 if is_covering && self.scan.predicates.len() == 1 { 1 } else { MIN_INDEX_ADVANTAGE };
-            if (entry_count * advantage) as u64 >= row_count {
+            if (entry_count * advantage) as u64 >= row_count.min(reader.get_row_count() as u64) {
                 return Ok(());
             }
         }

@@ -2,7 +2,7 @@
 //! to a `FloatSum`. See journal/exact-sums.md.
 //!
 //! Each value is split into a high and a low part, each a multiple of a unit that the whole batch shares and
-//! small enough that no sum of such parts rounds. This is the extraction of Rump, Ogita and Oishi.
+//! small enough that no sum of such parts rounds.
 
 use multiversion::multiversion;
 
