@@ -1,0 +1,51 @@
+# Secondary and covering indexes
+
+## Problem
+
+A fifth of the target mix is a lookup of one shipment with no time bound. The layout serves region queries, so
+zone bounds on the key exclude almost nothing: in the benchmark (journal/scan-engine.md) a lookup reads
+4,180,992 of 4,194,304 rows and takes 1.7 ms per container. Most containers lack the key, so they must cost
+about a microsecond. The node must also be able to prove an uploaded index complete (I3, I5).
+
+## Options
+
+| Question | Option | Outcome |
+|---|---|---|
+| Structure | A B-tree or a hash table | Not built: a second parser of untrusted bytes, and a hash table has no ranges |
+| | A data block sorted by key | Chosen. Encodings, checksums, validation and caching are shared, and a covering index is scanned by the same code as a data block |
+| Secondary entry | Key to rows | Not built. The scan reads whole chunks anyway, so row numbers would save only the test of one chunk per zone |
+| | Key to zones, deduplicated | Chosen: 0.10 bytes per row at 19 rows per entry. The index is then only a zone filter, and the scan applies the whole predicate again |
+| Absent key | The index's zone bounds | 8.6 µs for three index blocks: sorted zones leave no gaps, so one zone of each is always read |
+| | A Bloom filter in the footer | Chosen: 0.4 µs. All five bits of a key are in one word; a test holds false positives under 0.6% |
+| | A filter built in memory on first use | Not built: a cold lookup would decode every key of every container |
+| Row offsets in a covering index | Local to the source block | Not built: `_row_id` would need a per-row lookup of the base |
+| | Whole offsets | Chosen. The cost is that an appender cannot build an index before its commit assigns the base |
+
+A covering index also stores the source zone, so it acts as a secondary index for a query that reads other
+columns.
+
+## Validation
+
+One function derives entries from a data zone, and both the builder and the node call it. The node sums a keyed
+hash over the derived entries and over the stored ones, and compares. That needs no sort and one zone of memory:
+19 ns per row for a secondary index and 53 ns for a covering one. The node does not check the order, because no
+answer depends on it: lookups trust only zone statistics, which it recomputes, and the Bloom filter, which it
+probes with every key.
+
+## What went wrong
+
+- I assumed that a linear pass over an index's zone bounds was negligible. For integer keys it is vectorized,
+  but a string bound took about 25 ns, and 4,096 zones made up two thirds of a covering lookup. With a binary
+  search over sorted zones the lookup went from 107 µs to 32 µs. That build also had faster checksums and
+  kernels, which gave other queries 0 to 30%.
+- The first cost rule compared matching entries only with the rows of the data blocks. Deduplicated entries can
+  be under a quarter of the rows when the test excludes nothing, so the rule also compares with all entries. I
+  found this by reading, and did not measure it.
+- The first validator passed the row offset to the row digest as an ordinary column, which the digest refuses,
+  so no covering index could commit. The first test run caught it.
+
+## Remaining headroom
+
+Building a covering index takes 330 to 650 ns per row, depending on the machine's load. The profile is flat: page
+faults, the gather into key order, and choosing encodings for each zone of 1,024 rows. The sort is not the cost:
+it hashes the keys, sorts the distinct ones and places rows by counting.
