@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use restow_client::NodeReport;
-use restow_testkit::{ClusterOptions, ProcessCluster};
+use restow_testkit::{ClusterOptions, ProcessCluster, run_until_signal};
 use restow_types::{Error, Result};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -36,15 +36,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(Error::internal)?;
-    let mut terminate = signal(SignalKind::terminate()).map_err(Error::internal)?;
-    // Dropping the future of `supervise_nodes` stops the nodes, during start-up too.
-    tokio::select! {
-        biased;
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
-        result = supervise_nodes(arguments) => result,
-    }
+    run_until_signal(supervise_nodes(arguments)).await?.unwrap_or(Ok(()))
 }
 
 async fn supervise_nodes(arguments: Arguments) -> Result<()> {

@@ -2,6 +2,8 @@
 
 mod append;
 mod cluster;
+mod demo;
+mod generate;
 mod history;
 mod inspect;
 mod node;
@@ -15,6 +17,10 @@ use restow_types::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run queries, appends and a reorganization on a temporary local cluster
+    Demo(demo::Arguments),
+    /// Write sample shipment telemetry
+    Generate(generate::Arguments),
     /// Run a local cluster
     #[command(subcommand)]
     Cluster(cluster::Command),
@@ -43,6 +49,8 @@ pub enum Command {
 impl Command {
     pub async fn run(self) -> Result<()> {
         match self {
+            Self::Demo(arguments) => demo::run(arguments).await,
+            Self::Generate(arguments) => generate::run(&arguments),
             Self::Cluster(cluster::Command::Up(arguments)) => cluster::run(arguments).await,
             Self::Node(arguments) => node::run(arguments).await,
             Self::Append(arguments) => append::run(arguments).await,

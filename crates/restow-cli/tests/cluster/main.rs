@@ -4,6 +4,7 @@ mod append_command;
 mod catalog;
 mod cluster_command;
 mod failover;
+mod main_job;
 mod support;
 mod values;
 mod write_path;

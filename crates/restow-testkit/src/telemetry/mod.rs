@@ -46,7 +46,12 @@ pub struct TelemetryOptions {
 impl TelemetryOptions {
     /// Returns options under which `row_count` rows span 30 days, or less for a small `row_count`.
     pub fn for_row_count(seed: u64, row_count: u64) -> Self {
-        let device_count = row_count / (DEFAULT_DAY_COUNT * REPORTS_PER_DAY);
+        Self::for_period(seed, row_count, DEFAULT_DAY_COUNT)
+    }
+
+    /// Like [`Self::for_row_count`], for `day_count` days.
+    pub fn for_period(seed: u64, row_count: u64, day_count: u64) -> Self {
+        let device_count = row_count / (day_count.max(1) * REPORTS_PER_DAY);
         let device_count = device_count.clamp(MIN_DEFAULT_DEVICE_COUNT, i32::MAX as u64) as u32;
         Self { seed, device_count, has_full_precision: false }
     }

@@ -1,7 +1,7 @@
 //! `restow sql`: runs one statement and writes its result.
 
-mod destination;
-mod format;
+pub(super) mod destination;
+pub(super) mod format;
 mod json;
 
 use std::fs;

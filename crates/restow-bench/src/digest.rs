@@ -1,0 +1,100 @@
+//! A digest of an answer that is cheap enough to compute during the timed run, and ignores row order.
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use restow_types::{Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::workload::QueryKind;
+
+const NULL_BITS: u64 = 0x7ff4_6e75_6c6c_0001;
+
+/// The hash of the values of one row, in column order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RowHash(u64);
+
+impl RowHash {
+    fn add_bits(self, bits: Option<u64>) -> Self {
+        let bits = (self.0 ^ bits.unwrap_or(NULL_BITS)).wrapping_add(0x9e37_79b9_7f4a_7c15);
+        let bits = (bits ^ (bits >> 32)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        Self(bits ^ (bits >> 29))
+    }
+
+    pub fn add_integer(self, value: Option<i64>) -> Self {
+        self.add_bits(value.map(|value| value as u64))
+    }
+
+    pub fn add_float(self, value: Option<f64>) -> Self {
+        self.add_bits(value.map(f64::to_bits))
+    }
+
+    pub fn add_string(self, value: Option<&str>) -> Self {
+        self.add_bits(value.map(|value| xxh3_64(value.as_bytes())))
+    }
+}
+
+/// Temperatures are multiples of 0.1, so their sums are compared in tenths. This keeps the digest independent
+/// of the order in which a system adds floats.
+pub fn convert_to_tenths(value: f64) -> i64 {
+    (value * 10.0).round() as i64
+}
+
+/// The number of rows and the sum of their hashes. Unlike XOR, a sum notices a repeated pair of rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Digest {
+    pub row_count: u64,
+    hash_sum: u64,
+}
+
+impl Digest {
+    pub fn from_batches(kind: QueryKind, batches: &[RecordBatch]) -> Result<Self> {
+        let mut digest = Self::default();
+        for batch in batches {
+            let mut hashes = vec![RowHash::default(); batch.num_rows()];
+            for column in batch.columns() {
+                hash_column(&mut hashes, column, kind)?;
+            }
+            hashes.into_iter().for_each(|hash| digest.add_row(hash));
+        }
+        Ok(digest)
+    }
+
+    pub fn add_row(&mut self, hash: RowHash) {
+        self.merge(Self { row_count: 1, hash_sum: hash.0 });
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.hash_sum = self.hash_sum.wrapping_add(other.hash_sum);
+    }
+}
+
+fn hash_column(hashes: &mut [RowHash], column: &ArrayRef, kind: QueryKind) -> Result<()> {
+    fn update_hashes<T>(
+        hashes: &mut [RowHash],
+        values: impl Iterator<Item = T>,
+        add: fn(RowHash, T) -> RowHash,
+    ) {
+        hashes.iter_mut().zip(values).for_each(|(hash, value)| *hash = add(*hash, value));
+    }
+    match column.data_type() {
+        DataType::Float64 if kind == QueryKind::Aggregate => {
+            let values = column.as_primitive::<Float64Type>().iter();
+            update_hashes(hashes, values.map(|value| value.map(convert_to_tenths)), RowHash::add_integer);
+        }
+        DataType::Float64 => {
+            update_hashes(hashes, column.as_primitive::<Float64Type>().iter(), RowHash::add_float)
+        }
+        DataType::Int64 | DataType::UInt64 | DataType::Timestamp(..) => {
+            let integers = cast(column, &DataType::Int64)?;
+            update_hashes(hashes, integers.as_primitive::<Int64Type>().iter(), RowHash::add_integer);
+        }
+        DataType::Utf8 | DataType::Utf8View => {
+            let strings = cast(column, &DataType::Utf8)?;
+            update_hashes(hashes, strings.as_string::<i32>().iter(), RowHash::add_string);
+        }
+        other => return Err(Error::internal(format!("a {kind} query returned a column of type {other}"))),
+    }
+    Ok(())
+}

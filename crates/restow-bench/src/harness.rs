@@ -1,0 +1,169 @@
+//! Sends appends and queries to a system, and records them for the oracle.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+use restow_types::{Error, Result};
+use serde::Serialize;
+
+use crate::digest::Digest;
+use crate::get_core_count;
+use crate::oracle::{AnswerRecord, AppendRecord, History, Verification, verify_history};
+use crate::systems::{System, is_transient, read_cpu_time};
+use crate::workload::{Query, Workload};
+
+const MIN_LOAD_BATCH_ROWS: u64 = 1 << 15;
+const MAX_LOAD_BATCH_ROWS: u64 = 1 << 19;
+const MAX_LOAD_CONCURRENCY: usize = 8;
+/// An append is retried for this long, because the oracle must learn its outcome.
+const APPEND_RETRY_PERIOD: Duration = Duration::from_secs(120);
+const APPEND_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// The measurements of one successful operation.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    /// From the scheduled send time to the last byte of the response.
+    pub latency: Duration,
+    pub rows_returned: u64,
+    pub rows_scanned: u64,
+    pub bytes_received: u64,
+}
+
+/// Wall time and CPU time. A CPU time is `None` if it cannot be read on this machine.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Usage {
+    pub seconds: f64,
+    pub client_cpu_seconds: Option<f64>,
+    pub server_cpu_seconds: Option<f64>,
+}
+
+pub struct Harness {
+    pub workload: Workload,
+    /// The rows that are appended or being appended.
+    row_count: AtomicU64,
+    acknowledged_version: AtomicU64,
+    random_stream_count: AtomicU64,
+    history: Mutex<History>,
+}
+
+impl Harness {
+    pub fn new(workload: Workload) -> Arc<Self> {
+        Arc::new(Self {
+            workload,
+            row_count: AtomicU64::new(0),
+            acknowledged_version: AtomicU64::new(0),
+            random_stream_count: AtomicU64::new(0),
+            history: Mutex::default(),
+        })
+    }
+
+    pub fn get_row_count(&self) -> u64 {
+        self.row_count.load(Ordering::SeqCst)
+    }
+
+    pub fn allocate_rows(&self, row_count: u64) -> Range<u64> {
+        let start = self.row_count.fetch_add(row_count, Ordering::SeqCst);
+        start..start + row_count
+    }
+
+    /// Returns random numbers that no other part of the run uses.
+    pub fn create_random_stream(&self) -> ChaCha8Rng {
+        self.workload.create_random_stream(self.random_stream_count.fetch_add(1, Ordering::SeqCst))
+    }
+
+    /// Appends `row_count` rows in arrival order, in batches of about an hour.
+    pub async fn load_rows(self: &Arc<Self>, system: &Arc<dyn System>, row_count: u64) -> Result<()> {
+        let batch_rows =
+            (self.workload.generator.get_rows_per_day() / 24).clamp(MIN_LOAD_BATCH_ROWS, MAX_LOAD_BATCH_ROWS);
+        let concurrency = get_core_count().clamp(2, MAX_LOAD_CONCURRENCY);
+        let appends = stream::iter((0..row_count).step_by(batch_rows as usize)).map(|start| {
+            let row_indexes = self.allocate_rows(batch_rows.min(row_count - start));
+            let (harness, system) = (self.clone(), system.clone());
+            tokio::spawn(async move { harness.append_rows(&*system, row_indexes, Instant::now()).await })
+        });
+        let results = appends.buffered(concurrency).map(|result| result.map_err(Error::internal)?);
+        results.try_for_each(async |_| Ok(())).await
+    }
+
+    /// Appends allocated rows. An error ends the run, since the table's contents are then unknown.
+    pub async fn append_rows(
+        &self,
+        system: &dyn System,
+        row_indexes: Range<u64>,
+        send_time: Instant,
+    ) -> Result<Sample> {
+        let id = format!("rows-{}", row_indexes.start);
+        let rows = self.workload.generator.generate_batch(row_indexes.clone());
+        let version = loop {
+            match system.append_rows(&id, rows.clone()).await {
+                Ok(version) => break version,
+                Err(error) if is_transient(&error) && send_time.elapsed() < APPEND_RETRY_PERIOD => {
+                    tokio::time::sleep(APPEND_RETRY_INTERVAL).await;
+                }
+                Err(error) => return Err(error.with_context(format_args!("append {id}"))),
+            }
+        };
+        let latency = send_time.elapsed();
+        self.acknowledged_version.fetch_max(version, Ordering::SeqCst);
+        self.history.lock().appends.push(AppendRecord { row_indexes, version });
+        Ok(Sample { latency, ..Sample::default() })
+    }
+
+    /// Runs a query once. `timeout` counts from `send_time`.
+    pub async fn run_query(
+        &self,
+        system: &dyn System,
+        query: Query,
+        send_time: Instant,
+        timeout: Duration,
+    ) -> Result<Sample> {
+        let min_version = self.acknowledged_version.load(Ordering::SeqCst);
+        let answer = tokio::time::timeout_at((send_time + timeout).into(), system.run_query(&query)).await;
+        let latency = send_time.elapsed();
+        let answer = answer.map_err(|_| Error::unavailable(format!("no answer within {timeout:?}")))??;
+        let digest = Digest::from_batches(query.get_kind(), &answer.batches)?;
+        self.history.lock().answers.push(AnswerRecord {
+            query,
+            min_version,
+            version: answer.version,
+            digest,
+        });
+        Ok(Sample {
+            latency,
+            rows_returned: digest.row_count,
+            rows_scanned: answer.rows_scanned,
+            bytes_received: answer.bytes_received,
+        })
+    }
+
+    /// Checks every answer so far. No append may be in flight.
+    pub async fn verify_answers(self: &Arc<Self>) -> Result<Verification> {
+        let harness = self.clone();
+        let verify = move || verify_history(&harness.workload.generator, &harness.history.lock());
+        tokio::task::spawn_blocking(verify).await.map_err(Error::internal)
+    }
+}
+
+/// Runs `work`, and returns its output with the time that this process and the servers used meanwhile.
+pub async fn measure_usage<T>(
+    system: &dyn System,
+    work: impl Future<Output = Result<T>>,
+) -> Result<(T, Usage)> {
+    let read_times = || (Instant::now(), read_cpu_time(std::process::id()), system.get_server_cpu_time());
+    let before = read_times();
+    let output = work.await?;
+    let after = read_times();
+    let subtract =
+        |after: Option<Duration>, before: Option<Duration>| Some(after?.checked_sub(before?)?.as_secs_f64());
+    let usage = Usage {
+        seconds: (after.0 - before.0).as_secs_f64(),
+        client_cpu_seconds: subtract(after.1, before.1),
+        server_cpu_seconds: subtract(after.2, before.2),
+    };
+    Ok((output, usage))
+}

@@ -1,0 +1,136 @@
+//! The main job: the highest rate of exactly answered interactive queries within a latency limit, while
+//! appends, reorganizations and whole-table scans run.
+
+mod options;
+mod report;
+mod search;
+
+use std::sync::Arc;
+
+use restow_client::{Client, TableOptions};
+use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
+use restow_types::{Error, Result};
+
+use crate::harness::{Harness, measure_usage};
+use crate::report::TrialReport;
+use crate::systems::{RestowSystem, System};
+use crate::trial::{BackgroundLoad, Pacing, Trial};
+use crate::workload::Workload;
+use crate::{get_core_count, print_progress};
+pub use options::{Layout, Options};
+pub use report::Report;
+use report::{Headline, LayoutReport};
+use search::RateSearch;
+
+const MIN_DEFAULT_CONTAINER_ROWS: u64 = 250_000;
+/// A tenth of the rows per second and core that the fastest peer measured so far scans.
+const TABLE_SCAN_ROWS_PER_CORE_SECOND: f64 = 23e6;
+const MAX_DEFAULT_TABLE_SCAN_RATE: f64 = 10.0;
+const ANALYSTS_PER_CORE: usize = 4;
+/// The search starts at this share of the saturated rate.
+const FIRST_RATE_FRACTION: f64 = 0.8;
+
+/// Runs the benchmark. A wrong answer is in the report, and is not an error.
+pub async fn run_benchmark(options: Options) -> Result<Report> {
+    let telemetry = TelemetryOptions {
+        has_full_precision: options.full_precision,
+        ..TelemetryOptions::for_row_count(options.seed, options.rows)
+    };
+    let harness = Harness::new(Workload::new(telemetry, &options.mix, options.region_rows)?);
+    let rows_per_day = harness.workload.generator.get_rows_per_day();
+    let container_rows = options.container_rows.unwrap_or(rows_per_day.max(MIN_DEFAULT_CONTAINER_ROWS));
+
+    let (client, _local_cluster) = connect_to_cluster(&options).await?;
+    let table_options = TableOptions { container_rows, ..TableOptions::default() };
+    let system = RestowSystem::create(client, &options.table, table_options).await?;
+    measure_system(Options { container_rows: Some(container_rows), ..options }, harness, Arc::new(system))
+        .await
+}
+
+async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<ProcessCluster>)> {
+    if let Some(cluster_file) = &options.cluster {
+        return Ok((Client::connect(cluster_file).await?, None));
+    }
+    let default_binary = std::env::current_exe().map_err(Error::internal)?.with_file_name("restow");
+    let binary = options.restow_binary.clone().unwrap_or(default_binary);
+    if !binary.is_file() {
+        return Err(Error::invalid_input(format!(
+            "{} does not exist; build it with cargo build --release, or pass --restow-binary",
+            binary.display()
+        )));
+    }
+    let cluster_options = ClusterOptions {
+        node_count: options.nodes,
+        directory: options.data_dir.clone(),
+        ..ClusterOptions::default()
+    };
+    let cluster = ProcessCluster::start(binary, cluster_options).await?;
+    Ok((cluster.create_client(), Some(cluster)))
+}
+
+async fn measure_system(options: Options, harness: Arc<Harness>, system: Arc<dyn System>) -> Result<Report> {
+    let core_count = get_core_count();
+    let ((), load) = measure_usage(&*system, harness.load_rows(&system, options.rows)).await?;
+    print_progress(format_args!("loaded {} rows in {load}", options.rows));
+    let mut layout = None;
+    if options.layout == Layout::Manual {
+        let (cost, usage) = measure_usage(&*system, system.create_layout()).await?;
+        print_progress(format_args!("laid out the table in {usage}"));
+        layout = Some(LayoutReport { cost, usage });
+    }
+
+    let default_scan_rate = TABLE_SCAN_ROWS_PER_CORE_SECOND * core_count as f64 / options.rows as f64;
+    let appends = BackgroundLoad {
+        append_rate: options.append_rate,
+        append_rows: options.append_rows,
+        ..BackgroundLoad::default()
+    };
+    let background = BackgroundLoad {
+        table_scan_rate: options.scan_rate.unwrap_or(default_scan_rate.min(MAX_DEFAULT_TABLE_SCAN_RATE)),
+        reorganization_rate: if options.layout == Layout::Manual { options.reorganize_rate } else { 0.0 },
+        ..appends
+    };
+    let run_trial = async |name: &str, pacing, background| -> Result<TrialReport> {
+        let (harness, system) = (harness.clone(), system.clone());
+        let Options { duration, latency_limit, query_timeout, .. } = options;
+        let report = Trial { harness, system, duration, pacing, background, latency_limit, query_timeout }
+            .run()
+            .await?;
+        print_progress(format_args!("{name}: {}", report::describe_trial(&report)));
+        Ok(report)
+    };
+
+    let closed_loop =
+        Pacing::Closed { concurrency: options.concurrency.unwrap_or(ANALYSTS_PER_CORE * core_count) };
+    run_trial("warm-up", closed_loop, BackgroundLoad::default()).await?;
+    let queries_alone = run_trial("queries alone", closed_loop, BackgroundLoad::default()).await?;
+    let appends_alone = run_trial("appends alone", Pacing::Closed { concurrency: 0 }, appends).await?;
+    let saturated = run_trial("saturated", closed_loop, background).await?;
+
+    let mut trials = Vec::new();
+    for rate in &options.rate {
+        trials.push(run_trial("open loop", Pacing::Open { rate: *rate }, background).await?);
+    }
+    let mut search = RateSearch::new(saturated.answered_rate * FIRST_RATE_FRACTION, options.precision);
+    while let Some(rate) = search.get_next_rate().filter(|_| options.rate.is_empty()) {
+        let trial = run_trial("open loop", Pacing::Open { rate }, background).await?;
+        search.record_outcome(trial.is_within_limit(options.latency_limit));
+        trials.push(trial);
+    }
+
+    let (verification, usage) = measure_usage(&*system, harness.verify_answers()).await?;
+    print_progress(format_args!("checked {} answers in {usage}", verification.checked_count));
+    Ok(Report {
+        headline: Headline::new(&trials, &appends_alone, options.latency_limit),
+        options,
+        core_count,
+        background,
+        load,
+        layout,
+        queries_alone,
+        appends_alone,
+        saturated,
+        trials,
+        verification,
+    })
+}

@@ -1,0 +1,117 @@
+//! Checks recorded answers against the generator's rows, with no code of the system under test.
+//!
+//! The table is regenerated one segment at a time, so memory does not grow with its size. Each segment adds
+//! its share to every expected answer.
+
+mod segment;
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use restow_testkit::TelemetryGenerator;
+use restow_types::{Error, Result};
+use serde::Serialize;
+
+use crate::digest::Digest;
+use crate::workload::Query;
+use segment::{PartialAnswer, Segment};
+
+const SEGMENT_ROWS: u64 = 1 << 18;
+const MAX_REPORTED_PROBLEMS: usize = 10;
+
+/// Rows of the generator that one acknowledged append added.
+#[derive(Clone, Debug)]
+pub struct AppendRecord {
+    pub row_indexes: Range<u64>,
+    /// The first table version that contains the rows.
+    pub version: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct AnswerRecord {
+    pub query: Query,
+    /// The greatest version that had been acknowledged when the query was sent.
+    pub min_version: u64,
+    /// The version that the answer claims to be of.
+    pub version: u64,
+    pub digest: Digest,
+}
+
+/// Every append to a table, and every answer from it.
+#[derive(Debug, Default)]
+pub struct History {
+    pub appends: Vec<AppendRecord>,
+    pub answers: Vec<AnswerRecord>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Verification {
+    pub checked_count: usize,
+    /// Answers that are not their version's rows (P2), or whose version is stale (P3).
+    pub wrong_count: usize,
+    /// Describes the first few wrong answers.
+    pub problems: Vec<String>,
+}
+
+impl Verification {
+    /// Fails if any answer was wrong.
+    pub fn check_answers(&self) -> Result<()> {
+        let Some(problem) = self.problems.first() else { return Ok(()) };
+        let Self { wrong_count, checked_count, .. } = self;
+        Err(Error::internal(format!(
+            "{wrong_count} of {checked_count} answers were wrong; the first: {problem}"
+        )))
+    }
+}
+
+pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Verification {
+    let expected_answers: Vec<Mutex<PartialAnswer>> =
+        history.answers.iter().map(|_| Mutex::default()).collect();
+    divide_into_segments(&history.appends).par_iter().for_each(|appends| {
+        let segment = Segment::generate(generator, appends);
+        for (answer, expected) in history.answers.iter().zip(&expected_answers) {
+            if let Some(partial) = segment.answer_query(&answer.query, answer.version) {
+                expected.lock().merge(partial);
+            }
+        }
+    });
+    let mut problems: Vec<_> = (history.answers.iter().zip(expected_answers))
+        .filter_map(|(answer, expected)| {
+            describe_problem(answer, expected.into_inner().finish(&answer.query))
+        })
+        .collect();
+    let wrong_count = problems.len();
+    problems.truncate(MAX_REPORTED_PROBLEMS);
+    Verification { checked_count: history.answers.len(), wrong_count, problems }
+}
+
+fn describe_problem(answer: &AnswerRecord, expected: Digest) -> Option<String> {
+    let problem = if answer.version < answer.min_version {
+        format!("version {} was acknowledged before the query started", answer.min_version)
+    } else if answer.digest != expected {
+        format!("got {:?}, expected {expected:?}", answer.digest)
+    } else {
+        return None;
+    };
+    Some(format!("{} at version {}: {problem}", answer.query.to_sql("telemetry"), answer.version))
+}
+
+/// Splits and groups appends into lists of at most `SEGMENT_ROWS` consecutive rows.
+fn divide_into_segments(appends: &[AppendRecord]) -> Vec<Vec<AppendRecord>> {
+    let mut segments: Vec<Vec<AppendRecord>> = Vec::new();
+    for append in appends {
+        let mut start = append.row_indexes.start;
+        while start < append.row_indexes.end {
+            let segment_index = start / SEGMENT_ROWS;
+            let end = append.row_indexes.end.min((segment_index + 1) * SEGMENT_ROWS);
+            segments.resize_with(segments.len().max(segment_index as usize + 1), Vec::new);
+            segments[segment_index as usize].push(AppendRecord { row_indexes: start..end, ..*append });
+            start = end;
+        }
+    }
+    segments
+}
+
+#[cfg(test)]
+mod tests;
