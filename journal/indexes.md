@@ -36,7 +36,7 @@ probes with every key.
 
 - I assumed that a linear pass over an index's zone bounds was negligible. For integer keys it is vectorized,
   but a string bound took about 25 ns, and 4,096 zones made up two thirds of a covering lookup. With a binary
-  search over sorted zones the lookup went from 107 µs to 32 µs. That build also had faster checksums and
+  search over sorted zones the lookup went from 107 µs to 32 µs. That build also had faster block
   kernels, which gave other queries 0 to 30%.
 - The first cost rule compared matching entries only with the rows of the data blocks. Deduplicated entries can
   be under a quarter of the rows when the test excludes nothing, so the rule also compares with all entries. I
