@@ -5,6 +5,7 @@ mod catalog;
 mod cluster_command;
 mod failover;
 mod main_job;
+mod random_operations;
 mod support;
 mod values;
 mod write_path;
