@@ -1,0 +1,141 @@
+# The data block format
+
+## Problem
+
+A region query should cost about 300 µs of CPU in total, so a 4,096-row zone must be filtered in a few microseconds
+per column and decoded in about 25 µs. Blocks should be no larger than zstd Parquet. And every block comes from a
+client that may be hostile, so no byte string may crash a node or make two ways of reading it disagree.
+
+## Starting point
+
+Throw-away prototypes, on one core of a busy AMD EPYC: 13 columns, 4,096-row zones, 10% of rows matching.
+
+| | Bytes/row | One zone, 4 / 13 columns (µs) | Scan (M rows/s) | 100 scattered rows (µs) |
+|---|---|---|---|---|
+| Uncompressed Arrow | 122 | 13 / 33 | 1,587 | 6 |
+| fastlanes + alp + dictionary | 22 | 10 / 25 | 930 | 22 |
+| Parquet 60, delta + ALP | 23 | 44 / 95 | 229 | 2,407 |
+| Vortex 0.90 arrays in memory | 22 | 55 / 117 | 383 | 58 |
+| Vortex file, cached reader | 22 | 432 / 480 | 168 | 2,143 |
+
+The winner had no nulls, checksums or validation, and fell to 131 M rows/s on full-precision coordinates.
+
+All figures below come from `examples/block_benchmark.rs` on 32 shared cores at a load average of 25 to 43. The same
+code differed by up to 2× between runs, so sizes are exact and times are only indicative. docs/file-format.md has the
+final table.
+
+## One meaning for every byte string
+
+A filter on packed codes assumes things: that the dictionary is sorted, that `base + code` does not wrap, that patches
+do not overlap. An uploader who breaks one makes the filter disagree with the decode that validation checked.
+
+| Option | Outcome |
+|---|---|
+| Encode again on the node and compare bytes | Not built. Encoding takes 385 µs a zone against 73 µs for validation, and it would freeze the encoder's heuristics into the format. |
+| A list of canonical-form checks in the validator | Not built. Each new fast path needs a matching check in another file, and forgetting one gives wrong answers. |
+| Total semantics | Chosen. Codes are clamped, arithmetic wraps, a dictionary is filtered entry by entry, and the filter on packed codes runs only if the header proves monotonic decoding for every code of that width. |
+
+The filter finds its code range by binary search through the real decoding function. So one implementation serves
+integers, ALP and float bit patterns, with no separate reasoning about rounding. Two properties are still checked on
+every parse: patch indexes increase, and no FSST string ends with an escape.
+
+## Libraries
+
+- `fastlanes` compiles its kernels once, out of line, so they cannot be multiversioned and run as SSE2. None of them was
+  among the top 24 symbols of a validation profile, so that stays. The loops around it (widen, scale, compare) are multiversioned.
+- It handles only whole groups of 1,024. The remainder is a plain bit stream, so a block of one row and 13 columns is
+  below 832 bytes.
+- `fsst-rs` trains and compresses. Its decoder trusts its input, so decoding is our own loop. A symbol table is reused
+  for the following zones until its ratio worsens by 20%.
+- `alp` supplies the exponent search and the constants. `Float32` is scaled in 64-bit arithmetic.
+
+## Full-precision floats
+
+| Bytes/row | lat | lon | Normal, `Float64` | Normal, `Float32` |
+|---|---|---|---|---|
+| First version: ALP if at most 40% are patches, else bit patterns | 8.82 | 9.11 | 9.21 | 4.07 |
+| Least estimated size of ALP, bit patterns and folded bit patterns | 7.13 | 7.26 | 7.17 | 3.50 |
+| zstd Parquet | 6.93 | 7.11 | 7.98 | 4.27 |
+
+The wrong guess was that ALP fails on full-precision values. With 16 digits it represents about 80% of them, as integers
+nearly as wide as the float, and the rest become 10-byte patches. The result was larger than the input.
+
+Bit patterns in total order suit a clustered zone (5.6 bytes for `lat` in Z-order), but take 64 bits once both signs
+occur, because all the tiny magnitudes lie between them. Folding subtracts that gap and patches the few values inside
+it. ALP-RD was not built: it needs a table lookup per value and its own filter, and folding needs one addition.
+
+With only two folds to choose from (8 or 32 exponents), an unlucky sample cost 2 bits a value. Quadrupling the sample
+did not fix the test that showed it: that sample held 5 patches where 1 was expected. A third fold of 16 did.
+
+## Nulls
+
+Only non-null values are stored, as in Parquet. Filling null slots would decode faster, but a half-null column would
+take twice the bytes, and the encoder would need a rule for the filler. The price is an expansion after decoding.
+
+## Kernel changes
+
+Microseconds per zone. Each "before" is the quieter run of the first version, and each "after" is from the final
+runs. Part of every gain is the method: the first runs cycled through 256 chunks, and the last repeat one in cache.
+Unchanged code (decoding `customer_id`) went from 0.94 to 0.68 that way.
+
+| Change | Column, operation | Before | After |
+|---|---|---|---|
+| Compare to byte flags, then `movemask`, instead of packing by multiplication in one loop | `battery_pct`, filter | 1.73 | 0.72 |
+| One fixed-size move per dictionary string, in one pass | `carrier`, decode | 8.3 | 3.4 |
+| AVX-512 expanding loads for nulls | `humidity_pct`, decode | 3.7 | 1.3 |
+| Vectorized sums between selected rows, instead of the whole running sum | `device_id`, 10 rows | 1.9 | 0.6 |
+| Running sum unrolled by four | `device_id`, decode | 2.1 | 1.5, within the change of method |
+| FSST in one pass over all codes (before: from a noisier run) | 14-byte ids, decode | 73 | 18 |
+
+One attempt gained nothing: storing a string's length in the last byte of its 16-byte slot. The compiler split the move
+into five, and decoding stayed where it was until the length got its own field.
+
+Deltas cost random access, and a filter on them takes 1.6 to 3.5 µs against 0.7 to 1.9. So they are chosen only when
+the plain frame is 25% larger. That threshold, and those for dictionaries (15%) and patches (10%), are judgments and
+were not swept.
+
+## Where Parquet is smaller
+
+Parquet has one dictionary for a million rows, and entropy coding. In arrival order each `shipment_id` appears once in a
+zone, and takes 5.5 bytes against 2.0; after a spatial sort it takes 1.6 against 1.8. Zipf ids take 25 to 40% more.
+A dictionary per block would close the first gap, but a chunk would no longer decode alone, and a point lookup would
+load the whole dictionary. The table as a whole is 22 to 48% smaller than Parquet, except with full-precision
+coordinates, where it is 3% larger in arrival order and 16% smaller in Z-order.
+
+## Row digest
+
+The earlier prototypes showed that XOR cancels duplicate pairs, and that a column-wise sum with no nonlinear step per
+row misses values swapped between rows. The options below ran alternately on one zone; each is the least of 300 runs.
+
+| Option | ns/row |
+|---|---|
+| Arrow row format (20 ns), then keyed BLAKE3 | 160 |
+| Arrow row format, then SipHash-1-3 with 64-bit output, a lower bound for the 128-bit variant | 39 |
+| Four NH hashes column by column, then two AES blocks per row (chosen) | 18 |
+
+The row format would also need extra work to ignore all-null columns. NH gets that by subtracting the term of a zero
+word. The estimate was 6 ns. Splitting the two string columns into words alone takes 6, and AES is about 1.
+
+## Fuzzing
+
+Each target ran once for 200 seconds on one core, from an empty corpus, with AddressSanitizer and overflow checks.
+These are short runs: `data_block` was still finding new edges when it stopped. Fuzz builds make block checksums
+constant, so that edits reach the parsers behind them.
+
+| Target | Inputs | Edges covered | Failures |
+|---|---|---|---|
+| `chunk` | 1,247,577 | 18,415 | 0 |
+| `data_block` | 68,885 | 13,439 | 0 |
+| `index_block` | 513,637 | 16,175 | 0 |
+| `message` | 1,298,489 | 20,801 | 0 |
+
+The round-trip property also passed 8,000 cases in one longer run. To check the tests themselves, three guards were
+removed in turn: the monotonic domain, the wrap-around check and the order of patches. Six, four and two tests failed.
+
+## Not done
+
+- `xxhash-rust` picks its SIMD at compile time, so checksums run as SSE2: 4.6 µs a zone. `twox-hash` computes the same
+  values with run-time AVX2, and is not yet measured here.
+- String bounds are recomputed row by row in validation, the largest item in its profile. A dictionary chunk could
+  supply them from its used entries.
+- The AVX2 and NEON variants are not timed, and the NEON build is not tested.
