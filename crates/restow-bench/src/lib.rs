@@ -7,12 +7,17 @@
 pub mod demo;
 mod digest;
 mod harness;
+pub mod long_scan;
 pub mod main_job;
 mod oracle;
 mod report;
 mod systems;
 mod trial;
 mod workload;
+
+use std::path::PathBuf;
+
+use restow_types::{Error, Result};
 
 /// Writes progress to stderr. Unlike `eprintln!`, it does not panic on a closed pipe.
 fn print_progress(line: impl std::fmt::Display) {
@@ -22,4 +27,17 @@ fn print_progress(line: impl std::fmt::Display) {
 
 fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Returns `chosen_binary`, or else the `restow` executable beside this one.
+fn find_restow_binary(chosen_binary: Option<PathBuf>) -> Result<PathBuf> {
+    let default_binary = std::env::current_exe().map_err(Error::internal)?.with_file_name("restow");
+    let binary = chosen_binary.unwrap_or(default_binary);
+    if !binary.is_file() {
+        return Err(Error::invalid_input(format!(
+            "{} does not exist; build it with cargo build --release, or pass --restow-binary",
+            binary.display()
+        )));
+    }
+    Ok(binary)
 }

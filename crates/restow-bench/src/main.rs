@@ -4,7 +4,7 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::main_job;
+use restow_bench::{long_scan, main_job};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 
@@ -17,7 +17,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 enum Command {
     /// Find the highest rate of interactive queries within a latency limit, beside appends, reorganizations
     /// and whole-table scans
-    MainJob(main_job::Options),
+    MainJob(Box<main_job::Options>),
+    /// Read a table slowly while all its blocks are replaced and older garbage is collected
+    LongScan(long_scan::Options),
 }
 
 async fn run_main_job(options: main_job::Options) -> Result<()> {
@@ -31,10 +33,20 @@ async fn run_main_job(options: main_job::Options) -> Result<()> {
     report.verification.check_answers()
 }
 
+async fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::MainJob(options) => run_main_job(*options).await,
+        Command::LongScan(options) => {
+            let report = long_scan::run_benchmark(options).await?;
+            writeln!(std::io::stdout(), "{report}").map_err(Error::internal)
+        }
+    }
+}
+
 fn main() -> ExitCode {
-    let Command::MainJob(options) = Command::parse();
+    let command = Command::parse();
     let result = tokio::runtime::Runtime::new().map_err(Error::internal).and_then(|runtime| {
-        let result = runtime.block_on(run_until_signal(run_main_job(options)));
+        let result = runtime.block_on(run_until_signal(run_command(command)));
         // After a signal, a schedule can still be running.
         runtime.shutdown_background();
         result?.unwrap_or_else(|| Err(Error::unavailable("interrupted by a signal")))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use restow_client::{Client, TableOptions};
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
-use restow_types::{Error, Result};
+use restow_types::Result;
 
 use crate::harness::{Harness, measure_usage};
 use crate::report::TrialReport;
@@ -51,14 +51,7 @@ async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<Process
     if let Some(cluster_file) = &options.cluster {
         return Ok((Client::connect(cluster_file).await?, None));
     }
-    let default_binary = std::env::current_exe().map_err(Error::internal)?.with_file_name("restow");
-    let binary = options.restow_binary.clone().unwrap_or(default_binary);
-    if !binary.is_file() {
-        return Err(Error::invalid_input(format!(
-            "{} does not exist; build it with cargo build --release, or pass --restow-binary",
-            binary.display()
-        )));
-    }
+    let binary = crate::find_restow_binary(options.restow_binary.clone())?;
     let cluster_options = ClusterOptions {
         node_count: options.nodes,
         directory: options.data_dir.clone(),
