@@ -13,6 +13,14 @@ OPERATORS = ["=", "<>", "<", "<=", ">", ">="]
 GROUP_KEYS = ["flag", "i8", "u8", "label", "day", "f32", "price", "date_trunc('day', ts_us)"]
 GROUP_KEY_EXPRESSIONS = ["i16 % 7", "length(label)", "floor(lat / 30)", "f64 > 0", "upper(label)"]
 SUMMED_COLUMNS = ["i8", "i16", "i32", "u8", "u32", "f32", "f64", "lat", "price", "wide"]
+SIMPLE_PREDICATES = [
+    "flag",
+    "label LIKE 'a%'",
+    "label NOT LIKE '%b'",
+    "ts_us < TIMESTAMP '2026-01-20 00:00:00' - INTERVAL '36 hours'",
+    "ts_ms >= TIMESTAMPTZ '2026-01-02 00:00:00+03:00' + INTERVAL 7 DAY",
+    "ts_us > now() - INTERVAL '36500 days'",
+]
 PREDICATE_EXPRESSIONS = [
     "f64 < lat",
     "f32 * 2 >= f64",
@@ -22,8 +30,6 @@ PREDICATE_EXPRESSIONS = [
     "CAST(i32 AS BIGINT) + i16 > 100",
     "price * 1.1 = 1.21",
     "price > f64",
-    "label LIKE 'a%'",
-    "label NOT LIKE '%b'",
     "label ILIKE 'A_'",
     "length(label) = 2",
     "coalesce(f64, 0) = 0",
@@ -33,9 +39,14 @@ PREDICATE_EXPRESSIONS = [
     "i8 IN (1, NULL)",
     "i8 NOT IN (1, NULL)",
     "CAST(ts_us AS DATE) = day",
-    "ts_us < TIMESTAMP '2026-01-20 00:00:00' - INTERVAL '36 hours'",
+    "ts_us < TIMESTAMP '2025-12-20 00:00:00' + INTERVAL '1 month'",
     "ts_s < ts_ms",
     "flag IS NOT TRUE",
+    "f32 IS DISTINCT FROM 0.1 AND nullif(f32, 0.2) > 0",
+    "i64 IS NOT DISTINCT FROM 9007199254740993.0",
+    "CASE f32 WHEN 0.1 THEN true WHEN 0 THEN true END",
+    "ts_ns - ts_s > INTERVAL '2 days'",
+    "day + INTERVAL '36 hours' > ts_s",
 ]
 
 
@@ -100,6 +111,8 @@ class QueryGenerator:
             return f"NOT ({self.generate_predicate(depth - 1)})"
         if not self.is_simple and self.random.random() < 0.4:
             return f"({self.random.choice(PREDICATE_EXPRESSIONS)})"
+        if self.random.random() < 0.15:
+            return f"({self.random.choice(SIMPLE_PREDICATES)})"
         column = self.random.choice(self.rows.column_names)
         negation, operator = self.random.choice(["", "", "NOT "]), self.random.choice(OPERATORS)
         if column == "payload" or self.random.random() < 0.1:

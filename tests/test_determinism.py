@@ -26,6 +26,8 @@ QUERIES = [
     "SELECT u8, array_agg(id [ORDER BY id]), string_agg(label, ',' [ORDER BY id]) FROM {t} GROUP BY 1"
     " ORDER BY 1",
     "SELECT u8, array_agg(id ORDER BY f32[, id]) FROM {t} GROUP BY u8 ORDER BY u8",
+    "SELECT array_agg(id ORDER BY u8[, id]), array_agg(id [ORDER BY id]),"
+    " string_agg(label, ',' ORDER BY flag[, id]) FROM {t}",
     "SELECT u8, any_value(id [ORDER BY id]) FROM {t} GROUP BY u8 ORDER BY u8",
     "SELECT stddev(lat), var_pop(lon), corr(lat, lon), median(lat), median(f64) FROM {t}",
     "SELECT sum(lat), avg(lon), sum(DISTINCT lat), count(DISTINCT f64), count(DISTINCT f32) FROM {t}",

@@ -117,6 +117,12 @@ def test_a_decimal_literal_finds_the_nearest_float32(load_values, assert_matches
     assert_matches("x > 0.1", [1])
 
 
+def test_arithmetic_on_narrow_integers_does_not_wrap(cluster, table_name, assert_matches):
+    cluster.append_rows(table_name, pa.table({"id": [0, 1], "x": pa.array([1, 2**31 - 1], pa.int32())}))
+    assert_matches("x + x > 2", [1])
+    assert_matches("x * x > 2", [1])
+
+
 def test_each_point_is_found_once_after_splits(cluster, table_name, assert_matches):
     longitudes = [-180.0, -170.0, -90.0, -0.0, 0.0, 90.0, 170.0, 180.0, 400.0, math.nan, -math.inf, None]
     latitudes = [-90.0, 0.0, 45.0, 90.0, -100.0, math.nan, None]

@@ -68,7 +68,7 @@ def test_a_trap_counts_only_on_a_row_that_passes_the_other_predicates(
 ):
     program = write_program(tmp_path, DIVIDES_TWELVE)
     oracle.execute("CREATE MACRO p(x) AS 12 % nullif(x, 0) = 0")
-    expected = oracle.sql(query.replace("gcd(i16, 0)", "abs(i16::BIGINT)").format(t="sample")).fetchone()
+    expected = oracle.sql(query.replace("gcd(i16, 0)", "abs(i16::BIGINT)").format(t="sample")).fetchall()[0]
     for layout in layouts:
         assert cluster.fetch_column(query.format(t=layout), *program) == list(expected)
     assert "zero" in cluster.get_refusal(f"SELECT count(*) FROM {layouts[0]} WHERE p(i16)", *program)

@@ -35,7 +35,7 @@ def test_both_planners_give_the_same_names_types_and_bits(cluster, layouts, samp
         variants = {"direct": text, "general": f"({text})"}
         results = []
         for planner, variant in variants.items():
-            assert cluster.explain_query(variant).startswith(f"Planner: {planner}"), variant
+            assert cluster.explain_query(f"ANALYZE {variant}").startswith(f"Planner: {planner}"), variant
             result = cluster.run_query(variant)
             if not query.is_ordered:
                 result = result.sort_by([(name, "ascending") for name in result.column_names])

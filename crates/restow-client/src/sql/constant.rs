@@ -4,7 +4,8 @@
 //! prevent pruning.
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use chrono::Utc;
+use arrow::datatypes::IntervalMonthDayNano;
+use chrono::{DateTime, Utc};
 use restow_scan::ComparisonOperator;
 use restow_types::{ColumnType, TimeUnit, Value};
 
@@ -32,9 +33,13 @@ pub(super) struct Floor {
 impl Constant {
     /// Parses a date or a timestamp. One without a zone is in UTC.
     pub fn parse_instant(text: &str) -> Option<Self> {
-        let time = string_to_datetime(&Utc, text).ok()?;
-        let seconds = i128::from(time.timestamp());
-        Some(Self::Instant(seconds * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos())))
+        string_to_datetime(&Utc, text).ok().map(Self::from_time)
+    }
+
+    pub fn from_time(time: DateTime<Utc>) -> Self {
+        Self::Instant(
+            i128::from(time.timestamp()) * 1_000_000_000 + i128::from(time.timestamp_subsec_nanos()),
+        )
     }
 
     /// Returns an operator and a value of `column_type` such that `column operator value` is equivalent to
@@ -91,6 +96,12 @@ pub(super) fn get_nanoseconds_per_unit(unit: TimeUnit) -> i64 {
         TimeUnit::Microsecond => 1_000,
         TimeUnit::Nanosecond => 1,
     }
+}
+
+/// Returns the length of an interval in UTC, unless it has months, whose length varies.
+pub(super) fn get_interval_nanoseconds(interval: IntervalMonthDayNano) -> Option<i64> {
+    let days_ns = i64::from(interval.days).checked_mul(NANOSECONDS_PER_DAY)?;
+    days_ns.checked_add(interval.nanoseconds).filter(|_| interval.months == 0)
 }
 
 /// Returns a canonical float, so that DataFusion's simplifier can compare constants by their bits.

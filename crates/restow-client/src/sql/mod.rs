@@ -11,6 +11,8 @@ mod general;
 mod options;
 mod ordered_scan;
 mod parse;
+#[cfg(test)]
+mod planning_time;
 mod query;
 mod result;
 mod scan;

@@ -7,7 +7,7 @@ use restow_scan::{ComparisonOperator, Expression, ScanOutput};
 use restow_types::{Column, ColumnId, Result, Value};
 
 use super::result::BatchStream;
-use super::scan::{Scan, create_first_row_id_aggregate};
+use super::scan::{Scan, create_first_row_id_aggregate, find_or_append};
 use super::sort::{collect_within, sort_batches};
 
 /// The first range is short so that a `LIMIT` above a local filter can stop early.
@@ -18,23 +18,23 @@ const RANGE_GROWTH_FACTOR: u64 = 8;
 pub(super) fn execute_in_row_id_order(scan: &Scan) -> Result<BatchStream> {
     let mut scan = scan.clone();
     let column_count = scan.get_column_count();
-    let unsorted = match &mut scan.output {
+    let (key_index, unsorted) = match &mut scan.output {
         ScanOutput::Rows { top_k: Some(_), .. } => return scan.execute(),
         ScanOutput::Rows { projection, .. } => {
-            projection.push(ColumnId::ROW_ID);
+            let key_index = find_or_append(projection, &ColumnId::ROW_ID);
             let ranges = RangeReader { scan, position: 0, range_length: FIRST_RANGE_ROWS };
-            stream::try_unfold(ranges, RangeReader::read_next_range).boxed()
+            (key_index, stream::try_unfold(ranges, RangeReader::read_next_range).boxed())
         }
         ScanOutput::Aggregates { group_keys, .. } if group_keys.is_empty() => return scan.execute(),
         ScanOutput::Aggregates { aggregates, .. } => {
             aggregates.push(create_first_row_id_aggregate());
-            stream::once(scan.execute()?.try_collect()).boxed()
+            (column_count, stream::once(scan.execute()?.try_collect()).boxed())
         }
     };
     let kept_columns: Vec<_> = (0..column_count).collect();
     Ok(unsorted
         .and_then(move |batches: Vec<RecordBatch>| async move {
-            sort_batches(&batches, &[(column_count, SortOptions::default())], None)
+            sort_batches(&batches, &[(key_index, SortOptions::default())], None)
         })
         .try_flatten()
         .map(move |batch| Ok(batch?.project(&kept_columns)?))

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
+use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use restow_types::{Column, ColumnId, Result, TableSchema, TableVersion};
 
@@ -19,6 +20,8 @@ pub(super) struct ScanId(usize);
 pub(super) struct QueryContext {
     pub client: Client,
     pub options: SqlOptions,
+    /// The value of `now()`.
+    pub started_at: DateTime<Utc>,
     version: OnceLock<TableVersion>,
     scan_count: AtomicUsize,
     statistics: Mutex<BTreeMap<ScanId, ScanSummary>>,
@@ -36,6 +39,7 @@ impl QueryContext {
         Arc::new(Self {
             client: client.clone(),
             options: options.clone(),
+            started_at: Utc::now(),
             version: OnceLock::new(),
             scan_count: AtomicUsize::new(0),
             statistics: Mutex::default(),

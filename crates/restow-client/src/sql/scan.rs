@@ -177,3 +177,11 @@ pub(super) fn parse_aggregate_function(name: &str) -> Option<AggregateFunction> 
 pub(super) fn create_first_row_id_aggregate() -> Aggregate {
     Aggregate { function: AggregateFunction::Min, argument: Some(Expression::Column(ColumnId::ROW_ID)) }
 }
+
+/// Returns the index of `item` in `items`, to which it is appended if it is absent.
+pub(super) fn find_or_append<T: PartialEq + Clone>(items: &mut Vec<T>, item: &T) -> usize {
+    items.iter().position(|candidate| candidate == item).unwrap_or_else(|| {
+        items.push(item.clone());
+        items.len() - 1
+    })
+}

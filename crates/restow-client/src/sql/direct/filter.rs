@@ -1,10 +1,11 @@
 //! Translates a `WHERE` clause of comparisons with literals and program calls.
 
-use datafusion::sql::sqlparser::ast::{self, BinaryOperator, CastKind, DataType, Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use restow_scan::{ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH};
 use restow_types::{Column, ColumnType, Value};
 
 use super::Scope;
+use super::literal::parse_literal;
 use super::syntax::recognize_call;
 use crate::sql::constant::Constant;
 
@@ -51,10 +52,12 @@ impl Scope<'_> {
             Expr::BinaryOp { left, op, right } => {
                 let operator = convert_operator(op)?;
                 match self.resolve_column(left) {
-                    Some(column) => compare_with_literal(column, operator, right)?,
-                    None => {
-                        compare_with_literal(self.resolve_column(right)?, operator.swap_operands(), left)?
-                    }
+                    Some(column) => self.compare_with_literal(column, operator, right)?,
+                    None => self.compare_with_literal(
+                        self.resolve_column(right)?,
+                        operator.swap_operands(),
+                        left,
+                    )?,
                 }
             }
             Expr::UnaryOp { op: UnaryOperator::Not, expr } => !self.convert_predicate(expr, depth + 1)?,
@@ -62,12 +65,20 @@ impl Scope<'_> {
             Expr::IsNotNull(input) => !test_null(input)?,
             Expr::Between { expr, negated, low, high } => {
                 let column = self.resolve_column(expr)?;
-                let lower_bound = compare_with_literal(column, ComparisonOperator::GreaterOrEqual, low)?;
-                let upper_bound = compare_with_literal(column, ComparisonOperator::LessOrEqual, high)?;
+                let lower_bound =
+                    self.compare_with_literal(column, ComparisonOperator::GreaterOrEqual, low)?;
+                let upper_bound = self.compare_with_literal(column, ComparisonOperator::LessOrEqual, high)?;
                 negate_if(*negated, Expression::And(vec![lower_bound, upper_bound]))
             }
             Expr::InList { expr, list, negated } => {
-                negate_if(*negated, convert_in_list(self.resolve_column(expr)?, list)?)
+                negate_if(*negated, self.convert_in_list(self.resolve_column(expr)?, list)?)
+            }
+            Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
+                let column =
+                    self.resolve_column(expr).filter(|column| column.column_type == ColumnType::String)?;
+                let Constant::Text(pattern) = parse_literal(pattern)? else { return None };
+                let input = Box::new(Expression::Column(column.id));
+                negate_if(*negated, Expression::Like { input, pattern, ignore_case: false })
             }
             Expr::Function(function) => self.convert_program_call(function)?,
             _ => {
@@ -76,6 +87,28 @@ impl Scope<'_> {
                 Expression::compare_column(column, ComparisonOperator::Equal, Value::Boolean(true))
             }
         })
+    }
+
+    fn compare_with_literal(
+        &self,
+        column: &Column,
+        operator: ComparisonOperator,
+        literal: &Expr,
+    ) -> Option<Expression> {
+        let (operator, value) =
+            self.parse_constant(literal)?.bind_comparison(operator, &column.column_type)?;
+        Some(Expression::compare_column(column, operator, value))
+    }
+
+    fn convert_in_list(&self, column: &Column, list: &[Expr]) -> Option<Expression> {
+        let mut values = Vec::with_capacity(list.len());
+        for literal in list {
+            values.extend(self.parse_constant(literal)?.find_equal_value(&column.column_type)?.map(Some));
+        }
+        if values.is_empty() {
+            return self.compare_with_literal(column, ComparisonOperator::Equal, list.first()?);
+        }
+        Some(Expression::InList { input: Box::new(Expression::Column(column.id)), values })
     }
 
     fn convert_program_call(&self, function: &ast::Function) -> Option<Expression> {
@@ -119,50 +152,4 @@ fn convert_operator(operator: &BinaryOperator) -> Option<ComparisonOperator> {
         BinaryOperator::GtEq => ComparisonOperator::GreaterOrEqual,
         _ => return None,
     })
-}
-
-fn compare_with_literal(column: &Column, operator: ComparisonOperator, literal: &Expr) -> Option<Expression> {
-    let (operator, value) = parse_literal(literal)?.bind_comparison(operator, &column.column_type)?;
-    Some(Expression::compare_column(column, operator, value))
-}
-
-fn convert_in_list(column: &Column, list: &[Expr]) -> Option<Expression> {
-    let mut values = Vec::with_capacity(list.len());
-    for literal in list {
-        values.extend(parse_literal(literal)?.find_equal_value(&column.column_type)?.map(Some));
-    }
-    if values.is_empty() {
-        return compare_with_literal(column, ComparisonOperator::Equal, list.first()?);
-    }
-    Some(Expression::InList { input: Box::new(Expression::Column(column.id)), values })
-}
-
-pub(super) fn parse_literal(expr: &Expr) -> Option<Constant> {
-    match expr {
-        Expr::Value(value) => match &value.value {
-            ast::Value::Number(text, _) => Some(Constant::Number(text.clone())),
-            ast::Value::SingleQuotedString(text) => Some(Constant::Text(text.clone())),
-            ast::Value::Boolean(value) => Some(Constant::Boolean(*value)),
-            _ => None,
-        },
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
-            let Constant::Number(text) = parse_literal(expr)? else { return None };
-            Some(Constant::Number(format!("-{text}")))
-        }
-        Expr::TypedString(typed) => parse_typed_string(&typed.data_type, &typed.value.value),
-        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
-            let Expr::Value(value) = &**expr else { return None };
-            parse_typed_string(data_type, &value.value)
-        }
-        _ => None,
-    }
-}
-
-fn parse_typed_string(data_type: &DataType, value: &ast::Value) -> Option<Constant> {
-    let ast::Value::SingleQuotedString(text) = value else { return None };
-    match data_type {
-        DataType::Timestamp(None, _) => Constant::parse_instant(text),
-        DataType::Date if text.len() == "YYYY-MM-DD".len() => Constant::parse_instant(text),
-        _ => None,
-    }
 }

@@ -4,6 +4,7 @@
 //! answers the query or explains what is wrong with it. See `journal/sql-planning.md`.
 
 mod filter;
+mod literal;
 mod plan;
 mod syntax;
 
@@ -147,7 +148,7 @@ impl Scope<'_> {
                 Some((Term::Aggregate(Aggregate { function, argument }), result_type))
             }
             (None, [Some(field), Some(input)]) if name.eq_ignore_ascii_case("date_trunc") => {
-                let Constant::Text(field) = filter::parse_literal(field)? else { return None };
+                let Constant::Text(field) = literal::parse_literal(field)? else { return None };
                 let column = self.resolve_column(input)?;
                 let bucket = convert_date_trunc(&field, Expression::Column(column.id), &column.column_type)?;
                 Some((Term::Scalar(bucket), column.column_type.clone()))

@@ -12,7 +12,7 @@ use restow_types::{ColumnId, Result};
 use crate::sql::explain::describe_scan;
 use crate::sql::query::QueryTable;
 use crate::sql::result::BatchStream;
-use crate::sql::scan::{Scan, create_first_row_id_aggregate};
+use crate::sql::scan::{Scan, create_first_row_id_aggregate, find_or_append};
 use crate::sql::sort::{SortField, collect_within, sort_batches};
 
 /// A value in the select list or in `ORDER BY`.
@@ -104,14 +104,6 @@ impl DirectPlan {
         lines.extend(describe_scan(&self.scan));
         lines
     }
-}
-
-/// Returns the index of `item` in `items`, to which it is appended if it is absent.
-fn find_or_append<T: PartialEq + Clone>(items: &mut Vec<T>, item: &T) -> usize {
-    items.iter().position(|candidate| candidate == item).unwrap_or_else(|| {
-        items.push(item.clone());
-        items.len() - 1
-    })
 }
 
 fn plan_rows(select: &ResolvedSelect, row_limit: Option<usize>) -> Option<(ScanOutput, Layout)> {

@@ -4,14 +4,12 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
-use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Result, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::{AggregateOrderSensitivity, format_state_name};
 use datafusion::logical_expr::{
-    Accumulator, AggregateUDF, AggregateUDFImpl, Expr, GroupsAccumulator, LogicalPlan, Signature, Volatility,
+    Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, Signature, Volatility,
 };
-use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use restow_scan::AggregateFunction;
 use restow_types::ColumnType;
 
@@ -102,30 +100,5 @@ impl AggregateUDFImpl for ExactAggregate {
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         Ok(Box::new(self.create_accumulator(call.expr_fields[0].data_type())?))
-    }
-}
-
-/// DataFusion's rule that turns `count(DISTINCT x)` into a grouping by `x`, which a scan can compute, limited
-/// to nodes in which every aggregate is distinct. It would compute a plain `sum` as a sum of rounded sums.
-#[derive(Debug)]
-pub(super) struct DistinctAggregatesToGroups(pub Arc<dyn OptimizerRule + Send + Sync>);
-
-impl OptimizerRule for DistinctAggregatesToGroups {
-    fn name(&self) -> &str {
-        self.0.name()
-    }
-
-    fn apply_order(&self) -> Option<ApplyOrder> {
-        self.0.apply_order()
-    }
-
-    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let is_distinct = |expr: &Expr| matches!(expr, Expr::AggregateFunction(call) if call.params.distinct);
-        match &plan {
-            LogicalPlan::Aggregate(node) if node.aggr_expr.iter().all(is_distinct) => {
-                self.0.rewrite(plan, config)
-            }
-            _ => Ok(Transformed::no(plan)),
-        }
     }
 }

@@ -1,9 +1,9 @@
-//! Gives constants the types of the values that they are compared with, before DataFusion coerces either.
+//! Gives constants the types of the values that they are combined with, before DataFusion coerces either.
 //!
 //! DataFusion would cast the other side instead: integers and decimals to floats, which rounds, floats to
 //! decimals, which fails on NaN, and timestamps to nanoseconds, which overflows.
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, TimeUnit};
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue};
 use datafusion::logical_expr::expr::InList;
@@ -11,60 +11,22 @@ use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Volatility, binary_expr, cast, lit,
 };
+use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::optimizer::{OptimizerConfig, OptimizerContext};
-use datafusion::sql::sqlparser::ast;
 use restow_format::build_array;
 use restow_scan::ComparisonOperator;
 use restow_types::{ColumnType, Value};
 
+use super::arithmetic::coerce_arithmetic;
 use super::expression::{COMPARISON_OPERATORS, convert_comparison_operator, rewrite_expressions};
-use crate::sql::constant::{Constant, NANOSECONDS_PER_DAY, scale_number};
-
-/// An `f64` preserves every decimal number of this many significant digits.
-const MAX_EXACT_FLOAT_DIGITS: usize = 15;
+use crate::sql::constant::{Constant, NANOSECONDS_PER_DAY, get_interval_nanoseconds};
 
 struct Binder {
     simplifier: ExprSimplifier,
 }
 
-/// Turns each compared number that DataFusion would round to an `f64` into a string, which keeps its digits.
-pub(super) fn quote_long_numbers(expr: &mut ast::Expr) {
-    use ast::BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    let (subject, operands) = match expr {
-        ast::Expr::BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right } => {
-            match quote_long_number(left) {
-                Some(_) => (right, vec![&mut **left]),
-                None => (left, vec![&mut **right]),
-            }
-        }
-        ast::Expr::Between { expr, low, high, .. } => (expr, vec![&mut **low, &mut **high]),
-        ast::Expr::InList { expr, list, .. } => (expr, list.iter_mut().collect()),
-        _ => return,
-    };
-    if matches!(**subject, ast::Expr::Value(_)) {
-        return;
-    }
-    for operand in operands {
-        if let Some(text) = quote_long_number(operand) {
-            *operand = ast::Expr::value(ast::Value::SingleQuotedString(text));
-        }
-    }
-}
-
-fn quote_long_number(expr: &ast::Expr) -> Option<String> {
-    let (sign, operand) = match expr {
-        ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr } => ("-", &**expr),
-        _ => ("", expr),
-    };
-    let ast::Expr::Value(value) = operand else { return None };
-    let ast::Value::Number(digits, _) = &value.value else { return None };
-    let is_long = digits.len() > MAX_EXACT_FLOAT_DIGITS && digits.parse::<i64>().is_err();
-    (is_long && digits.parse::<f64>().is_ok()).then(|| format!("{sign}{digits}"))
-}
-
 /// Returns a simplifier in which `now()` is the start of the query.
-pub(super) fn create_simplifier(context: &OptimizerContext, schema: DFSchemaRef) -> ExprSimplifier {
+pub(super) fn create_simplifier(context: &dyn OptimizerConfig, schema: DFSchemaRef) -> ExprSimplifier {
     let builder = SimplifyContext::builder()
         .with_schema(schema)
         .with_config_options(context.options())
@@ -72,7 +34,7 @@ pub(super) fn create_simplifier(context: &OptimizerContext, schema: DFSchemaRef)
     ExprSimplifier::new(builder.build())
 }
 
-pub(super) fn bind_constants(plan: LogicalPlan, context: &OptimizerContext) -> Result<LogicalPlan> {
+pub(super) fn bind_constants(plan: LogicalPlan, context: &dyn OptimizerConfig) -> Result<LogicalPlan> {
     let binder = Binder { simplifier: create_simplifier(context, DFSchema::empty().into()) };
     rewrite_expressions(plan, |expr, schema| {
         expr.transform_up(|expr| {
@@ -91,14 +53,30 @@ impl Binder {
                 left,
                 op: op @ (Operator::Plus | Operator::Minus | Operator::Multiply),
                 right,
-            }) => {
-                let convert = |literal, other: &Expr| {
-                    convert_to_decimal(literal)
-                        .filter(|_| other.get_type(schema).is_ok_and(|other| other.is_decimal()))
-                };
-                convert(right, left)
-                    .map(|right| binary_expr(*left.clone(), *op, right))
-                    .or_else(|| Some(binary_expr(convert(left, right)?, *op, *right.clone())))
+            }) => coerce_arithmetic(left, *op, right, schema),
+            Expr::BinaryExpr(BinaryExpr {
+                left,
+                op: op @ (Operator::IsDistinctFrom | Operator::IsNotDistinctFrom),
+                right,
+            }) => Some(match self.find_equal_literal(left, right, schema) {
+                Some(right) => binary_expr(*left.clone(), *op, right),
+                None => binary_expr(self.find_equal_literal(right, left, schema)?, *op, *right.clone()),
+            }),
+            Expr::ScalarFunction(call) if call.name() == "nullif" => {
+                let [subject, constant] = call.args.as_slice() else { return None };
+                Some(
+                    call.func
+                        .call(vec![subject.clone(), self.find_equal_literal(subject, constant, schema)?]),
+                )
+            }
+            Expr::Case(case) => {
+                let (subject, mut case) = (case.expr.as_ref()?, case.clone());
+                for (value, _) in &mut case.when_then_expr {
+                    if let Some(literal) = self.find_equal_literal(subject, value, schema) {
+                        **value = literal;
+                    }
+                }
+                Some(Expr::Case(case))
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
                 self.bind_comparison(left, convert_comparison_operator(*op)?, right, schema)
@@ -126,6 +104,12 @@ impl Binder {
     ) -> Option<Expr> {
         let (left_type, right_type) = (left.get_type(schema).ok()?, right.get_type(schema).ok()?);
         match (is_constant(left), is_constant(right)) {
+            (_, true) if let DataType::Duration(_) = left_type => {
+                create_comparison(left.clone(), operator, self.convert_to_duration(right)?)
+            }
+            (true, _) if let DataType::Duration(_) = right_type => {
+                create_comparison(self.convert_to_duration(left)?, operator, right.clone())
+            }
             (false, true) => self.compare_with_constant(left, &left_type, operator, right),
             (true, false) => self.compare_with_constant(right, &right_type, operator.swap_operands(), left),
             (true, true) if left_type.is_floating() && right_type.is_floating() => {
@@ -190,12 +174,31 @@ impl Binder {
             {
                 Constant::parse_instant(text)
             }
-            _ if is_constant(expr) => {
-                let coerced = self.simplifier.coerce(expr.clone(), &DFSchema::empty()).ok()?;
-                convert_scalar(self.simplifier.simplify(coerced).ok()?.as_literal()?)
-            }
-            _ => None,
+            _ => convert_scalar(&self.evaluate_scalar(expr)?),
         }
+    }
+
+    fn evaluate_scalar(&self, expr: &Expr) -> Option<ScalarValue> {
+        let constant = Some(expr).filter(|expr| is_constant(expr))?.clone();
+        let coerced = self.simplifier.coerce(constant, &DFSchema::empty()).ok()?;
+        self.simplifier.simplify(coerced).ok()?.as_literal().cloned()
+    }
+
+    /// Returns `constant` in the type of `subject`, if a value of that type equals it.
+    fn find_equal_literal(&self, subject: &Expr, constant: &Expr, schema: &DFSchema) -> Option<Expr> {
+        let subject_type = subject.get_type(schema).ok().filter(|_| !is_constant(subject))?;
+        let column_type = ColumnType::from_arrow(&subject_type)?;
+        create_literal(self.evaluate_constant(constant)?.find_equal_value(&column_type)??, &column_type)
+    }
+
+    /// DataFusion would compare a duration as an interval, field by field, which puts 25 hours below 1 day. A
+    /// month counts as 30 days, as in PostgreSQL.
+    fn convert_to_duration(&self, constant: &Expr) -> Option<Expr> {
+        let ScalarValue::IntervalMonthDayNano(Some(mut interval)) = self.evaluate_scalar(constant)? else {
+            return None;
+        };
+        interval.days = std::mem::take(&mut interval.months).checked_mul(30)?.checked_add(interval.days)?;
+        Some(lit(ScalarValue::DurationNanosecond(Some(get_interval_nanoseconds(interval)?))))
     }
 }
 
@@ -236,17 +239,6 @@ fn convert_scalar(scalar: &ScalarValue) -> Option<Constant> {
         _ if scalar.data_type().is_integer() => Constant::Number(scalar.to_string()),
         _ => Constant::Text(scalar.try_as_str()??.to_owned()),
     })
-}
-
-/// Returns the decimal that a literal such as `1.10` was written as, without trailing zeros.
-fn convert_to_decimal(literal: &Expr) -> Option<Expr> {
-    let ScalarValue::Float64(Some(value)) = literal.as_literal()? else { return None };
-    let text = value.to_string();
-    let scale = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    let precision = text.bytes().filter(u8::is_ascii_digit).count();
-    let floor = scale_number(&text, scale as i64).filter(|floor| floor.is_exact)?;
-    (precision <= usize::from(DECIMAL128_MAX_PRECISION))
-        .then(|| lit(ScalarValue::Decimal128(Some(floor.value), precision as u8, scale as i8)))
 }
 
 fn create_literal(value: Value, column_type: &ColumnType) -> Option<Expr> {

@@ -15,7 +15,7 @@ use restow_types::{ColumnId, ColumnType, Value};
 
 use super::programs::is_program_call;
 use crate::sql::SqlOptions;
-use crate::sql::constant::NANOSECONDS_PER_DAY;
+use crate::sql::constant::get_interval_nanoseconds;
 use crate::sql::scan::parse_aggregate_function;
 use crate::sql::time_bucket::{convert_date_trunc, create_time_bucket};
 
@@ -213,14 +213,17 @@ impl ExpressionConverter<'_> {
                     result_type,
                 );
             }
-            ("date_bin", [width, input, origin @ ..]) => {
+            (
+                "date_bin",
+                [Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(width)), _), input, origin @ ..],
+            ) => {
                 let origin_ns = match origin.first() {
                     None => 0,
                     Some(Expr::Literal(ScalarValue::TimestampNanosecond(origin, _), _)) => (*origin)?,
                     Some(_) => return None,
                 };
                 let input = convert_input(input, result_type)?;
-                return create_time_bucket(input, result_type, get_interval_nanoseconds(width)?, origin_ns);
+                return create_time_bucket(input, result_type, get_interval_nanoseconds(*width)?, origin_ns);
             }
             _ => return None,
         };
@@ -250,10 +253,4 @@ fn convert_scalar(scalar: &ScalarValue) -> Option<Option<Value>> {
 
 fn get_string_literal(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str()?
-}
-
-fn get_interval_nanoseconds(expr: &Expr) -> Option<i64> {
-    let ScalarValue::IntervalMonthDayNano(Some(interval)) = expr.as_literal()? else { return None };
-    let days_ns = i64::from(interval.days).checked_mul(NANOSECONDS_PER_DAY)?;
-    days_ns.checked_add(interval.nanoseconds).filter(|_| interval.months == 0)
 }

@@ -7,10 +7,13 @@
 
 mod accumulators;
 mod aggregates;
+mod arithmetic;
 mod constants;
 mod expression;
 mod floats;
+mod long_numbers;
 mod names;
+mod optimizer;
 mod ordinal;
 mod physical;
 mod predicate;
@@ -21,6 +24,7 @@ mod row_order;
 mod scan_exec;
 mod session;
 mod shape;
+mod wildcards;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -30,13 +34,14 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::OptimizerContext;
+
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Query, Statement};
 use futures::StreamExt;
 use restow_types::{Error, Result};
 
+use self::optimizer::OptimizerState;
 pub(crate) use self::predicate::parse_predicate;
 use self::scan_exec::ScanExec;
 use self::session::{Catalog, SESSION};
@@ -65,7 +70,8 @@ pub(super) async fn plan_query(
         }
     }
     let catalog = Catalog { tables: &tables, programs: &context.options.programs, has_row_id };
-    let plan = create_logical_plan(query, &catalog).map_err(convert_planning_error)?;
+    let plan = create_logical_plan(query, &catalog, &OptimizerState::new(context.started_at))
+        .map_err(convert_planning_error)?;
     let planner = SESSION.query_planner();
     let root = planner.create_physical_plan(&plan, &*SESSION).await.map_err(convert_planning_error)?;
     let mut used_names = HashSet::new();
@@ -77,12 +83,15 @@ pub(super) async fn plan_query(
     Ok(GeneralPlan { schema: Arc::new(Schema::new(fields)), root })
 }
 
-fn create_logical_plan(query: Query, catalog: &Catalog) -> datafusion::common::Result<LogicalPlan> {
-    let optimizer_context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
+fn create_logical_plan(
+    query: Query,
+    catalog: &Catalog,
+    state: &OptimizerState,
+) -> datafusion::common::Result<LogicalPlan> {
     let plan = SqlToRel::new(catalog).sql_statement_to_plan(Statement::Query(Box::new(query)))?;
-    let plan = constants::bind_constants(plan, &optimizer_context)?;
+    let plan = constants::bind_constants(plan, state)?;
     let plan = SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})?;
-    let plan = SESSION.optimizer().optimize(plan, &optimizer_context, |_, _| {})?;
+    let plan = SESSION.optimizer().optimize(plan, state, |_, _| {})?;
     let plan = pushdown::push_into_scans(plan)?;
     let plan = programs::defer_program_calls(plan)?;
     let plan = row_order::enforce_row_order(plan, false)?;

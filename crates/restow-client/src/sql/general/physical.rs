@@ -10,7 +10,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{
-    EquivalenceProperties, LexOrdering, Partitioning, PhysicalExpr, PhysicalSortExpr, ScalarFunctionExpr,
+    EquivalenceProperties, LexOrdering, OrderingRequirements, Partitioning, PhysicalExpr, PhysicalSortExpr,
+    ScalarFunctionExpr,
 };
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFinalAggregate;
@@ -68,7 +69,7 @@ fn concatenate_partitions(plan: Plan) -> Result<Plan> {
 fn add_required_sorts(plan: Plan) -> Result<Plan> {
     let mut inputs = Vec::new();
     for (input, requirements) in plan.children().into_iter().zip(plan.required_input_ordering()) {
-        inputs.push(match requirements.map(|requirements| requirements.into_single()) {
+        inputs.push(match requirements.map(OrderingRequirements::into_single) {
             Some(required)
                 if !input.equivalence_properties().ordering_satisfy_requirement(required.clone())? =>
             {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, Filter, LogicalPlan};
-use datafusion::optimizer::OptimizerContext;
+
 use datafusion::sql::planner::{PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast::{self, Statement};
 use restow_scan::Expression;
@@ -12,8 +12,9 @@ use restow_types::{Error, Result, TableSchema};
 
 use super::constants::{bind_constants, create_simplifier};
 use super::expression::ExpressionConverter;
+use super::optimizer::OptimizerState;
 use super::provider::convert_schema;
-use super::session::{Catalog, SESSION};
+use super::session::Catalog;
 use super::{convert_planning_error, names, shape};
 use crate::sql::SqlOptions;
 use crate::sql::parse::parse_statement;
@@ -44,7 +45,7 @@ fn convert_conjuncts(
     let catalog = Catalog { tables: &[], programs: &[], has_row_id: false };
     let predicate = SqlToRel::new(&catalog).sql_to_expr(predicate, &schema, &mut PlannerContext::new())?;
     let input = LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.clone() });
-    let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
+    let context = OptimizerState::new(chrono::Utc::now());
     let plan = bind_constants(LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(input))?), &context)?;
     let simplifier = create_simplifier(&context, schema.clone());
     let simplify = |predicate| simplifier.simplify(simplifier.coerce(predicate, &schema)?);

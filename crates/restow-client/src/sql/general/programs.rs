@@ -47,7 +47,7 @@ pub(super) fn defer_program_calls(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Moves each conjunct that calls a program into a filter of its own, above the other conjuncts.
-fn split_filter(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+pub(super) fn split_filter(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let filter = match &plan {
         LogicalPlan::Filter(filter) if contains_program_call(&filter.predicate) => filter,
         _ => return Ok(Transformed::no(plan)),

@@ -9,6 +9,8 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::min;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Sort, SortExpr};
 use restow_scan::ScanOutput;
 
@@ -16,8 +18,22 @@ use super::ordinal::{ORDINAL, create_ordinal_name};
 use super::provider::ScanProvider;
 use super::pushdown::find_input_column;
 
-const ORDER_INSENSITIVE_AGGREGATES: [&str; 11] =
-    ["avg", "bit_and", "bit_or", "bit_xor", "bool_and", "bool_or", "count", "max", "median", "min", "sum"];
+const ORDER_INSENSITIVE_AGGREGATES: [&str; 12] = [
+    "approx_distinct",
+    "avg",
+    "bit_and",
+    "bit_or",
+    "bit_xor",
+    "bool_and",
+    "bool_or",
+    "count",
+    "max",
+    "median",
+    "min",
+    "sum",
+];
+/// These accept an `ORDER BY` that differs from that of another aggregate.
+const SELF_SORTING_AGGREGATES: [&str; 3] = ["array_agg", "first_value", "last_value"];
 
 /// With `is_order_needed`, the result's order and batch boundaries do not depend on the layout.
 pub(super) fn enforce_row_order(plan: LogicalPlan, is_order_needed: bool) -> Result<LogicalPlan> {
@@ -40,8 +56,8 @@ pub(super) fn enforce_row_order(plan: LogicalPlan, is_order_needed: bool) -> Res
     let plan =
         plan.map_children(|input| enforce_row_order(input, needs_input_order).map(Transformed::yes))?.data;
     match &plan {
-        LogicalPlan::Aggregate(aggregate) if is_order_needed && !aggregate.group_expr.is_empty() => {
-            order_groups(aggregate)
+        LogicalPlan::Aggregate(aggregate) if needs_input_order => {
+            order_aggregation(aggregate, is_order_needed)
         }
         LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Window(_) if is_order_needed => {
             restore_input_order(plan)
@@ -55,6 +71,19 @@ fn is_order_sensitive(expr: &Expr) -> bool {
         Expr::Alias(alias) => is_order_sensitive(&alias.expr),
         Expr::AggregateFunction(call) => !ORDER_INSENSITIVE_AGGREGATES.contains(&call.func.name()),
         _ => true,
+    }
+}
+
+/// Returns whether `expr` is an aggregate that sorts rows, as opposed to distinct values or a percentile's.
+fn has_sort_keys(expr: &Expr) -> bool {
+    match expr {
+        Expr::Alias(alias) => has_sort_keys(&alias.expr),
+        Expr::AggregateFunction(call) => {
+            !call.params.order_by.is_empty()
+                && !call.params.distinct
+                && !call.func.supports_within_group_clause()
+        }
+        _ => false,
     }
 }
 
@@ -80,13 +109,36 @@ fn can_tie(plan: &LogicalPlan, columns: Vec<&Column>) -> bool {
         .any(|key| columns.iter().all(|column| plan.schema().maybe_index_of_column(column) != Some(key)))
 }
 
-/// Orders groups by their first rows.
-fn order_groups(node: &Aggregate) -> Result<LogicalPlan> {
+/// Breaks ties within the `ORDER BY` of each aggregate, and with `is_order_needed` orders the groups by their
+/// first rows.
+fn order_aggregation(node: &Aggregate, is_order_needed: bool) -> Result<LogicalPlan> {
     let name = create_ordinal_name(0);
+    let ordinal = Expr::Column(Column::from_name(&name));
+    // The input is sorted for one aggregate, so the others must restore its order.
+    let is_input_sorted = node.aggr_expr.iter().any(has_sort_keys);
+    let can_sort_itself = |call: &AggregateFunction| {
+        !call.params.distinct && SELF_SORTING_AGGREGATES.contains(&call.func.name())
+    };
+    let break_ties = |expr: &Expr| {
+        let name = NamePreserver::new_for_projection().save(expr);
+        match expr.clone().unalias() {
+            Expr::AggregateFunction(mut call)
+                if has_sort_keys(expr) || is_input_sorted && can_sort_itself(&call) =>
+            {
+                call.params.order_by.push(ordinal.clone().sort(true, false));
+                name.restore(Expr::AggregateFunction(call))
+            }
+            _ => expr.clone(),
+        }
+    };
+    let mut aggregates: Vec<_> = node.aggr_expr.iter().map(break_ties).collect();
+    let sorts_groups = is_order_needed && !node.group_expr.is_empty();
+    aggregates.extend(sorts_groups.then(|| min(ordinal).alias(&name)));
     let input = add_ordinal(node.input.clone(), &name)?;
-    let mut aggregates = node.aggr_expr.clone();
-    aggregates.push(min(Column::from_name(&name).into()).alias(&name));
     let plan = LogicalPlan::Aggregate(Aggregate::try_new(input, node.group_expr.clone(), aggregates)?);
+    if !sorts_groups {
+        return Ok(plan);
+    }
     // The grouping sets of one row share its ordinal, and differ in the grouping id.
     sort_and_project(plan, &[name, Aggregate::INTERNAL_GROUPING_ID.to_owned()], &node.schema)
 }

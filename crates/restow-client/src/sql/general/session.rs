@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, SchemaRef};
+
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::{Result, TableReference, plan_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
@@ -11,12 +12,12 @@ use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner};
 use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
-use datafusion::optimizer::{Optimizer, OptimizerRule};
 use datafusion::prelude::SessionConfig;
 use restow_sandbox::Program;
 use restow_scan::AggregateFunction;
 
-use super::aggregates::{DistinctAggregatesToGroups, create_exact_aggregate};
+use super::aggregates::create_exact_aggregate;
+use super::optimizer::create_optimizer_rules;
 use super::physical::create_physical_rules;
 use super::programs::create_program_function;
 use super::provider::ScanProvider;
@@ -53,16 +54,6 @@ fn create_session() -> SessionState {
         .with_optimizer_rules(create_optimizer_rules())
         .with_physical_optimizer_rules(create_physical_rules())
         .build()
-}
-
-fn create_optimizer_rules() -> Vec<Arc<dyn OptimizerRule + Send + Sync>> {
-    let adapt_rule = |rule: Arc<dyn OptimizerRule + Send + Sync>| match rule.name() {
-        // It moves expressions into a projection, where they are neither pushed down nor guarded by a filter.
-        "common_sub_expression_eliminate" => None,
-        "single_distinct_aggregation_to_group_by" => Some(Arc::new(DistinctAggregatesToGroups(rule)) as _),
-        _ => Some(rule),
-    };
-    Optimizer::new().rules.into_iter().filter_map(adapt_rule).collect()
 }
 
 /// Each query has its own memory limit, so whether it spills does not depend on other queries.

@@ -2,7 +2,9 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Ident, Query, Select, SetExpr, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, Query, Select, SetExpr, SetOperator, SetQuantifier, Visit, Visitor,
+};
 use restow_types::{Error, ROW_ID_COLUMN_NAME, Result};
 
 use crate::sql::parse::get_single_identifier;
@@ -71,6 +73,14 @@ impl Visitor for ShapeChecker {
                 _ if depth > MAX_EXPRESSION_DEPTH => {
                     return ControlFlow::Break(format!(
                         "a query has more than {MAX_EXPRESSION_DEPTH} set operations"
+                    ));
+                }
+                // DataFusion plans these as semi and anti joins, which gives the wrong numbers of copies.
+                SetExpr::SetOperation { op, set_quantifier: SetQuantifier::All, .. }
+                    if *op != SetOperator::Union =>
+                {
+                    return ControlFlow::Break(format!(
+                        "{op} ALL is not supported; use {op}, or group and count each side"
                     ));
                 }
                 SetExpr::SetOperation { left, right, .. } => {

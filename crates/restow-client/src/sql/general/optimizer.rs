@@ -1,0 +1,107 @@
+//! DataFusion's logical optimizer, without the rewrites that would break an invariant.
+
+use std::sync::Arc;
+
+use chrono::{DateTime, Utc};
+use datafusion::common::Result;
+use datafusion::common::alias::AliasGenerator;
+use datafusion::common::config::ConfigOptions;
+use datafusion::common::tree_node::Transformed;
+use datafusion::execution::FunctionRegistry;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+
+use super::programs::{contains_program_call, split_filter};
+use super::session::SESSION;
+
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+/// One of DataFusion's rules, with a replacement for some nodes.
+#[derive(Debug)]
+struct OverriddenRule {
+    rule: Rule,
+    is_overridden: fn(&LogicalPlan) -> bool,
+    replacement: fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+}
+
+pub(super) fn create_optimizer_rules() -> Vec<Rule> {
+    let adapt_rule = |rule: Rule| -> Option<Rule> {
+        Some(match rule.name() {
+            // It moves expressions into a projection, where they are neither pushed down nor filtered first.
+            "common_sub_expression_eliminate" => return None,
+            // It turns `count(DISTINCT x)` into a grouping by `x`, which a scan can compute, but it would
+            // compute a plain `sum` beside it as a sum of rounded sums.
+            "single_distinct_aggregation_to_group_by" => Arc::new(OverriddenRule {
+                rule,
+                is_overridden: has_plain_aggregate,
+                replacement: |plan| Ok(Transformed::no(plan)),
+            }),
+            "push_down_filter" => Arc::new(OverriddenRule {
+                rule,
+                is_overridden: calls_program_on_combined_rows,
+                replacement: split_filter,
+            }),
+            _ => rule,
+        })
+    };
+    Optimizer::new().rules.into_iter().filter_map(adapt_rule).collect()
+}
+
+fn has_plain_aggregate(plan: &LogicalPlan) -> bool {
+    let is_distinct = |expr: &Expr| matches!(expr, Expr::AggregateFunction(call) if call.params.distinct);
+    matches!(plan, LogicalPlan::Aggregate(node) if !node.aggr_expr.iter().all(is_distinct))
+}
+
+/// Below a join or a grouping, the program could trap on a row that the query drops (invariant I8).
+fn calls_program_on_combined_rows(mut plan: &LogicalPlan) -> bool {
+    let mut has_call = false;
+    while let LogicalPlan::Filter(filter) = plan {
+        has_call |= contains_program_call(&filter.predicate);
+        plan = &filter.input;
+    }
+    has_call && matches!(plan, LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Aggregate(_))
+}
+
+impl OptimizerRule for OverriddenRule {
+    fn name(&self) -> &str {
+        self.rule.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.rule.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if (self.is_overridden)(&plan) { (self.replacement)(plan) } else { self.rule.rewrite(plan, config) }
+    }
+}
+
+/// The optimizer's state for one query.
+pub(super) struct OptimizerState {
+    started_at: DateTime<Utc>,
+    aliases: Arc<AliasGenerator>,
+}
+
+impl OptimizerState {
+    pub fn new(started_at: DateTime<Utc>) -> Self {
+        Self { started_at, aliases: Arc::default() }
+    }
+}
+
+impl OptimizerConfig for OptimizerState {
+    fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
+        Some(self.started_at)
+    }
+
+    fn alias_generator(&self) -> &Arc<AliasGenerator> {
+        &self.aliases
+    }
+
+    fn options(&self) -> Arc<ConfigOptions> {
+        SESSION.config_options().clone()
+    }
+
+    fn function_registry(&self) -> Option<&dyn FunctionRegistry> {
+        Some(&*SESSION)
+    }
+}

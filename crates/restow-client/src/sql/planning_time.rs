@@ -1,0 +1,68 @@
+//! Measures parsing and both planners, without a cluster:
+//! `cargo test --release -p restow-client --lib planning_time -- --ignored --nocapture`.
+
+use std::hint::black_box;
+
+use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
+use restow_protocol::{ClusterFile, Token};
+use restow_state::table::{TableOptions, TableState};
+use restow_types::{TableId, TableSchema};
+
+use super::*;
+
+const REPETITION_COUNT: usize = 2000;
+const REGION: &str = "lon BETWEEN 9.7512 AND 10.2512 AND lat BETWEEN 53.3011 AND 53.8011 \
+                      AND ts >= TIMESTAMP '2026-01-29 10:00:00' AND ts < TIMESTAMP '2026-01-30 10:00:00'";
+
+fn create_table(context: &Arc<QueryContext>) -> Arc<QueryTable> {
+    let fields = [
+        ("ts", DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()))),
+        ("shipment_id", DataType::Int64),
+        ("carrier", DataType::Utf8),
+        ("lat", DataType::Float64),
+        ("lon", DataType::Float64),
+        ("temperature_c", DataType::Float32),
+    ];
+    let schema = Schema::new(fields.map(|(name, data_type)| Field::new(name, data_type, true)).to_vec());
+    let state =
+        TableState::new(TableId(0), TableSchema::from_arrow(&schema).unwrap(), TableOptions::default());
+    let view = Arc::new(state.get_snapshot().clone()).into();
+    Arc::new(QueryTable { query: context.clone(), name: "telemetry".to_owned(), view })
+}
+
+async fn print_median_time<T>(label: &str, operation: impl AsyncFn() -> T) {
+    let mut durations = Vec::new();
+    for _ in 0..REPETITION_COUNT {
+        let started_at = Instant::now();
+        drop(black_box(operation().await));
+        durations.push(started_at.elapsed());
+    }
+    let first_duration = durations[0];
+    durations.sort();
+    println!("  {label}: median {:.1?}, first {first_duration:.1?}", durations[REPETITION_COUNT / 2]);
+}
+
+#[tokio::test]
+#[ignore = "a measurement"]
+async fn measure_planning_time() {
+    let client = Client::new(ClusterFile { token: Token::generate(), nodes: Vec::new() });
+    let context = QueryContext::new(&client, &SqlOptions::default());
+    let table = create_table(&context);
+    for text in [
+        format!("SELECT ts, shipment_id, lat, lon, temperature_c FROM telemetry WHERE {REGION}"),
+        "SELECT * FROM telemetry WHERE shipment_id = 123456 ORDER BY ts".to_owned(),
+        format!(
+            "SELECT carrier, count(*), avg(temperature_c) FROM telemetry WHERE {REGION} GROUP BY carrier"
+        ),
+    ] {
+        println!("{text}");
+        let Ok(Statement::Query(query)) = parse::parse_statement(&text) else { panic!("expected a query") };
+        print_median_time("parse", async || parse::parse_statement(&text).unwrap()).await;
+        let plan_directly =
+            async || direct::plan_select(&SimpleSelect::recognize_query(&query).unwrap(), &table).unwrap();
+        print_median_time("direct planner", plan_directly).await;
+        let plan_generally =
+            async || general::plan_query(&query, &context, Some(table.clone())).await.unwrap();
+        print_median_time("general planner", plan_generally).await;
+    }
+}
