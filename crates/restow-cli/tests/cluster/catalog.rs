@@ -36,7 +36,8 @@ async fn one_of_many_concurrent_creations_succeeds() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cached_table_follows_other_clients_changes_and_keeps_its_old_versions() {
-    let cluster = start_cluster().await;
+    // A merge would add a version between two reads that this test compares.
+    let cluster = start_cluster_with(ClusterOptions { no_merge: true, ..ClusterOptions::default() }).await;
     let (writer, reader) = (cluster.create_client(), cluster.create_client());
     create_table(&writer, 20).await;
     let old_version = append_values(&writer, 0..10).await.unwrap().version;
@@ -90,4 +91,35 @@ async fn a_dropped_table_frees_its_name_and_its_files_even_on_a_node_that_was_do
     assert_ne!(create_table(&client, 20).await, dropped_table);
     append_batches(&stale_client, 0..10).await;
     assert_values(&cluster, 0..10).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_directory_and_a_table_log_survive_compaction_of_their_raft_logs() {
+    let mut cluster = start_cluster().await;
+    let client = cluster.create_client();
+    create_table(&client, 20).await;
+    let old_version = append_values(&client, 0..10).await.unwrap().version;
+    append_batches(&client, 10..30).await;
+
+    // A state machine's refusal is a log entry too. These exceed the checkpoint interval and the retained entries.
+    let name = "x".repeat(4096);
+    let submit_refused_commands = async |_| {
+        client.create_table(&name, get_schema(), TableOptions::default()).await.unwrap_err();
+        let change = SchemaChange::RenameColumn { column: ColumnId(1), name: name.clone() };
+        client.alter_table(TABLE, change).await.unwrap_err();
+    };
+    for _ in 0..20 {
+        join_all((0..30).map(&submit_refused_commands)).await;
+    }
+    for index in 0..3 {
+        cluster.wipe_node(index).unwrap();
+        cluster.restart_stopped_nodes().await.unwrap();
+    }
+    cluster.kill_all_nodes();
+    cluster.restart_stopped_nodes().await.unwrap();
+
+    append_batches(&cluster.create_client(), 30..60).await;
+    assert_values(&cluster, 0..60).await;
+    let (_, cut) = client.get_table_cut(TABLE, old_version).await.unwrap();
+    assert_eq!(cut.containers[0].row_count, 10);
 }
