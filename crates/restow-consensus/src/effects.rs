@@ -19,11 +19,19 @@ pub enum Request {
     StoreCheckpoint,
     TransferLeadership(NodeId),
     ChangeMembership { voters: BTreeSet<NodeId>, learners: BTreeSet<NodeId> },
+    PreviewForcedRecovery,
+    ForceRecovery { expected_last: LogPosition },
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum WitnessCall {
+    Fence,
+    Publish(LogPosition),
 }
 
 #[derive(Debug)]
 pub struct Reply<O> {
-    /// The applied position when the request completed.
+    /// The applied position when the request completed, or the last position for a preview.
     pub position: LogPosition,
     /// Set for a proposal.
     pub output: Option<O>,
@@ -37,6 +45,8 @@ pub struct Effects<O> {
     pub write_batch: Option<WriteBatch>,
     /// Checkpoints of the groups that keep them outside the log store.
     pub checkpoints: Vec<(GroupId, Checkpoint)>,
+    /// At most one call per group is pending.
+    pub witness_calls: Vec<(GroupId, WitnessCall)>,
     pub statuses: Vec<(GroupId, GroupStatus)>,
     pub outcomes: Vec<(RequestId, Outcome<O>)>,
 }
@@ -47,6 +57,7 @@ impl<O> Default for Effects<O> {
             messages: Vec::new(),
             write_batch: None,
             checkpoints: Vec::new(),
+            witness_calls: Vec::new(),
             statuses: Vec::new(),
             outcomes: Vec::new(),
         }

@@ -10,13 +10,15 @@ mod multi_raft;
 mod replica;
 mod runtime;
 mod settings;
+pub mod simulation;
 mod state_machine;
 mod status;
 mod storage;
 
 pub use error::ConsensusError;
-pub use runtime::{CheckpointStore, Consensus, ConsensusConfig, Group, GroupOptions, MessageSender};
-pub use state_machine::{Checkpoint, LogPosition, StateMachine};
+pub use restow_types::{LogPosition, WitnessRecord};
+pub use runtime::{CheckpointStore, Consensus, ConsensusConfig, Group, GroupOptions, MessageSender, Witness};
+pub use state_machine::{Checkpoint, StateMachine};
 pub use status::{GroupStatus, Membership, MuteReason, Role};
 
 /// The size limit of one command.

@@ -8,7 +8,7 @@ use restow_types::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::storage::Entry;
-use crate::{LogPosition, Membership};
+use crate::{Checkpoint, LogPosition, Membership};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -86,6 +86,10 @@ pub enum Body {
         offset: u64,
     },
     SnapshotChunk(SnapshotChunk),
+    /// Asks for a snapshot of `epoch` or later, because the sender may have applied entries that were lost.
+    ReplacementRequest {
+        epoch: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,7 +126,30 @@ impl LogSegment {
     }
 }
 
-/// A part of a serialized [`Checkpoint`](crate::Checkpoint), which `checksum` identifies.
+/// A state, and the part of the log that must replace the receiver's together with it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub checkpoint: Checkpoint,
+    /// The sender's entries after the checkpoint, if none of its last epoch has been applied. A receiver that has
+    /// diverged may be needed to commit one, and must not drop its own log for less than the sender's.
+    pub tail: Vec<Entry>,
+}
+
+impl Snapshot {
+    pub fn get_tail_segment(&self) -> LogSegment {
+        LogSegment { previous: self.checkpoint.position, entries: self.tail.clone(), commit_index: 0 }
+    }
+
+    pub fn get_last_position(&self) -> LogPosition {
+        let LogPosition { term, index } = self.checkpoint.position;
+        LogPosition {
+            term: self.tail.last().map_or(term, |entry| entry.term),
+            index: index + self.tail.len() as u64,
+        }
+    }
+}
+
+/// A part of a serialized [`Snapshot`], which `checksum` identifies.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotChunk {
     pub checksum: u64,
@@ -138,10 +165,10 @@ pub struct SnapshotChunk {
 pub struct ReplicaReport {
     pub term: u64,
     pub last: LogPosition,
-    pub applied_index: u64,
-    /// The membership at `applied_index`.
+    pub applied: LogPosition,
+    /// The membership at `applied`.
     pub membership: Membership,
-    /// The membership entries after `applied_index`, with their indexes.
+    /// The membership entries after `applied`, with their indexes.
     pub pending_memberships: Vec<(u64, Membership)>,
     /// Whether the replica is muted and has no log, so that its disk may have been replaced.
     pub is_empty: bool,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use restow_types::{Error, GroupId, NodeId, Result};
+use restow_types::{Error, GroupId, NodeId, Result, WitnessRecord};
 
 use crate::effects::{Effects, Request, RequestId};
 use crate::message::Message;
@@ -74,7 +74,6 @@ impl<M: StateMachine> MultiRaft<M> {
         self.awake_groups.remove(&group_id);
     }
 
-    #[expect(dead_code)]
     pub fn get_state_machine(&self, group_id: GroupId) -> Option<&M> {
         self.replicas.get(&group_id).map(|replica| replica.get_state_machine())
     }
@@ -167,6 +166,15 @@ impl<M: StateMachine> MultiRaft<M> {
     /// Reports the result of storing the group's checkpoint from [`Effects::checkpoints`].
     pub fn complete_checkpoint(&mut self, group_id: GroupId, result: Result<()>) {
         self.change_replica(group_id, |replica| replica.complete_checkpoint(result));
+    }
+
+    /// Reports the witness's record after the group's call from [`Effects::witness_calls`].
+    pub fn complete_witness_call(&mut self, group_id: GroupId, result: Result<WitnessRecord>) {
+        self.change_replica(group_id, |replica| replica.complete_witness_call(result));
+    }
+
+    pub fn observe_fence(&mut self, group_id: GroupId, fence_term: u64) {
+        self.change_replica(group_id, |replica| replica.observe_fence(fence_term));
     }
 
     /// Applies committed entries and returns the I/O that the inputs so far require.

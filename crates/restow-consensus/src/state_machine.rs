@@ -1,25 +1,10 @@
 //! The interface between a Raft group and the state that it replicates.
 
-use std::fmt;
-
 use bytes::Bytes;
-use restow_types::{NodeId, Result};
+use restow_types::{LogPosition, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::Membership;
-
-/// The identity of a log entry. Positions order by term, then index, as Raft compares logs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct LogPosition {
-    pub term: u64,
-    pub index: u64,
-}
-
-impl fmt::Display for LogPosition {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "index {} of term {}", self.index, self.term)
-    }
-}
 
 /// A group's state after it applied the entry at `position`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +37,8 @@ pub trait StateMachine: Send + 'static {
 
     /// Replaces the state with a result of `create_snapshot`, from a checkpoint or from another replica.
     ///
-    /// A snapshot from another replica is durable in the log store before this call.
+    /// A snapshot from another replica is durable in the log store before this call. After a loss of
+    /// unpublished entries or a forced recovery, its position may be lower than the applied one.
     fn restore_snapshot(&mut self, position: LogPosition, snapshot: &[u8]) -> Result<()>;
 
     /// Returns whether this replica durably holds the data that `command` names outside the log (I1).

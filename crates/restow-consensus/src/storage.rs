@@ -11,7 +11,7 @@ use crate::{Checkpoint, LogPosition};
 pub struct Entry {
     pub term: u64,
     /// Whether `data` is a serialized [`Membership`](crate::Membership). Otherwise it is a command, or empty
-    /// in the first entry of a term.
+    /// in an entry that only marks a position.
     pub is_membership: bool,
     pub data: Bytes,
 }

@@ -8,6 +8,7 @@ mod manifest;
 mod schema;
 mod statistics;
 mod value;
+mod witness;
 
 pub use block::{
     BlockContent, BlockDescriptor, BlockFingerprint, ContentHash, DataBlockInfo, IndexBlockInfo,
@@ -23,3 +24,4 @@ pub use manifest::Manifest;
 pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit};
 pub use statistics::{ColumnStatistics, Statistics};
 pub use value::{Value, get_f32_order_key, get_f64_order_key};
+pub use witness::{LogPosition, WitnessRecord, get_epoch, get_next_epoch_term};

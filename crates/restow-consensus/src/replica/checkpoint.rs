@@ -24,9 +24,14 @@ pub struct Checkpoints {
 
 impl Checkpoints {
     pub fn new(options: &ReplicaOptions, latest: Option<&Checkpoint>) -> Self {
-        let get_index =
-            |checkpoint: &Option<Checkpoint>| checkpoint.as_ref().map(|stored| stored.position.index);
         let is_external = options.has_external_checkpoints;
+        // An older checkpoint counts as index 0, because it may hold entries that were lost since.
+        let get_index = |checkpoint: &Option<Checkpoint>| {
+            let is_latest = |position| latest.is_some_and(|latest| latest.position == position);
+            checkpoint
+                .as_ref()
+                .map(|stored| if is_latest(stored.position) { stored.position.index } else { 0 })
+        };
         let own = if is_external { &options.external_checkpoint } else { &options.stored.checkpoint };
         Self {
             is_external,
@@ -37,6 +42,13 @@ impl Checkpoints {
             state_bytes: latest.map_or(0, |checkpoint| checkpoint.state.len()),
             retry_tick: 0,
         }
+    }
+
+    /// Disregards the earlier checkpoints, because a peer's snapshot has replaced the log.
+    pub fn forget_checkpoints(&mut self) {
+        self.durable_index = 0;
+        self.pending_index = self.pending_index.map(|_| 0);
+        self.received_index = None;
     }
 
     /// Records that a peer's snapshot is durable in the log store.
@@ -54,7 +66,7 @@ impl Checkpoints {
 impl<M: StateMachine> Replica<M> {
     /// Returns the applied state, unless a peer's snapshot is about to replace it.
     pub(super) fn create_checkpoint(&self) -> Option<Checkpoint> {
-        (self.applied.index == self.raft.raft_log.applied).then(|| Checkpoint {
+        (!self.is_restoring()).then(|| Checkpoint {
             position: self.applied,
             membership: self.membership.clone(),
             state: self.state_machine.create_snapshot().into(),
@@ -91,11 +103,8 @@ impl<M: StateMachine> Replica<M> {
             return self.fail_checkpoint_requests(&error);
         }
         checkpoints.durable_index = checkpoints.durable_index.max(index);
-        // A later snapshot may be on its way to the log store, and must not be deleted.
-        let is_latest = self.applied.index == self.raft.raft_log.applied;
-        if checkpoints.received_index.take_if(|received_index| *received_index <= index).is_some()
-            && is_latest
-        {
+
+        if checkpoints.received_index.take_if(|received_index| *received_index <= index).is_some() {
             self.persistence.checkpoint_change = CheckpointChange::Delete;
         }
     }

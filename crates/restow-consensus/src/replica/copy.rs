@@ -22,7 +22,7 @@ pub struct CopyProgress {
 
 impl<M: StateMachine> Replica<M> {
     /// Returns the floor if the log is below it and no leader is known.
-    fn get_copy_floor(&self) -> Option<LogPosition> {
+    pub(super) fn get_copy_floor(&self) -> Option<LogPosition> {
         let floor = self.gate.as_ref()?.floor?;
         (self.get_leader().is_none() && self.get_last_position() < floor).then_some(floor)
     }
@@ -42,6 +42,10 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn request_copy_from_any_peer(&mut self) {
         let Some(floor) = self.get_copy_floor().filter(|_| !self.snapshots.is_receiving()) else { return };
         let Some(evidence) = self.get_evidence() else { return };
+        // No election needs a replica that is not a voter, so it waits for a leader.
+        if !evidence.get_voter_sets().iter().any(|voters| voters.contains(&self.node_id)) {
+            return;
+        }
         let mut sources: Vec<NodeId> = evidence
             .reports
             .iter()
@@ -99,8 +103,9 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn receive_copy(&mut self, sender: Sender, last: LogPosition, mut segment: LogSegment) {
         if self.get_copy_floor().is_none_or(|floor| last < floor)
             || !segment.is_valid(sender.term)
-            || segment.previous.index < self.raft.raft_log.committed
             || !self.accept_copy(sender)
+            || !self.check_divergence(sender.node, last.term, &segment)
+            || segment.previous.index < self.raft.raft_log.committed
         {
             return;
         }

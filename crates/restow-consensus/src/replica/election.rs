@@ -113,7 +113,11 @@ impl<M: StateMachine> Replica<M> {
         let may_lead = self.gate.is_none() && self.raft.promotable() && self.get_failure().is_none();
         // raft-rs panics if it wins with entries that are not synced.
         let log = &self.raft.raft_log;
-        if may_lead && (log.persisted != log.last_index() || self.applied.index != log.committed) {
+        if may_lead
+            && (log.persisted != log.last_index()
+                || self.applied.index != log.committed
+                || self.is_restoring())
+        {
             return;
         }
         self.election.transfer_term = None;
@@ -122,7 +126,7 @@ impl<M: StateMachine> Replica<M> {
         if !may_lead {
             self.raft.leader_id = raft::INVALID_ID;
             if !self.is_awaiting_peers() {
-                self.get_other_members().into_iter().for_each(|peer| self.send_request(peer, Body::Wake));
+                self.wake_peers();
             }
             return;
         }

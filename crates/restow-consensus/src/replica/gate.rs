@@ -9,12 +9,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use raft::eraftpb::EntryType;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use restow_types::{NodeId, deserialize};
+use restow_types::{NodeId, WitnessRecord, deserialize};
 
 use super::copy::CopyProgress;
+use super::witness::get_state_order;
 use super::{Replica, to_raft_id};
+use crate::effects::WitnessCall;
 use crate::message::{Body, ReplicaReport};
-use crate::settings::{QUORUM_TIMEOUT_TICKS, RETRY_TICKS};
+use crate::settings::{QUORUM_TIMEOUT_TICKS, RETRY_TICKS, WITNESS_DELAY_TICKS};
 use crate::{LogPosition, Membership, MuteReason, StateMachine};
 
 pub struct Gate {
@@ -26,6 +28,8 @@ pub struct Gate {
     pub floor: Option<LogPosition>,
     pub copy: CopyProgress,
     is_damaged: bool,
+    /// The published position at the fence that this replica requested.
+    witness_floor: Option<LogPosition>,
     /// The ticks since the gate's creation or its last progress.
     pub stalled_ticks: u32,
 }
@@ -39,6 +43,7 @@ impl Gate {
             floor: None,
             copy: CopyProgress::default(),
             is_damaged,
+            witness_floor: None,
             stalled_ticks: 0,
         }
     }
@@ -63,10 +68,10 @@ impl Evidence {
     ///
     /// The reports intersect a quorum of each, so the best log holds the next one if it committed.
     pub fn get_memberships(&self) -> Vec<&Membership> {
-        let latest = self.reports.values().max_by_key(|report| report.applied_index);
+        let latest = self.reports.values().max_by_key(|report| get_state_order(report.applied));
         let best = self.reports.values().max_by_key(|report| report.last);
         let (Some(latest), Some(best)) = (latest, best) else { return Vec::new() };
-        let pending = best.pending_memberships.iter().filter(|(index, _)| *index > latest.applied_index);
+        let pending = best.pending_memberships.iter().filter(|(index, _)| *index > latest.applied.index);
         pending.map(|(_, membership)| membership).chain([&latest.membership]).collect()
     }
 
@@ -87,6 +92,20 @@ impl Evidence {
             let damaged: Vec<NodeId> = voters.iter().copied().filter(is_damaged).collect();
             (damaged.len() > voters.len() / 2).then_some(damaged)
         })
+    }
+
+    /// Returns whether the replicas that answered could elect a leader.
+    fn is_quorum(&self) -> bool {
+        self.get_memberships()
+            .iter()
+            .all(|membership| membership.is_quorum(|node| self.reports.contains_key(&node)))
+    }
+
+    /// Returns whether a majority answered with an empty or damaged log.
+    fn has_suspect_majority(&self) -> bool {
+        let is_suspect =
+            |node| self.reports.get(&node).is_some_and(|report| report.is_empty || report.is_damaged);
+        self.get_memberships().iter().any(|membership| membership.is_quorum(is_suspect))
     }
 
     /// Returns whether every quorum has a member that answered from a disk with no sign of loss.
@@ -139,7 +158,7 @@ impl<M: StateMachine> Replica<M> {
         ReplicaReport {
             term: self.raft.term,
             last: self.get_last_position(),
-            applied_index: log.applied,
+            applied: self.get_position(log.applied),
             membership: self.membership.clone(),
             pending_memberships,
             is_empty: self.gate.is_some() && log.last_index() == 0,
@@ -195,12 +214,28 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(super) fn advance_gate(&mut self) {
-        if let Some(evidence) = self.get_evidence().filter(Evidence::is_sufficient) {
-            self.adopt_floor(evidence.get_highest_term(), evidence.get_best_position());
+        let Some(evidence) = self.get_evidence() else { return };
+        let Some(gate) = self.gate.as_ref().filter(|gate| gate.is_probing) else { return };
+        let witness_floor = gate.witness_floor;
+        let needs_witness = self.witness.is_some() && evidence.has_suspect_majority();
+        if (evidence.is_sufficient() && !needs_witness) || (witness_floor.is_some() && evidence.is_quorum()) {
+            let floor = evidence.get_best_position().max(witness_floor.unwrap_or_default());
+            self.adopt_floor(evidence.get_highest_term(), floor);
+        } else if evidence.is_quorum() && gate.stalled_ticks >= WITNESS_DELAY_TICKS {
+            self.call_witness(WitnessCall::Fence);
         }
     }
 
-    pub(super) fn adopt_floor(&mut self, term: u64, floor: LogPosition) {
+    pub(super) fn receive_fence(&mut self, record: WitnessRecord) {
+        self.observe_fence(record.fence_term);
+        if let Some(gate) = &mut self.gate {
+            gate.witness_floor = Some(record.published);
+            gate.floor = gate.floor.map(|floor| floor.max(record.published));
+            self.advance_gate();
+        }
+    }
+
+    fn adopt_floor(&mut self, term: u64, floor: LogPosition) {
         let Some(gate) = &mut self.gate else { return };
         gate.is_probing = false;
         gate.floor = Some(floor);
@@ -209,21 +244,31 @@ impl<M: StateMachine> Replica<M> {
         if self.raft.vote == raft::INVALID_ID {
             self.raft.vote = to_raft_id(self.node_id);
         }
-        // A leader answers with a heartbeat, and the first voter of a group without one starts an election.
-        for peer in self.get_other_members() {
-            self.send_request(peer, Body::Wake);
-        }
+        // A leader answers with a heartbeat.
+        self.wake_peers();
     }
 
     pub(super) fn open_gate_if_caught_up(&mut self) {
         let Some(floor) = self.gate.as_ref().and_then(|gate| gate.floor) else { return };
-        if self.get_position(self.raft.raft_log.persisted) < floor {
+        if self.get_position(self.raft.raft_log.persisted) < floor
+            || self.is_restoring()
+            || self.persistence.durable_header.term < self.raft.term
+        {
+            return;
+        }
+        if let Some(gate) = &mut self.gate {
+            gate.is_damaged = false;
+        }
+        // Otherwise a crash would bring the mark back, and it could add up with that of a later bad disk.
+        if self.persistence.durable_header.is_damaged {
             return;
         }
         self.gate = None;
         if self.get_leader().is_none() {
             self.schedule_early_election();
             self.campaign_if_first_candidate();
+            // The first voter may be waiting for this vote.
+            self.wake_peers();
         }
     }
 
@@ -245,6 +290,7 @@ impl<M: StateMachine> Replica<M> {
             }
         }
         if stalled_ticks < RETRY_TICKS || stalled_ticks.is_multiple_of(RETRY_TICKS) {
+            self.advance_gate();
             self.send_recovery_probes();
             self.request_copy_from_any_peer();
         }

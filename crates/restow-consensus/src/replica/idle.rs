@@ -59,6 +59,10 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
+    pub(super) fn wake_peers(&mut self) {
+        self.get_other_members().into_iter().for_each(|peer| self.send_request(peer, Body::Wake));
+    }
+
     pub(super) fn receive_wake(&mut self, from: NodeId) {
         let was_idle = self.is_idle();
         self.record_activity();
@@ -72,6 +76,7 @@ impl<M: StateMachine> Replica<M> {
     /// Returns whether the replica has nothing to do until its next input.
     fn has_no_work(&self) -> bool {
         self.applied.index == self.raft.raft_log.last_index()
+            && !self.is_restoring()
             && self.gate.is_none()
             && self.requests.is_empty()
             && self.reads.is_empty()

@@ -39,6 +39,7 @@ impl<M: StateMachine> Replica<M> {
             Body::SnapshotRequest { checksum, offset } => {
                 self.answer_snapshot_request(from, checksum, offset)
             }
+            Body::ReplacementRequest { epoch } => self.answer_replacement_request(from, epoch),
             // The term may have been rolled back, so the replica could follow a deposed leader.
             _ if self.is_awaiting_peers() => {}
             Body::Append(segment) => self.receive_append(sender, segment),

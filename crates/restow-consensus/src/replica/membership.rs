@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use restow_types::{Error, NodeId, Result, deserialize, serialize};
 
@@ -40,29 +41,33 @@ fn list_changes(current: &Membership, target: &Membership) -> Vec<ConfChangeSing
 }
 
 impl<M: StateMachine> Replica<M> {
+    /// Enters joint consensus with `changes`, or leaves it if there are none.
+    fn change_raft_membership(&mut self, changes: Vec<ConfChangeSingle>) -> Result<()> {
+        let mut change = ConfChangeV2 { changes: changes.into(), ..Default::default() };
+        if !change.changes.is_empty() {
+            change.set_transition(ConfChangeTransition::Explicit);
+        }
+        self.raft.apply_conf_change(&change).map(drop).map_err(Error::internal)
+    }
+
     pub(super) fn apply_membership(&mut self, data: &[u8]) -> Result<()> {
         let target: Membership = deserialize(data)?;
         target.validate()?;
-        let mut change = ConfChangeV2::default();
-        // An empty change leaves joint consensus.
-        if !self.membership.is_joint() {
-            change.changes = list_changes(&self.membership, &target).into();
-            change.set_transition(ConfChangeTransition::Explicit);
+        // A regular change passes only through memberships with the quorums of its start or its end.
+        if self.membership.is_joint() {
+            self.change_raft_membership(Vec::new())?;
         }
-        let mut conf_state = self.raft.apply_conf_change(&change).map_err(Error::internal)?;
-        if !self.membership.is_joint() && !target.is_joint() {
-            // Only learners changed, so both halves of the joint membership have the same voters.
-            conf_state = self.raft.apply_conf_change(&ConfChangeV2::default()).map_err(Error::internal)?;
-        }
-        conf_state.voters.sort_unstable();
-        conf_state.voters_outgoing.sort_unstable();
-        let expected = to_conf_state(&target);
-        if conf_state.voters != expected.voters || conf_state.voters_outgoing != expected.voters_outgoing {
+        if target.is_joint() && target.outgoing_voters != self.membership.voters {
             return Err(Error::internal(format!(
                 "{target:?} cannot follow {:?}; initial_voters must be the same on every replica",
                 self.membership
             )));
         }
+        self.change_raft_membership(list_changes(&self.membership, &target))?;
+        if !target.is_joint() {
+            self.change_raft_membership(Vec::new())?;
+        }
+        self.joint_marker = None;
         for added in &target.get_nodes() - &self.membership.get_nodes() {
             self.peers.entry(added).or_default().silent_ticks = 0;
         }
@@ -83,16 +88,30 @@ impl<M: StateMachine> Replica<M> {
         Ok(())
     }
 
+    /// Returns whether a recovery through the witness can no longer end in the outgoing membership.
+    ///
+    /// That needs a published entry that was appended after the joint membership committed: every log that
+    /// holds it has applied the joint membership.
+    fn is_joint_membership_published(&mut self) -> bool {
+        if self.witness.is_none() {
+            return true;
+        }
+        if self.joint_marker.is_none_or(|marker| marker.term != self.raft.term) {
+            self.joint_marker = self.append_entry(false, Bytes::new()).ok();
+        }
+        self.joint_marker.is_some_and(|marker| self.ensure_published(marker))
+    }
+
     pub(super) fn advance_joint_membership(&mut self) {
         if !self.membership.is_joint() || !self.can_change_membership() {
             return;
         }
-        if self.membership.voters.contains(&self.node_id) {
+        if !self.membership.voters.contains(&self.node_id) {
+            self.transfer_to_any_voter();
+        } else if self.is_joint_membership_published() {
             let target = Membership { outgoing_voters: BTreeSet::new(), ..self.membership.clone() };
             // A refusal is temporary, and the next flush repeats the attempt.
             let _ = self.propose_membership(&target);
-        } else {
-            self.transfer_to_any_voter();
         }
     }
 

@@ -6,9 +6,11 @@
 mod checkpoint;
 mod copy;
 mod election;
+mod forced_recovery;
 mod gate;
 mod idle;
 mod inbound;
+mod installation;
 mod log;
 mod membership;
 mod open;
@@ -19,6 +21,7 @@ mod read;
 mod request;
 mod session;
 mod snapshot;
+mod witness;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -66,8 +69,10 @@ pub struct Replica<M: StateMachine> {
     state_machine: M,
     /// The position of `state_machine`.
     applied: LogPosition,
-    /// The membership at `raft.raft_log.applied`, which exceeds `applied` while a snapshot is being synced.
+    /// The membership at `applied`, or that of a snapshot which is being synced.
     membership: Membership,
+    /// The entry of this leader that must be published before it leaves joint consensus.
+    joint_marker: Option<LogPosition>,
     peer_hints: BTreeSet<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
     /// The number of ticks while awake.
@@ -75,6 +80,7 @@ pub struct Replica<M: StateMachine> {
     session: session::Session,
     /// `Some` while the replica is muted.
     gate: Option<gate::Gate>,
+    witness: Option<witness::WitnessClient>,
     election: election::Election,
     idleness: idle::Idleness,
     reads: read::Reads,
@@ -122,6 +128,7 @@ impl<M: StateMachine> Replica<M> {
             self.advance_requests();
             self.advance_reads();
             self.start_checkpoint_if_due(effects);
+            self.send_witness_call(effects);
         }
         self.collect_raft_messages(self.session.challenge);
         let write = self.take_write(write_sequence);
@@ -236,7 +243,7 @@ impl<M: StateMachine> Replica<M> {
     /// Applies entries even before they are synced locally: a majority has them, and a read must not wait for
     /// the local disk.
     fn apply_committed_entries(&mut self) {
-        if self.applied.index != self.raft.raft_log.applied {
+        if self.is_restoring() {
             return;
         }
         for entry in self.get_entries(self.applied.index + 1, self.raft.raft_log.committed, None) {

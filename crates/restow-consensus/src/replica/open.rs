@@ -14,6 +14,7 @@ use super::membership::to_conf_state;
 use super::persistence::Persistence;
 use super::read::Reads;
 use super::session::Session;
+use super::witness::get_state_order;
 use super::{Replica, to_raft_id};
 use crate::settings::{LEADER_STICKINESS_TICKS, MAX_INFLIGHT_APPENDS, SizeLimits};
 use crate::storage::StoredGroup;
@@ -25,23 +26,34 @@ pub struct ReplicaOptions {
     pub peer_hints: Vec<NodeId>,
     /// Safe only if the replica has never existed.
     pub skips_recovery_gate: bool,
+    pub has_witness: bool,
     pub stored: StoredGroup,
     /// Whether checkpoints are stored through `Effects::checkpoints`, and not in the log store.
     pub has_external_checkpoints: bool,
     pub external_checkpoint: Option<Checkpoint>,
 }
 
-/// Returns the stored log if it continues from `checkpoint`, and otherwise an empty log that does.
-fn load_log(stored: &StoredGroup, checkpoint: LogPosition) -> MemoryLog {
+fn has_position(log: &MemoryLog, position: LogPosition) -> bool {
+    log.term(position.index) == Ok(position.term)
+}
+
+fn load_log(stored: &StoredGroup) -> MemoryLog {
     let start = stored.header.start;
     let mut log = MemoryLog::new(start);
     for (index, entry) in (start.index + 1..).zip(&stored.entries) {
         log.append_entry(entry.to_raft(index));
     }
-    if log.term(checkpoint.index) == Ok(checkpoint.term) { log } else { MemoryLog::new(checkpoint) }
+    log
 }
 
-fn create_raft(node_id: NodeId, log: MemoryLog, limits: SizeLimits) -> Result<Raft<MemoryLog>> {
+pub fn create_raft(
+    node_id: NodeId,
+    mut log: MemoryLog,
+    hard_state: HardState,
+    membership: &Membership,
+    limits: SizeLimits,
+) -> Result<Raft<MemoryLog>> {
+    log.initial_state = RaftState::new(hard_state, to_conf_state(membership));
     let config = raft::Config {
         id: to_raft_id(node_id),
         election_tick: LEADER_STICKINESS_TICKS,
@@ -63,10 +75,11 @@ impl<M: StateMachine> Replica<M> {
         mut random: ChaCha8Rng,
     ) -> Result<Self> {
         let ReplicaOptions { group_id, stored, .. } = &options;
-        let checkpoint = [&options.external_checkpoint, &stored.checkpoint]
-            .into_iter()
-            .flatten()
-            .max_by_key(|checkpoint| checkpoint.position);
+        let log = load_log(stored);
+        // A checkpoint that the log does not contain is ahead of a lost write, or holds entries that were lost.
+        let checkpoint = [&options.external_checkpoint, &stored.checkpoint].into_iter().flatten().max_by_key(
+            |checkpoint| (has_position(&log, checkpoint.position), get_state_order(checkpoint.position)),
+        );
         let (applied, membership) = match checkpoint {
             Some(checkpoint) => {
                 state_machine
@@ -79,7 +92,7 @@ impl<M: StateMachine> Replica<M> {
         membership.validate().map_err(|error| error.with_context(group_id))?;
 
         let header = stored.header;
-        let mut log = load_log(stored, applied);
+        let log = if has_position(&log, applied) { log } else { MemoryLog::new(applied) };
         let hard_state = HardState {
             // raft-rs panics when it rejects a pre-vote in term 0.
             term: header.term.max(applied.term).max(1),
@@ -87,8 +100,8 @@ impl<M: StateMachine> Replica<M> {
             commit: header.commit_index.clamp(applied.index, log.get_last_index()),
             ..Default::default()
         };
-        log.initial_state = RaftState::new(hard_state, to_conf_state(&membership));
-        let mut raft = create_raft(node_id, log, limits)?;
+
+        let mut raft = create_raft(node_id, log, hard_state, &membership, limits)?;
         raft.raft_log.applied = applied.index;
 
         // A log that starts after the checkpoint proves that a later checkpoint was lost.
@@ -107,6 +120,8 @@ impl<M: StateMachine> Replica<M> {
             tick_count: 0,
             session: Session::new(is_trusted, &mut random),
             gate: (!is_trusted).then(|| Gate::new(is_damaged, &mut random)),
+            witness: options.has_witness.then(Default::default),
+            joint_marker: None,
             election: Default::default(),
             idleness: Default::default(),
             reads: Reads::new(&mut random),

@@ -69,7 +69,7 @@ impl<M: StateMachine> Replica<M> {
             Body::AppendResponse { .. } => true,
             // A leader sends entries while it syncs them. Only a sole voter leads before its term is durable.
             Body::Append(_) | Body::CopyResponse { .. } => {
-                self.is_leader() && envelope.term > self.persistence.get_durable_term()
+                self.is_leader() && envelope.term > self.persistence.durable_header.term
             }
             _ => false,
         }

@@ -23,8 +23,16 @@ impl<M: StateMachine> Replica<M> {
         if segment.previous.index < self.raft.raft_log.committed || !self.has_position(segment.previous) {
             return None;
         }
-        let mut blocked_offset = None;
-        let mut previous = segment.previous;
+        let offset = self.find_missing_payload(source, segment)?;
+        let entries = segment.entries.split_off(offset);
+        let term = segment.entries.last().map_or(segment.previous.term, |entry| entry.term);
+        let previous = LogPosition { term, index: segment.previous.index + offset as u64 };
+        Some(LogSegment { previous, entries, commit_index: segment.commit_index })
+    }
+
+    /// Returns the offset of the first new entry whose payload is missing.
+    pub(super) fn find_missing_payload(&mut self, source: NodeId, segment: &LogSegment) -> Option<usize> {
+        let mut missing_offset = None;
         // Asking about every entry lets the state machine fetch their payloads concurrently.
         for (offset, entry) in segment.entries.iter().enumerate() {
             let position =
@@ -34,13 +42,10 @@ impl<M: StateMachine> Replica<M> {
                 || self.has_position(position)
                 || self.state_machine.has_entry_payload(source, position, &entry.data);
             if !is_ready {
-                blocked_offset.get_or_insert(offset);
-            } else if blocked_offset.is_none() {
-                previous = position;
+                missing_offset.get_or_insert(offset);
             }
         }
-        let entries = segment.entries.split_off(blocked_offset?);
-        Some(LogSegment { previous, entries, commit_index: segment.commit_index })
+        missing_offset
     }
 
     pub(super) fn append_when_payloads_arrive(&mut self, sender: Sender, segment: LogSegment) {
@@ -58,8 +63,11 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// Returns whether all of `segment` was passed to raft-rs. The remainder goes to the front of the queue.
+    /// Returns `false` if a part of `segment` waits for a payload. That part goes to the front of the queue.
     fn append_or_block(&mut self, sender: Sender, mut segment: LogSegment) -> bool {
+        if !self.check_divergence(sender.node, sender.term, &segment) {
+            return true;
+        }
         let Some(blocked) = self.split_off_blocked_entries(sender.node, &mut segment) else {
             self.step_append(sender, &segment);
             return true;

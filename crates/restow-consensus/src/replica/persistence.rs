@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 
-use super::log::MemoryLog;
 use super::outbound::OutboundMessage;
 use super::{Replica, from_raft_id};
 use crate::storage::{CheckpointChange, Entry, GroupWrite, LogHeader};
@@ -13,7 +12,7 @@ const MAX_WITHHELD_MESSAGES: usize = 4096;
 
 struct PendingWrite {
     sequence: u64,
-    term: u64,
+    header: LogHeader,
     last: LogPosition,
     /// A snapshot from a peer, which is restored once this write is durable.
     received_snapshot: Option<Checkpoint>,
@@ -24,7 +23,7 @@ struct PendingWrite {
 pub struct Persistence {
     /// The header of the latest write.
     written_header: LogHeader,
-    durable_term: u64,
+    pub durable_header: LogHeader,
     pending_writes: VecDeque<PendingWrite>,
     /// What the next write does to the checkpoint in the log store.
     pub checkpoint_change: CheckpointChange,
@@ -36,16 +35,12 @@ impl Persistence {
     pub fn new(header: LogHeader) -> Self {
         Self {
             written_header: header,
-            durable_term: header.term,
+            durable_header: header,
             pending_writes: VecDeque::new(),
             checkpoint_change: CheckpointChange::Keep,
             released_messages: Vec::new(),
             failure: None,
         }
-    }
-
-    pub fn get_durable_term(&self) -> u64 {
-        self.durable_term
     }
 
     pub fn has_pending_writes(&self) -> bool {
@@ -67,6 +62,12 @@ impl<M: StateMachine> Replica<M> {
         self.persistence.failure = failure;
     }
 
+    /// Returns whether a peer's snapshot has replaced the log and has not reached the state machine yet.
+    pub(super) fn is_restoring(&self) -> bool {
+        self.snapshots.installed.is_some()
+            || self.persistence.pending_writes.iter().any(|write| write.received_snapshot.is_some())
+    }
+
     /// Moves raft-rs's unstable entries to the in-memory log, and returns them.
     fn take_unstable_entries(&mut self) -> Vec<Entry> {
         let log = &mut self.raft.raft_log;
@@ -84,8 +85,6 @@ impl<M: StateMachine> Replica<M> {
         let mut checkpoint = std::mem::take(&mut self.persistence.checkpoint_change);
         let received_snapshot = self.snapshots.installed.take();
         if let Some(snapshot) = &received_snapshot {
-            self.raft.raft_log.store = MemoryLog::new(snapshot.position);
-            self.raft.raft_log.stable_snap(snapshot.position.index);
             checkpoint = CheckpointChange::Store(snapshot.clone());
         }
         let entries = self.take_unstable_entries();
@@ -112,7 +111,7 @@ impl<M: StateMachine> Replica<M> {
         let last = self.get_last_position();
         self.persistence.pending_writes.push_back(PendingWrite {
             sequence,
-            term: header.term,
+            header,
             last,
             received_snapshot,
             has_own_checkpoint,
@@ -124,12 +123,11 @@ impl<M: StateMachine> Replica<M> {
     pub fn complete_write(&mut self, sequence: u64) {
         let pending_writes = &mut self.persistence.pending_writes;
         let Some(write) = pending_writes.pop_front_if(|write| write.sequence == sequence) else { return };
-        self.persistence.durable_term = write.term;
+        self.persistence.durable_header = write.header;
         if write.has_own_checkpoint {
             self.complete_checkpoint(Ok(()));
         }
         if let Some(snapshot) = write.received_snapshot {
-            self.raft.on_persist_snap(snapshot.position.index);
             self.restore_received_snapshot(&snapshot);
         }
         self.raft.on_persist_entries(write.last.index, write.last.term);

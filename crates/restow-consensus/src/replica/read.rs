@@ -14,6 +14,7 @@ use restow_types::{Error, NodeId};
 
 use super::Replica;
 use super::inbound::Sender;
+use super::witness::get_state_order;
 use crate::effects::RequestId;
 use crate::message::{Body, ReadContext};
 use crate::settings::{MAX_PENDING_READS, READ_TIMEOUT_TICKS, RETRY_TICKS};
@@ -41,8 +42,8 @@ pub struct Reads {
     /// The term and leader for which `started_round` was sent, until it must be sent again.
     destination: Option<(u64, NodeId)>,
     unconfirmed: VecDeque<Reader>,
-    /// Confirmed readers, each with the index that must be applied.
-    unapplied: Vec<(Reader, u64)>,
+    /// Confirmed readers, each with the position that must be applied.
+    unapplied: Vec<(Reader, LogPosition)>,
 }
 
 impl Reads {
@@ -121,7 +122,7 @@ impl<M: StateMachine> Replica<M> {
         self.reads.confirmed_round = self.reads.confirmed_round.max(round);
         while let Some(reader) = self.reads.unconfirmed.pop_front_if(|reader| reader.round <= round) {
             match reader.origin {
-                Origin::Local(_) => self.reads.unapplied.push((reader, commit.index)),
+                Origin::Local(_) => self.reads.unapplied.push((reader, commit)),
                 Origin::Follower(node, context) => {
                     self.send_request(node, Body::ReadIndexResponse { context, commit });
                 }
@@ -171,9 +172,9 @@ impl<M: StateMachine> Replica<M> {
         self.start_round_if_due();
         // A sole voter is its own quorum.
         self.confirm_leader_rounds();
-        let applied_index = self.applied.index;
+        let applied = get_state_order(self.applied);
         let completed: Vec<_> =
-            self.reads.unapplied.extract_if(.., |(_, index)| *index <= applied_index).collect();
+            self.reads.unapplied.extract_if(.., |(_, commit)| get_state_order(*commit) <= applied).collect();
         for (reader, _) in completed {
             if let Origin::Local(request_id) = reader.origin {
                 self.complete_request(request_id, None);

@@ -61,6 +61,10 @@ impl<M: StateMachine> Replica<M> {
                 self.add_waiter(request_id, Condition::Checkpoint { index: self.applied.index })
             }
             Request::TransferLeadership(target) => self.submit_transfer(request_id, target),
+            Request::PreviewForcedRecovery => self.preview_forced_recovery(request_id),
+            Request::ForceRecovery { expected_last } => self
+                .force_recovery(expected_last)
+                .and_then(|()| self.add_waiter(request_id, Condition::Leader(self.node_id))),
             Request::ChangeMembership { voters, learners } => {
                 let target = Membership { voters, learners, ..Membership::default() };
                 target
@@ -159,6 +163,9 @@ impl<M: StateMachine> Replica<M> {
         {
             if proposal.position == applied {
                 self.complete_request(proposal.request_id, output.take());
+            } else if self.witness.is_some() {
+                // The entry that replaced it may be lost before it is published.
+                self.abandon_proposal(&proposal, "the leader changed");
             } else {
                 let error = ConsensusError::NotLeader { leader_hint: self.get_leader() };
                 self.outcomes.push((proposal.request_id, Err(error)));

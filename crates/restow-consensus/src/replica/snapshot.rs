@@ -3,48 +3,53 @@
 use bytes::Bytes;
 use raft::ProgressState;
 use raft::eraftpb::{self, MessageType};
-use restow_types::{NodeId, deserialize, serialize};
+use restow_types::{LogPosition, NodeId, deserialize, get_epoch, serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::inbound::Sender;
-use super::membership::to_conf_state;
+
 use super::{Replica, to_raft_id};
-use crate::message::{Body, SnapshotChunk};
+use crate::message::{Body, Snapshot, SnapshotChunk};
 use crate::settings::{MAX_LOG_BYTES, MAX_SNAPSHOT_BYTES, RETRY_TICKS, SNAPSHOT_RETRY_TICKS};
+use crate::storage::Entry;
 use crate::{Checkpoint, Membership, StateMachine};
 
 const EXPIRY_TICKS: u32 = 5 * SNAPSHOT_RETRY_TICKS;
 
 struct OutgoingSnapshot {
-    index: u64,
+    position: LogPosition,
+    tail_end: Option<LogPosition>,
     membership: Membership,
     checksum: u64,
     bytes: Bytes,
     unused_ticks: u32,
 }
 
-struct IncomingSnapshot {
-    sender: Sender,
-    is_from_leader: bool,
+pub struct IncomingSnapshot {
+    pub sender: Sender,
+    pub is_from_leader: bool,
     checksum: u64,
     bytes: Vec<u8>,
     /// Set once all bytes have arrived, while the snapshot waits for its payload.
-    checkpoint: Option<Checkpoint>,
+    pub snapshot: Option<Snapshot>,
     stalled_ticks: u32,
 }
 
 #[derive(Default)]
 pub struct Snapshots {
     outgoing: Option<OutgoingSnapshot>,
-    incoming: Option<IncomingSnapshot>,
-    /// A snapshot that raft-rs accepted and the next write must store.
+    pub incoming: Option<IncomingSnapshot>,
+    /// A snapshot that has replaced the log, and that the next write must store.
     pub installed: Option<Checkpoint>,
 }
 
 impl Snapshots {
     /// Returns the index after which the log is kept for a transfer, unless that makes the log too large.
     pub fn get_outgoing_index(&self, log_bytes: usize) -> Option<u64> {
-        self.outgoing.as_ref().filter(|_| log_bytes < MAX_LOG_BYTES / 8).map(|outgoing| outgoing.index)
+        self.outgoing
+            .as_ref()
+            .filter(|_| log_bytes < MAX_LOG_BYTES / 8)
+            .map(|outgoing| outgoing.position.index)
     }
 
     pub fn is_receiving(&self) -> bool {
@@ -55,16 +60,23 @@ impl Snapshots {
 impl<M: StateMachine> Replica<M> {
     /// Sends the first chunk. A repeated offer names the same snapshot, so the receiver keeps what it has.
     pub(super) fn offer_snapshot(&mut self, to: NodeId) {
-        let first_index = self.raft.raft_log.first_index();
-        self.snapshots
-            .outgoing
-            .take_if(|outgoing| outgoing.index + 1 < first_index || outgoing.membership != self.membership);
+        let (first_index, last) = (self.raft.raft_log.first_index(), self.get_last_position());
+        let tail_end = (get_epoch(last.term) > get_epoch(self.applied.term)).then_some(last);
+        self.snapshots.outgoing.take_if(|outgoing| {
+            outgoing.position.index + 1 < first_index
+                || get_epoch(outgoing.position.term) != get_epoch(self.applied.term)
+                || outgoing.tail_end != tail_end
+                || outgoing.membership != self.membership
+        });
         if self.snapshots.outgoing.is_none() {
             let Some(checkpoint) = self.create_checkpoint() else { return };
-            let bytes = Bytes::from(serialize(&checkpoint));
+            let tail = self.get_entries(self.applied.index + 1, tail_end.unwrap_or(self.applied).index, None);
+            let tail = tail.iter().map(Entry::from_raft).collect();
+            let bytes = Bytes::from(serialize(&Snapshot { checkpoint, tail }));
             self.snapshots.outgoing = Some(OutgoingSnapshot {
-                index: checkpoint.position.index,
-                membership: checkpoint.membership,
+                position: self.applied,
+                tail_end,
+                membership: self.membership.clone(),
                 checksum: xxh3_64(&bytes),
                 bytes,
                 unused_ticks: 0,
@@ -106,7 +118,7 @@ impl<M: StateMachine> Replica<M> {
                 is_from_leader,
                 checksum,
                 bytes: Vec::new(),
-                checkpoint: None,
+                snapshot: None,
                 stalled_ticks: 0,
             });
         }
@@ -116,7 +128,7 @@ impl<M: StateMachine> Replica<M> {
             return;
         };
         (incoming.sender, incoming.is_from_leader, incoming.stalled_ticks) = (sender, is_from_leader, 0);
-        if incoming.checkpoint.is_some() || offset != incoming.bytes.len() as u64 {
+        if incoming.snapshot.is_some() || offset != incoming.bytes.len() as u64 {
             return;
         }
         incoming.bytes.extend_from_slice(&chunk.bytes);
@@ -125,68 +137,13 @@ impl<M: StateMachine> Replica<M> {
             return self.send_request(sender.node, Body::SnapshotRequest { checksum, offset });
         }
         let bytes = std::mem::take(&mut incoming.bytes);
-        incoming.checkpoint = deserialize::<Checkpoint>(&bytes).ok().filter(|checkpoint| {
+        incoming.snapshot = deserialize::<Snapshot>(&bytes).ok().filter(|snapshot| {
             xxh3_64(&bytes) == checksum
-                && checkpoint.membership.validate().is_ok()
-                && (1..=sender.term).contains(&checkpoint.position.term)
-                && checkpoint.position.index < u64::MAX / 2
+                && snapshot.checkpoint.membership.validate().is_ok()
+                && snapshot.get_tail_segment().is_valid(sender.term)
         });
-        self.snapshots.incoming.take_if(|incoming| incoming.checkpoint.is_none());
+        self.snapshots.incoming.take_if(|incoming| incoming.snapshot.is_none());
         self.install_received_snapshot();
-    }
-
-    /// Passes a complete snapshot to raft-rs, once the state machine has its payload.
-    pub(super) fn install_received_snapshot(&mut self) {
-        let Some(IncomingSnapshot { sender, is_from_leader, checkpoint: Some(checkpoint), .. }) =
-            &self.snapshots.incoming
-        else {
-            return;
-        };
-        let (sender, is_from_leader, position) = (*sender, *is_from_leader, checkpoint.position);
-        let is_current = if is_from_leader {
-            sender.term == self.raft.term && self.get_leader() == Some(sender.node)
-        } else {
-            self.is_copying()
-        };
-        let replaces_log = position.index > self.raft.raft_log.committed && !self.has_position(position);
-        if is_current
-            && replaces_log
-            && !self.state_machine.has_snapshot_payload(sender.node, position, &checkpoint.state)
-        {
-            return;
-        }
-        let incoming = self.snapshots.incoming.take();
-        let Some(checkpoint) = incoming.and_then(|incoming| incoming.checkpoint).filter(|_| is_current)
-        else {
-            return;
-        };
-        let mut snapshot = eraftpb::Snapshot::default();
-        let metadata = snapshot.mut_metadata();
-        (metadata.index, metadata.term) = (position.index, position.term);
-        metadata.set_conf_state(to_conf_state(&checkpoint.membership));
-        if replaces_log && self.raft.restore(snapshot) {
-            self.membership = checkpoint.membership.clone();
-            self.raft.raft_log.applied = position.index;
-            self.snapshots.installed = Some(checkpoint);
-            self.blocked_appends.clear();
-        }
-        self.learn_commit(position);
-        if is_from_leader {
-            let body = Body::AppendResponse { index: self.raft.raft_log.committed, rejection_hint: None };
-            self.send_response(sender.node, sender.challenge, body);
-        } else {
-            self.restart_copy(sender.node);
-        }
-    }
-
-    pub(super) fn restore_received_snapshot(&mut self, snapshot: &Checkpoint) {
-        let position = snapshot.position;
-        if let Err(error) = self.state_machine.restore_snapshot(position, &snapshot.state) {
-            return self.halt(format!("cannot restore the snapshot at {position}: {error}"));
-        }
-        self.applied = position;
-        self.checkpoints.record_received_snapshot(snapshot);
-        self.abandon_proposals("a snapshot replaced the log");
     }
 
     pub(super) fn tick_snapshots(&mut self) {
@@ -197,10 +154,10 @@ impl<M: StateMachine> Replica<M> {
         self.snapshots.incoming.take_if(|incoming| {
             incoming.stalled_ticks += 1;
             incoming.stalled_ticks
-                >= if incoming.checkpoint.is_some() { EXPIRY_TICKS } else { SNAPSHOT_RETRY_TICKS * 2 }
+                >= if incoming.snapshot.is_some() { EXPIRY_TICKS } else { SNAPSHOT_RETRY_TICKS * 2 }
         });
         if let Some(incoming) = &self.snapshots.incoming
-            && incoming.checkpoint.is_none()
+            && incoming.snapshot.is_none()
             && incoming.stalled_ticks.is_multiple_of(RETRY_TICKS)
         {
             let body =

@@ -7,13 +7,14 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
 
 use bytes::Bytes;
-use restow_types::{Error, GroupId, NodeId, Result, deserialize, serialize};
+use restow_types::{Error, GroupId, NodeId, Result, WitnessRecord, deserialize, serialize};
+use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
 use super::erased::{AnyOutput, AnyStateMachine};
 use super::workers::{CheckpointTask, LogTask};
-use super::{CheckpointStore, GroupOptions, MessageSender};
-use crate::effects::{Outcome, Request, RequestId};
+use super::{CheckpointStore, GroupOptions, MessageSender, Witness};
+use crate::effects::{Outcome, Request, RequestId, WitnessCall};
 use crate::message::{Body, Message};
 use crate::multi_raft::MultiRaft;
 use crate::replica::ReplicaOptions;
@@ -37,6 +38,8 @@ pub struct ReplicaKey {
 
 pub struct NewGroup {
     pub options: GroupOptions,
+    /// The witness, and the runtime on which its calls run.
+    pub witness: Option<(Arc<dyn Witness>, Handle)>,
     pub stored: StoredGroup,
     pub external_checkpoint: Option<Checkpoint>,
     pub state_machine: AnyStateMachine,
@@ -52,18 +55,22 @@ pub enum Input {
     WritesCompleted { sequence: u64 },
     WriteFailed(Error),
     CheckpointCompleted(ReplicaKey, Result<()>),
+    WitnessCallCompleted(ReplicaKey, Result<WitnessRecord>),
+    FenceObserved { group_id: GroupId, fence_term: u64 },
     Stop,
 }
 
 struct OpenGroup {
     key: ReplicaKey,
     status: watch::Sender<GroupStatus>,
+    witness: Option<(Arc<dyn Witness>, Handle)>,
     checkpoint_store: Option<Arc<dyn CheckpointStore>>,
 }
 
 pub struct Driver {
     core: MultiRaft<AnyStateMachine>,
     sender: Arc<dyn MessageSender>,
+    inputs: Sender<Input>,
     log_tasks: Sender<LogTask>,
     checkpoint_tasks: Sender<CheckpointTask>,
     queued_message_bytes: Arc<AtomicUsize>,
@@ -91,6 +98,7 @@ impl Driver {
     pub fn new(
         node_id: NodeId,
         sender: Arc<dyn MessageSender>,
+        inputs: Sender<Input>,
         log_tasks: Sender<LogTask>,
         checkpoint_tasks: Sender<CheckpointTask>,
         queued_message_bytes: Arc<AtomicUsize>,
@@ -98,6 +106,7 @@ impl Driver {
         Self {
             core: MultiRaft::new(node_id, SizeLimits::default(), rand::random()),
             sender,
+            inputs,
             log_tasks,
             checkpoint_tasks,
             queued_message_bytes,
@@ -176,12 +185,18 @@ impl Driver {
                     self.core.complete_checkpoint(key.group_id, result);
                 }
             }
+            Input::WitnessCallCompleted(key, result) => {
+                if self.is_open(key) {
+                    self.core.complete_witness_call(key.group_id, result);
+                }
+            }
+            Input::FenceObserved { group_id, fence_term } => self.core.observe_fence(group_id, fence_term),
             Input::Stop => self.is_stopping = true,
         }
     }
 
     fn open_group(&mut self, group: NewGroup) -> Result<(ReplicaKey, watch::Receiver<GroupStatus>)> {
-        let NewGroup { options, stored, external_checkpoint, state_machine } = group;
+        let NewGroup { options, witness, stored, external_checkpoint, state_machine } = group;
         let GroupOptions { group_id, initial_voters, peer_hints, is_trusted, checkpoint_store } = options;
         let is_new = stored.header.term == 0 && external_checkpoint.is_none();
         let options = ReplicaOptions {
@@ -189,6 +204,7 @@ impl Driver {
             initial_voters,
             peer_hints,
             skips_recovery_gate: is_trusted && is_new && !self.removed_groups.contains(&group_id),
+            has_witness: witness.is_some(),
             stored,
             has_external_checkpoints: checkpoint_store.is_some(),
             external_checkpoint,
@@ -197,7 +213,7 @@ impl Driver {
         self.last_id += 1;
         let key = ReplicaKey { group_id, generation: self.last_id };
         let (status, receiver) = watch::channel(GroupStatus::default());
-        self.groups.insert(group_id, OpenGroup { key, status, checkpoint_store });
+        self.groups.insert(group_id, OpenGroup { key, status, witness, checkpoint_store });
         // The caller must see the replica's own status, not the default.
         self.dispatch_effects();
         Ok((key, receiver))
@@ -214,6 +230,9 @@ impl Driver {
                 let _ = self.checkpoint_tasks.send(CheckpointTask::Store(*key, store.clone(), checkpoint));
             }
         }
+        for (group_id, call) in effects.witness_calls {
+            self.spawn_witness_call(group_id, call);
+        }
         for (group_id, status) in effects.statuses {
             if let Some(group) = self.groups.get(&group_id) {
                 tracing::debug!(group = %group_id, ?status, "the replica's status changed");
@@ -225,6 +244,21 @@ impl Driver {
                 let _ = reply.send(outcome);
             }
         }
+    }
+
+    fn spawn_witness_call(&self, group_id: GroupId, call: WitnessCall) {
+        let Some(OpenGroup { key, witness: Some((witness, runtime)), .. }) = self.groups.get(&group_id)
+        else {
+            return;
+        };
+        let (key, witness, inputs) = (*key, witness.clone(), self.inputs.clone());
+        runtime.spawn(async move {
+            let result = match call {
+                WitnessCall::Fence => witness.fence_terms().await,
+                WitnessCall::Publish(position) => witness.publish_position(position).await,
+            };
+            let _ = inputs.send(Input::WitnessCallCompleted(key, result));
+        });
     }
 
     /// Packs the messages for each node into few buffers, in order.

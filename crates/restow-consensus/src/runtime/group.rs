@@ -81,6 +81,26 @@ impl<O: Send + 'static> Group<O> {
         Ok(())
     }
 
+    /// Reports that the witness refused a publication. The group then elects a leader that can publish.
+    pub fn observe_fence(&self, fence_term: u64) {
+        let _ = self.inputs.send(Input::FenceObserved { group_id: self.key.group_id, fence_term });
+    }
+
+    /// Returns the last entry that `force_recovery` on this replica would keep. Every later commit would be lost,
+    /// so choose the survivor with the greatest position. Fails while the replica knows a leader.
+    pub async fn preview_forced_recovery(&self) -> Result<LogPosition> {
+        Ok(self.submit_request(Request::PreviewForcedRecovery).await?.position)
+    }
+
+    /// Makes this replica the only voter and the other members learners, and waits until it leads.
+    ///
+    /// It breaks every promise if a majority of the old voters is still running. `expected_last` is the result of
+    /// the preview.
+    pub async fn force_recovery(&self, expected_last: LogPosition) -> Result<()> {
+        self.submit_request(Request::ForceRecovery { expected_last }).await?;
+        Ok(())
+    }
+
     pub fn get_status(&self) -> GroupStatus {
         self.status.borrow().clone()
     }

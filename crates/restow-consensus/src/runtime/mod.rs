@@ -16,9 +16,10 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use restow_types::{Error, GroupId, NodeId, Result};
+use restow_types::{Error, GroupId, LogPosition, NodeId, Result, WitnessRecord};
 use tokio::sync::oneshot;
 
 use self::driver::{Driver, Input};
@@ -44,6 +45,20 @@ pub trait CheckpointStore: Send + Sync + 'static {
 
     /// Replaces the checkpoint atomically and syncs it. The log is compacted only after `Ok`.
     fn store_checkpoint(&self, checkpoint: &Checkpoint) -> Result<()>;
+}
+
+/// The outside record of a group's acknowledged entries. Each method changes the group's [`WitnessRecord`] in one
+/// linearizable step and returns it. A call must end within a few seconds; a failed one is repeated.
+///
+/// In a group with a witness, a committed entry can be lost until it is published. So the embedder acknowledges
+/// an entry only after [`WitnessRecord::publish_position`] has accepted its position or a later one of this leader.
+#[async_trait]
+pub trait Witness: Send + Sync + 'static {
+    /// Runs [`WitnessRecord::fence_terms`]. It must never return the result of an earlier call.
+    async fn fence_terms(&self) -> Result<WitnessRecord>;
+
+    /// Runs [`WitnessRecord::publish_position`], and returns the record also when that refuses.
+    async fn publish_position(&self, position: LogPosition) -> Result<WitnessRecord>;
 }
 
 #[derive(Clone, Debug)]
@@ -140,6 +155,7 @@ impl Consensus {
         let driver = Driver::new(
             config.node_id,
             sender,
+            inputs.clone(),
             log_tasks.clone(),
             checkpoint_tasks.clone(),
             queued_message_bytes.clone(),
@@ -180,6 +196,27 @@ impl Consensus {
         options: GroupOptions,
         state_machine: S,
     ) -> Result<Group<S::Output>> {
+        self.open_replica(options, None, state_machine).await
+    }
+
+    /// Like `open_group`, for a group that stays available when one replica is dead and another restarts.
+    ///
+    /// Every replica of the group must be opened this way, at every start.
+    pub async fn open_group_with_witness<S: StateMachine>(
+        &self,
+        options: GroupOptions,
+        witness: Arc<dyn Witness>,
+        state_machine: S,
+    ) -> Result<Group<S::Output>> {
+        self.open_replica(options, Some(witness), state_machine).await
+    }
+
+    async fn open_replica<S: StateMachine>(
+        &self,
+        options: GroupOptions,
+        witness: Option<Arc<dyn Witness>>,
+        state_machine: S,
+    ) -> Result<Group<S::Output>> {
         let threads = &self.threads;
         let _guard = threads.lifecycle_lock.read().await;
         let group_id = options.group_id;
@@ -192,6 +229,7 @@ impl Consensus {
         };
         let group = Box::new(driver::NewGroup {
             options,
+            witness: witness.map(|witness| (witness, tokio::runtime::Handle::current())),
             stored,
             external_checkpoint,
             state_machine: erase_output(state_machine),

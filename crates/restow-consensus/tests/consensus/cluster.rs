@@ -6,10 +6,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_consensus::{
-    Consensus, ConsensusConfig, ConsensusError, Group, GroupOptions, LogPosition, MessageSender, StateMachine,
+    Consensus, ConsensusConfig, ConsensusError, Group, GroupOptions, LogPosition, MessageSender,
+    StateMachine, Witness, WitnessRecord,
 };
 use restow_types::{GroupId, NodeId, Result, deserialize, serialize};
 use tempfile::TempDir;
@@ -66,6 +68,24 @@ impl StateMachine for List {
 }
 
 #[derive(Default)]
+pub struct MemoryWitness(pub Mutex<WitnessRecord>);
+
+#[async_trait]
+impl Witness for MemoryWitness {
+    async fn fence_terms(&self) -> Result<WitnessRecord> {
+        let mut record = self.0.lock();
+        record.fence_terms();
+        Ok(*record)
+    }
+
+    async fn publish_position(&self, position: LogPosition) -> Result<WitnessRecord> {
+        let mut record = self.0.lock();
+        let _ = record.publish_position(position);
+        Ok(*record)
+    }
+}
+
+#[derive(Default)]
 pub struct Network {
     nodes: Mutex<BTreeMap<NodeId, Consensus>>,
     isolated_nodes: Mutex<BTreeSet<NodeId>>,
@@ -111,6 +131,7 @@ pub struct Cluster {
     voter_count: u32,
     pub network: Arc<Network>,
     pub replicas: BTreeMap<u32, TestReplica>,
+    pub witness: Option<Arc<MemoryWitness>>,
 }
 
 pub async fn wait_for<T>(description: &str, mut poll: impl AsyncFnMut() -> Option<T>) -> T {
@@ -147,12 +168,18 @@ impl Cluster {
             voter_count,
             network: Arc::default(),
             replicas: BTreeMap::new(),
+            witness: None,
         }
     }
 
     /// Starts nodes 0 to `voter_count - 1` with trusted replicas of [`GROUP`].
     pub async fn start(voter_count: u32) -> Self {
+        Self::start_with_witness(voter_count, None).await
+    }
+
+    pub async fn start_with_witness(voter_count: u32, witness: Option<Arc<MemoryWitness>>) -> Self {
         let mut cluster = Self::new(voter_count);
+        cluster.witness = witness;
         for node in 0..voter_count {
             cluster
                 .start_node_with(node, GroupOptions { is_trusted: true, ..cluster.get_options(GROUP) })
@@ -188,7 +215,12 @@ impl Cluster {
 
     pub async fn open_group(&self, node: u32, options: GroupOptions) -> TestReplica {
         let list = List::default();
-        TestReplica { group: self.get_consensus(node).open_group(options, list.clone()).await.unwrap(), list }
+        let consensus = self.get_consensus(node);
+        let group = match self.witness.clone() {
+            Some(witness) => consensus.open_group_with_witness(options, witness, list.clone()).await,
+            None => consensus.open_group(options, list.clone()).await,
+        };
+        TestReplica { group: group.unwrap(), list }
     }
 
     pub fn stop_node(&mut self, node: u32) {

@@ -1,6 +1,10 @@
-//! Tests of the threaded runtime, with real log stores and an in-memory network.
+//! Tests of the threaded runtime, the simulation and the model of the witness.
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cluster;
+mod log_store;
+mod measurements;
 mod recovery;
 mod replication;
+mod simulation;
+mod witness_model;

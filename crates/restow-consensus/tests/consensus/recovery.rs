@@ -1,10 +1,11 @@
 use std::fs;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use restow_consensus::MuteReason;
+use restow_consensus::{LogPosition, MuteReason};
 use restow_types::NodeId;
 
-use crate::cluster::{Cluster, copy_directory, wait_until};
+use crate::cluster::{Cluster, MemoryWitness, copy_directory, wait_for, wait_until};
 
 fn get_log_file(cluster: &Cluster, node: u32) -> PathBuf {
     let paths =
@@ -135,4 +136,85 @@ async fn replica_with_an_unreadable_log_rebuilds_from_its_peers() {
     fs::write(path.with_file_name("0000000000000002.raftlog"), [0x55; 100]).unwrap();
     assert_eq!(cluster.start_node(2).await.read_commands().await, ["a"]);
     assert!(cluster.get_path(2).join("corrupt").exists());
+}
+
+/// Commits `command` and publishes it, as an embedder does before it acknowledges.
+async fn publish_command(cluster: &Cluster, command: &'static str) -> LogPosition {
+    cluster.commit(command).await;
+    wait_for("a publication", async || {
+        let group = &cluster.replicas[&cluster.wait_for_leader().await].group;
+        let position = group.wait_for_read_barrier().await.ok()?;
+        let mut record = cluster.witness.as_ref()?.0.lock();
+        group.observe_fence(record.fence_term);
+        record.publish_position(position).then_some(position)
+    })
+    .await
+}
+
+/// Returns a cluster in which node 2 has "first" and lacks "second", node 1 is wiped and node 0 is stopped.
+async fn lose_second_commit(is_published: bool) -> Cluster {
+    let mut cluster = Cluster::start_with_witness(3, Some(Arc::new(MemoryWitness::default()))).await;
+    publish_command(&cluster, "first").await;
+    cluster.replicas[&2].read_commands().await;
+    cluster.isolate_nodes([2]);
+    cluster.move_leader(0).await;
+    if is_published {
+        publish_command(&cluster, "second").await;
+    } else {
+        cluster.commit("second").await;
+    }
+    cluster.replicas[&0].group.store_checkpoint().await.unwrap();
+    cluster.stop_node(0);
+    cluster.stop_node(1);
+    fs::remove_dir_all(cluster.get_path(1)).unwrap();
+    cluster.isolate_nodes([]);
+    cluster.start_node(1).await;
+    cluster
+}
+
+#[tokio::test]
+async fn witness_lets_two_survivors_proceed_and_the_third_drops_its_unpublished_commit() {
+    let mut cluster = lose_second_commit(false).await;
+    publish_command(&cluster, "third").await;
+    let returned = cluster.start_node(0).await;
+    assert_eq!(returned.read_commands().await, ["first", "third"]);
+}
+
+#[tokio::test]
+async fn witness_blocks_survivors_that_lack_a_published_commit() {
+    let mut cluster = lose_second_commit(true).await;
+    let floor = cluster.witness.as_ref().unwrap().0.lock().published;
+    let expected = Some(MuteReason::CatchingUp { floor });
+    wait_until("the fence", || cluster.replicas[&1].group.get_status().mute_reason == expected).await;
+    assert!(cluster.replicas[&2].group.wait_for_read_barrier().await.is_err());
+    cluster.start_node(0).await;
+    assert_eq!(cluster.replicas[&2].read_commands().await, ["first", "second"]);
+}
+
+#[tokio::test]
+async fn forced_recovery_keeps_one_survivor_and_replaces_the_state_of_returning_replicas() {
+    let mut cluster = Cluster::start(3).await;
+    cluster.commit("kept").await;
+    let survivor = cluster.replicas[&2].clone();
+    survivor.read_commands().await;
+    let refusal = survivor.group.preview_forced_recovery().await.unwrap_err();
+    assert!(refusal.message.contains("leads it"), "{refusal}");
+    cluster.isolate_nodes([2]);
+    cluster.commit("lost").await;
+    for node in 0..2 {
+        cluster.replicas[&node].read_commands().await;
+        cluster.replicas[&node].group.store_checkpoint().await.unwrap();
+    }
+    (0..2).for_each(|node| cluster.stop_node(node));
+
+    let last = wait_for("the preview", async || survivor.group.preview_forced_recovery().await.ok()).await;
+    assert!(survivor.group.force_recovery(LogPosition::default()).await.is_err());
+    survivor.group.force_recovery(last).await.unwrap();
+    cluster.isolate_nodes([]);
+    cluster.commit("new").await;
+    for node in 0..2 {
+        let returned = cluster.start_node(node).await;
+        assert_eq!(returned.read_commands().await, ["kept", "new"]);
+        assert!(returned.group.get_status().membership.learners.contains(&NodeId(node)));
+    }
 }

@@ -1,0 +1,200 @@
+//! Races that need an exact order of messages, as scripts over the real core.
+
+use std::collections::BTreeMap;
+
+use restow_types::NodeId;
+
+use super::ChecksumWorkload;
+use super::disk::Disk;
+use super::node::GROUP;
+use crate::effects::{Outcome, Request, RequestId};
+use crate::message::{Body, Envelope, Message};
+use crate::multi_raft::MultiRaft;
+use crate::replica::ReplicaOptions;
+use crate::settings::{ELECTION_TIMEOUT_TICKS, SizeLimits};
+use crate::{GroupStatus, LogPosition};
+
+type Delivery = (u32, u32, Message);
+
+/// Nodes whose writes are durable at once, and whose messages wait until the script delivers them.
+#[derive(Default)]
+struct Script {
+    voter_count: u32,
+    boot_count: u8,
+    cores: BTreeMap<u32, MultiRaft<ChecksumWorkload>>,
+    statuses: BTreeMap<u32, GroupStatus>,
+    messages: Vec<Delivery>,
+    outcomes: BTreeMap<RequestId, Outcome<()>>,
+    write_count: usize,
+    is_sync_stalled: bool,
+}
+
+impl Script {
+    /// Returns an established group that node 0 leads.
+    fn start(voter_count: u32) -> Self {
+        let mut script = Self { voter_count, ..Self::default() };
+        (0..voter_count).for_each(|node| script.start_with_empty_disk(node, true));
+        script.deliver_among(&Vec::from_iter(0..voter_count));
+        assert!(script.statuses[&0].is_ready_leader, "a new group needs no tick to elect its first voter");
+        script
+    }
+
+    fn start_with_empty_disk(&mut self, node: u32, is_trusted: bool) {
+        self.boot_count += 1;
+        let mut core = MultiRaft::new(NodeId(node), SizeLimits::default(), [self.boot_count; 32]);
+        let options = ReplicaOptions {
+            group_id: GROUP,
+            initial_voters: (0..self.voter_count).map(NodeId).collect(),
+            peer_hints: Vec::new(),
+            skips_recovery_gate: is_trusted,
+            has_witness: false,
+            stored: Disk::default().log,
+            has_external_checkpoints: false,
+            external_checkpoint: None,
+        };
+        core.open_group(options, ChecksumWorkload::default()).unwrap();
+        self.cores.insert(node, core);
+        self.run_on(node, |_| {});
+    }
+
+    fn run_on(&mut self, node: u32, input: impl FnOnce(&mut MultiRaft<ChecksumWorkload>)) {
+        let core = self.cores.get_mut(&node).unwrap();
+        input(core);
+        loop {
+            let effects = core.take_effects();
+            self.messages.extend(effects.messages.into_iter().map(|(to, message)| (node, to.0, message)));
+            self.statuses.extend(effects.statuses.into_iter().map(|(_, status)| (node, status)));
+            self.outcomes.extend(effects.outcomes);
+            self.write_count += usize::from(effects.write_batch.is_some());
+            let Some(batch) = effects.write_batch.filter(|_| !self.is_sync_stalled) else { return };
+            core.complete_writes(batch.sequence);
+        }
+    }
+
+    fn submit(&mut self, node: u32, id: RequestId, request: Request) {
+        self.run_on(node, |core| core.submit_request(GROUP, id, request));
+    }
+
+    fn propose(&mut self, node: u32, id: RequestId) {
+        self.submit(node, id, Request::Propose { command: "command".into(), required_term: None });
+    }
+
+    fn take_messages(&mut self, from: u32, to: u32) -> Vec<Delivery> {
+        self.messages.extract_if(.., |message| (message.0, message.1) == (from, to)).collect()
+    }
+
+    fn deliver(&mut self, messages: Vec<Delivery>) {
+        for (from, to, message) in messages {
+            self.run_on(to, |core| core.receive_message(NodeId(from), message));
+        }
+    }
+
+    /// Delivers messages between `nodes` until there are none. Other messages stay queued.
+    fn deliver_among(&mut self, nodes: &[u32]) {
+        let is_inside = |message: &Delivery| nodes.contains(&message.0) && nodes.contains(&message.1);
+        while let Some(offset) = self.messages.iter().position(is_inside) {
+            let message = self.messages.remove(offset);
+            self.deliver(vec![message]);
+        }
+    }
+
+    /// Ticks `nodes` until one of them is a ready leader, and returns it with the number of ticks.
+    fn elect_among(&mut self, nodes: &[u32]) -> (u32, u32) {
+        for tick_count in 1..200 {
+            nodes.iter().for_each(|&node| self.run_on(node, MultiRaft::tick));
+            self.deliver_among(nodes);
+            if let Some(&leader) = nodes.iter().find(|node| self.statuses[node].is_ready_leader) {
+                return (leader, tick_count);
+            }
+        }
+        panic!("nodes {nodes:?} elected no leader");
+    }
+
+    fn has_succeeded(&self, id: RequestId) -> bool {
+        self.outcomes.get(&id).is_some_and(Result::is_ok)
+    }
+}
+
+#[test]
+fn delayed_confirmation_does_not_let_a_deposed_leader_serve_a_retried_read() {
+    let mut script = Script::start(3);
+    script.submit(0, 1, Request::ReadBarrier);
+    let probes = script.take_messages(0, 1);
+    script.deliver(probes);
+    let delayed = script.take_messages(1, 0);
+    let (leader, _) = script.elect_among(&[1, 2]);
+    script.propose(leader, 2);
+    script.deliver_among(&[1, 2]);
+    assert!(script.has_succeeded(2));
+
+    script.submit(0, 3, Request::ReadBarrier);
+    script.run_on(0, MultiRaft::tick);
+    script.deliver([delayed.clone(), delayed].concat());
+    assert!(script.has_succeeded(1), "the first read started before the commit");
+    assert!(!script.has_succeeded(3));
+}
+
+#[test]
+fn acknowledgement_from_before_a_wipe_does_not_count_toward_a_commit() {
+    let mut script = Script::start(5);
+    script.propose(0, 1);
+    script.deliver_among(&[0, 1]);
+    script.start_with_empty_disk(1, false);
+    // Node 1 learns its floor from peers that lack the entry, and the leader hears nothing of it.
+    script.deliver_among(&[1, 2, 3, 4]);
+    let append = script.take_messages(0, 2);
+    script.deliver(append);
+    script.deliver_among(&[0, 2]);
+    assert!(!script.has_succeeded(1), "only nodes 0 and 2 hold the entry");
+    script.deliver_among(&[0, 2, 3]);
+    assert!(script.has_succeeded(1));
+}
+
+#[test]
+fn reads_share_a_round_and_need_no_disk() {
+    let mut script = Script::start(3);
+    script.is_sync_stalled = true;
+    script.propose(0, 1);
+    script.deliver_among(&[0, 1, 2]);
+    let write_count = script.write_count;
+    script.run_on(0, |core| (2..100).for_each(|id| core.submit_request(GROUP, id, Request::ReadBarrier)));
+    assert_eq!(script.messages.len(), 2);
+    script.submit(1, 100, Request::ReadBarrier);
+    script.deliver_among(&[0, 1, 2]);
+    assert!((2..=100).all(|id| script.has_succeeded(id)));
+    assert!(!script.has_succeeded(1));
+    assert_eq!(script.write_count, write_count);
+}
+
+#[test]
+fn failover_takes_at_most_one_election_timeout() {
+    let mut script = Script::start(3);
+    let (_, tick_count) = script.elect_among(&[1, 2]);
+    assert!(tick_count <= ELECTION_TIMEOUT_TICKS.end, "{tick_count} ticks");
+}
+
+#[test]
+fn inconsistent_messages_are_ignored() {
+    let mut script = Script::start(3);
+    script.propose(0, 1);
+    let Some((_, _, Message::Group(_, append))) = script.take_messages(0, 1).pop() else {
+        panic!("no append")
+    };
+    let Body::Append(mut segment) = append.body.clone() else { panic!("no append") };
+    segment.previous = LogPosition { term: 0, index: 99 };
+    let far = LogPosition { term: append.term, index: 99 };
+    let bodies = [
+        (0, 1, Body::Append(segment)),
+        (0, 1, Body::Heartbeat { commit: far, is_idle: true }),
+        (0, 1, Body::Heartbeat { commit: LogPosition { term: 0, ..far }, is_idle: false }),
+        (1, 0, Body::AppendResponse { index: 99, rejection_hint: None }),
+        (1, 0, Body::AppendResponse { index: 2, rejection_hint: Some(far) }),
+        (1, 0, Body::CopyRequest { floor: LogPosition::default(), next_index: u64::MAX }),
+    ];
+    for (from, to, body) in bodies {
+        script.deliver(vec![(from, to, Message::Group(GROUP, Envelope { body, ..append.clone() }))]);
+    }
+    assert!(!script.has_succeeded(1));
+    script.deliver_among(&[0, 1, 2]);
+    assert!(script.has_succeeded(1));
+}

@@ -1,0 +1,59 @@
+//! Log positions, and the table log's record of each container's Raft group (invariant I11).
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The high bits of a term are its epoch. Only a fence or a forced recovery starts a new one.
+const EPOCH_SHIFT: u32 = 32;
+
+/// Returns the epoch of `term`. An entry that was committed and not published can be lost between epochs.
+pub fn get_epoch(term: u64) -> u64 {
+    term >> EPOCH_SHIFT
+}
+
+/// Returns the first term of the epoch after that of `term`.
+pub fn get_next_epoch_term(term: u64) -> u64 {
+    (get_epoch(term) + 1) << EPOCH_SHIFT
+}
+
+/// The identity of a log entry. Positions order by term, then index, as Raft compares logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogPosition {
+    pub term: u64,
+    pub index: u64,
+}
+
+impl fmt::Display for LogPosition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "index {} of term {}", self.index, self.term)
+    }
+}
+
+/// What a witness stores about one group. It lets a restarted replica vote while a peer is dead.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WitnessRecord {
+    /// Leaders of lower terms cannot publish.
+    pub fence_term: u64,
+    /// Every acknowledged entry is at or before this position.
+    pub published: LogPosition,
+}
+
+impl WitnessRecord {
+    /// Starts an epoch in which no replica has voted yet.
+    pub fn fence_terms(&mut self) {
+        self.fence_term = get_next_epoch_term(self.fence_term.max(self.published.term));
+    }
+
+    /// Records `position`, which a leader has applied and which has that leader's term.
+    ///
+    /// Returns `false` if the leader is fenced. It must then acknowledge nothing, not even an older commit.
+    #[must_use]
+    pub fn publish_position(&mut self, position: LogPosition) -> bool {
+        let is_accepted = position.term >= self.fence_term;
+        if is_accepted {
+            self.published = self.published.max(position);
+        }
+        is_accepted
+    }
+}
