@@ -7,10 +7,11 @@ use std::time::{Duration, Instant};
 
 use futures::{TryStreamExt, stream};
 use restow_client::{
-    AppendOptions, Client, Operation, ReorganizeOptions, SqlOptions, TableOptions, TableSnapshot,
+    AppendOptions, Client, Operation, ReorganizeOptions, ScanOptions, TableOptions, TableSnapshot,
 };
+use restow_scan::{ScanOutput, ScanPlan};
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryGenerator, TelemetryOptions};
-use restow_types::{Error, Result, TableSchema};
+use restow_types::{BlockId, ContainerId, Error, Result, TableSchema};
 use tokio::time::{sleep, sleep_until};
 
 use crate::digest::Digest;
@@ -85,8 +86,11 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let scanned_snapshot = client.get_table_snapshot(TABLE).await?;
     let scanned_blocks = list_blocks(&client, &scanned_snapshot).await?;
     let scan_start_time = Instant::now();
-    let mut scan =
-        client.sql(&format!("SELECT {} FROM {TABLE}", COLUMNS.join(", ")), &SqlOptions::default()).await?;
+    let columns = scanned_snapshot.schema.columns.clone();
+    let projection = COLUMNS.iter().map(|name| Ok(scanned_snapshot.schema.find_column(name)?.id));
+    let output = ScanOutput::Rows { projection: projection.collect::<Result<_>>()?, top_k: None };
+    let plan = ScanPlan { columns, filter: None, output, use_pruning: true };
+    let mut scan = client.scan(&scanned_snapshot.into(), plan, Vec::new(), ScanOptions::default())?;
     let mut digest = Digest::default();
     let mut replacement = None;
     while let Some(batch) = scan.try_next().await? {
@@ -112,7 +116,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let live_blocks = list_blocks(&client, &snapshot).await?;
     report.scanned_block_count = scanned_blocks.len();
     report.surviving_block_count = scanned_blocks.iter().filter(|block| live_blocks.contains(block)).count();
-    print_progress(format_args!("the scan is exact; waiting for its blocks to be freed: {report:?}"));
+    print_progress("the scan is exact; waiting for its blocks to be freed");
 
     report.live_bytes =
         wait_for_collection(&client, &snapshot, replacement_time + retention + COLLECTION_TIMEOUT).await?;
@@ -147,10 +151,7 @@ async fn rewrite_table(client: &Client, index: u32) -> Result<()> {
     client.reorganize(TABLE, &operation, &ReorganizeOptions::default()).await?.into_receipts().map(drop)
 }
 
-async fn list_blocks(
-    client: &Client,
-    snapshot: &TableSnapshot,
-) -> Result<Vec<(restow_types::ContainerId, restow_types::BlockId)>> {
+async fn list_blocks(client: &Client, snapshot: &TableSnapshot) -> Result<Vec<(ContainerId, BlockId)>> {
     let mut blocks = Vec::new();
     for entry in &snapshot.containers {
         let manifest = client.get_manifest(snapshot, entry.definition.id, entry.publication.version).await?;
