@@ -18,6 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::{BlockBuilder, BlockKind, BlockSource, DataBlockReader, EncodedBlock};
 use crate::{check_section_layout, read_footer};
 
+/// The bits of a key that hold x, and those that hold y. Masked keys order like the positions on that axis.
+pub const KEY_AXIS_MASKS: [u128; 2] = [(u128::MAX / 3) >> 2, ((u128::MAX / 3) >> 2) << 1];
 /// Bounds the footer before it is parsed. A cell takes at most 20 bytes.
 const MAX_QUAD_TREE_BYTES: u64 = 128 << 10;
 const AXIS_BITS: u32 = 63;
@@ -57,6 +59,11 @@ impl GridPoint {
         let interleave = |x: u32, y: u32| u128::from(spread_bits(y) << 1 | spread_bits(x));
         let high = interleave((self.x >> 32) as u32, (self.y >> 32) as u32);
         u128::from(self.is_outside) << (2 * AXIS_BITS) | high << 64 | interleave(self.x as u32, self.y as u32)
+    }
+
+    /// Returns the position of `key` along the x axis (`axis` 0) or the y axis (`axis` 1).
+    pub fn extract_position(key: u128, axis: usize) -> u64 {
+        (0..AXIS_BITS as usize).map(|bit| ((key >> (2 * bit + axis)) as u64 & 1) << bit).sum()
     }
 }
 
@@ -109,15 +116,6 @@ impl Cell {
 
     fn get_suffix_mask(depth: u8) -> u128 {
         u128::MAX.checked_shr(2 * u32::from(depth)).unwrap_or(0)
-    }
-
-    /// Returns the positions of the cell along the x axis (`axis` 0) or the y axis (`axis` 1).
-    fn get_positions(self, axis: u32) -> RangeInclusive<u64> {
-        let extract_position = |key: u128| -> u64 {
-            (0..AXIS_BITS).map(|bit| ((key >> (2 * bit + axis)) as u64 & 1) << bit).sum()
-        };
-        let (first_key, last_key) = self.get_keys().into_inner();
-        extract_position(first_key)..=extract_position(last_key)
     }
 
     /// Returns whether the cell is in the subtree of the points outside the root box.
@@ -176,8 +174,9 @@ impl Grid {
             (self.locate_inside(x_min, y_min), self.locate_inside(x_max, y_max))
         };
         let overlaps = |axis, low, high| {
-            let (first, last) = cell.get_positions(axis).into_inner();
-            low <= last && first <= high
+            let (first_key, last_key) = cell.get_keys().into_inner();
+            low <= GridPoint::extract_position(last_key, axis)
+                && GridPoint::extract_position(first_key, axis) <= high
         };
         overlaps(0, low.x, high.x) && overlaps(1, low.y, high.y)
     }

@@ -17,8 +17,12 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_format::quad_tree::{BoundingBox, convert_coordinates};
 use restow_format::{DataBlockReader, ValueSet};
-use restow_rewrite::{Reorganization, RowOrder};
+use restow_rewrite::{Reorganization, RowOrder, plan_copy};
 use restow_types::{ColumnId, IndexDefinition, Value};
+
+/// The allocator of the `restow` binary.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HOUR_MICROSECONDS: f64 = 3.6e9;
 const QUERY_COUNT: usize = 200;
@@ -49,6 +53,7 @@ fn measure_speeds(container: &mut TestContainer, split: Reorganization, curve: R
     let key = container.schema.find_column("shipment_id").unwrap().id;
     let included = container.schema.columns.iter().map(|column| column.id).filter(|id| *id != key).take(3);
     for (name, reorganization) in [
+        ("merge, or else copy", Reorganization::Merge),
         ("create tree", split.clone()),
         ("split all leaves", split),
         ("recluster by curve", curve),
@@ -58,7 +63,8 @@ fn measure_speeds(container: &mut TestContainer, split: Reorganization, curve: R
             Reorganization::AddIndex(IndexDefinition::Covering { key, included: included.collect() }),
         ),
     ] {
-        let (base, plan) = (container.manifest.clone(), container.create_plan(&reorganization).unwrap());
+        let (base, plan) = (container.manifest.clone(), container.create_plan(&reorganization));
+        let plan = plan.unwrap_or_else(|| plan_copy(&container.get_view(&base)).unwrap().unwrap());
         let count_rows = |id| base.find_block(id).unwrap().as_data().unwrap().statistics.row_count;
         let million_rows = plan.get_touched_blocks().into_iter().map(count_rows).sum::<u64>() as f64 / 1e6;
         let start = Instant::now();

@@ -4,15 +4,17 @@
 
 use std::collections::VecDeque;
 
-use arrow::array::BinaryArray;
+use arrow::array::{Array, AsArray, BinaryArray};
+use arrow::compute::{cast, interleave};
+use arrow::datatypes::{DataType, Int64Type};
 use restow_format::quad_tree::{Cell, Grid};
-use restow_types::Result;
+use restow_types::{ColumnId, Result};
 
 use super::RewriteOptions;
 use super::input::{InputRows, get_array};
 use super::output::OutputWriter;
-use super::sort::{KeyedBatch, Sorter, get_key_prefix};
-use super::tile::write_tiles;
+use super::sort::{SortedIterator, SortedRows, Sorter, get_key_prefix};
+use super::tile::{LeafRow, find_time_column, order_rows};
 use crate::plan::LeafRule;
 
 pub(super) fn write_leaves(
@@ -35,69 +37,94 @@ pub(super) fn write_leaves(
     })?;
 
     let min_split_depth = Cell::find_separating_depth(min_key, max_key);
-    let mut window = Window { source: sorter.finish()?, batches: VecDeque::new(), keys: VecDeque::new() };
+    let time_column = find_time_column(input.view.schema);
+    let mut window = Window::new(sorter.finish()?, time_column);
     let mut previous_key = None;
     loop {
-        let max_row_count = window.fill_batches(options)?;
-        let Some(&first_key) = window.keys.front() else { return Ok(()) };
+        let max_row_count = window.fill_rows(options)?;
+        let Some(first_key) = window.rows.front().map(|row| row.key) else { return Ok(()) };
         let cell = match rule {
             LeafRule::Keep(cell) => *cell,
             LeafRule::Absorb(tree) => tree.find_leaf(first_key),
             LeafRule::Split => {
                 // The largest cell without the previous leaf's rows and without too many rows. Rows at one
                 // point cannot be separated, and get several blocks in a cell of the greatest depth.
-                let excluded_keys = previous_key.into_iter().chain(window.keys.get(max_row_count).copied());
+                let excluded_keys =
+                    previous_key.into_iter().chain(window.rows.get(max_row_count).map(|row| row.key));
                 let depths = excluded_keys.map(|key| Cell::find_separating_depth(first_key, key));
                 Cell::for_key(first_key, depths.fold(min_split_depth, u8::max))
             }
         };
         let last_key = *cell.get_keys().end();
-        let row_count = window.keys.partition_point(|key| *key <= last_key).clamp(1, max_row_count);
-        previous_key = Some(window.keys[row_count - 1]);
+        let row_count = window.rows.partition_point(|row| row.key <= last_key).clamp(1, max_row_count);
+        previous_key = Some(window.rows[row_count - 1].key);
         output.start_cell(grid, cell)?;
-        write_tiles(&window.take_rows(row_count), input.view.schema, grid, options, output)?;
+        window.write_rows(row_count, input.arrow_schema.fields().len(), options, output)?;
     }
 }
 
 /// The next rows of the sorted stream.
-struct Window<Source> {
-    source: Source,
-    batches: VecDeque<(KeyedBatch, usize)>,
-    /// The key of every row of `batches`.
-    keys: VecDeque<u128>,
+struct Window {
+    source: SortedIterator,
+    time_column: ColumnId,
+    rows: VecDeque<LeafRow>,
+    /// Holds the values of `rows`.
+    batches: VecDeque<SortedRows>,
+    /// The number of batches that have left `batches`.
+    first_batch: u32,
 }
 
-impl<Source: Iterator<Item = Result<KeyedBatch>>> Window<Source> {
+impl Window {
+    fn new(source: SortedIterator, time_column: ColumnId) -> Self {
+        Self { source, time_column, rows: VecDeque::new(), batches: VecDeque::new(), first_batch: 0 }
+    }
+
     /// Returns how many rows the next leaf may have. The window holds more, unless the stream has ended.
-    fn fill_batches(&mut self, options: &RewriteOptions) -> Result<usize> {
-        let mut byte_count: usize = self.batches.iter().map(|(_, byte_count)| byte_count).sum();
-        while self.keys.len() <= options.max_leaf_rows {
-            if byte_count > options.memory_budget_bytes / 2 && self.keys.len() > 1 {
-                return Ok(self.keys.len() - 1);
+    fn fill_rows(&mut self, options: &RewriteOptions) -> Result<usize> {
+        let mut byte_count: usize = self.batches.iter().map(|batch| batch.byte_count).sum();
+        while self.rows.len() <= options.max_leaf_rows {
+            if byte_count > options.memory_budget_bytes / 2 && self.rows.len() > 1 {
+                return Ok(self.rows.len() - 1);
             }
-            let Some(batch) = self.source.next().transpose()? else { break };
-            self.keys.extend(batch.get_keys().iter().flatten().map(get_key_prefix));
-            let batch_bytes = batch.compute_byte_count();
-            byte_count += batch_bytes;
-            self.batches.push_back((batch, batch_bytes));
+            let Some(sorted) = self.source.next().transpose()? else { break };
+            let times = cast(get_array(&sorted.batch.0, self.time_column), &DataType::Int64)?;
+            let (keys, times) = (sorted.batch.get_keys(), times.as_primitive::<Int64Type>());
+            let batch = self.first_batch + self.batches.len() as u32;
+            self.rows.extend(sorted.rows.values().iter().map(|&row| LeafRow {
+                key: get_key_prefix(keys.value(row as usize)),
+                time: if times.is_valid(row as usize) { times.value(row as usize) } else { i64::MIN },
+                batch,
+                row,
+            }));
+            byte_count += sorted.byte_count;
+            self.batches.push_back(sorted);
         }
         Ok(options.max_leaf_rows)
     }
 
-    fn take_rows(&mut self, mut row_count: usize) -> Vec<KeyedBatch> {
-        self.keys.drain(..row_count);
-        let mut taken = Vec::new();
-        while row_count > 0
-            && let Some((KeyedBatch(batch), byte_count)) = self.batches.pop_front()
-        {
-            let part = KeyedBatch(batch.slice(0, row_count.min(batch.num_rows())));
-            if row_count < batch.num_rows() {
-                let remainder = KeyedBatch(batch.slice(row_count, batch.num_rows() - row_count));
-                self.batches.push_front((remainder, byte_count - part.compute_byte_count()));
-            }
-            row_count -= part.0.num_rows();
-            taken.push(part);
+    /// Orders the first `row_count` rows as one leaf, and moves them to `output`.
+    fn write_rows(
+        &mut self,
+        row_count: usize,
+        column_count: usize,
+        options: &RewriteOptions,
+        output: &mut OutputWriter,
+    ) -> Result<()> {
+        let mut rows: Vec<_> = self.rows.drain(..row_count).collect();
+        order_rows(&mut rows, options);
+        let columns: Vec<Vec<&dyn Array>> = (0..column_count)
+            .map(|index| self.batches.iter().map(|sorted| sorted.batch.0.column(index).as_ref()).collect())
+            .collect();
+        for zone in rows.chunks(options.zone_rows) {
+            let indices: Vec<_> =
+                zone.iter().map(|row| ((row.batch - self.first_batch) as usize, row.row as usize)).collect();
+            let arrays = columns.iter().map(|arrays| interleave(arrays, &indices));
+            output.write_rows(&arrays.collect::<Result<Vec<_>, _>>()?)?;
         }
-        taken
+        let next_batch =
+            self.rows.front().map_or(self.first_batch + self.batches.len() as u32, |row| row.batch);
+        self.batches.drain(..(next_batch - self.first_batch) as usize);
+        self.first_batch = next_batch;
+        Ok(())
     }
 }

@@ -45,7 +45,7 @@ impl Default for RewriteOptions {
             memory_budget_bytes: 256 << 20,
             temporary_directory: std::env::temp_dir(),
             max_leaf_rows: 1 << 18,
-            tile_zone_count: 16,
+            tile_zone_count: 32,
             zone_rows: DEFAULT_ZONE_ROWS,
         }
     }

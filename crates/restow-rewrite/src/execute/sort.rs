@@ -1,16 +1,16 @@
 //! A stable external merge sort of rows by a byte-string key.
 //!
-//! Rows are sorted in runs that fit the CPU cache, so a merge reads every run sequentially. Runs stay in
-//! memory up to the budget, and are then merged into one temporary file.
+//! Rows are buffered up to the memory budget, and each full buffer becomes one sorted temporary file. An input
+//! that fits is not moved at all: the caller gets row indexes, and copies each row once, to its final place.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::fs::File;
-use std::io::{BufWriter, Seek};
+use std::io::{BufReader, Seek};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, interleave_record_batch, take_record_batch};
+use arrow::compute::{concat_batches, interleave_record_batch, take_arrays};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -20,8 +20,8 @@ use super::RewriteOptions;
 
 /// The most temporary files that one merge reads.
 const MAX_MERGE_FILE_COUNT: usize = 64;
-const MAX_RUN_BYTES: usize = 4 << 20;
-const MAX_MERGED_BATCH_BYTES: usize = 1 << 20;
+
+const MAX_SORTED_BATCH_BYTES: usize = 1 << 20;
 
 /// Orders like `bytes`, but mostly by one integer comparison.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,32 +52,49 @@ pub(super) fn get_key_prefix(key: &[u8]) -> u128 {
 pub(super) struct KeyedBatch(pub RecordBatch);
 
 impl KeyedBatch {
-    pub fn get_columns(&self) -> &[ArrayRef] {
-        &self.0.columns()[..self.0.num_columns() - 2]
-    }
-
     pub fn get_keys(&self) -> &BinaryArray {
         self.0.column(self.0.num_columns() - 2).as_binary()
     }
 
-    pub fn get_row_sizes(&self) -> &[u32] {
+    fn get_row_sizes(&self) -> &[u32] {
         self.0.column(self.0.num_columns() - 1).as_primitive::<UInt32Type>().values()
     }
 
-    pub fn compute_byte_count(&self) -> usize {
+    fn compute_byte_count(&self) -> usize {
         self.get_row_sizes().iter().map(|size| *size as usize).sum()
     }
 }
 
-type BatchIterator = Box<dyn Iterator<Item = Result<KeyedBatch>> + Send>;
+/// The next rows in key order: at least one, and few enough bytes to hold one of these per merged file.
+pub(super) struct SortedRows {
+    pub batch: KeyedBatch,
+    /// Indexes in `batch`.
+    pub rows: UInt32Array,
+    pub byte_count: usize,
+}
+
+impl SortedRows {
+    /// Returns the pushed columns.
+    pub fn gather_columns(&self) -> Result<Vec<ArrayRef>> {
+        self.gather_first_columns(self.batch.0.num_columns() - 2)
+    }
+
+    fn gather_first_columns(&self, column_count: usize) -> Result<Vec<ArrayRef>> {
+        let columns = &self.batch.0.columns()[..column_count];
+        if self.rows.len() == self.batch.0.num_rows() && self.rows.values().is_sorted() {
+            return Ok(columns.to_vec());
+        }
+        Ok(take_arrays(columns, &self.rows, None)?)
+    }
+}
+
+pub(super) type SortedIterator = Box<dyn Iterator<Item = Result<SortedRows>> + Send>;
 
 pub(super) struct Sorter<'a> {
     options: &'a RewriteOptions,
     schema: SchemaRef,
-    unsorted: Vec<RecordBatch>,
-    unsorted_bytes: usize,
-    runs: Vec<KeyedBatch>,
-    run_bytes: usize,
+    buffer: Vec<RecordBatch>,
+    buffer_bytes: usize,
     /// In input order, each with the number of merges that its rows have passed, which never increases.
     files: Vec<(u32, File)>,
 }
@@ -87,8 +104,7 @@ impl<'a> Sorter<'a> {
         let extra_fields = [("key", DataType::Binary), ("size", DataType::UInt32)]
             .map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
         let schema = Arc::new(Schema::new([&schema.fields()[..], &extra_fields].concat()));
-        let (unsorted, runs, files) = Default::default();
-        Self { options, schema, unsorted, unsorted_bytes: 0, runs, run_bytes: 0, files }
+        Self { options, schema, buffer: Vec::new(), buffer_bytes: 0, files: Vec::new() }
     }
 
     pub fn push_batch(&mut self, batch: &RecordBatch, keys: BinaryArray) -> Result<()> {
@@ -96,59 +112,61 @@ impl<'a> Sorter<'a> {
         columns.push(Arc::new(keys));
         columns.push(Arc::new(compute_row_sizes(&columns, batch.num_rows())));
         let batch = KeyedBatch(RecordBatch::try_new(self.schema.clone(), columns)?);
-        self.unsorted_bytes += batch.compute_byte_count();
-        self.unsorted.push(batch.0);
-        if self.unsorted_bytes >= MAX_RUN_BYTES.min(self.options.memory_budget_bytes / 4) {
-            self.sort_run()?;
-        }
-        if self.run_bytes >= self.options.memory_budget_bytes {
-            self.spill_runs()?;
+        self.buffer_bytes += batch.compute_byte_count();
+        self.buffer.push(batch.0);
+        // Concatenating the buffer doubles it.
+        if self.buffer_bytes >= self.options.memory_budget_bytes / 2 {
+            self.spill_buffer()?;
         }
         Ok(())
     }
 
-    /// Returns the rows in key order, in non-empty batches.
-    pub fn finish(mut self) -> Result<impl Iterator<Item = Result<KeyedBatch>> + use<>> {
-        self.sort_run()?;
+    pub fn finish(mut self) -> Result<SortedIterator> {
         if self.files.is_empty() {
-            return self.merge_runs();
+            return self.sort_buffer();
         }
-        self.spill_runs()?;
+        self.spill_buffer()?;
         while self.files.len() > MAX_MERGE_FILE_COUNT {
             self.compact_files()?;
         }
         self.merge_files(0)
     }
 
-    fn sort_run(&mut self) -> Result<()> {
-        if self.unsorted.is_empty() {
-            return Ok(());
-        }
-        let batch = KeyedBatch(concat_batches(&self.schema, &std::mem::take(&mut self.unsorted))?);
-        let order = sort_indices(batch.get_keys());
-        self.runs.push(KeyedBatch(take_record_batch(&batch.0, &order)?));
-        self.run_bytes += std::mem::take(&mut self.unsorted_bytes);
-        Ok(())
+    fn get_max_batch_bytes(&self) -> usize {
+        MAX_SORTED_BATCH_BYTES.min(self.options.memory_budget_bytes / 2 / MAX_MERGE_FILE_COUNT)
     }
 
-    fn merge_runs(&mut self) -> Result<Merger> {
-        self.run_bytes = 0;
-        let sources = self.runs.drain(..).map(|run| Box::new(std::iter::once(Ok(run))) as BatchIterator);
-        Merger::new(sources, self.options)
+    fn sort_buffer(&mut self) -> Result<SortedIterator> {
+        let batch = KeyedBatch(concat_batches(&self.schema, &std::mem::take(&mut self.buffer))?);
+        self.buffer_bytes = 0;
+        let (order, max_batch_bytes) = (sort_indices(batch.get_keys()), self.get_max_batch_bytes());
+        let mut end = 0;
+        Ok(Box::new(std::iter::from_fn(move || {
+            let (start, sizes, mut byte_count) = (end, batch.get_row_sizes(), 0);
+            while end < order.len() && byte_count < max_batch_bytes {
+                byte_count += sizes[order.value(end) as usize] as usize;
+                end += 1;
+            }
+            (start < end).then(|| {
+                Ok(SortedRows { batch: batch.clone(), rows: order.slice(start, end - start), byte_count })
+            })
+        })))
     }
 
-    fn merge_files(&mut self, first_index: usize) -> Result<Merger> {
-        let mut sources = Vec::new();
+    fn merge_files(&mut self, first_index: usize) -> Result<SortedIterator> {
+        let mut merger = Merger { sources: Vec::new(), max_batch_bytes: self.get_max_batch_bytes() };
         for (_, file) in self.files.drain(first_index..) {
-            let batches = StreamReader::try_new_buffered(file, None)?;
-            sources.push(Box::new(batches.map(|batch| Ok(KeyedBatch(batch?)))) as BatchIterator);
+            let mut later_batches = StreamReader::try_new_buffered(file, None)?;
+            if let Some(batch) = later_batches.next().transpose()? {
+                merger.sources.push(MergeSource { batch: KeyedBatch(batch), next_row: 0, later_batches });
+            }
         }
-        Merger::new(sources, self.options)
+        Ok(Box::new(std::iter::from_fn(move || (!merger.sources.is_empty()).then(|| merger.merge_batch()))))
     }
 
-    fn spill_runs(&mut self) -> Result<()> {
-        let merger = self.merge_runs()?;
-        self.write_file(1, merger)?;
+    fn spill_buffer(&mut self) -> Result<()> {
+        let sorted = self.sort_buffer()?;
+        self.write_file(0, sorted)?;
         while let Some(group) = self.files.last_chunk::<MAX_MERGE_FILE_COUNT>()
             && group[0].0 == group[MAX_MERGE_FILE_COUNT - 1].0
         {
@@ -161,11 +179,11 @@ impl<'a> Sorter<'a> {
     fn compact_files(&mut self) -> Result<()> {
         let first_index = self.files.len() - MAX_MERGE_FILE_COUNT;
         let merge_count = self.files[first_index].0 + 1;
-        let merger = self.merge_files(first_index)?;
-        self.write_file(merge_count, merger)
+        let sorted = self.merge_files(first_index)?;
+        self.write_file(merge_count, sorted)
     }
 
-    fn write_file(&mut self, merge_count: u32, batches: Merger) -> Result<()> {
+    fn write_file(&mut self, merge_count: u32, sorted: SortedIterator) -> Result<()> {
         let directory = &self.options.temporary_directory;
         let describe_failure = |cause: &dyn std::error::Error| {
             Error::invalid_input(format!(
@@ -175,10 +193,14 @@ impl<'a> Sorter<'a> {
             ))
         };
         let mut file = tempfile::tempfile_in(directory).map_err(|error| describe_failure(&error))?;
-        let mut writer = StreamWriter::try_new(BufWriter::new(&file), &self.schema)
-            .map_err(|error| describe_failure(&error))?;
-        for batch in batches {
-            writer.write(&batch?.0).map_err(|error| describe_failure(&error))?;
+        let mut writer =
+            StreamWriter::try_new_buffered(&file, &self.schema).map_err(|error| describe_failure(&error))?;
+        for rows in sorted {
+            let batch = RecordBatch::try_new(
+                self.schema.clone(),
+                rows?.gather_first_columns(self.schema.fields().len())?,
+            )?;
+            writer.write(&batch).map_err(|error| describe_failure(&error))?;
         }
         writer.finish().map_err(|error| describe_failure(&error))?;
         drop(writer);
@@ -220,7 +242,7 @@ struct MergeSource {
     batch: KeyedBatch,
     /// Below the row count of `batch`.
     next_row: usize,
-    later_batches: BatchIterator,
+    later_batches: StreamReader<BufReader<File>>,
 }
 
 /// Merges sorted sources. Of equal keys, those of an earlier source come first.
@@ -230,20 +252,8 @@ struct Merger {
 }
 
 impl Merger {
-    fn new(iterators: impl IntoIterator<Item = BatchIterator>, options: &RewriteOptions) -> Result<Self> {
-        let mut sources = Vec::new();
-        for mut later_batches in iterators {
-            if let Some(batch) = later_batches.next().transpose()? {
-                sources.push(MergeSource { batch, next_row: 0, later_batches });
-            }
-        }
-        // A later merge holds one of these batches per file.
-        let max_batch_bytes = MAX_MERGED_BATCH_BYTES.min(options.memory_budget_bytes / MAX_MERGE_FILE_COUNT);
-        Ok(Self { sources, max_batch_bytes })
-    }
-
     /// Takes rows until the batch is full or one source needs its next batch.
-    fn merge_batch(&mut self) -> Result<KeyedBatch> {
+    fn merge_batch(&mut self) -> Result<SortedRows> {
         let batches: Vec<_> = self.sources.iter().map(|source| source.batch.clone()).collect();
         let columns: Vec<_> = batches.iter().map(|batch| (batch.get_keys(), batch.get_row_sizes())).collect();
         let get_entry = |index: usize, row| Reverse((SortKey::new(columns[index].0.value(row)), index));
@@ -262,7 +272,7 @@ impl Merger {
             source.next_row += 1;
             if source.next_row == sizes.len() {
                 match source.later_batches.next().transpose()? {
-                    Some(batch) => (source.batch, source.next_row) = (batch, 0),
+                    Some(batch) => (source.batch, source.next_row) = (KeyedBatch(batch), 0),
                     None => _ = self.sources.remove(index),
                 }
                 break;
@@ -273,14 +283,7 @@ impl Merger {
             *least = get_entry(index, source.next_row);
         }
         let batches: Vec<_> = batches.iter().map(|batch| &batch.0).collect();
-        Ok(KeyedBatch(interleave_record_batch(&batches, &rows)?))
-    }
-}
-
-impl Iterator for Merger {
-    type Item = Result<KeyedBatch>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        (!self.sources.is_empty()).then(|| self.merge_batch())
+        let batch = KeyedBatch(interleave_record_batch(&batches, &rows)?);
+        Ok(SortedRows { batch, rows: UInt32Array::from_iter_values(0..rows.len() as u32), byte_count })
     }
 }
