@@ -5,7 +5,7 @@ mod layout;
 use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_client::{Client, ContainerEntry, TableSnapshot};
+use restow_client::{Client, ContainerEntry, ExportedContainer, TableSnapshot};
 use restow_format::ContainerFile;
 use restow_node::container::read_container_state;
 use restow_types::{ContainerId, ContainerVersion, Error, Result};
@@ -102,23 +102,32 @@ async fn describe_container(
     })
 }
 
-/// Describes the file's last checkpoint, which can be behind the node's Raft log.
+/// Describes an exported file, or a replica's last checkpoint, which can be behind the node's Raft log.
 fn inspect_file(path: &Path, arguments: &Arguments) -> Result<()> {
-    let state = read_container_state(&ContainerFile::open_read_only(path)?)?.ok_or_else(|| {
-        Error::invalid_input(format!(
-            "{} has no checkpoint yet; its commits, if any, are in its node's Raft log",
-            path.display()
-        ))
-    })?;
-    let (version, row_count) = (state.get_version(), state.get_row_count());
-    let containers = [ContainerSummary {
-        id: state.get_definition().id,
-        version,
-        row_count,
-        is_sealed: state.is_sealed(),
-        replicas: Vec::new(),
-        layout: Layout::new(&state.get_manifest(version)?, None),
-    }];
+    let file = ContainerFile::open_read_only(path)?;
+    let (id, manifest, is_sealed, schema) = match ExportedContainer::read(&file)? {
+        Some(ExportedContainer { container, manifest, table_options, schema, .. }) => {
+            let is_sealed = manifest.row_count >= table_options.container_rows;
+            (container, manifest, is_sealed, Some(schema))
+        }
+        None => {
+            let state = read_container_state(&file)?.ok_or_else(|| {
+                Error::invalid_input(format!(
+                    "{} has no checkpoint yet; its commits, if any, are in its node's Raft log",
+                    path.display()
+                ))
+            })?;
+            (
+                state.get_definition().id,
+                state.get_manifest(state.get_version())?.into(),
+                state.is_sealed(),
+                None,
+            )
+        }
+    };
+    let (version, row_count) = (manifest.version, manifest.row_count);
+    let layout = Layout::new(&manifest, schema.as_deref());
+    let containers = [ContainerSummary { id, version, row_count, is_sealed, replicas: Vec::new(), layout }];
     if arguments.json {
         return print_json(&json!({ "version": version, "row_count": row_count, "containers": containers }));
     }
