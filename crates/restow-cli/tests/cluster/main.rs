@@ -7,6 +7,7 @@ mod failover;
 mod long_scan;
 mod main_job;
 mod random_operations;
+mod reorganize;
 mod support;
 mod values;
 mod write_path;

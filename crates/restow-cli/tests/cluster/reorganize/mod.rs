@@ -1,0 +1,6 @@
+//! Reorganizations on a running cluster.
+
+mod commands;
+mod fixture;
+mod herd;
+mod hostile_client;
