@@ -9,6 +9,10 @@ use restow_types::{
 
 use super::{Plan, collect_ids, get_column, sort_by_arrival};
 
+/// An index block is small if its live covered blocks have fewer bytes than this.
+const SMALL_INDEX_COVERED_BYTES: u64 = 8 << 20;
+const MIN_CONSOLIDATED_INDEX_COUNT: usize = 8;
+
 pub(super) fn validate_definition(schema: &TableSchema, definition: &IndexDefinition) -> Result<()> {
     match definition {
         IndexDefinition::Secondary { key } => get_column(schema, *key).map(drop),
@@ -23,8 +27,8 @@ pub(super) fn validate_definition(schema: &TableSchema, definition: &IndexDefini
 
 /// Indexes the `selected` blocks that lack the index.
 ///
-/// Also replaces each block of the index whose covered blocks have mostly been rewritten, since lookups
-/// read its dead entries in vain.
+/// Also replaces the blocks of the index that slow lookups down: one whose covered blocks have mostly been
+/// rewritten, and the many small ones that splits of single leaves leave behind.
 pub(super) fn plan_addition(
     manifest: &Manifest,
     definition: &IndexDefinition,
@@ -33,9 +37,19 @@ pub(super) fn plan_addition(
     let mut unindexed_ids = collect_ids(&selected);
     let selected_ids = unindexed_ids.clone();
     let mut plan = Plan { index_definitions: vec![definition.clone()], ..Plan::default() };
-    for (block, index) in manifest.iter_index_blocks().filter(|(_, index)| index.definition == *definition) {
-        let live_ids = find_live_covered_blocks(manifest, index);
-        if live_ids.len() * 2 < index.covered_blocks.len() && live_ids.is_subset(&selected_ids) {
+    let existing: Vec<_> =
+        (manifest.iter_index_blocks().filter(|(_, index)| index.definition == *definition))
+            .map(|(block, index)| (block, index, find_live_covered_blocks(manifest, index)))
+            .collect();
+    let is_small = |live_ids: &BTreeSet<BlockId>| {
+        let lengths = live_ids.iter().filter_map(|id| Some(manifest.find_block(*id)?.fingerprint.length));
+        lengths.sum::<u64>() < SMALL_INDEX_COVERED_BYTES
+    };
+    let small_count = existing.iter().filter(|(_, _, live_ids)| is_small(live_ids)).count();
+    for (block, index, live_ids) in existing {
+        let is_mostly_dead = live_ids.len() * 2 < index.covered_blocks.len();
+        let is_fragment = small_count >= MIN_CONSOLIDATED_INDEX_COUNT && is_small(&live_ids);
+        if (is_mostly_dead || is_fragment) && live_ids.is_subset(&selected_ids) {
             plan.removed_indexes.push(block.id);
             plan.touched_blocks.extend(live_ids);
         } else {

@@ -70,3 +70,14 @@ fn adding_an_index_again_replaces_its_mostly_dead_blocks() {
     assert_eq!(container.create_plan(&addition).unwrap().get_removed_blocks().len(), 1);
     assert!(container.reorganize(&addition) && !container.reorganize(&addition));
 }
+
+#[test]
+fn adding_an_index_again_consolidates_its_small_blocks() {
+    let mut container = TestContainer::new(&[create_uniform_rows(100, 0)]);
+    let addition = Reorganization::AddIndex(IndexDefinition::Secondary { key: KEY });
+    for (seed, expected_count) in (1..).zip([1, 2, 3, 4, 5, 6, 7, 8, 1, 2]) {
+        container.append_batch(&create_uniform_rows(100, seed));
+        container.reorganize(&addition);
+        assert_eq!(container.manifest.iter_index_blocks().count(), expected_count);
+    }
+}
