@@ -2,7 +2,7 @@
 //!
 //! `measure_rewrites speed FILE [BUDGET_MIB]` times each reorganization and its verification on one thread.
 //! `measure_rewrites layouts FILE` counts the rows that region-and-time queries scan under each leaf layout.
-//! FILE is an Arrow IPC file from `restow generate`.
+//! FILE is from `restow generate --format arrow`.
 
 #[allow(dead_code)]
 #[path = "../tests/rewrite/container.rs"]
@@ -11,7 +11,7 @@ mod container;
 use std::fs::File;
 use std::time::Instant;
 
-use arrow::ipc::reader::FileReader;
+use arrow::ipc::reader::StreamReader;
 use container::TestContainer;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -34,7 +34,8 @@ fn main() {
     let [mode, path, budget @ ..] = &arguments[..] else {
         panic!("expected `speed` or `layouts`, then FILE")
     };
-    let mut batches = FileReader::try_new(File::open(path).unwrap(), None).unwrap().map(Result::unwrap);
+    let mut batches =
+        StreamReader::try_new_buffered(File::open(path).unwrap(), None).unwrap().map(Result::unwrap);
     let mut container = TestContainer::new(&[batches.next().unwrap()]);
     batches.for_each(|batch| container.append_batch(&batch));
     if let [budget] = budget {
