@@ -17,6 +17,8 @@ use crate::workload::{PROGRAM_NAME, PROGRAM_SOURCE, Query};
 
 const WORLD: BoundingBox = BoundingBox { x_min: -180.0, y_min: -90.0, x_max: 180.0, y_max: 90.0 };
 const LOOKUP_COLUMNS: [&str; 5] = ["ts", "lat", "lon", "temperature_c", "status"];
+/// A container holds one day and no query reads less, so ordering zones by time would prune nothing.
+const TILE_ZONE_COUNT: usize = 1;
 const MAX_CONTAINER_CONCURRENCY: usize = 8;
 /// The nodes' own merges can hold blocks for a moment.
 const MAX_LAYOUT_ATTEMPTS: usize = 100;
@@ -57,10 +59,11 @@ impl RestowSystem {
     }
 
     async fn run_reorganization(&self, operation: Operation) -> Result<ReorganizationCost> {
-        let options = ReorganizeOptions {
+        let mut options = ReorganizeOptions {
             container_concurrency: get_core_count().min(MAX_CONTAINER_CONCURRENCY),
             ..ReorganizeOptions::default()
         };
+        options.rewrite.tile_zone_count = TILE_ZONE_COUNT;
         let mut cost = ReorganizationCost::default();
         for outcome in self.client.reorganize(&self.table, &operation, &options).await?.outcomes {
             cost.bytes_written += outcome.bytes_written;
