@@ -88,7 +88,8 @@ Millions of rows a second on one thread, 10 million rows of 13 columns. The last
 
 The first design sorted cache-sized runs and merged them, so a leaf's rows were copied four times. Now an input
 that fits in memory is concatenated, only its keys are sorted, and each zone is gathered directly. That gained a
-third on splits and nothing on spilling sorts.
+third on splits and nothing on spilling sorts. A later run of the final code by itself gave 9.1, 3.8, 1.8, 2.0 and
+1.9 for the five rows, which shows how large the noise is.
 
 Spilling sorts miss the goal of several million rows a second. Their profile is flat: about a fifth of the time
 is the kernel providing fresh pages, a tenth is `memmove`, and each row is gathered three times. Not tried:
