@@ -1,0 +1,63 @@
+# The main job's generator, workload and oracle
+
+Timings are from a shared 32-core AMD EPYC with a load average of 50 to 100, with nodes on tmpfs. They show the
+cost of the benchmark itself. They are not results for Restow; docs/benchmarks.md has those.
+
+## Problem
+
+The benchmark must check every answer of a run with 100 million rows and hundreds of thousands of queries, while
+appends change the table, without slowing the system that it measures.
+
+## Rows as a function of their index
+
+A simulation that advances shipments through time is the obvious generator, but a range can then be made only by
+replaying everything before it. Instead, row `i` belongs to device `i mod fleet size`, and hashes of the device,
+the shipment and the row give everything else. A duplicate is the row one round earlier, and a late row is an
+earlier point of the same trajectory. Writing 100 million rows as Arrow takes 14 CPU seconds (2.7 s elapsed).
+
+Shipment ids are scrambled. Sequential ids would follow time, so bounds alone would answer a lookup and the index
+would look unnecessary.
+
+## Sizing regions
+
+Density varies by orders of magnitude, and 15% of rows are exactly on a depot, so boxes of one size would return
+anything from nothing to over 100,000 rows. Each of 500 regions gets its radius from its nearest sampled points,
+and is redrawn if a jittered box could hold three times the target. The mean result was 3,036 to 3,054 rows for a
+target of 3,000. The cost is that no region query reads a large depot.
+
+## Checking
+
+| Option | Why not |
+|---|---|
+| Compare with `--no-pushdown` or `--no-index` | The same scan code |
+| Check a sample of answers | A rare wrong answer at a version boundary is the case that matters |
+| Keep the table in the oracle's memory | Several gigabytes, and proportional to the table |
+| **Record a digest; regenerate the table in segments afterwards** | Chosen |
+
+Digests and aggregates add, so each 262,144-row segment contributes to every query independently. Each row carries
+the version of its append's receipt. Checking 297,073 answers over 100 million rows took 5.5 s (95 CPU seconds).
+
+The newest windows end in the future. A window that ended at the load's last row would never include an append,
+and the version check would test nothing.
+
+## The hand-made layout
+
+The default split orders each tile of 16 zones by time. With one container per day and no query shorter than a
+day, that order prunes nothing. Three alternating runs on 30 million rows:
+
+| Zones per tile | Rows scanned per region query | Per aggregate | Node CPU per query |
+|---|---|---|---|
+| 16 | 65,000–71,000 | 444,000–446,000 | 700–748 µs |
+| **1** | 20,000–31,000 | 102,000–113,000 | 390–441 µs |
+
+The second build also had a few minutes of other commits, so only the row counts are attributable to this change.
+
+Rows scanned rise during a run: with 16 zones per tile, from 69,000 to 131,000 per region query over four 3-second
+trials with appends. Rows that are not yet absorbed, and small absorbed blocks, have wide zones. A later trial of
+the search is therefore somewhat harder than an earlier one.
+
+## Pacing
+
+Send times are kept on a plain thread, because tokio's timers round up to a millisecond, which is about the
+latency of a query. The search starts from 80% of the closed-loop rate; it took three or four trials in the runs
+here, at a precision of 15 to 30%. One noisy trial can send the bisection the wrong way, so repeat the whole run.
