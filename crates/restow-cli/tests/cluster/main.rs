@@ -8,6 +8,7 @@ mod long_scan;
 mod main_job;
 mod random_operations;
 mod reorganize;
+mod scan_failover;
 mod support;
 mod values;
 mod write_path;

@@ -15,10 +15,10 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use restow_protocol::messages::query::{MAX_SCAN_TASKS, ScanTask};
 use restow_scan::{PageOptions, ResultMerger};
-use restow_types::{Error, NodeId, Result};
+use restow_types::{Error, Result};
 
 use super::ScanSummary;
-use super::page::{PageReader, ReceivedPage};
+use super::page::{PageReader, PageRequest, ReceivedPage};
 use super::replica_choice::RetryState;
 
 const MAX_RUNNING_REQUESTS: usize = 256;
@@ -28,13 +28,6 @@ const LONG_SCAN_PARALLELISM: usize = 16;
 const MAX_STRIPE_COUNT: u32 = 64;
 /// Divided among a scan's requests, so that a reader that stops holds about this much.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
-
-struct PageRequest {
-    node: NodeId,
-    tasks: Vec<ScanTask>,
-    retry: RetryState,
-    delay: Duration,
-}
 
 type PageResult = (PageRequest, Result<ReceivedPage>);
 
@@ -227,7 +220,7 @@ impl ScanDriver {
                 if !request.delay.is_zero() {
                     tokio::time::sleep(request.delay).await;
                 }
-                let page = reader.read_page(request.node, &request.tasks, options, service_time).await;
+                let page = reader.read_page(&request, options, service_time).await;
                 (request, page)
             }));
         }

@@ -10,6 +10,7 @@ use restow_scan::{CompiledScan, PageOptions, ScanPlan};
 use restow_types::{Error, NodeId, Result};
 
 use super::TableView;
+use super::replica_choice::RetryState;
 use crate::Client;
 
 /// A local page includes round trips, and no other query waits for its thread.
@@ -25,6 +26,14 @@ pub(super) struct PageReader {
     pub is_local: bool,
 }
 
+pub(super) struct PageRequest {
+    pub node: NodeId,
+    pub tasks: Vec<ScanTask>,
+    pub retry: RetryState,
+    /// The backoff before the request is sent.
+    pub delay: Duration,
+}
+
 pub(super) struct ReceivedPage {
     pub response: ScanPageResponse,
     pub batches: Vec<RecordBatch>,
@@ -34,23 +43,22 @@ pub(super) struct ReceivedPage {
 impl PageReader {
     pub async fn read_page(
         self: Arc<Self>,
-        node: NodeId,
-        tasks: &[ScanTask],
+        PageRequest { node, tasks, retry, .. }: &PageRequest,
         options: PageOptions,
         service_time: Duration,
     ) -> Result<ReceivedPage> {
         if self.is_local {
-            return self.scan_locally(node, tasks.to_vec(), options).await;
+            return self.scan_locally(*node, tasks.clone(), options).await;
         }
         let request = ScanPage {
             table: self.view.get_snapshot().id,
             plan: self.plan.clone(),
             programs: self.program_binaries.clone(),
-            tasks: tasks.to_vec(),
+            tasks: tasks.clone(),
             options,
             service_time,
         };
-        let (response, payload) = self.client.call_replica(node, &request).await?;
+        let (response, payload) = self.client.call_replica(*node, &request, retry).await?;
         if response.outcomes.len() != tasks.len() {
             let (outcome_count, task_count) = (response.outcomes.len(), tasks.len());
             return Err(Error::internal(format!(

@@ -6,29 +6,46 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_protocol::Request;
+use restow_protocol::messages::node::Ping;
 use restow_types::{Error, ErrorKind, NodeId, Result};
 
 use crate::Client;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
+/// A read that takes this long is followed by a ping. A busy node still answers that at once, so only a paused
+/// or partitioned one is given up, and overload causes no duplicate work.
+const PING_DELAY: Duration = Duration::from_millis(150);
+const PING_TIMEOUT: Duration = Duration::from_millis(250);
+/// Outlasts the transport's own detection of a silent node.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
 
-/// The reads that this client has in flight on each node. A slow node accumulates them, and so gets fewer.
+#[derive(Clone, Copy, Default)]
+struct NodeLoad {
+    /// This client's reads in flight. A slow node accumulates them, and so gets fewer.
+    read_count: u32,
+    missed_ping_time: Option<Instant>,
+}
+
 #[derive(Default)]
-pub(super) struct NodeLoads(Mutex<HashMap<NodeId, u32>>);
+pub(super) struct NodeLoads(Mutex<HashMap<NodeId, NodeLoad>>);
 
 struct LoadGuard<'a>(&'a NodeLoads, NodeId);
 
 impl NodeLoads {
+    fn update_load<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeLoad) -> T) -> T {
+        update(self.0.lock().entry(node).or_default())
+    }
+
     fn add_read(&self, node: NodeId) -> LoadGuard<'_> {
-        *self.0.lock().entry(node).or_default() += 1;
+        self.update_load(node, |load| load.read_count += 1);
         LoadGuard(self, node)
     }
 }
 
 impl Drop for LoadGuard<'_> {
     fn drop(&mut self) {
-        self.0.0.lock().entry(self.1).and_modify(|count| *count -= 1);
+        self.0.update_load(self.1, |load| load.read_count -= 1);
     }
 }
 
@@ -79,18 +96,40 @@ impl Client {
     pub(super) fn choose_replica(&self, replicas: &[NodeId], retry: &RetryState) -> Option<NodeId> {
         let candidates = replicas.iter().copied().filter(|node| !retry.has_failed(*node));
         candidates.min_by_key(|node| {
-            let load = self.shared.scan_resources.loads.0.lock().get(node).copied().unwrap_or(0);
-            (self.shared.pool.is_suspected(*node), load, rand::random::<u32>())
+            let load = self.shared.scan_resources.loads.update_load(*node, |load| *load);
+            let is_silent = load.missed_ping_time.is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD);
+            (self.shared.pool.is_suspected(*node), is_silent, load.read_count, rand::random::<u32>())
         })
     }
 
+    /// Gives up on a silent node only in the first round, so that a read also succeeds on a slow network.
     pub(super) async fn call_replica<R: Request>(
         &self,
         node: NodeId,
         request: &R,
+        retry: &RetryState,
     ) -> Result<(R::Response, Bytes)> {
         let _load = self.shared.scan_resources.loads.add_read(node);
-        Ok(self.shared.pool.call_with_payload(node, request, Bytes::new()).await?)
+        tokio::select! {
+            biased;
+            result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => Ok(result?),
+            error = self.detect_silence(node), if retry.round_count == 0 => Err(error),
+        }
+    }
+
+    async fn detect_silence(&self, node: NodeId) -> Error {
+        let pool = &self.shared.pool;
+        loop {
+            tokio::time::sleep(PING_DELAY).await;
+            if tokio::time::timeout(PING_TIMEOUT, pool.call(node, &Ping)).await.is_err() {
+                let loads = &self.shared.scan_resources.loads;
+                loads.update_load(node, |load| load.missed_ping_time = Some(Instant::now()));
+                let name = pool.get_node_name(node);
+                return Error::unavailable(format!(
+                    "node {name} did not answer a ping within {PING_TIMEOUT:?}"
+                ));
+            }
+        }
     }
 
     /// Calls replicas, starting with `preferred_node`, until one answers. Returns that node too.
@@ -106,7 +145,7 @@ impl Client {
                 tokio::time::sleep(retry.start_next_round(self)?).await;
                 continue;
             };
-            match self.run_until_deadline(self.call_replica(node, request)).await {
+            match self.run_until_deadline(self.call_replica(node, request, &retry)).await {
                 Ok((response, payload)) => return Ok((node, response, payload)),
                 Err(error) => retry.record_failure(node, error)?,
             }
