@@ -260,7 +260,27 @@ impl ContainerFile {
         }
         drop(table);
         self.sync()?;
-        self.release_ranges(ranges)
+        self.release_ranges(ranges)?;
+        self.relocate_trailing_metadata()
+    }
+
+    /// Rewrites the metadata blocks at lower offsets if they alone keep the file from being truncated.
+    fn relocate_trailing_metadata(&self) -> Result<()> {
+        let mut journal = self.journal.lock();
+        for _ in 0..journal.roots.len() {
+            let allocator = self.allocator.lock();
+            let mut root_ranges = journal.roots.iter().flatten().map(Root::get_pages_range);
+            let Some(last) = root_ranges.find(|range| range.end == allocator.get_end()) else { break };
+            // Both generations must fit, or the move would gain nothing.
+            if !allocator.iter_free_ranges().any(|free| free.end - free.start >= 2 * (last.end - last.start))
+            {
+                break;
+            }
+            drop(allocator);
+            let checkpoint = self.read_root_checkpoint(&journal.get_root())?;
+            self.write_generation(&mut journal, checkpoint)?;
+        }
+        Ok(())
     }
 
     /// Returns the bytes last passed to [`Self::write_checkpoint`] or [`Self::create`].

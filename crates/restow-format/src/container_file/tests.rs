@@ -263,16 +263,30 @@ fn freed_space_is_reused_and_returned_and_a_stale_handle_fails() {
     let file = ContainerFile::create(&path, Bytes::new()).unwrap();
     let write_block = |index| file.write_block(create_id(index), &vec![index as u8; BLOCK_BYTES as usize]);
     (0..8).try_for_each(write_block).unwrap();
+    file.write_checkpoint(vec![1; 100_000].into()).unwrap();
     let stale_block = file.get_block(create_id(0)).unwrap();
     let full_length = path.metadata().unwrap().len();
 
     file.free_blocks(&(0..7).map(create_id).collect::<Vec<_>>()).unwrap();
     assert!(path.metadata().unwrap().blocks() * 512 < 2 * BLOCK_BYTES);
     write_block(8).unwrap();
-    assert_eq!(path.metadata().unwrap().len(), full_length);
+    assert!(path.metadata().unwrap().len() <= full_length);
     assert_eq!(stale_block.read_ranges(&[0..1, 1..2]).unwrap_err().kind, ErrorKind::VersionExpired);
     file.free_blocks(&[create_id(7)]).unwrap();
     assert!(path.metadata().unwrap().len() < 2 * BLOCK_BYTES);
+}
+
+#[test]
+fn damaged_block_is_repaired_only_with_its_original_bytes() {
+    let disk = Disk::from_bytes(Vec::new());
+    let file = ContainerFile::create_on_device(disk.clone(), Bytes::new()).unwrap();
+    file.write_block(create_id(0), b"intact").unwrap();
+    let block = file.get_block(create_id(0)).unwrap();
+    disk.write_bytes(block.extent.offset, b"X").unwrap();
+    file.repair_block(create_id(0), b"others").unwrap_err();
+    assert_eq!(block.read_all().unwrap_err().kind, ErrorKind::Corruption);
+    file.repair_block(create_id(0), b"intact").unwrap();
+    assert_eq!(block.read_all().unwrap(), "intact");
 }
 
 #[test]
