@@ -10,9 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use restow_types::{Error, GroupId, NodeId, Result, WitnessRecord};
 
 use crate::effects::{Effects, Request, RequestId};
-use crate::message::Message;
+use crate::message::{Body, Envelope, Message};
 use crate::replica::{Replica, ReplicaOptions};
-use crate::settings::{PING_TICKS, SizeLimits};
+use crate::settings::{ELECTION_TIMEOUT_TICKS, PING_TICKS, SizeLimits};
 use crate::storage::WriteBatch;
 use crate::{ConsensusError, StateMachine};
 
@@ -27,6 +27,9 @@ pub struct MultiRaft<M: StateMachine> {
     awake_groups: BTreeSet<GroupId>,
     /// Per peer, the groups led by this node that became idle without that peer.
     lagging_groups: BTreeMap<NodeId, BTreeSet<GroupId>>,
+    /// Per peer, the ticks since the first heartbeat or wake-up after which nothing came from it. All groups share
+    /// it, so only the first of them waits a full election timeout for a dead leader.
+    unanswered_ticks: BTreeMap<NodeId, u32>,
     ticks_since_ping: u32,
     next_write_sequence: u64,
     pending_batches: VecDeque<(u64, Vec<GroupId>)>,
@@ -45,6 +48,7 @@ impl<M: StateMachine> MultiRaft<M> {
             changed_groups: BTreeSet::new(),
             awake_groups: BTreeSet::new(),
             lagging_groups: BTreeMap::new(),
+            unanswered_ticks: BTreeMap::new(),
             ticks_since_ping: 0,
             next_write_sequence: 1,
             pending_batches: VecDeque::new(),
@@ -95,6 +99,7 @@ impl<M: StateMachine> MultiRaft<M> {
     }
 
     pub fn receive_message(&mut self, from: NodeId, message: Message) {
+        self.unanswered_ticks.remove(&from);
         match message {
             _ if from == self.node_id => {}
             Message::Ping => self.effects.messages.push((from, Message::Pong)),
@@ -124,8 +129,17 @@ impl<M: StateMachine> MultiRaft<M> {
 
     /// Advances time by one [`TICK_INTERVAL`](crate::settings::TICK_INTERVAL).
     pub fn tick(&mut self) {
-        for group_id in self.awake_groups.clone() {
-            self.change_replica(group_id, Replica::tick);
+        self.unanswered_ticks.values_mut().for_each(|ticks| *ticks = ticks.saturating_add(1));
+        let is_silent = |node| {
+            self.unanswered_ticks.get(&node).is_some_and(|&ticks| ticks >= ELECTION_TIMEOUT_TICKS.start)
+        };
+        for &group_id in &self.awake_groups {
+            let Some(replica) = self.replicas.get_mut(&group_id) else { continue };
+            replica.tick();
+            if replica.get_leader().is_some_and(is_silent) {
+                replica.shorten_election_timeout();
+            }
+            self.changed_groups.insert(group_id);
         }
         self.ticks_since_ping += 1;
         if self.ticks_since_ping >= PING_TICKS {
@@ -191,6 +205,11 @@ impl<M: StateMachine> MultiRaft<M> {
                 for peer in replica.get_lagging_peers() {
                     self.lagging_groups.entry(peer).or_default().insert(group_id);
                 }
+            }
+        }
+        for (to, message) in &effects.messages {
+            if let Message::Group(_, Envelope { body: Body::Wake | Body::Heartbeat { .. }, .. }) = message {
+                self.unanswered_ticks.entry(*to).or_default();
             }
         }
         if !writes.is_empty() {

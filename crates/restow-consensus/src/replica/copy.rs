@@ -42,10 +42,6 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn request_copy_from_any_peer(&mut self) {
         let Some(floor) = self.get_copy_floor().filter(|_| !self.snapshots.is_receiving()) else { return };
         let Some(evidence) = self.get_evidence() else { return };
-        // No election needs a replica that is not a voter, so it waits for a leader.
-        if !evidence.get_voter_sets().iter().any(|voters| voters.contains(&self.node_id)) {
-            return;
-        }
         let mut sources: Vec<NodeId> = evidence
             .reports
             .iter()

@@ -9,12 +9,12 @@ use restow_types::NodeId;
 
 use super::inbound::Sender;
 use super::{Replica, to_raft_id};
-use crate::StateMachine;
 use crate::message::Body;
 use crate::settings::{
     ELECTION_RETRY_TICKS, ELECTION_TIMEOUT_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_BACKOFF_TICKS,
     QUORUM_TIMEOUT_TICKS, RETRY_TICKS,
 };
+use crate::{LogPosition, StateMachine};
 
 #[derive(Default)]
 pub struct Election {
@@ -53,6 +53,24 @@ impl<M: StateMachine> Replica<M> {
         let backoff_ticks = (self.election.failed_attempt_count / 2).min(MAX_ELECTION_BACKOFF_TICKS);
         self.election.elapsed_ticks = 0;
         self.election.timeout_ticks = self.random.random_range(ELECTION_RETRY_TICKS) + backoff_ticks;
+    }
+
+    /// Leaves the leader only the time to answer a wake-up, because its node has not answered other groups.
+    pub fn shorten_election_timeout(&mut self) {
+        // Only just after waking: later, it would align the timers of followers and split their votes.
+        if self.election.elapsed_ticks == 1 {
+            self.election.timeout_ticks = self.random.random_range(2..=RETRY_TICKS);
+        }
+    }
+
+    /// Returns whether this replica started its own pre-vote in this tick, and has priority over `rival`.
+    ///
+    /// If both pre-votes succeeded, the two candidates would split the vote.
+    pub(super) fn wins_pre_vote_tie(&self, rival: NodeId, rival_last: LogPosition) -> bool {
+        self.raft.state == StateRole::PreCandidate
+            && self.election.elapsed_ticks == 0
+            && self.node_id < rival
+            && self.get_last_position() == rival_last
     }
 
     /// Leaves time for the voters of a new term to sync their votes.

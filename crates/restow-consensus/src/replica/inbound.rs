@@ -164,7 +164,8 @@ impl<M: StateMachine> Replica<M> {
         last: LogPosition,
         commit: LogPosition,
     ) {
-        if self.gate.is_some() {
+        let is_same_round = kind == VoteKind::PreVote && sender.term == self.raft.term + 1;
+        if self.gate.is_some() || (is_same_round && self.wins_pre_vote_tie(sender.node, last)) {
             return;
         }
         self.record_activity();

@@ -184,7 +184,7 @@ impl<M: StateMachine> Replica<M> {
         self.is_leader() && self.applied.term == self.raft.term
     }
 
-    fn get_leader(&self) -> Option<NodeId> {
+    pub fn get_leader(&self) -> Option<NodeId> {
         from_raft_id(self.raft.leader_id)
     }
 

@@ -75,8 +75,8 @@ pub struct Driver {
     checkpoint_tasks: Sender<CheckpointTask>,
     queued_message_bytes: Arc<AtomicUsize>,
     groups: HashMap<GroupId, OpenGroup>,
-    /// The groups removed during this boot. They have existed here, so they are never trusted again.
-    removed_groups: HashSet<GroupId>,
+    /// The groups closed during this boot. They have existed here, so they are never trusted again.
+    closed_groups: HashSet<GroupId>,
     replies: HashMap<RequestId, oneshot::Sender<Outcome<AnyOutput>>>,
     /// The source of request ids and generations.
     last_id: u64,
@@ -111,7 +111,7 @@ impl Driver {
             checkpoint_tasks,
             queued_message_bytes,
             groups: HashMap::new(),
-            removed_groups: HashSet::new(),
+            closed_groups: HashSet::new(),
             replies: HashMap::new(),
             last_id: 0,
             is_stopping: false,
@@ -169,13 +169,13 @@ impl Driver {
             Input::Wake(group_id) => self.core.wake_group(group_id),
             Input::PayloadArrived(group_id) => self.core.notify_payload_arrived(group_id),
             Input::Open(group, reply) => {
-                let _ = reply.send(self.open_group(*group));
+                // If the caller has gone, no handle exists, and the replica would block every later opening.
+                if let Err(Ok((key, _))) = reply.send(self.open_group(*group)) {
+                    self.close_group(key.group_id);
+                }
             }
             Input::Remove(group_id, reply) => {
-                self.core.close_group(group_id);
-                if self.groups.remove(&group_id).is_some() {
-                    self.removed_groups.insert(group_id);
-                }
+                self.close_group(group_id);
                 let _ = self.log_tasks.send(LogTask::Remove(group_id, reply));
             }
             Input::WritesCompleted { sequence } => self.core.complete_writes(sequence),
@@ -203,7 +203,7 @@ impl Driver {
             group_id,
             initial_voters,
             peer_hints,
-            skips_recovery_gate: is_trusted && is_new && !self.removed_groups.contains(&group_id),
+            skips_recovery_gate: is_trusted && is_new && !self.closed_groups.contains(&group_id),
             has_witness: witness.is_some(),
             stored,
             has_external_checkpoints: checkpoint_store.is_some(),
@@ -217,6 +217,13 @@ impl Driver {
         // The caller must see the replica's own status, not the default.
         self.dispatch_effects();
         Ok((key, receiver))
+    }
+
+    fn close_group(&mut self, group_id: GroupId) {
+        self.core.close_group(group_id);
+        if self.groups.remove(&group_id).is_some() {
+            self.closed_groups.insert(group_id);
+        }
     }
 
     fn dispatch_effects(&mut self) {

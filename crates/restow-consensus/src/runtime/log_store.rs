@@ -146,11 +146,6 @@ impl LogStore {
             );
             store.header = StoreHeader { write_count: synced_count, damage_write: synced_count + 1 };
         }
-        // After a process crash, the log can end with a write that is only in the page cache. This syncs it.
-        // A node with a full disk must still start; its first write syncs too, and precedes any vote.
-        if let Err(error) = store.write_groups(&[]) {
-            tracing::error!("{error}");
-        }
         Ok(store)
     }
 

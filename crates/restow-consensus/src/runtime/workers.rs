@@ -38,7 +38,8 @@ fn count_entry_bytes(writes: &[GroupWrite]) -> usize {
 
 /// Runs tasks in order. All write batches that queue up during one sync share the next.
 pub fn run_log_tasks(mut store: LogStore, queue: &Receiver<LogTask>, inputs: &Sender<Input>) {
-    let mut tasks = VecDeque::new();
+    // After a process crash, the log can end with a write that is only in the page cache. An empty batch syncs it.
+    let mut tasks = VecDeque::from([LogTask::Write(WriteBatch { sequence: 0, writes: Vec::new() })]);
     while let Some(task) = tasks.pop_front().or_else(|| queue.recv().ok()) {
         match task {
             LogTask::Write(mut batch) => {
@@ -54,7 +55,7 @@ pub fn run_log_tasks(mut store: LogStore, queue: &Receiver<LogTask>, inputs: &Se
                 while let Err(error) = store.write_groups(&batch.writes) {
                     tracing::error!("{error}");
                     let _ = inputs.send(Input::WriteFailed(error.clone()));
-                    if !wait_before_retry(queue, &mut tasks, &error) {
+                    if !wait_before_retry(&mut store, &batch, queue, &mut tasks, &error) {
                         return;
                     }
                 }
@@ -68,15 +69,30 @@ pub fn run_log_tasks(mut store: LogStore, queue: &Receiver<LogTask>, inputs: &Se
     }
 }
 
-/// Keeps the queued writes and fails the other tasks with `error`. Returns `false` if the thread must stop.
-fn wait_before_retry(queue: &Receiver<LogTask>, tasks: &mut VecDeque<LogTask>, error: &Error) -> bool {
+/// Handles tasks until the retry of `failed_batch` is due. Returns `false` if the thread must stop.
+///
+/// Groups without unwritten changes still load, so that a node with a full disk serves their reads.
+fn wait_before_retry(
+    store: &mut LogStore,
+    failed_batch: &WriteBatch,
+    queue: &Receiver<LogTask>,
+    tasks: &mut VecDeque<LogTask>,
+    error: &Error,
+) -> bool {
     let deadline = Instant::now() + WRITE_RETRY_INTERVAL;
     let arrivals =
         std::iter::from_fn(|| queue.recv_timeout(deadline.checked_duration_since(Instant::now())?).ok());
     for task in std::mem::take(tasks).into_iter().chain(arrivals) {
         match task {
             LogTask::Write(_) => tasks.push_back(task),
-            LogTask::Load(_, reply) => drop(reply.send(Err(error.clone()))),
+            LogTask::Load(group_id, reply) => {
+                let has_group =
+                    |batch: &WriteBatch| batch.writes.iter().any(|write| write.group_id == group_id);
+                let is_unwritten = has_group(failed_batch)
+                    || tasks.iter().any(|task| matches!(task, LogTask::Write(batch) if has_group(batch)));
+                let _ =
+                    reply.send(if is_unwritten { Err(error.clone()) } else { store.load_group(group_id) });
+            }
             LogTask::Remove(_, reply) => drop(reply.send(Err(error.clone()))),
             LogTask::Stop => return false,
         }

@@ -27,9 +27,11 @@ impl<W: Workload> World<W> {
         }
         (0..self.nodes.len()).try_for_each(|index| self.start_node(index, false))?;
         self.wait_for_commit("after healing")?;
+        self.wait_for_convergence()?;
+        // A membership entry may still be on its way to a commit.
+        self.advance_time(4000)?;
         let membership = self.wait_for_convergence()?;
         // The directory deletes the replicas that are no longer members.
-        self.advance_time(4000)?;
         for index in 0..self.nodes.len() {
             if !membership.get_nodes().contains(&NodeId(index as u32)) {
                 self.crash_node(index);

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use restow_types::NodeId;
+use restow_types::{GroupId, NodeId, TableId};
 
 use super::ChecksumWorkload;
-use super::disk::Disk;
+
 use super::node::GROUP;
 use crate::effects::{Outcome, Request, RequestId};
 use crate::message::{Body, Envelope, Message};
 use crate::multi_raft::MultiRaft;
 use crate::replica::ReplicaOptions;
-use crate::settings::{ELECTION_TIMEOUT_TICKS, SizeLimits};
+use crate::settings::{ELECTION_TIMEOUT_TICKS, RETRY_TICKS, SizeLimits};
+use crate::storage::StoredGroup;
 use crate::{GroupStatus, LogPosition};
 
 type Delivery = (u32, u32, Message);
@@ -41,20 +42,22 @@ impl Script {
 
     fn start_with_empty_disk(&mut self, node: u32, is_trusted: bool) {
         self.boot_count += 1;
-        let mut core = MultiRaft::new(NodeId(node), SizeLimits::default(), [self.boot_count; 32]);
+        self.cores.insert(node, MultiRaft::new(NodeId(node), SizeLimits::default(), [self.boot_count; 32]));
+        self.open_group(node, GROUP, is_trusted);
+    }
+
+    fn open_group(&mut self, node: u32, group_id: GroupId, is_trusted: bool) {
         let options = ReplicaOptions {
-            group_id: GROUP,
+            group_id,
             initial_voters: (0..self.voter_count).map(NodeId).collect(),
             peer_hints: Vec::new(),
             skips_recovery_gate: is_trusted,
             has_witness: false,
-            stored: Disk::default().log,
+            stored: StoredGroup::default(),
             has_external_checkpoints: false,
             external_checkpoint: None,
         };
-        core.open_group(options, ChecksumWorkload::default()).unwrap();
-        self.cores.insert(node, core);
-        self.run_on(node, |_| {});
+        self.run_on(node, |core| core.open_group(options, ChecksumWorkload::default()).unwrap());
     }
 
     fn run_on(&mut self, node: u32, input: impl FnOnce(&mut MultiRaft<ChecksumWorkload>)) {
@@ -63,7 +66,13 @@ impl Script {
         loop {
             let effects = core.take_effects();
             self.messages.extend(effects.messages.into_iter().map(|(to, message)| (node, to.0, message)));
-            self.statuses.extend(effects.statuses.into_iter().map(|(_, status)| (node, status)));
+            self.statuses.extend(
+                effects
+                    .statuses
+                    .into_iter()
+                    .filter(|(group_id, _)| *group_id == GROUP)
+                    .map(|(_, status)| (node, status)),
+            );
             self.outcomes.extend(effects.outcomes);
             self.write_count += usize::from(effects.write_batch.is_some());
             let Some(batch) = effects.write_batch.filter(|_| !self.is_sync_stalled) else { return };
@@ -98,11 +107,15 @@ impl Script {
         }
     }
 
+    fn tick_among(&mut self, nodes: &[u32]) {
+        nodes.iter().for_each(|&node| self.run_on(node, MultiRaft::tick));
+        self.deliver_among(nodes);
+    }
+
     /// Ticks `nodes` until one of them is a ready leader, and returns it with the number of ticks.
     fn elect_among(&mut self, nodes: &[u32]) -> (u32, u32) {
         for tick_count in 1..200 {
-            nodes.iter().for_each(|&node| self.run_on(node, MultiRaft::tick));
-            self.deliver_among(nodes);
+            self.tick_among(nodes);
             if let Some(&leader) = nodes.iter().find(|node| self.statuses[node].is_ready_leader) {
                 return (leader, tick_count);
             }
@@ -171,6 +184,21 @@ fn failover_takes_at_most_one_election_timeout() {
     let mut script = Script::start(3);
     let (_, tick_count) = script.elect_among(&[1, 2]);
     assert!(tick_count <= ELECTION_TIMEOUT_TICKS.end, "{tick_count} ticks");
+}
+
+#[test]
+fn only_the_first_idle_group_waits_a_full_timeout_for_a_dead_leader() {
+    let mut script = Script::start(3);
+    let first_group = GroupId::Table(TableId(1));
+    (0..3).for_each(|node| script.open_group(node, first_group, true));
+    (0..50).for_each(|_| script.tick_among(&[0, 1, 2]));
+    assert!(script.cores.values().all(|core| !core.needs_ticks()));
+
+    script.run_on(1, |core| core.wake_group(first_group));
+    (0..ELECTION_TIMEOUT_TICKS.end).for_each(|_| script.tick_among(&[1, 2]));
+    script.run_on(1, |core| core.wake_group(GROUP));
+    let (_, tick_count) = script.elect_among(&[1, 2]);
+    assert!(tick_count <= RETRY_TICKS, "{tick_count} ticks");
 }
 
 #[test]

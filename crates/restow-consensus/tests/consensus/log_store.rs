@@ -55,6 +55,8 @@ async fn fail_and_resume_writes() {
     assert!(matches!(&refusal, ConsensusError::NotSubmitted(error) if error.message.contains("free space")));
     assert_eq!(replica.read_commands().await, ["a"]);
 
+    cluster.open_group(0, cluster.get_options(GroupId::Table(TableId(1)))).await;
+
     setrlimit(Resource::Fsize, original_limit).unwrap();
     wait_for("a commit", async || replica.group.propose("c").await.ok()).await;
     cluster.stop_node(0);

@@ -127,6 +127,29 @@ async fn sole_replica_that_lost_synced_records_stays_unavailable_across_restarts
 }
 
 #[tokio::test]
+async fn no_flipped_byte_makes_a_sole_replica_lose_a_commit_silently() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit("first").await;
+    cluster.commit("second").await;
+    cluster.stop_node(0);
+    copy_directory(&cluster.get_path(0), &cluster.get_path("backup"));
+    let path = get_log_file(&cluster, 0);
+    let original = fs::read(&path).unwrap();
+    for offset in 0..original.len() {
+        fs::remove_dir_all(cluster.get_path(0)).unwrap();
+        copy_directory(&cluster.get_path("backup"), &cluster.get_path(0));
+        let mut bytes = original.clone();
+        bytes[offset] ^= 1 << (offset % 8);
+        fs::write(&path, bytes).unwrap();
+        let replica = cluster.start_node(0).await;
+        if !matches!(replica.group.get_status().mute_reason, Some(MuteReason::MajorityDamaged { .. })) {
+            assert_eq!(replica.read_commands().await, ["first", "second"], "offset {offset}");
+        }
+        cluster.stop_node(0);
+    }
+}
+
+#[tokio::test]
 async fn replica_with_an_unreadable_log_rebuilds_from_its_peers() {
     let mut cluster = Cluster::start(3).await;
     cluster.commit("a").await;
