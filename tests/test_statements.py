@@ -1,10 +1,16 @@
 """Names, table definitions, versions, plans and refused statements."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pyarrow as pa
 import pytest
+from cluster import INVALID_INPUT
 
 UNAVAILABLE = 6
 DOUBLING_QUERIES = ", ".join(f"t{n + 1} AS (SELECT 1 FROM t{n} a, t{n} b)" for n in range(40))
+SORTING_QUERIES = ", ".join(
+    f"t{n + 1} AS (SELECT DISTINCT a FROM t{n} ORDER BY a LIMIT 9)" for n in range(120)
+)
 BAD_STATEMENTS = {
     "": "one SQL statement",
     "SELECT 1; SELECT 2": "one SQL statement",
@@ -39,11 +45,21 @@ BAD_STATEMENTS = {
     "SELECT " + "CAST(" * 200 + "1" + " AS INT)" * 200: "nested",
     "SELECT " + "NOT " * 5000 + "true": "syntax error",
     "SELECT 1" + "+1" * 50_000: "operators",
-    "SELECT 1" + "+1" * 8000: "deep",
-    "SELECT count(*) FROM appended WHERE id" + "+1" * 8000: "deep",
+    "SELECT 1" + "+1" * 8000: "nested operators",
+    "SELECT count(*) FROM appended WHERE id" + "+1" * 8000: "nested operators",
     "SELECT 1" + " UNION SELECT 1" * 4000: "set operations",
     "SELECT 1 FROM appended" + ", appended" * 5000: "tables",
     "SELECT " + "coalesce(" * 30 + "id" + ", 1)" * 30 + " FROM appended": "nested",
+    "SELECT " + "(SELECT " * 22 + "1" + ")" * 22: "nested",
+    "SELECT CAST(1 AS INT" + "[]" * 4000 + ")": "nested",
+    "SELECT 1" + ",1" * 60_000: "select list",
+    "SELECT 1" + " |> WHERE true" * 2000: "pipe operators",
+    "SELECT "
+    + ",".join(f"sum(id) OVER (ORDER BY id + {n})" for n in range(900))
+    + " FROM appended": "window",
+    "SELECT 1 FROM appended" + " PIVOT (sum(id) FOR u8 IN (1))" * 900: "not supported",
+    f"SELECT 1 FROM appended GROUP BY CUBE ({','.join(f'id + {n}' for n in range(30))})": "CUBE",
+    f"WITH t0 AS (SELECT 1 a), {SORTING_QUERIES} SELECT * FROM t120": "nested steps",
     f"WITH t0 AS (SELECT 1), {DOUBLING_QUERIES} SELECT * FROM t40": "tables",
 }
 
@@ -54,6 +70,12 @@ def test_a_bad_statement_is_refused_with_a_reason(cluster, layouts, statement):
 
 
 def test_long_statements_within_the_limits_run(cluster, layouts):
+    def chain_queries(expression: str, count: int) -> str:
+        steps = "".join(f", t{n + 1} AS (SELECT {expression} AS id FROM t{n})" for n in range(count))
+        first_step = f"WITH t0 AS (SELECT id FROM {layouts[0]} LIMIT 3)"
+        return f"{first_step}{steps} SELECT count(*) FROM t{count} WHERE id > 0"
+
+    windows = " + ".join(f"count(*) OVER (ORDER BY id + {n})" for n in range(64))
     count_query = f"SELECT count(*) FROM {layouts[0]} WHERE "
     for query, expected in [
         (count_query + " OR ".join(f"id = {n}" for n in range(1300)), 1300),
@@ -61,6 +83,9 @@ def test_long_statements_within_the_limits_run(cluster, layouts):
         (count_query + f"id + 1 IN ({','.join(map(str, range(20_000)))})", 19_999),
         (count_query + " OR ".join(f"gcd(id, 0) = {n} + id % 1" for n in range(250)), 250),
         (f"SELECT id{' + id' * 250} FROM {layouts[0]} WHERE id = 1", 251),
+        (chain_queries("id + id - id", 100), 2),
+        (chain_queries("id" + " * 1" * 120 + " % 7" * 120, 4), 2),
+        (f"SELECT {windows} FROM {layouts[0]} WHERE id = 1 LIMIT 1", 64),
         (f"SELECT count(*) FROM (SELECT 1{' UNION ALL SELECT 1' * 250})", 251),
     ]:
         assert cluster.fetch_column(query) == [expected]
@@ -124,6 +149,23 @@ def test_row_id_is_selectable_but_not_in_a_wildcard(cluster, table_name):
         for variant in [query, f"({query})"]:
             result = cluster.run_query(variant.format(t=table_name))
             assert (result.column_names, len(result)) == (expected_names, 2), variant
+
+
+def test_every_use_of_a_table_reads_one_version_while_appends_run(cluster, table_name):
+    rows = pa.table({"a": [1]})
+    cluster.append_rows(table_name, rows)
+    query = " UNION ALL ".join([f"SELECT count(*) FROM {table_name}"] * 40)
+    with ThreadPoolExecutor(2) as executor:
+        appends = [executor.submit(cluster.append_rows, table_name, rows) for _ in range(40)]
+        while not all(append.done() for append in appends):
+            assert len(set(cluster.fetch_column(query))) == 1
+    assert set(cluster.fetch_column(query)) == {1 + len({append.result() for append in appends})}
+
+
+@pytest.mark.parametrize("predicate", ["missing_column = 1", "id +", "id + 1", "true) UNION (SELECT 1"])
+def test_a_bad_block_predicate_is_refused(cluster, layouts, predicate):
+    arguments = ("recluster", layouts[0], "--by", "id", "--where", predicate)
+    assert predicate.encode() in cluster.run_command(*arguments, expected_code=INVALID_INPUT).stderr
 
 
 def test_an_earlier_version_has_its_own_rows_and_names(cluster, table_name):

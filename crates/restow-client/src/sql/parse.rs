@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::ast::{Ident, ObjectName, Statement};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 use restow_types::{Error, Result};
 
 const MAX_STATEMENT_BYTES: usize = 1 << 20;
@@ -12,6 +12,7 @@ const MAX_STATEMENT_BYTES: usize = 1 << 20;
 /// tree, and dropping the tree recurses. Every level of a chain has an operator or a keyword.
 const MAX_OPERATOR_COUNT: usize = 8192;
 const MAX_NESTING_DEPTH: usize = 50;
+pub(super) const MAX_SELECT_ITEMS: usize = 4096;
 
 pub(super) fn parse_statement(text: &str) -> Result<Statement> {
     if text.len() > MAX_STATEMENT_BYTES {
@@ -31,6 +32,9 @@ pub(super) fn parse_statement(text: &str) -> Result<Statement> {
              use IN in place of a long chain of OR"
         )));
     }
+    if count_adjacent_brackets(&tokens) > MAX_NESTING_DEPTH {
+        return Err(convert_parser_error(ParserError::RecursionLimitExceeded));
+    }
     let mut parser =
         Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH).with_tokens_with_locations(tokens);
     let mut statements = parser.parse_statements().map_err(convert_parser_error)?;
@@ -38,6 +42,17 @@ pub(super) fn parse_statement(text: &str) -> Result<Statement> {
         1 => Ok(statements.swap_remove(0)),
         count => Err(Error::invalid_input(format!("expected one SQL statement, found {count}"))),
     }
+}
+
+/// Counts `][`, by which an array type nests without recursion in the parser.
+fn count_adjacent_brackets(tokens: &[TokenWithSpan]) -> usize {
+    let tokens =
+        tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_)));
+    tokens
+        .clone()
+        .zip(tokens.skip(1))
+        .filter(|pair| matches!(pair, (Token::RBracket, Token::LBracket)))
+        .count()
 }
 
 fn is_operator(token: &Token) -> bool {
@@ -79,4 +94,18 @@ pub(super) fn get_table_name(name: &ObjectName) -> Result<&str> {
         ))
     })?;
     Ok(&identifier.value)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_over_the_size_limit_is_refused() {
+        let create_statement =
+            |byte_count: usize| format!("SELECT '{}'", "x".repeat(byte_count - "SELECT ''".len()));
+        assert!(parse_statement(&create_statement(MAX_STATEMENT_BYTES)).is_ok());
+        let error = parse_statement(&create_statement(MAX_STATEMENT_BYTES + 1)).unwrap_err();
+        assert!(error.message.contains("the limit is 1048576"), "{error}");
+    }
 }

@@ -5,7 +5,7 @@ use datafusion::sql::sqlparser::ast::{
     OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr, TableFactor, TableWithJoins, Value,
 };
 
-use crate::sql::parse::get_single_identifier;
+use crate::sql::parse::{MAX_SELECT_ITEMS, get_single_identifier};
 
 /// `SELECT items FROM table [WHERE ...] [GROUP BY ...] [ORDER BY ...] [LIMIT n] [OFFSET n]`.
 pub(in crate::sql) struct SimpleSelect<'a> {
@@ -92,7 +92,7 @@ impl<'a> SimpleSelect<'a> {
             return None;
         };
         let (table_name, qualifier) = recognize_table(from)?;
-        let is_simple = !projection.is_empty()
+        let is_simple = (1..=MAX_SELECT_ITEMS).contains(&projection.len())
             && lateral_views.is_empty()
             && connect_by.is_empty()
             && group_modifiers.is_empty()

@@ -26,7 +26,7 @@ mod session;
 mod shape;
 mod wildcards;
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -74,7 +74,7 @@ pub(super) async fn plan_query(
         .map_err(convert_planning_error)?;
     let planner = SESSION.query_planner();
     let root = planner.create_physical_plan(&plan, &*SESSION).await.map_err(convert_planning_error)?;
-    let mut used_names = HashSet::new();
+    let mut used_names = HashMap::new();
     let convert_field = |field: &Arc<Field>| {
         let name = names::make_name_unique(names.restore_case(field.name(), &tables), &mut used_names);
         Field::new(name, get_output_type(field.data_type()), true)
@@ -89,6 +89,7 @@ fn create_logical_plan(
     state: &OptimizerState,
 ) -> datafusion::common::Result<LogicalPlan> {
     let plan = SqlToRel::new(catalog).sql_statement_to_plan(Statement::Query(Box::new(query)))?;
+    shape::check_plan_depth(&plan).map_err(wrap_error)?;
     let plan = constants::bind_constants(plan, state)?;
     let plan = SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})?;
     let plan = SESSION.optimizer().optimize(plan, state, |_, _| {})?;

@@ -3,7 +3,7 @@
 //! DataFusion matches names exactly, so it sees every identifier and column in lowercase, and the result's
 //! columns get their letter case back afterwards.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -66,7 +66,7 @@ fn name_outputs(mut body: &mut SetExpr) -> Vec<String> {
             _ => return Vec::new(),
         }
     };
-    let (mut aliases, mut used_names) = (Vec::new(), HashSet::new());
+    let (mut aliases, mut used_names) = (Vec::new(), HashMap::new());
     for item in &mut select.projection {
         if let SelectItem::UnnamedExpr(expr) = item {
             let (text, is_column) = match expr {
@@ -85,13 +85,16 @@ fn name_outputs(mut body: &mut SetExpr) -> Vec<String> {
     aliases
 }
 
-/// Returns `name`, or `name:1`, `name:2` and so on if it is taken in any letter case.
-pub(super) fn make_name_unique(name: &str, used_names: &mut HashSet<String>) -> String {
-    let (mut candidate, mut suffix) = (name.to_owned(), 0);
-    while !used_names.insert(candidate.to_ascii_lowercase()) {
-        suffix += 1;
+/// Returns `name`, or `name:1`, `name:2` and so on if it is taken in any letter case. `used_names` holds the
+/// last suffix given to each name.
+pub(super) fn make_name_unique(name: &str, used_names: &mut HashMap<String, usize>) -> String {
+    let mut candidate = name.to_owned();
+    while used_names.contains_key(&candidate.to_ascii_lowercase()) {
+        let suffix = used_names.entry(name.to_ascii_lowercase()).or_default();
+        *suffix += 1;
         candidate = format!("{name}:{suffix}");
     }
+    used_names.insert(candidate.to_ascii_lowercase(), 0);
     candidate
 }
 

@@ -6,13 +6,15 @@ use chrono::{DateTime, Utc};
 use datafusion::common::Result;
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::programs::{contains_program_call, split_filter};
 use super::session::SESSION;
+
+const MAX_SUBSTITUTED_NODES: usize = 1024;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
@@ -38,7 +40,9 @@ pub(super) fn create_optimizer_rules() -> Vec<Rule> {
             }),
             "push_down_filter" => Arc::new(OverriddenRule {
                 rule,
-                is_overridden: calls_program_on_combined_rows,
+                is_overridden: |plan| {
+                    calls_program_on_combined_rows(plan) || is_too_large_to_substitute(plan)
+                },
                 replacement: split_filter,
             }),
             _ => rule,
@@ -60,6 +64,19 @@ fn calls_program_on_combined_rows(mut plan: &LogicalPlan) -> bool {
         plan = &filter.input;
     }
     has_call && matches!(plan, LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Aggregate(_))
+}
+
+/// Moving a filter below a projection substitutes the projection's expressions, which can double its size at
+/// every level.
+fn is_too_large_to_substitute(plan: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = plan else { return false };
+    let mut node_count = 0;
+    let exceeds_limit = |expr: &Expr| {
+        node_count += usize::from(expr.as_literal().is_none());
+        Ok(node_count > MAX_SUBSTITUTED_NODES)
+    };
+    matches!(*filter.input, LogicalPlan::Projection(_))
+        && filter.predicate.exists(exceeds_limit).unwrap_or(true)
 }
 
 impl OptimizerRule for OverriddenRule {

@@ -1,0 +1,65 @@
+# Planning SQL in microseconds
+
+## Problem
+
+A region query should cost about 300 µs of CPU in total. An earlier measurement put DataFusion 56 at 520 to 775 µs
+to plan and run a trivial query with its default session, so the planner alone would be over the budget.
+
+## Options
+
+| Option | Result |
+|---|---|
+| DataFusion with a reduced set of rules | Built; it is the general planner. 127 to 362 µs, below. |
+| Cached plan templates: replace literals by placeholders, and look up the rest | Not built. It must still tokenize every query, and it can save at most the parsing in the table below. Its plan would depend on the literals: `x > 2.5` on an integer becomes `x > 2`, `x = 2.5` becomes a comparison that is never true, and the optimizer folds constants and merges ranges. It would also need a key that covers the schema and the programs, and a one-shot command never gets a hit. |
+| A direct planner from the syntax tree | Built and chosen. 5 to 14 µs with parsing, and no state. |
+| A hand-written parser for the direct shapes | Not built. It could save up to 12 µs, 4% of the budget, at the price of a second grammar. It is the next step if client CPU becomes the limit. |
+
+Medians of 2,000 repetitions, as the range over three runs, in a release build with the system allocator. The
+machine is a shared 32-core AMD EPYC whose load average was near 100, so small differences mean nothing.
+`cargo test --release -p restow-client --lib planning_time -- --ignored --nocapture` repeats it.
+
+| Query | Parse (µs) | Direct planner (µs) | General planner, without execution (µs) |
+|---|---|---|---|
+| Region and time window, 5 columns | 11.3 to 11.7 | 1.3 | 127 to 137 |
+| Key lookup with `ORDER BY` | 4.1 | 0.8 | 154 to 165 |
+| Grouped aggregate over a region | 12.5 to 12.7 | 1.4 | 323 to 362 |
+
+The first general plan in a process took 4.1 to 4.4 ms, against 0.1 ms for the first direct plan, because it builds
+the session. The session is therefore a lazy static, which a command with a direct query never touches.
+
+## Keeping two planners equal
+
+- The direct planner reports no errors. It declines, and the general planner answers or explains. Its patterns name
+  every field of the syntax tree, so a clause added by a new parser version is a compile error and not a silently
+  ignored clause.
+- Neither planner uses DataFusion's coercion for a comparison with a constant. Both call one function that expresses
+  the constant in the column's type and adjusts the operator. The first idea was to imitate DataFusion's rules in
+  the direct planner, but those rules are themselves wrong for this product: `decimal_column = 19.99` passes through
+  a float, and a timestamp column is cast to nanoseconds, which fails for the year 9999.
+- An unnamed output is named by its SQL text in both, instead of by DataFusion's rendering of the expression.
+- `tests/test_random_queries.py` runs each random query bare and in parentheses, which the direct planner declines,
+  and requires the same names, types and bits.
+
+## Rejected along the way
+
+- **Parsing `1.5` as a decimal everywhere** (`parse_float_as_decimal`). DataFusion then compares a float column by
+  casting it to `Decimal(30, 15)`, which fails on NaN. Literals stay floats; their shortest digits recover the text,
+  and a compared literal of more than 15 characters is kept as a string.
+- **`ORDER BY` without `LIMIT` as a top-k of the greatest size.** Every node would sort pages that the client sorts
+  again. The direct plan instead sorts once in the client, and starts again with the general planner, which can
+  spill, if the rows exceed 128 MiB.
+- **Common subexpression elimination** is turned off. It moves expressions into a projection below the filter, where
+  they are no longer pushed down, and where a program would run on rows that other predicates reject.
+
+## Hostile statements
+
+The parser's recursion limit does not cover `1+1+1+...`, which it builds in a loop and drops recursively, so
+operators are counted on the tokens before parsing. `WITH` queries that each use the previous one twice, and nested
+`BETWEEN` or `coalesce`, make plans of exponential size from short text; both are measured on the syntax tree.
+
+Those first limits missed several inputs, which a later round of generated statements found: `INT[][]...`, 900 window
+functions and 2,000 pipe operators each overflowed the stack; 22 nested scalar subqueries took 6 s; 40 nested `nullif`
+exhausted 8 GB; and a filter above 100 projections of `a + a` doubled at each one as the optimizer moved it down. The
+first five are now refused, and a filter of more than 1,024 nodes stays where it is. A third round added chained
+`PIVOT`, a 30-key `CUBE` and a plan 600 steps deep. The limits are a list of known causes and no proof that none is left; a
+statement can harm only the client process that runs it.
