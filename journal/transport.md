@@ -78,6 +78,22 @@ directory, the table log and the container in turn, and each idle group starts i
 exception is the 2.05 s query, whose scan chose the paused replica and waited for the silence timeout. Tracking
 silence per node, so that only the first group waits, is the next step.
 
+## Version reads
+
+A client has one version read in flight per table. Callers that arrive meanwhile share the next one, never the one in
+flight, which may have missed a commit that they have seen acknowledged. The CPU time is that of the client and three
+nodes together, in a debug build (`opt-level = 1`) at a load average of 70, over two runs.
+
+| Concurrent callers | Reads a second | CPU per read |
+|---|---|---|
+| 1 | 2,200, 2,600 | 461, 446 µs |
+| 8 | 11,800, 12,100 | 100, 101 µs |
+| 64 | 87,500, 78,800 | 15, 16 µs |
+
+A read that shares nothing exceeds a query's whole budget: it is one call plus a heartbeat round to both followers. A
+client that always has a read in flight uses a little over one core of the cluster, whatever its query rate. A minimum
+interval between a busy client's reads would lower that at the price of latency; it has not been tried.
+
 ## Nodes pull their replicas
 
 The first plan had the table log's leader push "create this replica" to three nodes, with a second mechanism for nodes

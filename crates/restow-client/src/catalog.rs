@@ -89,11 +89,6 @@ impl Client {
         }
     }
 
-    /// Returns the version that this client last read, without a call. It may be stale, or of a dropped table.
-    pub fn get_cached_table_snapshot(&self, name: &str) -> Option<Arc<TableSnapshot>> {
-        self.shared.tables_by_name.read().get(&name.to_ascii_lowercase())?.get_cached_snapshot()
-    }
-
     /// Returns the current version of a table that this client has read before, even if its name was reused.
     pub async fn refresh_table_snapshot(&self, table: TableId) -> Result<Arc<TableSnapshot>> {
         self.get_table_handle(table)?.read_snapshot(self.get_call_deadline()).await
