@@ -159,7 +159,8 @@ def test_every_use_of_a_table_reads_one_version_while_appends_run(cluster, table
         appends = [executor.submit(cluster.append_rows, table_name, rows) for _ in range(40)]
         while not all(append.done() for append in appends):
             assert len(set(cluster.fetch_column(query))) == 1
-    assert set(cluster.fetch_column(query)) == {1 + len({append.result() for append in appends})}
+    assert [append.exception() for append in appends] == [None] * len(appends)
+    assert set(cluster.fetch_column(query)) == {1 + len(appends)}
 
 
 @pytest.mark.parametrize("predicate", ["missing_column = 1", "id +", "id + 1", "true) UNION (SELECT 1"])

@@ -95,6 +95,11 @@ impl ScanStream {
     pub fn get_statistics(&self) -> ScanSummary {
         *self.summary.lock()
     }
+
+    /// Returns the statistics that the scan updates as it runs. They outlive the stream.
+    pub(crate) fn share_statistics(&self) -> Arc<Mutex<ScanSummary>> {
+        self.summary.clone()
+    }
 }
 
 impl Stream for ScanStream {

@@ -1,6 +1,5 @@
 //! The state that the scans of one statement share.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
@@ -9,12 +8,12 @@ use parking_lot::Mutex;
 use restow_types::{Column, ColumnId, Result, TableSchema, TableVersion};
 
 use super::SqlOptions;
-use crate::{Client, ScanSummary, TableView};
+use crate::{Client, ScanStream, ScanSummary, TableView};
 
 static ROW_ID_COLUMN: LazyLock<Column> = LazyLock::new(Column::for_row_id);
 
 /// Identifies a scan in a plan. One scan can run several times.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct ScanId(usize);
 
 pub(super) struct QueryContext {
@@ -24,7 +23,8 @@ pub(super) struct QueryContext {
     pub started_at: DateTime<Utc>,
     version: OnceLock<TableVersion>,
     scan_count: AtomicUsize,
-    statistics: Mutex<BTreeMap<ScanId, ScanSummary>>,
+    /// The statistics of each run of each scan.
+    runs: Mutex<Vec<(ScanId, Arc<Mutex<ScanSummary>>)>>,
 }
 
 /// The one version of a table that a statement reads (promise P2).
@@ -42,7 +42,7 @@ impl QueryContext {
             started_at: Utc::now(),
             version: OnceLock::new(),
             scan_count: AtomicUsize::new(0),
-            statistics: Mutex::default(),
+            runs: Mutex::default(),
         })
     }
 
@@ -65,15 +65,15 @@ impl QueryContext {
         ScanId(self.scan_count.fetch_add(1, Ordering::Relaxed))
     }
 
-    pub fn add_statistics(&self, scan: ScanId, summary: ScanSummary) {
-        *self.statistics.lock().entry(scan).or_default() += summary;
+    pub fn track_scan(&self, scan: ScanId, batches: &ScanStream) {
+        self.runs.lock().push((scan, batches.share_statistics()));
     }
 
-    /// Sums the finished runs of one scan, or of all. Returns `None` if there are none.
+    /// Sums the runs of one scan, or of all. Returns `None` if there are none.
     pub fn sum_statistics(&self, scan: Option<ScanId>) -> Option<ScanSummary> {
-        let statistics = self.statistics.lock();
-        let selected = statistics.iter().filter(|(id, _)| scan.is_none_or(|scan| scan == **id));
-        selected.map(|(_, summary)| *summary).reduce(|mut total, summary| {
+        let runs = self.runs.lock();
+        let selected = runs.iter().filter(|(id, _)| scan.is_none_or(|scan| scan == *id));
+        selected.map(|(_, summary)| *summary.lock()).reduce(|mut total, summary| {
             total += summary;
             total
         })

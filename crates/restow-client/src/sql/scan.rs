@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
 use restow_sandbox::Program;
 use restow_scan::{Aggregate, AggregateFunction, CompiledScan, Expression, ScanOutput, ScanPlan};
 use restow_types::{ColumnId, ColumnType, Result};
 
-use super::query::{QueryContext, QueryTable, ScanId};
+use super::query::{QueryTable, ScanId};
 use super::result::BatchStream;
-use crate::{ScanOptions, ScanStream, ScanSummary};
+use crate::{ScanOptions, ScanSummary};
 
 /// The size of the rows that are sorted in memory at one time, by an estimate from their types.
 const MAX_BUFFERED_BYTES: u64 = 128 << 20;
@@ -22,13 +22,6 @@ pub(super) struct Scan {
     /// The operands of a conjunction.
     pub filters: Vec<Expression>,
     pub output: ScanOutput,
-}
-
-/// Reports its statistics when it is dropped, so that a scan that a `LIMIT` cancels counts too.
-struct RunningScan {
-    id: ScanId,
-    query: Arc<QueryContext>,
-    batches: ScanStream,
 }
 
 /// The stored columns and the programs that a scan refers to.
@@ -55,8 +48,8 @@ impl Scan {
         let (plan, programs) = self.create_plan();
         let options = ScanOptions { no_pushdown: query.options.no_pushdown };
         let batches = query.client.scan(&self.table.view, plan, programs, options)?;
-        let mut running = RunningScan { id: self.id, query: query.clone(), batches };
-        Ok(stream::poll_fn(move |context| running.get_batches().poll_next_unpin(context)).boxed())
+        query.track_scan(self.id, &batches);
+        Ok(batches.boxed())
     }
 
     fn create_plan(&self) -> (ScanPlan, Vec<Arc<Program>>) {
@@ -117,19 +110,6 @@ impl Scan {
         references.columns.sort_unstable();
         references.columns.dedup();
         references
-    }
-}
-
-impl RunningScan {
-    /// A method, so that a closure that calls it owns all of `self` and not only the field.
-    fn get_batches(&mut self) -> &mut ScanStream {
-        &mut self.batches
-    }
-}
-
-impl Drop for RunningScan {
-    fn drop(&mut self) {
-        self.query.add_statistics(self.id, self.batches.get_statistics());
     }
 }
 
