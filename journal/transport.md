@@ -75,8 +75,20 @@ victims, in a debug build.
 
 One election takes about 1 s. The values near 2 s and above match two elections in sequence: the client reaches the
 directory, the table log and the container in turn, and each idle group starts its timer only when it is reached. The
-exception is the 2.05 s query, whose scan chose the paused replica and waited for the silence timeout. Tracking
-silence per node, so that only the first group waits, is the next step.
+exception is the 2.05 s query, whose scan chose the paused replica and waited for the silence timeout.
+
+Two changes followed, measured together: consensus tracks silence per node, so that only the first group waits a whole
+election timeout, and a scan leaves a silent replica after 400 ms.
+
+| Fault | Groups | `append` | `sql` |
+|---|---|---|---|
+| SIGKILL | active | 1.12, 0.02, 0.85 s | 1.07, 0.01, 0.01 s |
+| SIGKILL | idle | 0.94, 0.02, 1.03 s | 1.40, 0.01, 0.01 s |
+| SIGSTOP | active | 1.62, 0.04, 0.99 s | 1.11, 0.44, 0.01 s |
+| SIGSTOP | idle | 1.99, 0.04, 1.02 s | 1.46, 0.02, 0.01 s |
+
+While a node stays paused, each new client process still took up to 0.44 s, because it knows nothing of the pause and
+waits 200 ms for each group in which it asks that node first.
 
 ## Version reads
 
