@@ -10,7 +10,7 @@ use restow_protocol::messages::directory::{
     RegisterNode, ReleaseTable, TableLocation, WatchAssignments,
 };
 use restow_protocol::messages::node::Ping;
-use restow_protocol::{HandlerError, NodeEntry, Router};
+use restow_protocol::{Authenticated, HandlerError, NodeEntry, Router};
 use restow_state::directory::{DirectoryCommand, DirectoryState, NodeInfo, TableEntry};
 use restow_types::{ContainerKey, Error, GroupId, NodeId, Result};
 use tokio::sync::watch;
@@ -117,9 +117,15 @@ impl DirectoryService {
             .await
     }
 
-    async fn list_tables(self: Arc<Self>, _: ListTables) -> Result<Vec<TableLocation>, HandlerError> {
+    async fn list_tables(
+        self: Arc<Self>,
+        call: Authenticated<ListTables>,
+    ) -> Result<Vec<TableLocation>, HandlerError> {
+        let is_readable = |table: &&TableEntry| call.caller.permissions.get_right(&table.name).is_some();
         self.replica
-            .read_linearizable(|state| state.iter_tables().map(|table| locate_table(state, table)).collect())
+            .read_linearizable(|state| {
+                state.iter_tables().filter(is_readable).map(|table| locate_table(state, table)).collect()
+            })
             .await
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use restow_protocol::{
-    ConnectionPool, Credentials, NodeEntry, Request, Router, ServerIdentity, Token, serve,
+    Access, ConnectionPool, Credentials, NodeEntry, Request, Router, ServerIdentity, Token, serve,
 };
 use restow_types::{NodeId, Result};
 use rustix::time::{ClockId, clock_gettime};
@@ -29,6 +29,10 @@ impl Request for Read {
     const METHOD: &'static str = "read";
     const IS_READ_ONLY: bool = true;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
 }
 
 fn get_cpu_time() -> Duration {

@@ -4,6 +4,8 @@ use restow_types::{Error, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::Access;
+
 /// Each channel is a separate connection, so that large transfers never delay small calls or heartbeats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
@@ -19,11 +21,13 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// response is `Unavailable`. Any other handler runs to completion, and a lost response is
     /// `OutcomeUnknown`.
     const IS_READ_ONLY: bool;
-    /// Whether the caller must hold the node token. A client gets `PermissionDenied`.
-    const IS_NODE_ONLY: bool = false;
     const CHANNEL: Channel = Channel::Small;
 
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Returns what the caller must hold, such as `Access::Table(self.table, Right::Reader)` or `Access::Node`.
+    /// The router checks it before the handler runs. It has no default, so that no request is open by omission.
+    fn get_required_access(&self) -> Access<'_>;
 }
 
 /// Returns the 32-bit FNV-1a hash of `method`. [`crate::Router`] rejects collisions at registration.

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use restow_types::{NodeId, deserialize, serialize};
 
 use crate::request::compute_method_id;
-use crate::{HandlerError, Request};
+use crate::{Caller, HandlerError, Request};
 
 /// Resolves to the encoded response and its payload.
 type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
@@ -17,10 +17,42 @@ type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
 pub(crate) struct Route {
     pub method: &'static str,
     pub is_read_only: bool,
-    pub is_node_only: bool,
-    /// Takes the encoded request and its payload.
-    pub handler: Box<dyn Fn(Vec<u8>, Bytes) -> HandlerFuture + Send + Sync>,
+    /// Takes the caller, the encoded request and its payload.
+    pub handler: Box<Handler>,
 }
+
+type Handler = dyn Fn(Arc<Caller>, Vec<u8>, Bytes) -> HandlerFuture + Send + Sync;
+
+/// A handler that needs its caller takes this in place of the request.
+pub struct Authenticated<R> {
+    pub caller: Arc<Caller>,
+    pub request: R,
+}
+
+/// What a handler takes: a [`Request`], or an [`Authenticated`] one.
+pub trait HandlerInput: Send + 'static {
+    type Request: Request;
+
+    fn new(caller: Arc<Caller>, request: Self::Request) -> Self;
+}
+
+impl<R: Request> HandlerInput for R {
+    type Request = R;
+
+    fn new(_: Arc<Caller>, request: R) -> Self {
+        request
+    }
+}
+
+impl<R: Request> HandlerInput for Authenticated<R> {
+    type Request = R;
+
+    fn new(caller: Arc<Caller>, request: R) -> Self {
+        Self { caller, request }
+    }
+}
+
+type Response<I> = <<I as HandlerInput>::Request as Request>::Response;
 
 /// The handlers of one node.
 ///
@@ -34,15 +66,15 @@ pub struct Router {
 
 impl Router {
     /// Registers a handler such as `async fn handle(self: Arc<Self>, request: R) -> Result<R::Response>`.
-    pub fn register<S, R, E, F>(
+    pub fn register<S, I, E, F>(
         &mut self,
         service: &Arc<S>,
-        handler: impl Fn(Arc<S>, R) -> F + Copy + Send + Sync + 'static,
+        handler: impl Fn(Arc<S>, I) -> F + Copy + Send + Sync + 'static,
     ) where
         S: Send + Sync + 'static,
-        R: Request,
+        I: HandlerInput,
         E: Into<HandlerError>,
-        F: Future<Output = Result<R::Response, E>> + Send + 'static,
+        F: Future<Output = Result<Response<I>, E>> + Send + 'static,
     {
         self.register_with_payload(service, move |service, request, _| {
             handler(service, request).map(|result| result.map(|response| (response, Bytes::new())))
@@ -50,35 +82,32 @@ impl Router {
     }
 
     /// Registers a handler that takes the request's payload and returns the response's. Either may be empty.
-    pub fn register_with_payload<S, R, E, F>(
+    pub fn register_with_payload<S, I, E, F>(
         &mut self,
         service: &Arc<S>,
-        handler: impl Fn(Arc<S>, R, Bytes) -> F + Copy + Send + Sync + 'static,
+        handler: impl Fn(Arc<S>, I, Bytes) -> F + Copy + Send + Sync + 'static,
     ) where
         S: Send + Sync + 'static,
-        R: Request,
+        I: HandlerInput,
         E: Into<HandlerError>,
-        F: Future<Output = Result<(R::Response, Bytes), E>> + Send + 'static,
+        F: Future<Output = Result<(Response<I>, Bytes), E>> + Send + 'static,
     {
         let service = Arc::clone(service);
-        let handler = Box::new(move |message: Vec<u8>, payload| {
+        let handler = Box::new(move |caller: Arc<Caller>, message: Vec<u8>, payload| {
             let service = Arc::clone(&service);
             async move {
-                let request = deserialize(&message)?;
+                let request: I::Request = deserialize(&message)?;
                 drop(message);
+                caller.check_access(request.get_required_access())?;
+                let request = I::new(caller, request);
                 let (response, payload) = handler(service, request, payload).await.map_err(Into::into)?;
                 Ok((serialize(&response), payload))
             }
             .boxed()
         });
-        let route = Route {
-            method: R::METHOD,
-            is_read_only: R::IS_READ_ONLY,
-            is_node_only: R::IS_NODE_ONLY,
-            handler,
-        };
-        if let Some(previous) = self.routes.insert(compute_method_id(R::METHOD), route) {
-            panic!("methods {:?} and {:?} have the same id; rename one", previous.method, R::METHOD);
+        let route = Route { method: I::Request::METHOD, is_read_only: I::Request::IS_READ_ONLY, handler };
+        if let Some(previous) = self.routes.insert(compute_method_id(I::Request::METHOD), route) {
+            panic!("methods {:?} and {:?} have the same id; rename one", previous.method, I::Request::METHOD);
         }
     }
 

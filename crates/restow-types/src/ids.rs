@@ -42,6 +42,15 @@ define_id! {
     /// The number of appends and reorganizations that a container has committed.
     ContainerVersion(u64)
 }
+define_id! {
+    /// A client token, unique in its cluster and never reused.
+    TokenId(u64)
+}
+
+impl TokenId {
+    /// The token in the nodes' configuration.
+    pub const ROOT: Self = Self(0);
+}
 
 const ROW_OFFSET_BITS: u32 = 40;
 

@@ -18,7 +18,7 @@ pub use codec::{deserialize, serialize};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
     BlockId, ColumnId, ContainerId, ContainerKey, ContainerVersion, GroupId, MAX_CONTAINER_ROWS, NodeId,
-    TableId, TableVersion, UploadId,
+    TableId, TableVersion, TokenId, UploadId,
 };
 pub use manifest::Manifest;
 pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit};

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use restow_protocol::HandlerError;
 use restow_protocol::messages::container::{CommitUpload, CommitUploadResponse, OpenUpload, UploadPurpose};
+use restow_protocol::{Authenticated, HandlerError};
 use restow_rewrite::{ContainerView, UploadedBlock, verify_reorganization};
 use restow_state::container::{
     Commit, CommitAnnotation, CommitKind, CommitReceipt, ContainerCommand, Refusal,
@@ -32,10 +32,11 @@ impl Drop for UploadGuard<'_> {
 
 pub(super) async fn handle_commit_upload(
     service: Arc<ContainerService>,
-    request: CommitUpload,
+    Authenticated { caller, request }: Authenticated<CommitUpload>,
 ) -> Result<CommitUploadResponse, HandlerError> {
     let leadership = service.get_leadership(request.key).await?;
-    let receipt = match leadership.commit_upload(request, Author::Client).await? {
+    leadership.uploads.lock().check_owner(request.upload, &caller)?;
+    let receipt = match leadership.commit_upload(request, Author::Client(caller)).await? {
         Ok(receipt) => receipt,
         Err(Refusal::Sealed) => return Ok(CommitUploadResponse::Sealed),
         Err(refusal) => return Err(Error::from(refusal).into()),
@@ -92,7 +93,7 @@ impl Leadership {
         };
 
         let author = match author {
-            Author::Client => "client".to_owned(),
+            Author::Client(caller) => caller.user.to_string(),
             Author::Merge => self.replica.shared.node.pool.get_node_name(self.replica.shared.node.id),
         };
         let unix_time_ms =

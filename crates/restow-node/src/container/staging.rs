@@ -6,11 +6,11 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use restow_format::{BlockOrigin, EncodedBlock, RowDigest, RowHasher, validate_data_block};
-use restow_protocol::HandlerError;
 use restow_protocol::messages::container::{
     AbortUpload, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, RenewUpload, UploadPurpose,
     WriteBlock,
 };
+use restow_protocol::{Authenticated, HandlerError};
 use restow_state::container::{CommitReceipt, ContainerState, Refusal};
 use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 
@@ -33,7 +33,7 @@ pub(super) enum OpenOutcome {
 
 pub(super) async fn handle_open_upload(
     service: Arc<ContainerService>,
-    request: OpenUpload,
+    Authenticated { caller, request }: Authenticated<OpenUpload>,
 ) -> Result<OpenUploadResponse, HandlerError> {
     if request.description.len() > MAX_DESCRIPTION_BYTES {
         let length = request.description.len();
@@ -46,13 +46,17 @@ pub(super) async fn handle_open_upload(
         tokio::time::timeout(READINESS_TIMEOUT, replica.storage.wait_for_state(ContainerState::is_open));
     opening.await.map_err(|_| Error::from(Refusal::NotOpen))?;
     if let UploadPurpose::Reorganization { base_version, .. } = request.purpose {
+        if !request.commit_id.is_for_reorganization() {
+            let message = "commit_id is the id of an append; use CommitId::for_reorganization";
+            return Err(Error::invalid_input(message).into());
+        }
         replica.postpone_merge();
         // Either this leader has been deposed, or the version does not exist.
         if base_version > replica.storage.state.read().get_version() {
             replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
         }
     }
-    Ok(match leadership.open_upload(request, Author::Client)? {
+    Ok(match leadership.open_upload(request, Author::Client(caller))? {
         OpenOutcome::Opened(upload) => OpenUploadResponse::Opened(upload),
         OpenOutcome::Committed(receipt) => {
             OpenUploadResponse::Committed(leadership.publish_receipt(receipt).await?)
@@ -63,10 +67,11 @@ pub(super) async fn handle_open_upload(
 
 pub(super) async fn handle_write_block(
     service: Arc<ContainerService>,
-    request: WriteBlock,
+    Authenticated { caller, request }: Authenticated<WriteBlock>,
     bytes: Bytes,
 ) -> Result<((), Bytes), HandlerError> {
     let leadership = service.get_leadership(request.key).await?;
+    leadership.uploads.lock().check_owner(request.block.upload, &caller)?;
     let block = run_blocking(move || EncodedBlock::from_bytes(bytes)).await?;
     leadership.stage_block(request, block).await?;
     Ok(((), Bytes::new()))
@@ -74,17 +79,23 @@ pub(super) async fn handle_write_block(
 
 pub(super) async fn handle_renew_upload(
     service: Arc<ContainerService>,
-    request: RenewUpload,
+    Authenticated { caller, request }: Authenticated<RenewUpload>,
 ) -> Result<(), HandlerError> {
-    service.get_leadership(request.key).await?.uploads.lock().renew_upload(request.upload, Instant::now())?;
+    let leadership = service.get_leadership(request.key).await?;
+    let mut uploads = leadership.uploads.lock();
+    uploads.check_owner(request.upload, &caller)?;
+    uploads.renew_upload(request.upload, Instant::now())?;
     Ok(())
 }
 
 pub(super) async fn handle_abort_upload(
     service: Arc<ContainerService>,
-    request: AbortUpload,
+    Authenticated { caller, request }: Authenticated<AbortUpload>,
 ) -> Result<(), HandlerError> {
-    service.get_leadership(request.key).await?.uploads.lock().abort_upload(request.upload);
+    let leadership = service.get_leadership(request.key).await?;
+    let mut uploads = leadership.uploads.lock();
+    uploads.check_owner(request.upload, &caller)?;
+    uploads.abort_upload(request.upload);
     Ok(())
 }
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use restow_protocol::Caller;
 use restow_protocol::messages::container::{MAX_UPLOAD_BLOCK_COUNT, OpenUpload, WriteBlock};
 use restow_state::container::Refusal;
 use restow_types::{BlockFingerprint, BlockId, DataBlockInfo, Error, Result, UploadId};
@@ -20,11 +21,17 @@ const MAX_OPEN_UPLOADS: usize = 4096;
 /// Limits the ids in the `covered_blocks` of one upload, which the leader holds in memory.
 const MAX_COVERED_BLOCK_COUNT: usize = 1 << 20;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub(super) enum Author {
-    Client,
+    Client(Arc<Caller>),
     /// The node's own merge. It yields its reservation to any client.
     Merge,
+}
+
+impl Author {
+    fn is_caller(&self, caller: &Caller) -> bool {
+        matches!(self, Self::Client(owner) if owner.token_id == caller.token_id)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,7 +70,7 @@ struct Upload {
 impl Upload {
     /// The node itself drives a merge and a commit, so neither needs renewal.
     fn needs_renewal(&self) -> bool {
-        self.author == Author::Client && self.phase == Phase::Staging
+        matches!(self.author, Author::Client(_)) && self.phase == Phase::Staging
     }
 
     fn is_reservation_valid(&self, now: Instant) -> bool {
@@ -112,8 +119,10 @@ impl Uploads {
         reserved_blocks: BTreeSet<BlockId>,
         now: Instant,
     ) -> Result<UploadId> {
-        if let Some((id, _)) =
-            self.open.iter().find(|(_, upload)| upload.request.request_id == request.request_id)
+        if let Author::Client(caller) = &author
+            && let Some((id, _)) = self.open.iter().find(|(_, upload)| {
+                upload.request.request_id == request.request_id && upload.author.is_caller(caller)
+            })
         {
             return Ok(*id);
         }
@@ -129,7 +138,7 @@ impl Uploads {
             else {
                 continue;
             };
-            let is_preemptible = holder.author == Author::Merge && holder.phase != Phase::Proposed;
+            let is_preemptible = matches!(holder.author, Author::Merge) && holder.phase != Phase::Proposed;
             if is_preemptible || !holder.is_reservation_valid(now) {
                 displaced_uploads.insert((id, is_preemptible));
             } else if holder.request.commit_id == request.commit_id {
@@ -163,6 +172,18 @@ impl Uploads {
         };
         self.open.insert(id, upload);
         Ok(id)
+    }
+
+    /// Fails if another token or the node itself opened the upload, or will: the next id is predictable, and
+    /// the caller releases the lock before it uses the upload.
+    pub fn check_owner(&self, id: UploadId, caller: &Caller) -> Result<()> {
+        match self.open.get(&id) {
+            Some(upload) if !upload.author.is_caller(caller) => Err(Error::permission_denied(format!(
+                "upload {id} was not opened with this token; open your own upload"
+            ))),
+            None if id >= self.next_id => Err(Refusal::UploadClosed(id).into()),
+            _ => Ok(()),
+        }
     }
 
     /// Extends the upload, and returns the request that opened it.
@@ -314,13 +335,18 @@ impl Uploads {
 
 #[cfg(test)]
 mod tests {
+    use restow_protocol::Right;
     use restow_protocol::messages::container::UploadPurpose;
     use restow_state::container::CommitId;
-    use restow_types::{ContainerId, ContainerKey, ErrorKind, TableId};
+    use restow_types::{ContainerId, ContainerKey, ErrorKind, TableId, TokenId};
 
     use super::*;
 
     const KEY: ContainerKey = ContainerKey { table: TableId(0), container: ContainerId(0) };
+
+    fn create_client_author() -> Author {
+        Author::Client(Arc::new(Caller::for_user("ada", TokenId(1), Right::Writer)))
+    }
 
     fn reserve_blocks(
         uploads: &mut Uploads,
@@ -343,27 +369,34 @@ mod tests {
     #[test]
     fn refused_reservation_reserves_nothing() {
         let (mut uploads, now) = (Uploads::new(1), Instant::now());
-        reserve_blocks(&mut uploads, "a", Author::Client, &[2], now).unwrap();
-        assert_eq!(reserve_blocks(&mut uploads, "b", Author::Client, &[1, 2], now), Err(ErrorKind::Conflict));
-        assert_eq!(reserve_blocks(&mut uploads, "a", Author::Client, &[2], now), Err(ErrorKind::Unavailable));
-        reserve_blocks(&mut uploads, "c", Author::Client, &[1], now).unwrap();
+        reserve_blocks(&mut uploads, "a", create_client_author(), &[2], now).unwrap();
+        assert_eq!(
+            reserve_blocks(&mut uploads, "b", create_client_author(), &[1, 2], now),
+            Err(ErrorKind::Conflict)
+        );
+        assert_eq!(
+            reserve_blocks(&mut uploads, "a", create_client_author(), &[2], now),
+            Err(ErrorKind::Unavailable)
+        );
+        reserve_blocks(&mut uploads, "c", create_client_author(), &[1], now).unwrap();
     }
 
     #[test]
     fn reservation_lapses_without_renewal_or_without_progress() {
         let (mut uploads, start) = (Uploads::new(1), Instant::now());
-        let holder = reserve_blocks(&mut uploads, "a", Author::Client, &[1], start).unwrap();
+        let holder = reserve_blocks(&mut uploads, "a", create_client_author(), &[1], start).unwrap();
         let renewal_time = start + RESERVATION_TIMEOUT / 2;
         uploads.renew_upload(holder, renewal_time).unwrap();
-        reserve_blocks(&mut uploads, "b", Author::Client, &[1], start + RESERVATION_TIMEOUT).unwrap_err();
+        reserve_blocks(&mut uploads, "b", create_client_author(), &[1], start + RESERVATION_TIMEOUT)
+            .unwrap_err();
         let lapse_time = renewal_time + RESERVATION_TIMEOUT;
-        let successor = reserve_blocks(&mut uploads, "b", Author::Client, &[1], lapse_time).unwrap();
+        let successor = reserve_blocks(&mut uploads, "b", create_client_author(), &[1], lapse_time).unwrap();
 
         uploads.abandon_upload(holder);
-        reserve_blocks(&mut uploads, "c", Author::Client, &[1], lapse_time).unwrap_err();
+        reserve_blocks(&mut uploads, "c", create_client_author(), &[1], lapse_time).unwrap_err();
         let stall_time = lapse_time + PROGRESS_TIMEOUT + READ_TIME_PER_BLOCK;
         uploads.renew_upload(successor, stall_time).unwrap();
-        reserve_blocks(&mut uploads, "c", Author::Client, &[1], stall_time).unwrap();
+        reserve_blocks(&mut uploads, "c", create_client_author(), &[1], stall_time).unwrap();
     }
 
     #[test]
@@ -375,15 +408,18 @@ mod tests {
             id
         });
         uploads.start_proposal(proposed).unwrap();
-        reserve_blocks(&mut uploads, "a", Author::Client, &[1], now).unwrap();
+        reserve_blocks(&mut uploads, "a", create_client_author(), &[1], now).unwrap();
         uploads.start_proposal(preempted).unwrap_err();
-        assert_eq!(reserve_blocks(&mut uploads, "b", Author::Client, &[2], now), Err(ErrorKind::Conflict));
+        assert_eq!(
+            reserve_blocks(&mut uploads, "b", create_client_author(), &[2], now),
+            Err(ErrorKind::Conflict)
+        );
     }
 
     #[test]
     fn block_id_is_bound_to_its_first_contents_and_must_be_staged_to_commit() {
         let (mut uploads, now) = (Uploads::new(1), Instant::now());
-        let upload = reserve_blocks(&mut uploads, "a", Author::Client, &[], now).unwrap();
+        let upload = reserve_blocks(&mut uploads, "a", create_client_author(), &[], now).unwrap();
         let block = BlockId { upload, index: 0 };
         let request = WriteBlock { key: KEY, block, preceding_row_count: 0, covered_blocks: Vec::new() };
         let fingerprint = BlockFingerprint::default();
@@ -397,7 +433,7 @@ mod tests {
     fn only_an_unrenewed_upload_that_is_not_committing_expires() {
         let (mut uploads, start, timeout) = (Uploads::new(1), Instant::now(), Duration::from_secs(60));
         let [idle, renewed, committing] = ["a", "b", "c"]
-            .map(|name| reserve_blocks(&mut uploads, name, Author::Client, &[], start).unwrap());
+            .map(|name| reserve_blocks(&mut uploads, name, create_client_author(), &[], start).unwrap());
         uploads.renew_upload(renewed, start + timeout / 2).unwrap();
         uploads.start_verification(committing, 0).unwrap();
         assert_eq!(uploads.expire_uploads(timeout, start + timeout), [idle]);

@@ -2,6 +2,7 @@
 //!
 //! A commit is [`OpenUpload`], any number of [`WriteBlock`], then [`CommitUpload`], all on the container's
 //! leader. An upload ends with that leader's term; the client then uploads again under the same commit id.
+//! Only the token that opened an upload can use it, so its purpose is authorized once, when it opens.
 
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use restow_state::container::{CommitId, CommitReceipt, CommitRecord, CommitSumma
 use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, TableVersion, UploadId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Request};
+use crate::{Access, Channel, Request, Right};
 
 /// How often a client sends [`RenewUpload`].
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
@@ -63,6 +64,13 @@ impl Request for OpenUpload {
     /// It submits no commit, and an upload whose id was lost expires.
     const IS_READ_ONLY: bool = true;
     type Response = OpenUploadResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        match self.purpose {
+            UploadPurpose::Append { .. } => Access::Table(self.key.table, Right::Writer),
+            UploadPurpose::Reorganization { .. } => Access::Table(self.key.table, Right::Organizer),
+        }
+    }
 }
 
 /// Stages the payload as `block`. Indexes count from 0, and blocks may be sent concurrently.
@@ -81,6 +89,10 @@ impl Request for WriteBlock {
     const IS_READ_ONLY: bool = false;
     const CHANNEL: Channel = Channel::Bulk;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
 }
 
 /// Verifies and commits an upload, and ends it whatever the outcome.
@@ -103,6 +115,10 @@ impl Request for CommitUpload {
     const METHOD: &'static str = "container.commit_upload";
     const IS_READ_ONLY: bool = false;
     type Response = CommitUploadResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
 }
 
 /// Extends an upload and its reservation.
@@ -116,6 +132,10 @@ impl Request for RenewUpload {
     const METHOD: &'static str = "container.renew_upload";
     const IS_READ_ONLY: bool = false;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
 }
 
 /// Ends an upload and releases its reservation, unless its commit has been submitted.
@@ -129,6 +149,10 @@ impl Request for AbortUpload {
     const METHOD: &'static str = "container.abort_upload";
     const IS_READ_ONLY: bool = false;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
 }
 
 /// Stores and syncs the payload, a staged block, on a follower.
@@ -142,9 +166,12 @@ pub struct PushBlock {
 impl Request for PushBlock {
     const METHOD: &'static str = "container.push_block";
     const IS_READ_ONLY: bool = false;
-    const IS_NODE_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Bulk;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -164,9 +191,12 @@ pub enum FetchBlockResponse {
 impl Request for FetchBlock {
     const METHOD: &'static str = "container.fetch_block";
     const IS_READ_ONLY: bool = true;
-    const IS_NODE_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Bulk;
     type Response = FetchBlockResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 /// Reads one page of the commit ids that a successor inherits. Any replica that has applied the seal answers.
@@ -186,8 +216,11 @@ pub struct AppendRecordPage {
 impl Request for ReadAppendRecords {
     const METHOD: &'static str = "container.read_append_records";
     const IS_READ_ONLY: bool = true;
-    const IS_NODE_ONLY: bool = true;
     type Response = AppendRecordPage;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 /// Lists the latest commits up to `version`, oldest first. Any replica that has that version answers.
@@ -201,6 +234,10 @@ impl Request for ReadHistory {
     const METHOD: &'static str = "container.read_history";
     const IS_READ_ONLY: bool = true;
     type Response = Vec<CommitSummary>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Reader)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -226,6 +263,10 @@ impl Request for GetReplicaStatus {
     const METHOD: &'static str = "container.get_replica_status";
     const IS_READ_ONLY: bool = true;
     type Response = ReplicaStatus;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Reader)
+    }
 }
 
 /// Reads and validates every block of a published version on one replica.
@@ -249,4 +290,8 @@ impl Request for VerifyReplica {
     const METHOD: &'static str = "container.verify_replica";
     const IS_READ_ONLY: bool = true;
     type Response = ReplicaVerification;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
 }

@@ -5,7 +5,7 @@ use restow_state::table::TableOptions;
 use restow_types::{ContainerId, NodeId, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
-use crate::Request;
+use crate::{Access, Request, Right};
 
 /// Where the log of a table is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +35,10 @@ impl Request for CreateTable {
     const METHOD: &'static str = "directory.create_table";
     const IS_READ_ONLY: bool = false;
     type Response = CreateTableResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::TableName(&self.name, Right::Admin)
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,8 +50,13 @@ impl Request for FindTable {
     const METHOD: &'static str = "directory.find_table";
     const IS_READ_ONLY: bool = true;
     type Response = Option<TableLocation>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::TableName(&self.name, Right::Reader)
+    }
 }
 
+/// Lists the tables that the caller can read.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ListTables;
 
@@ -55,6 +64,10 @@ impl Request for ListTables {
     const METHOD: &'static str = "directory.list_tables";
     const IS_READ_ONLY: bool = true;
     type Response = Vec<TableLocation>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -66,9 +79,12 @@ pub struct RegisterNode {
 impl Request for RegisterNode {
     const METHOD: &'static str = "directory.register_node";
     const IS_READ_ONLY: bool = false;
-    const IS_NODE_ONLY: bool = true;
     /// The number of groups assigned to the node so far.
     type Response = usize;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 /// Chooses the replicas of containers that have none. Returns the replicas of each container, in order.
@@ -81,8 +97,11 @@ pub struct PlaceContainers {
 impl Request for PlaceContainers {
     const METHOD: &'static str = "directory.place_containers";
     const IS_READ_ONLY: bool = false;
-    const IS_NODE_ONLY: bool = true;
     type Response = Vec<Vec<NodeId>>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 /// Releases the name of a table whose log has committed its drop.
@@ -94,8 +113,11 @@ pub struct ReleaseTable {
 impl Request for ReleaseTable {
     const METHOD: &'static str = "directory.release_table";
     const IS_READ_ONLY: bool = false;
-    const IS_NODE_ONLY: bool = true;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 /// How much a node has read of two append-only lists: its assigned groups, and the dropped tables.
@@ -131,6 +153,9 @@ pub struct AssignmentPage {
 impl Request for WatchAssignments {
     const METHOD: &'static str = "directory.watch_assignments";
     const IS_READ_ONLY: bool = true;
-    const IS_NODE_ONLY: bool = true;
     type Response = AssignmentPage;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }

@@ -3,7 +3,7 @@
 use restow_types::GroupId;
 use serde::{Deserialize, Serialize};
 
-use crate::Request;
+use crate::{Access, Request};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ping;
@@ -12,6 +12,10 @@ impl Request for Ping {
     const METHOD: &'static str = "node.ping";
     const IS_READ_ONLY: bool = true;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,4 +50,8 @@ impl Request for GetNodeStatus {
     const METHOD: &'static str = "node.get_status";
     const IS_READ_ONLY: bool = true;
     type Response = NodeStatus;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
 }

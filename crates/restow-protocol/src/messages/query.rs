@@ -17,7 +17,7 @@ use restow_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Channel, Request};
+use crate::{Access, Channel, Request, Right};
 
 /// The limit of [`ScanPage::tasks`].
 pub const MAX_SCAN_TASKS: usize = 4096;
@@ -78,6 +78,10 @@ impl Request for ScanPage {
     const METHOD: &'static str = "query.scan_page";
     const IS_READ_ONLY: bool = true;
     type Response = ScanPageResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +94,10 @@ impl Request for ReadManifest {
     const METHOD: &'static str = "query.read_manifest";
     const IS_READ_ONLY: bool = true;
     type Response = Arc<Manifest>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
 }
 
 /// Reads parts of a block of `version`. The response's payload is their concatenation.
@@ -106,6 +114,10 @@ impl Request for ReadBlockRanges {
     const IS_READ_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Bulk;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.container.table, Right::Reader)
+    }
 }
 
 /// Encodes `batches` as an Arrow IPC stream, or as no bytes if there are none.

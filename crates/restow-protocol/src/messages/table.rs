@@ -6,7 +6,7 @@ use restow_state::table::{
 use restow_types::{ContainerId, ContainerVersion, TableId, TableVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::Request;
+use crate::{Access, Request, Right};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadTable {
@@ -25,6 +25,10 @@ impl Request for ReadTable {
     const METHOD: &'static str = "table.read";
     const IS_READ_ONLY: bool = true;
     type Response = Option<TableUpdate>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
 }
 
 /// Describes an earlier version. A future one is `InvalidInput`.
@@ -38,6 +42,10 @@ impl Request for ReadTableCut {
     const METHOD: &'static str = "table.read_cut";
     const IS_READ_ONLY: bool = true;
     type Response = Option<TableCut>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
 }
 
 /// Returns the first table version that includes `version` of `container`, or `None` if it is not published.
@@ -52,6 +60,10 @@ impl Request for FindTableVersion {
     const METHOD: &'static str = "table.find_table_version";
     const IS_READ_ONLY: bool = true;
     type Response = Option<TableVersion>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
 }
 
 /// Lists the latest `limit` published container versions, oldest first. The node caps `limit`.
@@ -74,6 +86,10 @@ impl Request for ListPublications {
     const METHOD: &'static str = "table.list_publications";
     const IS_READ_ONLY: bool = true;
     type Response = Option<Vec<PublishedVersion>>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
 }
 
 /// Publishes a committed container version, and returns the first table version that includes it.
@@ -87,8 +103,11 @@ pub struct Publish {
 impl Request for Publish {
     const METHOD: &'static str = "table.publish";
     const IS_READ_ONLY: bool = false;
-    const IS_NODE_ONLY: bool = true;
     type Response = TableVersion;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,6 +122,10 @@ impl Request for AlterTable {
     const METHOD: &'static str = "table.alter";
     const IS_READ_ONLY: bool = false;
     type Response = TableVersion;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Admin)
+    }
 }
 
 /// Commits the drop in the table's log, and releases its name.
@@ -115,4 +138,8 @@ impl Request for DropTable {
     const METHOD: &'static str = "table.drop";
     const IS_READ_ONLY: bool = false;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Admin)
+    }
 }

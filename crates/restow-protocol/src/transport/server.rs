@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
-use restow_types::{Error, NodeId, serialize};
+use restow_types::{Error, TokenId, serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use super::frame::{Frame, FrameKind, FrameReader};
 use super::outbox::Outbox;
 use super::{MAX_CALLS_IN_FLIGHT, ServerIdentity, create_heartbeat_timer, handshake};
 use crate::router::Route;
-use crate::{HandlerError, Router};
+use crate::{Caller, HandlerError, ROOT_USER, Right, Router};
 
 const MAX_CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -63,7 +63,9 @@ async fn serve_connection(
     let (read_half, write_half) = stream.into_split();
     let session = Arc::new(Session {
         router,
-        caller,
+        caller: Arc::new(
+            caller.map_or_else(|| Caller::for_user(ROOT_USER, TokenId::ROOT, Right::Admin), Caller::for_node),
+        ),
         outbox: Outbox::new(),
         running_calls: Mutex::default(),
         request_bytes: Arc::new(Semaphore::new(MAX_RUNNING_REQUEST_BYTES)),
@@ -80,8 +82,7 @@ async fn serve_connection(
 
 struct Session {
     router: Arc<Router>,
-    /// `None` for a client.
-    caller: Option<NodeId>,
+    caller: Arc<Caller>,
     outbox: Outbox,
     /// By call id. Only read-only calls have a handle.
     running_calls: Mutex<HashMap<u64, Option<AbortHandle>>>,
@@ -98,7 +99,7 @@ impl Session {
             let permit = Arc::clone(&self.request_bytes).acquire_many_owned(permit_count).await;
             let permit = permit.map_err(io::Error::other)?;
             let frame = reader.read_body(header).await?;
-            match (frame.kind, self.caller, &self.router.consensus_handler) {
+            match (frame.kind, self.caller.node, &self.router.consensus_handler) {
                 (FrameKind::Request, ..) => {
                     let call_id = frame.call_id;
                     if let Err(error) = self.start_call(frame, permit) {
@@ -122,15 +123,12 @@ impl Session {
 
     fn start_call(self: &Arc<Self>, request: Frame, permit: OwnedSemaphorePermit) -> Result<(), Error> {
         let Frame { call_id, method_id, message, payload, .. } = request;
-        let &Route { method, is_read_only, is_node_only, ref handler } =
+        let &Route { method, is_read_only, ref handler } =
             self.router.find_route(method_id).ok_or_else(|| {
                 Error::invalid_input(format!(
                     "no method has id {method_id:#x}; use a client of the node's version"
                 ))
             })?;
-        if is_node_only && self.caller.is_none() {
-            return Err(Error::permission_denied(format!("method {method} needs the node token")));
-        }
         let (abort_handle, abort_registration) = AbortHandle::new_pair();
         {
             let mut running_calls = self.running_calls.lock();
@@ -145,7 +143,7 @@ impl Session {
             running_calls.insert(call_id, is_read_only.then_some(abort_handle));
         }
 
-        let handler = AssertUnwindSafe(handler(message, payload)).catch_unwind();
+        let handler = AssertUnwindSafe(handler(Arc::clone(&self.caller), message, payload)).catch_unwind();
         let session = Arc::clone(self);
         let call = async move {
             let result = handler.await.unwrap_or_else(|_| {

@@ -13,7 +13,7 @@ use super::frame::{Frame, FrameKind, FrameReader};
 use super::server::RESPONSE_QUEUE_TIMEOUT;
 use super::{Credentials, MAX_CALLS_IN_FLIGHT, ServerIdentity, handshake, serve};
 use crate::request::compute_method_id;
-use crate::{HandlerError, Request, Router, Token};
+use crate::{Access, HandlerError, Request, Router, Token};
 
 /// Returns a payload of this size, or never responds.
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,10 @@ impl Request for Read {
     const METHOD: &'static str = "read";
     const IS_READ_ONLY: bool = true;
     type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
 }
 
 async fn connect_to_new_server() -> TcpStream {

@@ -13,15 +13,21 @@ pub const NODE_TOKEN: &str = "node token";
 
 /// Declares a request type with one field.
 macro_rules! define_request {
-    ($name:ident($field:ty) -> $response:ty, read_only: $is_read_only:expr $(, $extra:item)?) => {
+    ($name:ident($field:ty) -> $response:ty, read_only: $is_read_only:expr) => {
+        define_request!($name($field) -> $response, read_only: $is_read_only, access: AnyToken);
+    };
+    ($name:ident($field:ty) -> $response:ty, read_only: $is_read_only:expr, access: $access:ident) => {
         #[derive(serde::Serialize, serde::Deserialize)]
         struct $name($field);
 
         impl restow_protocol::Request for $name {
             const METHOD: &'static str = stringify!($name);
             const IS_READ_ONLY: bool = $is_read_only;
-            $($extra)?
             type Response = $response;
+
+            fn get_required_access(&self) -> restow_protocol::Access<'_> {
+                restow_protocol::Access::$access
+            }
         }
     };
 }

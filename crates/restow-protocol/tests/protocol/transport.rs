@@ -19,7 +19,7 @@ define_request!(BlockingRead(()) -> (), read_only: true);
 define_request!(BlockingWrite(()) -> (), read_only: false);
 define_request!(Panic(()) -> (), read_only: true);
 define_request!(Unregistered(()) -> (), read_only: true);
-define_request!(NodeOnly(()) -> (), read_only: true, const IS_NODE_ONLY: bool = true;);
+define_request!(NodeOnly(()) -> (), read_only: true, access: Node);
 
 const NODE: NodeId = NodeId(1);
 

@@ -12,15 +12,21 @@ pub struct CommitId(pub [u8; 16]);
 
 impl CommitId {
     pub fn for_append(routing_key: &str, id: &str) -> Self {
-        Self::derive(&["append", routing_key, id])
+        Self::derive(&[routing_key, id], false)
     }
 
     pub fn for_reorganization(id: &str) -> Self {
-        Self::derive(&["reorganization", id])
+        Self::derive(&[id], true)
     }
 
-    fn derive(parts: &[&str]) -> Self {
-        let hash = ContentHash::compute(&restow_types::serialize(parts));
+    /// The kind is part of the id, so that a node can keep an organizer from taking the id of a future append.
+    pub fn is_for_reorganization(self) -> bool {
+        self.0[0] & 1 == 1
+    }
+
+    fn derive(parts: &[&str], is_for_reorganization: bool) -> Self {
+        let mut hash = ContentHash::compute(&restow_types::serialize(parts));
+        hash.0[0] = (hash.0[0] & !1) | u8::from(is_for_reorganization);
         Self(std::array::from_fn(|index| hash.0[index]))
     }
 }

@@ -1,5 +1,6 @@
 //! The directory: nodes, table names and the placement of groups.
 
+mod permissions;
 mod placement;
 
 use std::collections::BTreeMap;
@@ -8,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use restow_types::{ContainerKey, Error, GroupId, NodeId, Result, TableId, TableSchema};
 
+pub use permissions::{Permissions, Right};
 pub use placement::{NodeLoad, ReplicaPlacement, get_replica_count};
 
 use crate::table::TableOptions;

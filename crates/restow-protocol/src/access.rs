@@ -1,0 +1,103 @@
+//! Who sent a request, and whether they may.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::RwLock;
+use restow_state::directory::{Permissions, Right};
+use restow_types::{Error, NodeId, Result, TableId, TokenId};
+
+/// The user of the token in the nodes' configuration.
+pub const ROOT_USER: &str = "root";
+
+/// What the caller of a request must hold. A node passes every check.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Access<'a> {
+    /// Any valid token. The handler must reveal nothing about tables that the caller cannot read.
+    AnyToken,
+    /// At least this right on the table.
+    Table(TableId, Right),
+    TableName(&'a str, Right),
+    /// The permission to read metrics, which a cluster admin has too.
+    Monitor,
+    /// The admin right on all tables.
+    ClusterAdmin,
+    /// The node token.
+    Node,
+}
+
+/// The lowercase name of every table that was ever created, indexed by id.
+pub(crate) type TableNames = Arc<RwLock<Vec<String>>>;
+
+/// The authenticated peer of a connection.
+#[derive(Debug)]
+pub struct Caller {
+    /// The unit of fairness and of quotas. Several tokens can have the same user.
+    pub user: Arc<str>,
+    /// `None` for a node.
+    pub token_id: Option<TokenId>,
+    /// `None` for a client.
+    pub node: Option<NodeId>,
+    /// Unique in this process.
+    pub connection_id: u64,
+    pub permissions: Permissions,
+    pub(crate) table_names: TableNames,
+}
+
+impl Caller {
+    /// Creates a caller that has `right` on all tables.
+    pub fn for_user(user: &str, token_id: TokenId, right: Right) -> Self {
+        static NEXT_CONNECTION_ID: AtomicU64 = AtomicU64::new(0);
+        Self {
+            connection_id: NEXT_CONNECTION_ID.fetch_add(1, Ordering::Relaxed),
+            user: user.into(),
+            token_id: Some(token_id),
+            node: None,
+            permissions: Permissions::for_all_tables(right),
+            table_names: TableNames::default(),
+        }
+    }
+
+    /// All nodes are one user, whose name no token can have.
+    pub fn for_node(id: NodeId) -> Self {
+        Self { token_id: None, node: Some(id), ..Self::for_user("(node)", TokenId::ROOT, Right::Admin) }
+    }
+
+    /// Fails with `PermissionDenied`, or with `Unavailable` if the answer depends on the name of a table that
+    /// this node has yet to learn.
+    pub fn check_access(&self, access: Access<'_>) -> Result<()> {
+        let permissions = &self.permissions;
+        let requirement = match access {
+            Access::AnyToken => return Ok(()),
+            Access::Table(_, right) if permissions.all_tables >= Some(right) => return Ok(()),
+            Access::Table(table, right) => {
+                let names = self.table_names.read();
+                match names.get(table.0 as usize) {
+                    Some(name) if permissions.get_right(name) >= Some(right) => return Ok(()),
+                    Some(name) if permissions.get_right(name).is_some() => describe_right(name, right),
+                    None if permissions.tables.values().any(|granted| *granted >= right) => {
+                        return Err(Error::unavailable(format!("this node does not know table {table} yet")));
+                    }
+                    // The name is not revealed to a caller that cannot read the table.
+                    _ => format!("the {right} right on the table with id {table}"),
+                }
+            }
+            Access::TableName(name, right) if permissions.get_right(name) >= Some(right) => return Ok(()),
+            Access::TableName(name, right) => describe_right(name, right),
+            Access::Monitor if permissions.can_monitor || permissions.is_cluster_admin() => return Ok(()),
+            Access::Monitor => "the permission to read metrics".to_owned(),
+            Access::ClusterAdmin if permissions.is_cluster_admin() => return Ok(()),
+            Access::ClusterAdmin => "the admin right on all tables".to_owned(),
+            Access::Node if self.node.is_some() => return Ok(()),
+            Access::Node => return Err(Error::permission_denied("only a node may send this request")),
+        };
+        Err(Error::permission_denied(format!(
+            "the token of user {:?} lacks {requirement}; ask an admin for a token that has it",
+            self.user
+        )))
+    }
+}
+
+fn describe_right(table: &str, right: Right) -> String {
+    format!("the {right} right on table {table:?}")
+}
