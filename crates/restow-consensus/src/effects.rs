@@ -17,6 +17,7 @@ pub enum Request {
     Propose { command: Bytes, required_term: Option<u64> },
     ReadBarrier,
     StoreCheckpoint,
+    RewriteCheckpoint,
     TransferLeadership(NodeId),
     ChangeMembership { voters: BTreeSet<NodeId>, learners: BTreeSet<NodeId> },
     PreviewForcedRecovery,

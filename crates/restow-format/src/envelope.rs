@@ -9,7 +9,7 @@ use bytes::Bytes;
 use restow_types::{BlockFingerprint, ContentHash, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::BlockSource;
+use crate::{BlockSource, read_verified_ranges};
 
 pub const FORMAT_VERSION: u16 = 1;
 pub const MAX_BLOCK_BYTES: usize = 64 << 20;
@@ -175,8 +175,7 @@ pub fn read_sections(source: &dyn BlockSource, sections: &[Section]) -> Result<V
         }
         range_indexes[index] = ranges.len() - 1;
     }
-    let buffers = if ranges.is_empty() { Vec::new() } else { source.read_ranges(&ranges)? };
-    let verify_section = |(section, range_index): (&Section, usize)| {
+    let verify_section = |buffers: &[Bytes], section: &Section, range_index: usize| {
         let start = (u64::from(section.offset) - ranges[range_index].start) as usize;
         let range = start..start + section.length as usize;
         (buffers.get(range_index).filter(|buffer| range.end <= buffer.len()))
@@ -186,7 +185,10 @@ pub fn read_sections(source: &dyn BlockSource, sections: &[Section]) -> Result<V
                 Error::corruption(format!("bytes {:?} of a block fail their checksum", section.get_range()))
             })
     };
-    sections.iter().zip(range_indexes).map(verify_section).collect()
+    read_verified_ranges(source, &ranges, |buffers| {
+        let indexed_sections = sections.iter().zip(&range_indexes);
+        indexed_sections.map(|(section, index)| verify_section(&buffers, section, *index)).collect()
+    })
 }
 
 /// Checks that `sections` cover every byte before the footer exactly once, so that an upload can neither

@@ -28,7 +28,7 @@ pub use index::{
     build_index_blocks, get_index_key, normalize_index_definition, validate_index_block,
 };
 pub use row_digest::{RowDigest, RowHasher};
-pub use source::{BlockSource, BlockStore, MemoryBlockStore};
+pub use source::{BlockSource, BlockStore, MemoryBlockStore, read_verified_ranges};
 pub use values::{
     MAX_BOUND_BYTES, ValueRange, ValueSet, build_array, compute_statistics, find_min_max, get_array_value,
     is_value_of_type,

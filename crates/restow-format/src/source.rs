@@ -15,6 +15,25 @@ pub trait BlockSource: Send + Sync {
     ///
     /// A call can cost a round trip, so readers batch their ranges. Readers verify checksums.
     fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>>;
+
+    /// Reports that the last read failed its checksum, and returns whether the next one reads another copy.
+    fn report_damage(&self) -> bool {
+        false
+    }
+}
+
+/// Reads `ranges` and passes them to `verify`, from each copy that `source` has until one is accepted.
+pub fn read_verified_ranges<T>(
+    source: &dyn BlockSource,
+    ranges: &[Range<u64>],
+    verify: impl Fn(Vec<Bytes>) -> Result<T>,
+) -> Result<T> {
+    loop {
+        let result = verify(if ranges.is_empty() { Vec::new() } else { source.read_ranges(ranges)? });
+        if result.is_ok() || !source.report_damage() {
+            return result;
+        }
+    }
 }
 
 impl BlockSource for Bytes {

@@ -3,6 +3,7 @@
 pub mod container;
 mod data_directory;
 mod directory;
+mod disk;
 mod node;
 mod query;
 mod replicas;

@@ -12,6 +12,8 @@ use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, Request, Tabl
 use restow_state::table::Publication;
 use restow_types::{ContainerKey, Error, GroupId, NodeId, Result, TableId, TableVersion};
 
+use crate::disk::Disk;
+
 /// How long one call of a node to a leader is retried.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -23,6 +25,7 @@ pub struct Node {
     pub consensus: Consensus,
     /// The existing directory for container files.
     pub container_directory: PathBuf,
+    pub(crate) disk: Arc<Disk>,
     /// The tables of which this node holds a replica of the log or of a container.
     pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,
 }

@@ -16,6 +16,7 @@ use crate::Node;
 use crate::container::ContainerService;
 use crate::data_directory::DataDirectory;
 use crate::directory::DirectoryService;
+use crate::disk::Disk;
 use crate::query::QueryService;
 use crate::replicas::{ReplicaManager, describe_replica};
 use crate::table_log::TableLogService;
@@ -57,8 +58,9 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let consensus =
         block_in_place(|| Consensus::start(consensus_config, Arc::new(PoolSender(Arc::clone(&pool)))))?;
     let container_directory = data_directory.container_directory.clone();
+    let disk = Disk::start(name.clone(), container_directory.clone())?;
     let node =
-        Arc::new(Node { id, config, pool, consensus, container_directory, tables: Default::default() });
+        Arc::new(Node { id, config, pool, consensus, container_directory, disk, tables: Default::default() });
 
     let router = start_services(node, &data_directory).await?;
     tracing::info!("{name} is listening on {address}");
@@ -82,8 +84,9 @@ async fn start_services(node: Arc<Node>, data_directory: &DataDirectory) -> Resu
     QueryService::new(Arc::clone(&containers))?.register_handlers(&mut router);
 
     let record_directory = data_directory.replica_record_directory.clone();
+    let disk = Arc::clone(&node.disk);
     let replicas = ReplicaManager::start(node, table_logs, containers, record_directory)?;
-    let status = Arc::new(StatusService { start_time: Instant::now(), directory, replicas });
+    let status = Arc::new(StatusService { start_time: Instant::now(), directory, replicas, disk });
     router.register(&status, StatusService::get_status);
     router.register(&status, async |_, _: Ping| Result::<()>::Ok(()));
     Ok(router)
@@ -116,6 +119,7 @@ struct StatusService {
     start_time: Instant,
     directory: Option<Arc<DirectoryService>>,
     replicas: Arc<ReplicaManager>,
+    disk: Arc<Disk>,
 }
 
 impl StatusService {
@@ -131,6 +135,7 @@ impl StatusService {
             uptime_seconds: self.start_time.elapsed().as_secs(),
             is_registered,
             replicas: directory.chain(self.replicas.list_replicas()).collect(),
+            disk: self.disk.get_status(),
         })
     }
 }

@@ -96,6 +96,9 @@ pub struct ClusterConfig {
     /// How long a replaced version stays readable (invariant I9).
     #[serde(default = "get_default_version_retention", with = "human_duration")]
     pub version_retention: Duration,
+    /// How often each node reads all its stored bytes to find damage.
+    #[serde(default = "get_default_scrub_interval", with = "human_duration")]
+    pub scrub_interval: Duration,
     /// Turns off the nodes' own merging of small blocks.
     #[serde(default)]
     pub no_merge: bool,
@@ -105,6 +108,7 @@ pub struct ClusterConfig {
 
 impl ClusterConfig {
     pub const DEFAULT_VERSION_RETENTION: Duration = Duration::from_secs(30 * 60);
+    pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 
     /// Creates the configuration of a new cluster, with random secrets.
     pub fn generate(nodes: Vec<NodeEntry>) -> Self {
@@ -112,6 +116,7 @@ impl ClusterConfig {
             cluster_id: format!("{:032x}", rand::random::<u128>()),
             node_token: Token::generate(),
             version_retention: Self::DEFAULT_VERSION_RETENTION,
+            scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             no_merge: false,
             cluster: ClusterFile { token: Token::generate(), nodes },
         }
@@ -126,6 +131,10 @@ impl ClusterConfig {
 
 fn get_default_version_retention() -> Duration {
     ClusterConfig::DEFAULT_VERSION_RETENTION
+}
+
+fn get_default_scrub_interval() -> Duration {
+    ClusterConfig::DEFAULT_SCRUB_INTERVAL
 }
 
 /// Durations as text, such as `"30m"`.

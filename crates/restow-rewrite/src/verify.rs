@@ -78,10 +78,12 @@ pub fn verify_committed_block(view: &ContainerView, block: &BlockDescriptor) -> 
 /// Reads a whole block, and checks its hash.
 pub fn read_block(source: &dyn BlockSource, fingerprint: &BlockFingerprint) -> Result<EncodedBlock> {
     let range = 0..fingerprint.length.min(MAX_BLOCK_BYTES as u64);
-    let bytes = source.read_ranges(&[range])?.pop().unwrap_or_default();
-    (EncodedBlock::from_bytes(bytes).ok().filter(|block| block.fingerprint == *fingerprint)).ok_or_else(
-        || Error::corruption(format!("the stored bytes do not have the hash {}", fingerprint.hash)),
-    )
+    restow_format::read_verified_ranges(source, &[range], |mut buffers| {
+        let block = EncodedBlock::from_bytes(buffers.pop().unwrap_or_default()).ok();
+        block.filter(|block| block.fingerprint == *fingerprint).ok_or_else(|| {
+            Error::corruption(format!("the stored bytes do not have the hash {}", fingerprint.hash))
+        })
+    })
 }
 
 fn validate_any_index(

@@ -2,6 +2,7 @@
 
 mod block;
 mod codec;
+mod disk_fault;
 mod error;
 mod ids;
 mod manifest;
@@ -15,6 +16,7 @@ pub use block::{
     IndexDefinition,
 };
 pub use codec::{deserialize, serialize};
+pub use disk_fault::{DISK_FAULT_VARIABLE, DiskFault};
 pub use error::{Error, ErrorKind, Result};
 pub use ids::{
     BlockId, ColumnId, ContainerId, ContainerKey, ContainerVersion, GroupId, MAX_CONTAINER_ROWS, NodeId,

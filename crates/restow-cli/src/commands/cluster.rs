@@ -41,8 +41,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn supervise_nodes(arguments: Arguments) -> Result<()> {
     let Arguments { nodes: node_count, data_dir, base_port, version_retention, no_merge } = arguments;
-    let options =
-        ClusterOptions { node_count, directory: Some(data_dir), base_port, version_retention, no_merge };
+    let options = ClusterOptions {
+        node_count,
+        directory: Some(data_dir),
+        base_port,
+        version_retention,
+        no_merge,
+        ..ClusterOptions::default()
+    };
     let mut child_exits = signal(SignalKind::child()).map_err(Error::internal)?;
     let mut cluster =
         ProcessCluster::start(std::env::current_exe().map_err(Error::internal)?, options).await?;

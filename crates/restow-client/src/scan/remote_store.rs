@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_format::{BlockSource, BlockStore};
+use restow_protocol::messages::container::ReportDamage;
 use restow_protocol::messages::query::{MAX_READ_BYTES, ManifestReference, ReadBlockRanges, ReadManifest};
 use restow_types::{
     BlockDescriptor, BlockId, ContainerId, ContainerKey, ContainerVersion, Error, Manifest, NodeId, Result,
@@ -33,6 +34,8 @@ struct RemoteContainer {
 struct RemoteBlock {
     container: Arc<RemoteContainer>,
     block: BlockId,
+    /// The replicas whose copy has failed a checksum.
+    damaged_nodes: Mutex<Vec<NodeId>>,
 }
 
 fn get_replicas(snapshot: &TableSnapshot, container: ContainerId) -> &[NodeId] {
@@ -96,7 +99,11 @@ impl RemoteBlockStore {
 
 impl BlockStore for RemoteBlockStore {
     fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
-        Ok(Arc::new(RemoteBlock { container: self.0.clone(), block: block.id }))
+        Ok(Arc::new(RemoteBlock {
+            container: self.0.clone(),
+            block: block.id,
+            damaged_nodes: Mutex::default(),
+        }))
     }
 }
 
@@ -124,5 +131,19 @@ impl BlockSource for RemoteBlock {
             )));
         }
         Ok(lengths.map(|length| payload.split_to(length as usize)).collect())
+    }
+
+    fn report_damage(&self) -> bool {
+        let RemoteContainer { client, runtime, key, replicas, current_node, .. } = &*self.container;
+        let Some(node) = *current_node.lock() else { return false };
+        let request = ReportDamage { key: *key, block: self.block };
+        // The node's scrub finds the block too, so a lost report only delays its repair.
+        let _ = runtime.block_on(client.call_replica(node, &request, &Default::default()));
+        let mut damaged_nodes = self.damaged_nodes.lock();
+        let is_first_failure = !damaged_nodes.contains(&node);
+        damaged_nodes.push(node);
+        let next_node = replicas.iter().copied().find(|replica| !damaged_nodes.contains(replica));
+        *current_node.lock() = next_node;
+        is_first_failure && next_node.is_some()
     }
 }

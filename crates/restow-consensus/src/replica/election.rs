@@ -200,9 +200,10 @@ impl<M: StateMachine> Replica<M> {
             self.become_follower(self.raft.term);
             return self.abandon_proposals("the leader lost contact with a majority");
         }
-        // A peer that has synced an entry which failed locally has a working disk.
+        // An entry that failed locally and committed proves that the peers can elect a leader. If they cannot,
+        // this leader stays, so that reads go on.
         let log = &self.raft.raft_log;
-        if self.persistence.failure.is_some() && log.persisted < log.last_index() {
+        if self.persistence.failure.is_some() && log.persisted < log.committed {
             self.transfer_to_any_voter();
         }
         self.tick_heartbeats();

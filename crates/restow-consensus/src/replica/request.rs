@@ -60,6 +60,10 @@ impl<M: StateMachine> Replica<M> {
             Request::StoreCheckpoint => {
                 self.add_waiter(request_id, Condition::Checkpoint { index: self.applied.index })
             }
+            Request::RewriteCheckpoint => {
+                self.checkpoints.durable_index = 0;
+                self.add_waiter(request_id, Condition::Checkpoint { index: self.applied.index })
+            }
             Request::TransferLeadership(target) => self.submit_transfer(request_id, target),
             Request::PreviewForcedRecovery => self.preview_forced_recovery(request_id),
             Request::ForceRecovery { expected_last } => self
@@ -100,6 +104,14 @@ impl<M: StateMachine> Replica<M> {
         self.tick_count + u64::from(REQUEST_TIMEOUT_TICKS)
     }
 
+    /// Appends an empty entry on a leader whose disk has failed. If it commits, `tick_leader` hands over.
+    fn test_peer_disks(&mut self) {
+        if self.is_leader() && self.raft.raft_log.persisted == self.raft.raft_log.last_index() {
+            let entry = Entry { term: 0, is_membership: false, data: Bytes::new() };
+            self.requests.has_unsent_entries |= self.raft.append_entry(&mut [entry.to_raft(0)]);
+        }
+    }
+
     /// Appends an entry to the leader's log. The next flush sends it, together with any others.
     pub(super) fn append_entry(
         &mut self,
@@ -107,6 +119,7 @@ impl<M: StateMachine> Replica<M> {
         data: Bytes,
     ) -> Result<LogPosition, ConsensusError> {
         if !self.is_leader() || self.get_failure().is_some() {
+            self.test_peer_disks();
             return Err(self.create_redirect());
         }
         if let Some(transferee) = self.raft.lead_transferee {

@@ -14,13 +14,17 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use raft_engine::{Command, Config, Engine, LogBatch, ReadableSize, RecoveryMode};
+use raft_engine::{Command, Config, LogBatch, ReadableSize, RecoveryMode};
 use restow_types::{Error, GroupId, Result, deserialize, serialize};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::log_files::LogFileSystem;
 use crate::storage::{CheckpointChange, GroupWrite, LogHeader, StoredGroup};
+
+type Engine = raft_engine::Engine<LogFileSystem>;
 
 const STORE_REGION: u64 = 0;
 const HEADER_KEY: &[u8] = b"header";
@@ -45,6 +49,7 @@ pub struct LogStore {
     directory: PathBuf,
     /// `None` after a failure, until the next operation reopens it.
     engine: Option<Engine>,
+    file_system: LogFileSystem,
     header: StoreHeader,
     /// Holds `header.write_count`. It is not synced, so after a power loss it may be lower.
     count_file: File,
@@ -67,7 +72,7 @@ fn read_value<T: DeserializeOwned>(engine: &Engine, region: u64, key: &[u8]) -> 
     deserialize(&engine.get(region, key)?).ok()
 }
 
-/// raft-engine panics when a sync fails, and on some corrupt files.
+/// raft-engine panics on some corrupt files and some I/O errors.
 fn catch_engine_panic<T>(operation: impl FnOnce() -> raft_engine::Result<T>) -> raft_engine::Result<T> {
     catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map_or("raft-engine panicked", String::as_str);
@@ -75,7 +80,8 @@ fn catch_engine_panic<T>(operation: impl FnOnce() -> raft_engine::Result<T>) -> 
     })
 }
 
-fn open_engine(directory: &Path) -> raft_engine::Result<Engine> {
+fn open_engine(directory: &Path, file_system: &LogFileSystem) -> raft_engine::Result<Engine> {
+    file_system.discard_unsynced_writes()?;
     let config = Config {
         dir: directory.join("engine").to_string_lossy().into_owned(),
         recovery_mode: RecoveryMode::TolerateTailCorruption,
@@ -86,7 +92,7 @@ fn open_engine(directory: &Path) -> raft_engine::Result<Engine> {
         enable_log_recycle: false,
         ..Config::default()
     };
-    catch_engine_panic(|| Engine::open(config))
+    catch_engine_panic(|| Engine::open_with_file_system(config, Arc::new(file_system.clone())))
 }
 
 fn describe_failure(directory: &Path, cause: impl Display) -> Error {
@@ -97,8 +103,11 @@ fn describe_failure(directory: &Path, cause: impl Display) -> Error {
 }
 
 /// Opens the engine. A log that cannot be read is moved to `corrupt`, and replaced by an empty one.
-fn open_or_replace_engine(directory: &Path) -> raft_engine::Result<(Engine, bool)> {
-    match open_engine(directory) {
+fn open_or_replace_engine(
+    directory: &Path,
+    file_system: &LogFileSystem,
+) -> raft_engine::Result<(Engine, bool)> {
+    match open_engine(directory, file_system) {
         Err(error @ (raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_))) => {
             let corrupt_directory = directory.join("corrupt");
             tracing::error!("moving the unreadable Raft log to {}: {error}", corrupt_directory.display());
@@ -106,7 +115,7 @@ fn open_or_replace_engine(directory: &Path) -> raft_engine::Result<(Engine, bool
                 fs::remove_dir_all(&corrupt_directory)?;
             }
             fs::rename(directory.join("engine"), corrupt_directory)?;
-            Ok((open_engine(directory)?, true))
+            Ok((open_engine(directory, file_system)?, true))
         }
         result => Ok((result?, false)),
     }
@@ -119,7 +128,8 @@ impl LogStore {
 
     fn open_and_check(directory: &Path) -> raft_engine::Result<Self> {
         fs::create_dir_all(directory)?;
-        let (engine, was_replaced) = open_or_replace_engine(directory)?;
+        let file_system = LogFileSystem::default();
+        let (engine, was_replaced) = open_or_replace_engine(directory, &file_system)?;
         let path = directory.join("write-count");
         let count_file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         for synced_directory in directory.ancestors().take(2).filter(|path| path.is_dir()) {
@@ -134,6 +144,7 @@ impl LogStore {
         let mut store = Self {
             directory: directory.to_owned(),
             engine: Some(engine),
+            file_system,
             header,
             count_file,
             bytes_since_purge: 0,
@@ -149,24 +160,43 @@ impl LogStore {
         Ok(store)
     }
 
-    /// Runs `operation`. After a failure the engine's state is unknown, so it is reopened from the files.
-    fn use_engine<T>(&mut self, operation: impl FnOnce(&Engine) -> raft_engine::Result<T>) -> Result<T> {
-        let engine = self.engine.take().map_or_else(|| open_engine(&self.directory), Ok);
-        let (result, engine) = engine
-            .and_then(|engine| catch_engine_panic(|| Ok((operation(&engine)?, engine))))
+    /// After a failure the engine's state is unknown, so it is reopened from the files.
+    fn open_if_closed(&mut self) -> Result<()> {
+        if self.engine.is_some() {
+            return Ok(());
+        }
+        let engine = open_engine(&self.directory, &self.file_system)
             .map_err(|error| describe_failure(&self.directory, error))?;
+        let stored: StoreHeader = read_value(&engine, STORE_REGION, HEADER_KEY).unwrap_or_default();
+        if stored.write_count < self.header.write_count {
+            self.header.damage_write = self.header.write_count + 1;
+        }
         self.engine = Some(engine);
-        Ok(result)
+        Ok(())
+    }
+
+    /// Runs `operation`, and fails if any sync since the engine was opened has failed.
+    fn change_engine<T>(&mut self, operation: impl FnOnce(&Engine) -> raft_engine::Result<T>) -> Result<T> {
+        self.open_if_closed()?;
+        let engine = self.engine.as_ref().expect("the engine has just been opened");
+        let result = catch_engine_panic(|| operation(engine));
+        self.file_system.check_synced().map_err(Into::into).and(result).map_err(|error| {
+            self.engine = None;
+            // The process may stop before the next opening, which repeats this if it fails.
+            let _ = self.file_system.discard_unsynced_writes();
+            describe_failure(&self.directory, error)
+        })
     }
 
     fn write_synced(
         &mut self,
-        fill: impl FnOnce(&Engine, &mut LogBatch) -> raft_engine::Result<()>,
+        fill: impl FnOnce(&Engine, &mut LogBatch, StoreHeader) -> raft_engine::Result<()>,
     ) -> Result<()> {
+        self.open_if_closed()?;
         let header = StoreHeader { write_count: self.header.write_count + 1, ..self.header };
-        self.bytes_since_purge += self.use_engine(|engine| {
+        self.bytes_since_purge += self.change_engine(|engine| {
             let mut batch = LogBatch::default();
-            fill(engine, &mut batch)?;
+            fill(engine, &mut batch, header)?;
             batch.put(STORE_REGION, HEADER_KEY.to_vec(), serialize(&header))?;
             engine.write(&mut batch, true)
         })?;
@@ -179,8 +209,7 @@ impl LogStore {
 
     /// Stores `writes` atomically and syncs them. It can be repeated after a failure.
     pub fn write_groups(&mut self, writes: &[GroupWrite]) -> Result<()> {
-        let damage_write = self.header.damage_write;
-        self.write_synced(|engine, batch| {
+        self.write_synced(|engine, batch, StoreHeader { damage_write, .. }| {
             let mut headers: HashMap<u64, LogHeader> = HashMap::new();
             for write in writes {
                 let (region, new) = (get_region(write.group_id), write.header);
@@ -212,22 +241,22 @@ impl LogStore {
     }
 
     pub fn load_group(&mut self, group_id: GroupId) -> Result<StoredGroup> {
+        self.open_if_closed()?;
+        let engine = self.engine.as_ref().expect("the engine has just been opened");
         let (region, damage_write) = (get_region(group_id), self.header.damage_write);
-        self.use_engine(|engine| {
-            let stored = read_value(engine, region, HEADER_KEY);
-            let GroupHeader { log: mut header, damage_write: known_damage_write } =
-                stored.unwrap_or(GroupHeader { log: LogHeader::default(), damage_write: 0 });
-            let indexes = header.start.index + 1..=header.last_index;
-            let entries: Vec<_> =
-                indexes.map_while(|index| read_value(engine, region, &get_entry_key(index))).collect();
-            header.is_damaged |= known_damage_write != damage_write
-                || header.start.index + entries.len() as u64 != header.last_index;
-            Ok(StoredGroup { header, entries, checkpoint: read_value(engine, region, CHECKPOINT_KEY) })
-        })
+        let stored = read_value(engine, region, HEADER_KEY);
+        let GroupHeader { log: mut header, damage_write: known_damage_write } =
+            stored.unwrap_or(GroupHeader { log: LogHeader::default(), damage_write: 0 });
+        let indexes = header.start.index + 1..=header.last_index;
+        let entries: Vec<_> =
+            indexes.map_while(|index| read_value(engine, region, &get_entry_key(index))).collect();
+        header.is_damaged |= known_damage_write != damage_write
+            || header.start.index + entries.len() as u64 != header.last_index;
+        Ok(StoredGroup { header, entries, checkpoint: read_value(engine, region, CHECKPOINT_KEY) })
     }
 
     pub fn remove_group(&mut self, group_id: GroupId) -> Result<()> {
-        self.write_synced(|_, batch| {
+        self.write_synced(|_, batch, _| {
             batch.add_command(get_region(group_id), Command::Clean);
             Ok(())
         })
@@ -237,9 +266,47 @@ impl LogStore {
     pub fn purge_obsolete_files(&mut self) {
         if self.bytes_since_purge >= PURGE_INTERVAL_BYTES {
             self.bytes_since_purge = 0;
-            if let Err(error) = self.use_engine(Engine::purge_expired_files) {
+            if let Err(error) = self.change_engine(Engine::purge_expired_files) {
                 tracing::warn!("{error}");
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::storage::Entry;
+
+    const ENTRY_COUNT: u64 = 3;
+
+    #[test]
+    fn any_flipped_byte_leaves_a_log_that_opens_and_is_complete_or_marked_as_damaged() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut store = LogStore::open(directory.path()).unwrap();
+        for last_index in 1..=ENTRY_COUNT {
+            let write = GroupWrite {
+                group_id: GroupId::Directory,
+                header: LogHeader { term: 1, last_index, ..LogHeader::default() },
+                entries: vec![Entry { term: 1, is_membership: false, data: "command".into() }],
+                checkpoint: CheckpointChange::Keep,
+            };
+            store.write_groups(&[write]).unwrap();
+        }
+        let expected = store.load_group(GroupId::Directory).unwrap();
+        drop(store);
+
+        let path = directory.path().join("engine/0000000000000001.raftlog");
+        let original = fs::read(&path).unwrap();
+        for (offset, mask) in (0..original.len()).zip([1, 0x80, 0xff].into_iter().cycle()) {
+            let mut bytes = original.clone();
+            bytes[offset] ^= mask;
+            fs::write(&path, bytes).unwrap();
+            let store = LogStore::open(directory.path());
+            let mut store = store.unwrap_or_else(|error| panic!("offset {offset}: {error}"));
+            let stored = store.load_group(GroupId::Directory).unwrap();
+            let is_complete = (stored.header, &stored.entries) == (expected.header, &expected.entries);
+            assert!(is_complete || stored.header.is_damaged, "offset {offset}");
         }
     }
 }

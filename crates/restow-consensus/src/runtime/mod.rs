@@ -7,6 +7,7 @@
 mod driver;
 mod erased;
 mod group;
+mod log_files;
 mod log_store;
 mod workers;
 

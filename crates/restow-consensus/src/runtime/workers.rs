@@ -52,8 +52,11 @@ pub fn run_log_tasks(mut store: LogStore, queue: &Receiver<LogTask>, inputs: &Se
                     batch.sequence = next.sequence;
                     batch.writes.extend(next.writes);
                 }
+                let mut is_retry = false;
                 while let Err(error) = store.write_groups(&batch.writes) {
-                    tracing::error!("{error}");
+                    if !std::mem::replace(&mut is_retry, true) {
+                        tracing::error!("{error}");
+                    }
                     let _ = inputs.send(Input::WriteFailed(error.clone()));
                     if !wait_before_retry(&mut store, &batch, queue, &mut tasks, &error) {
                         return;

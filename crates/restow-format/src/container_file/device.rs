@@ -5,6 +5,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
+use restow_types::DiskFault;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 
@@ -18,6 +19,8 @@ pub(super) trait Device: Send + Sync {
     fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
     fn set_length(&self, length: u64) -> io::Result<()>;
     fn get_length(&self) -> io::Result<u64>;
+    /// Makes the next read of `range` come from the disk, where the system supports that.
+    fn evict_cached_pages(&self, _range: Range<u64>) {}
 }
 
 impl Device for File {
@@ -38,11 +41,19 @@ impl Device for File {
     }
 
     fn write_bytes(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        DiskFault::check_write()?;
         self.write_all_at(bytes, offset)
     }
 
     fn sync_writes(&self) -> io::Result<()> {
+        DiskFault::check_sync()?;
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn evict_cached_pages(&self, range: Range<u64>) {
+        let length = std::num::NonZeroU64::new(range.end - range.start);
+        let _ = rustix::fs::fadvise(self, range.start, length, rustix::fs::Advice::DontNeed);
     }
 
     #[cfg(target_os = "linux")]

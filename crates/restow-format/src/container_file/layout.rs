@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const MAGIC: &[u8; 8] = b"RESTOWCF";
 const FORMAT_VERSION: u32 = 1;
-pub(super) const HEADER_BYTES: u64 = 12;
+pub(super) const HEADER_BYTES: u64 = 16;
 
 const PAGE_BYTES: u64 = 4096;
 /// The header and the two roots each have a page, so a torn write of one cannot damage another.
@@ -25,12 +25,13 @@ pub(super) fn round_to_pages(length: u64) -> u64 {
 }
 
 pub(super) fn encode_header() -> Vec<u8> {
-    [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes()].concat()
+    [MAGIC.as_slice(), &FORMAT_VERSION.to_le_bytes(), &(!FORMAT_VERSION).to_le_bytes()].concat()
 }
 
 pub(super) fn check_header(header: &[u8]) -> Result<()> {
-    let version = header.strip_prefix(MAGIC).and_then(|version| version.try_into().ok());
-    match version.map(u32::from_le_bytes) {
+    let fields = header.strip_prefix(MAGIC).and_then(|fields| fields.try_into().ok()).map(u64::from_le_bytes);
+    // The complement tells a damaged version from another release's.
+    match fields.filter(|fields| *fields as u32 == !(fields >> 32) as u32).map(|fields| fields as u32) {
         Some(FORMAT_VERSION) => Ok(()),
         Some(version) => Err(Error::invalid_input(format!(
             "the container file has format version {version}, and this release reads only version \

@@ -1,14 +1,17 @@
 //! The container file: the blocks of one replica, and a checkpoint of its state.
 //!
-//! Crash safety rests on three rules.
+//! Crash safety rests on four rules.
 //!
 //! 1. A block and the journal record that locates it become durable in one sync. Recovery checks the
 //!    blocks of the last batch of records against their checksums, because a crash can keep a record and
 //!    lose its block.
 //! 2. A metadata block is synced before the root that names it, and that root replaces the older of two.
 //! 3. An extent is erased or reused only after the record that frees it is durable.
+//! 4. A failed sync may have lost every unsynced write, although a later sync would succeed. So it discards the
+//!    unsynced blocks, and the next sync starts a new generation.
 
 mod allocator;
+mod damage;
 mod device;
 mod layout;
 mod recovery;
@@ -35,6 +38,7 @@ use self::device::{Device, raise_open_file_limit};
 use self::layout::{
     Extent, ExtentChange, JournalRecord, MetadataBlock, RECORD_BYTES, Root, encode_header, encode_record,
 };
+use self::stored_block::DamageListener;
 pub use self::stored_block::StoredBlock;
 use crate::{BlockSource, BlockStore};
 
@@ -46,9 +50,8 @@ pub struct ContainerFile {
     journal: Mutex<Journal>,
     allocator: Mutex<Allocator>,
     table: RwLock<ExtentTable>,
-    /// Why writes are refused: the file is read-only, or a sync failed. The kernel drops dirty pages after a
-    /// failed sync, so a later sync would succeed without making them durable.
-    write_error: Mutex<Option<Error>>,
+    damage_listener: DamageListener,
+    is_writable: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +61,23 @@ struct ExtentTable {
     unsynced_changes: Vec<ExtentChange>,
     /// The number of durable changes since the file was opened.
     synced_change_count: u64,
+    /// The extents to release, each once `synced_change_count` has reached its number.
+    freed_ranges: Vec<(u64, Range<u64>)>,
+    failed_sync_count: u64,
+}
+
+impl ExtentTable {
+    fn get_change_count(&self) -> u64 {
+        self.synced_change_count + self.unsynced_changes.len() as u64
+    }
+
+    fn remove_block(&mut self, id: BlockId) {
+        if let Some(block) = self.blocks.remove(&id) {
+            block.is_freed.store(true, Ordering::SeqCst);
+            self.unsynced_changes.push(ExtentChange { block: id, extent: None });
+            self.freed_ranges.push((self.get_change_count(), block.extent.get_pages_range()));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -66,6 +86,8 @@ struct Journal {
     roots: [Option<Root>; 2],
     generation: u64,
     record_count: u64,
+    /// Whether no record may be added to this generation.
+    needs_generation: bool,
 }
 
 impl Journal {
@@ -121,15 +143,19 @@ impl ContainerFile {
         let recovered = recovery::recover_file(&*device)?;
         let mut journal = Journal { generation: recovered.root.generation, ..Journal::default() };
         journal.roots[journal.generation as usize % 2] = Some(recovered.root);
-        let file = Self::assemble(device, journal, recovered.extents)?;
+        let mut file = Self::assemble(device, journal, recovered.extents)?;
         if !is_writable {
-            *file.write_error.lock() = Some(Error::internal("the container file is open for reading only"));
+            file.is_writable = false;
             return Ok(file);
         }
         // After a process crash, the recovered state may be only in the page cache (rule 3).
-        file.sync_device()?;
+        file.sync_device(&mut file.journal.lock())?;
         // A new generation has a new journal, so a record that recovery rejected can never become valid.
-        file.write_checkpoint(file.read_checkpoint()?)?;
+        file.journal.get_mut().needs_generation = true;
+        if file.sync().is_err() {
+            // The disk may be full. The blocks are readable, and the next sync tries again.
+            return Ok(file);
+        }
         let allocator = file.allocator.lock();
         allocator
             .iter_free_ranges()
@@ -149,16 +175,22 @@ impl ContainerFile {
         let used_ranges = extents.values().map(Extent::get_pages_range).chain(root_ranges).collect();
         let allocator = Allocator::from_used_ranges(used_ranges)
             .ok_or_else(|| Error::corruption("the extent table has overlapping extents"))?;
-        let create_block = |(id, extent)| (id, create_stored_block(&device, id, extent));
-        let table =
-            ExtentTable { blocks: extents.into_iter().map(create_block).collect(), ..Default::default() };
-        Ok(Self {
+        let file = Self {
             device,
             journal: Mutex::new(journal),
             allocator: Mutex::new(allocator),
-            table: RwLock::new(table),
-            write_error: Mutex::new(None),
-        })
+            table: RwLock::default(),
+            damage_listener: DamageListener::default(),
+            is_writable: true,
+        };
+        let create_block = |(id, extent)| (id, file.create_stored_block(id, extent));
+        file.table.write().blocks = extents.into_iter().map(create_block).collect();
+        Ok(file)
+    }
+
+    fn create_stored_block(&self, id: BlockId, extent: Extent) -> Arc<StoredBlock> {
+        let (device, damage_listener) = (self.device.clone(), self.damage_listener.clone());
+        Arc::new(StoredBlock { id, extent, device, damage_listener, is_freed: AtomicBool::new(false) })
     }
 
     /// Returns the block, which is durable only after the next [`Self::sync`].
@@ -183,10 +215,16 @@ impl ContainerFile {
         if bytes.is_empty() {
             return Err(Error::invalid_input(format!("block {id} is empty")));
         }
+        let failed_sync_count = self.table.read().failed_sync_count;
         let extent = self.write_extent(bytes, bytes.len() as u64)?;
         let mut table = self.table.write();
+        if table.failed_sync_count != failed_sync_count {
+            drop(table);
+            self.release_ranges([extent.get_pages_range()])?;
+            return Err(create_discard_error(id));
+        }
         let Some(existing) = table.blocks.get(&id).map(|block| block.extent) else {
-            table.blocks.insert(id, create_stored_block(&self.device, id, extent));
+            table.blocks.insert(id, self.create_stored_block(id, extent));
             table.unsynced_changes.push(ExtentChange { block: id, extent: Some(extent) });
             return Ok(());
         };
@@ -198,29 +236,21 @@ impl ContainerFile {
         Ok(())
     }
 
-    /// Overwrites a damaged block in place with an intact copy, and syncs it. Open handles stay valid.
-    pub fn repair_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
-        self.check_writable()?;
-        // Freeing needs this lock before it releases an extent, so the extent cannot be reused meanwhile.
-        let _journal = self.journal.lock();
-        let extent = self.get_block(id).map(|block| block.extent);
-        let extent = extent
-            .filter(|extent| (extent.length, extent.checksum) == (bytes.len() as u64, xxh3_64(bytes)))
-            .ok_or_else(|| Error::invalid_input(format!("block {id} was not stored with these bytes")))?;
-        self.device.write_bytes(extent.offset, bytes).map_err(convert_io_error)?;
-        self.sync_device()
+    /// Stores a block and syncs it.
+    pub fn store_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
+        self.write_block(id, bytes)?;
+        self.sync()?;
+        self.is_block_durable(id).then_some(()).ok_or_else(|| create_discard_error(id))
     }
 
-    /// Makes every block written before this call durable. Concurrent callers share one system call.
+    /// Makes every block written before this call durable, unless a failed sync has discarded it. Concurrent
+    /// callers share one system call.
     pub fn sync(&self) -> Result<()> {
-        let required_change_count = {
-            let table = self.table.read();
-            table.synced_change_count + table.unsynced_changes.len() as u64
-        };
+        let required_change_count = self.table.read().get_change_count();
         let mut journal = self.journal.lock();
         let changes = {
             let table = self.table.read();
-            if table.synced_change_count >= required_change_count {
+            if table.synced_change_count >= required_change_count && !journal.needs_generation {
                 return Ok(());
             }
             table.unsynced_changes.clone()
@@ -229,7 +259,7 @@ impl ContainerFile {
         let root = journal.get_root();
         let journal_range = root.get_journal_range();
         let offset = journal_range.start + journal.record_count * RECORD_BYTES;
-        if offset + changes.len() as u64 * RECORD_BYTES > journal_range.end {
+        if journal.needs_generation || offset + changes.len() as u64 * RECORD_BYTES > journal_range.end {
             let checkpoint = self.read_root_checkpoint(&root)?;
             return self.write_generation(&mut journal, checkpoint);
         }
@@ -240,27 +270,18 @@ impl ContainerFile {
             bytes.extend(encode_record(&record, root.get_record_seed(record_index)));
         }
         self.device.write_bytes(offset, &bytes).map_err(convert_io_error)?;
-        self.sync_device()?;
+        self.sync_device(&mut journal)?;
         journal.record_count += changes.len() as u64;
-        self.mark_changes_synced(changes.len());
-        Ok(())
+        self.mark_changes_synced(changes.len())
     }
 
     /// Durably frees the blocks and returns their space to the file system. Ignores ids that are not stored.
     pub fn free_blocks(&self, ids: &[BlockId]) -> Result<()> {
         self.check_writable()?;
-        let mut ranges = Vec::new();
         let mut table = self.table.write();
-        for id in ids {
-            if let Some(block) = table.blocks.remove(id) {
-                block.is_freed.store(true, Ordering::SeqCst);
-                table.unsynced_changes.push(ExtentChange { block: *id, extent: None });
-                ranges.push(block.extent.get_pages_range());
-            }
-        }
+        ids.iter().for_each(|id| table.remove_block(*id));
         drop(table);
         self.sync()?;
-        self.release_ranges(ranges)?;
         self.relocate_trailing_metadata()
     }
 
@@ -309,20 +330,26 @@ impl ContainerFile {
         };
         let bytes = restow_types::serialize(&MetadataBlock { extents, checkpoint });
         let metadata = self.write_extent(&bytes, Root::compute_allocation_bytes(bytes.len() as u64))?;
-        self.sync_device()?;
-
         let generation = journal.generation.wrapping_add(1);
         let root = Root { generation, metadata, journal_seed: RandomState::new().hash_one(generation) };
+        if let Err(error) = self.sync_device(journal) {
+            self.release_ranges([root.get_pages_range()])?;
+            return Err(error);
+        }
+
+        journal.needs_generation = true;
         let result =
             self.device.write_bytes(Root::get_slot_range(generation).start, &encode_record(&root, 0));
-        result.map_err(|error| self.disable_writes(error))?;
-        self.sync_device()?;
+        if let Err(error) = result.map_err(convert_io_error).and_then(|()| self.sync_device(journal)) {
+            // This root may be on the disk, so its extent is in use until a retry has replaced it.
+            self.table.write().freed_ranges.push((0, root.get_pages_range()));
+            return Err(error);
+        }
 
-        journal.generation = generation;
-        journal.record_count = 0;
-        self.mark_changes_synced(change_count);
+        (journal.generation, journal.record_count, journal.needs_generation) = (generation, 0, false);
         let replaced_root = journal.roots[generation as usize % 2].replace(root);
-        self.release_ranges(replaced_root.as_ref().map(Root::get_pages_range))
+        self.table.write().freed_ranges.extend(replaced_root.map(|root| (0, root.get_pages_range())));
+        self.mark_changes_synced(change_count)
     }
 
     fn write_extent(&self, bytes: &[u8], allocation_bytes: u64) -> Result<Extent> {
@@ -352,25 +379,36 @@ impl ContainerFile {
         self.device.set_length(allocator.get_end()).map_err(convert_io_error)
     }
 
-    fn mark_changes_synced(&self, change_count: usize) {
+    /// Releases the extents that the changes free. The caller holds the journal's lock.
+    fn mark_changes_synced(&self, change_count: usize) -> Result<()> {
         let mut table = self.table.write();
         table.unsynced_changes.drain(..change_count);
         table.synced_change_count += change_count as u64;
+        let synced_change_count = table.synced_change_count;
+        let freed_ranges = table.freed_ranges.extract_if(.., |(count, _)| *count <= synced_change_count);
+        let ranges: Vec<_> = freed_ranges.map(|(_, range)| range).collect();
+        drop(table);
+        self.release_ranges(ranges)
     }
 
-    fn sync_device(&self) -> Result<()> {
-        self.device.sync_writes().map_err(|error| self.disable_writes(error))
-    }
-
-    fn disable_writes(&self, cause: io::Error) -> Error {
-        let error = Error::unavailable(format!(
-            "the container file refuses writes after a failed sync ({cause}); repair the disk and restart the node"
-        ));
-        self.write_error.lock().insert(error).clone()
+    /// Implements rule 4.
+    fn sync_device(&self, journal: &mut Journal) -> Result<()> {
+        let Err(cause) = self.device.sync_writes() else { return Ok(()) };
+        journal.needs_generation = true;
+        let mut table = self.table.write();
+        table.failed_sync_count += 1;
+        for change in table.unsynced_changes.clone() {
+            table.remove_block(change.block);
+        }
+        drop(table);
+        // A restarted process must read what the disk holds, and not the pages that were never written.
+        self.device.evict_cached_pages(0..self.allocator.lock().get_end());
+        Err(Error::unavailable(format!("cannot sync a container file: {cause}")))
     }
 
     fn check_writable(&self) -> Result<()> {
-        self.write_error.lock().clone().map_or(Ok(()), Err)
+        let create_error = || Error::internal("the container file is open for reading only");
+        self.is_writable.then_some(()).ok_or_else(create_error)
     }
 }
 
@@ -383,8 +421,8 @@ impl BlockStore for ContainerFile {
     }
 }
 
-fn create_stored_block(device: &Arc<dyn Device>, id: BlockId, extent: Extent) -> Arc<StoredBlock> {
-    Arc::new(StoredBlock { id, extent, device: device.clone(), is_freed: AtomicBool::new(false) })
+fn create_discard_error(id: BlockId) -> Error {
+    Error::unavailable(format!("block {id} was discarded before it was synced; write it again"))
 }
 
 fn convert_io_error(error: io::Error) -> Error {

@@ -31,7 +31,7 @@ pub(super) fn recover_file(device: &dyn Device) -> Result<RecoveredFile> {
     for (root_index, root) in roots.iter().enumerate() {
         let Some(metadata) = read_metadata_block(device, root)? else { continue };
         let mut extents: BTreeMap<_, _> = metadata.extents.into_iter().collect();
-        let records = read_journal(device, root, file_length).map_err(convert_io_error)?;
+        let records = read_journal(device, root).map_err(convert_io_error)?;
         let synced_record_count = records.iter().flatten().map(|record| record.synced_record_count).max();
         let synced_record_count = synced_record_count.unwrap_or(0);
 
@@ -82,12 +82,8 @@ fn read_extent(device: &dyn Device, extent: &Extent) -> Result<Option<Vec<u8>>> 
     Ok((xxh3_64(&bytes) == extent.checksum).then_some(bytes))
 }
 
-fn read_journal(
-    device: &dyn Device,
-    root: &Root,
-    file_length: u64,
-) -> io::Result<Vec<Option<JournalRecord>>> {
-    let range = root.get_journal_range();
+pub(super) fn read_journal(device: &dyn Device, root: &Root) -> io::Result<Vec<Option<JournalRecord>>> {
+    let (range, file_length) = (root.get_journal_range(), device.get_length()?);
     let bytes = device.read_range(range.start.min(file_length)..range.end.min(file_length))?;
     let records = bytes.chunks_exact(RECORD_BYTES as usize).zip(0..);
     Ok(records.map(|(record, index)| decode_record(record, root.get_record_seed(index))).collect())

@@ -1,14 +1,13 @@
 //! Positional reads of one block of a container file.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use restow_types::{BlockId, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::convert_io_error;
 use super::device::Device;
 use super::layout::Extent;
 use crate::BlockSource;
@@ -16,11 +15,14 @@ use crate::BlockSource;
 /// Copying a gap of this size costs about as much as a second system call.
 const MAX_COALESCED_GAP_BYTES: u64 = 4096;
 
+pub(super) type DamageListener = Arc<OnceLock<Box<dyn Fn(BlockId) + Send + Sync>>>;
+
 /// A block in a container file. Reads take no lock, and fail with `VersionExpired` once the block is freed.
 pub struct StoredBlock {
     pub(super) id: BlockId,
     pub(super) extent: Extent,
     pub(super) device: Arc<dyn Device>,
+    pub(super) damage_listener: DamageListener,
     /// Set before the extent is erased or reused.
     pub(super) is_freed: AtomicBool,
 }
@@ -42,6 +44,14 @@ impl StoredBlock {
         Ok(bytes)
     }
 
+    /// Like [`Self::read_all`], but reads the disk and leaves nothing in the page cache.
+    pub fn check_disk_bytes(&self) -> Result<()> {
+        self.device.evict_cached_pages(self.extent.get_pages_range());
+        let result = self.read_all();
+        self.device.evict_cached_pages(self.extent.get_pages_range());
+        result.map(drop)
+    }
+
     fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
         let result = self.device.read_range(self.extent.offset + range.start..self.extent.offset + range.end);
         // The check follows the read: if the flag is still clear, the extent was intact during the read.
@@ -51,9 +61,10 @@ impl StoredBlock {
                 self.id
             )));
         }
-        result
-            .map(Bytes::from)
-            .map_err(|error| convert_io_error(error).with_context(format!("block {}", self.id)))
+        result.map(Bytes::from).map_err(|error| {
+            self.report_damage();
+            Error::corruption(format!("cannot read block {}: {error}", self.id))
+        })
     }
 }
 
@@ -80,5 +91,10 @@ impl BlockSource for StoredBlock {
             results.extend(group.iter().map(slice_range));
         }
         Ok(results)
+    }
+
+    fn report_damage(&self) -> bool {
+        self.damage_listener.get().inspect(|listener| listener(self.id));
+        false
     }
 }

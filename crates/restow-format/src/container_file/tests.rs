@@ -20,6 +20,8 @@ struct Disk {
     durable: Vec<u8>,
     unsynced: Vec<Operation>,
     remaining_operations: Option<usize>,
+    /// The syncs before one that fails as on Linux: its writes stay visible, and no later sync stores them.
+    syncs_until_failure: Option<usize>,
 }
 
 fn apply_operation(bytes: &mut Vec<u8>, operation: &Operation) {
@@ -85,8 +87,13 @@ impl Device for Mutex<Disk> {
     fn sync_writes(&self) -> io::Result<()> {
         let mut disk = self.lock();
         disk.count_operation()?;
-        disk.durable = disk.visible.clone();
-        disk.unsynced.clear();
+        let operations = std::mem::take(&mut disk.unsynced);
+        let is_failure = disk.syncs_until_failure == Some(0);
+        disk.syncs_until_failure = disk.syncs_until_failure.and_then(|count| count.checked_sub(1));
+        if is_failure {
+            return Err(io::Error::other("I/O error"));
+        }
+        operations.iter().for_each(|operation| apply_operation(&mut disk.durable, operation));
         Ok(())
     }
 
@@ -217,15 +224,68 @@ fn corrupt_byte_never_yields_wrong_block_contents() {
 }
 
 #[test]
-fn failed_sync_refuses_later_writes() {
-    let disk = Disk::from_bytes(Vec::new());
+fn writes_resume_after_any_failed_sync_and_rely_on_nothing_that_it_lost() {
+    for sync_index in 0..24 {
+        let disk = Disk::from_bytes(Vec::new());
+        let file = ContainerFile::create_on_device(disk.clone(), Bytes::new()).unwrap();
+        disk.lock().syncs_until_failure = Some(sync_index);
+        let mut failure_count = 0;
+        let mut retry_once = |step: &dyn Fn() -> Result<()>| {
+            if step().is_err() {
+                failure_count += 1;
+                step().unwrap();
+            }
+        };
+        for index in 0..6 {
+            let id = create_id(index);
+            retry_once(&|| file.store_block(id, &create_contents(id)));
+            retry_once(&|| {
+                let unsynced_id = create_id(100 + index);
+                file.write_block(unsynced_id, &create_contents(unsynced_id))?;
+                file.write_checkpoint(vec![index as u8].into())
+            });
+            retry_once(&|| file.free_blocks(&[create_id(99 + index), create_id(index / 2)]));
+
+            let image = Disk::from_bytes(disk.lock().durable.clone());
+            let recovered = ContainerFile::open_on_device(image, false).unwrap();
+            assert_eq!(recovered.list_blocks(), file.list_blocks(), "sync {sync_index}");
+            assert_eq!(recovered.read_checkpoint().unwrap(), vec![index as u8]);
+            check_block_contents(&recovered);
+        }
+        assert_eq!(failure_count, usize::from(disk.lock().syncs_until_failure.is_none()));
+        assert_eq!(file.list_blocks().len(), 4);
+    }
+}
+
+#[test]
+fn file_opens_for_reads_on_a_full_disk_and_writes_later() {
+    let (disk, id) = (Disk::from_bytes(Vec::new()), create_id(0));
     let file = ContainerFile::create_on_device(disk.clone(), Bytes::new()).unwrap();
-    file.write_block(create_id(0), b"block").unwrap();
+    file.store_block(id, &create_contents(id)).unwrap();
     disk.lock().remaining_operations = Some(1);
-    file.sync().unwrap_err();
+    let file = ContainerFile::open_on_device(disk.clone(), true).unwrap();
+    assert!(file.is_block_durable(id));
     disk.lock().remaining_operations = None;
-    assert!(file.sync().unwrap_err().message.contains("failed sync"));
-    assert!(!file.is_block_durable(create_id(0)));
+    file.store_block(create_id(1), &create_contents(create_id(1))).unwrap();
+    assert_eq!(ContainerFile::open_on_device(disk, false).unwrap().list_blocks().len(), 2);
+}
+
+#[test]
+fn damage_to_each_part_of_the_metadata_is_found_and_replaced() {
+    for part_index in 0..6 {
+        let disk = Disk::from_bytes(Vec::new());
+        let file = ContainerFile::create_on_device(disk.clone(), Bytes::new()).unwrap();
+        file.store_block(create_id(0), b"block").unwrap();
+        assert!(file.is_metadata_intact());
+        let [even, odd] = file.journal.lock().roots.map(Option::unwrap);
+        let offsets =
+            [9, 4096, 8192, even.metadata.offset, odd.metadata.offset, even.get_journal_range().start];
+        disk.lock().visible[offsets[part_index] as usize] ^= 1;
+        assert!(!file.is_metadata_intact(), "part {part_index}");
+        file.write_checkpoint(Bytes::new()).unwrap();
+        file.rewrite_metadata().unwrap();
+        assert!(file.is_metadata_intact(), "part {part_index}");
+    }
 }
 
 #[test]
@@ -305,5 +365,6 @@ fn other_files_and_format_versions_are_refused() {
     let open_bytes =
         |bytes: &[u8]| ContainerFile::open_on_device(Disk::from_bytes(bytes.to_vec()), false).err();
     assert_eq!(open_bytes(b"PAR1").unwrap().kind, ErrorKind::Corruption);
-    assert!(open_bytes(b"RESTOWCF\x02\0\0\0").unwrap().message.contains("format version 2"));
+    assert!(open_bytes(b"RESTOWCF\x02\0\0\0\xfd\xff\xff\xff").unwrap().message.contains("format version 2"));
+    assert_eq!(open_bytes(b"RESTOWCF\x03\0\0\0\xfe\xff\xff\xff").unwrap().kind, ErrorKind::Corruption);
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use restow_state::container::ContainerCommand;
+use restow_state::container::{ContainerCommand, VersionAge};
 use restow_types::{BlockId, ContainerVersion, Result};
 use tokio::sync::Notify;
 
@@ -23,6 +23,8 @@ struct CollectionTiming {
     /// Collections and sweeps are batched to one per interval.
     interval: Duration,
     upload_timeout: Duration,
+    /// A leader that stops loses at most this much of each retention period.
+    age_record_interval: Duration,
 }
 
 impl CollectionTiming {
@@ -35,13 +37,14 @@ impl CollectionTiming {
                 .min(Duration::from_secs(u32::MAX.into())),
             interval: (version_retention / 10).clamp(Duration::from_millis(200), Duration::from_secs(10)),
             upload_timeout: version_retention.clamp(RESERVATION_TIMEOUT, Duration::from_secs(60)),
+            age_record_interval: (version_retention / 30).max(Duration::from_millis(200)),
         }
     }
 }
 
 /// When each version may become the oldest readable one.
 ///
-/// It is only in memory. A new leader publishes again and so starts a whole new period.
+/// A new leader continues from the ages in the log, and starts a whole period for the versions without one.
 #[derive(Default)]
 pub(super) struct RetentionSchedule {
     /// Sorted by both fields.
@@ -60,11 +63,32 @@ impl RetentionSchedule {
         }
         self.has_deadline.notify_one();
     }
+
+    /// `now` is at or after the proposal of `ages`. The time between the two is not counted (invariant I9).
+    fn add_ages(&mut self, ages: &[VersionAge], timing: &CollectionTiming, now: Instant) {
+        let get_remaining_time =
+            |age_ms| timing.version_lifetime.saturating_sub(Duration::from_millis(age_ms));
+        let recorded = ages.iter().map(|age| (now + get_remaining_time(age.age_ms), age.version));
+        let mut deadlines: Vec<_> = self.deadlines.drain(..).chain(recorded).collect();
+        deadlines.sort_unstable();
+        deadlines.dedup_by(|later, earlier| later.1 <= earlier.1);
+        self.deadlines = deadlines.into();
+    }
+
+    fn compute_ages(&self, timing: &CollectionTiming, now: Instant) -> Vec<VersionAge> {
+        let compute_age = |&(deadline, version): &(Instant, ContainerVersion)| {
+            let age = timing.version_lifetime.saturating_sub(deadline.saturating_duration_since(now));
+            VersionAge { version, age_ms: age.as_millis() as u64 }
+        };
+        self.deadlines.iter().map(compute_age).collect()
+    }
 }
 
 impl Leadership {
     pub async fn expire_versions(&self) {
         let schedule = &self.replica.retention_schedule;
+        let ages = self.replica.storage.state.read().get_version_ages().to_vec();
+        schedule.lock().add_ages(&ages, &self.replica.get_collection_timing(), Instant::now());
         let has_deadline = schedule.lock().has_deadline.clone();
         loop {
             let Some((deadline, _)) = schedule.lock().deadlines.front().copied() else {
@@ -72,11 +96,25 @@ impl Leadership {
                 continue;
             };
             tokio::time::sleep_until(deadline.into()).await;
-            let Some((_, oldest_readable_version)) = schedule.lock().deadlines.pop_front() else { continue };
+            let Some((_, oldest_readable_version)) = schedule.lock().deadlines.front().copied() else {
+                continue;
+            };
             if oldest_readable_version > self.replica.storage.state.read().get_oldest_readable_version() {
                 self.commit_command("expire versions", ContainerCommand::Collect { oldest_readable_version })
                     .await;
             }
+            schedule.lock().deadlines.pop_front();
+        }
+    }
+
+    /// Saves the progress of the retention periods in the log while they hold back blocks.
+    pub async fn record_version_ages(&self) {
+        let (storage, timing) = (&self.replica.storage, self.replica.get_collection_timing());
+        loop {
+            storage.wait_for_state(|state| state.get_block_usage().retained_block_count > 0).await;
+            tokio::time::sleep(timing.age_record_interval).await;
+            let ages = self.replica.retention_schedule.lock().compute_ages(&timing, Instant::now());
+            self.commit_command("record version ages", ContainerCommand::RecordVersionAges(ages)).await;
         }
     }
 
@@ -185,5 +223,24 @@ mod tests {
             let age = deadline - get_publication_time(version.0);
             assert!(age > retention && age <= retention + Duration::from_secs(70), "{age:?}");
         }
+    }
+
+    #[test]
+    fn successive_leaders_add_up_their_terms_and_never_the_time_between_them() {
+        let (timing, mut now) = (CollectionTiming::new(Duration::from_secs(1800)), Instant::now());
+        let (mut ages, mut term_count) = (Vec::new(), 0);
+        loop {
+            let mut schedule = RetentionSchedule::default();
+            schedule.add_publication(ContainerVersion(7), &timing, now);
+            schedule.add_ages(&ages, &timing, now);
+            now += Duration::from_secs(100);
+            term_count += 1;
+            if schedule.deadlines[0].0 <= now {
+                break;
+            }
+            ages = schedule.compute_ages(&timing, now);
+            now += Duration::from_secs(5000);
+        }
+        assert_eq!(term_count, 19);
     }
 }

@@ -87,6 +87,7 @@ pub(super) async fn handle_verify_replica(
             Err(error) => {
                 verification.problems.push(match replica.repair_block(&manifest.blocks[index]).await {
                     Ok(true) => format!("{error}; it has now been replaced with a copy from another replica"),
+                    // The failed read has also started a repair in the background.
                     Ok(false) => error.message,
                     Err(cause) => format!("{error}; it could not be replaced: {cause}"),
                 })

@@ -87,6 +87,7 @@ impl Leadership {
             self.publish_commits(),
             self.close_abandoned_uploads(),
             self.expire_versions(),
+            self.record_version_ages(),
             self.merge_small_blocks(),
         );
     }

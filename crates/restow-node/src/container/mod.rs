@@ -3,6 +3,7 @@
 //! A commit passes through `staging` (open an upload, write its blocks), `transfer` (copy them to the
 //! followers), `commit` (verify and propose), `state_machine` (apply) and `publication` (the table log).
 
+mod bad_disk;
 mod collection;
 mod commit;
 mod inheritance;
@@ -11,6 +12,7 @@ mod leadership;
 mod merge;
 mod publication;
 mod replica;
+mod scrub;
 mod staging;
 mod state_machine;
 mod throttle;
@@ -55,7 +57,9 @@ struct SharedResources {
 impl ContainerService {
     pub fn new(node: Arc<Node>) -> Result<Arc<Self>> {
         let shared = SharedResources { node, workers: Workers::new()?, push_budgets: PushBudgets::default() };
-        Ok(Arc::new(Self { shared: Arc::new(shared), replicas: RwLock::default() }))
+        let service = Arc::new(Self { shared: Arc::new(shared), replicas: RwLock::default() });
+        tokio::spawn(service.clone().scrub_replicas());
+        Ok(service)
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
@@ -66,6 +70,9 @@ impl ContainerService {
         router.register(self, commit::handle_commit_upload);
         router.register_with_payload(self, transfer::handle_push_block);
         router.register_with_payload(self, transfer::handle_fetch_block);
+        router.register(self, bad_disk::handle_check_disk);
+        router.register(self, bad_disk::handle_find_garbage);
+        router.register(self, scrub::handle_report_damage);
         router.register(self, inheritance::handle_read_append_records);
         router.register(self, inspection::handle_read_history);
         router.register(self, inspection::handle_get_replica_status);
@@ -100,6 +107,7 @@ impl ContainerService {
     /// Closes the replica of a dropped table, if it is open, and deletes its file and its Raft log.
     pub async fn remove_replica(&self, key: ContainerKey) -> Result<()> {
         self.replicas.write().remove(&key);
+        self.shared.node.disk.update_status(|status| drop(status.damage.remove(&key)));
         self.shared.node.consensus.remove_group(GroupId::Container(key)).await?;
         let path = self.get_file_path(key);
         run_blocking(move || match std::fs::remove_file(&path) {
@@ -114,6 +122,7 @@ impl ContainerService {
     async fn open_file(&self, key: ContainerKey, options: &GroupOptions) -> Result<ContainerFile> {
         let has_peers = options.initial_voters.len() > 1;
         let path = self.get_file_path(key);
+        let disk = self.shared.node.disk.clone();
         let open_existing_file = move || {
             if !path.try_exists().map_err(|error| describe_file_error(&path, error))? {
                 return Ok(None);
@@ -121,6 +130,7 @@ impl ContainerService {
             match ContainerFile::open(&path) {
                 Err(error) if error.kind == ErrorKind::Corruption && has_peers => {
                     tracing::error!("{error}; copying {key} from its other replicas");
+                    disk.update_status(|status| status.repaired_file_count += 1);
                     let result = std::fs::rename(&path, path.with_added_extension("corrupt"));
                     result.map(|()| None).map_err(|error| describe_file_error(&path, error))
                 }

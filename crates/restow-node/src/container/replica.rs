@@ -18,6 +18,7 @@ use super::SharedResources;
 use super::collection::RetentionSchedule;
 use super::leadership::Leadership;
 use super::merge::MergeTiming;
+use super::scrub::SuspectBlocks;
 use super::state_machine::ApplyOutcome;
 use super::transfer::MissingBlocks;
 
@@ -34,6 +35,7 @@ pub(super) struct ReplicaStorage {
     /// Signalled after each change to `state`, and after a block is staged.
     pub changes: watch::Sender<()>,
     pub missing_blocks: MissingBlocks,
+    pub suspect_blocks: Arc<SuspectBlocks>,
     /// A copy from `state`, so that a scan checks it without a lock.
     oldest_readable_version: AtomicU64,
     manifests: RwLock<VecDeque<Arc<Manifest>>>,
@@ -41,8 +43,12 @@ pub(super) struct ReplicaStorage {
 
 impl ReplicaStorage {
     pub fn new(file: ContainerFile, definition: ContainerDefinition) -> Self {
+        let suspect_blocks = Arc::new(SuspectBlocks::default());
+        let reported_blocks = suspect_blocks.clone();
+        file.set_damage_listener(move |id| reported_blocks.add_block(id));
         Self {
             file,
+            suspect_blocks,
             state: RwLock::new(ContainerState::new(definition)),
             changes: watch::Sender::new(()),
             missing_blocks: MissingBlocks::default(),
@@ -58,13 +64,6 @@ impl ReplicaStorage {
         drop(state);
         self.changes.send_replace(());
         result
-    }
-
-    /// Writes a block and syncs it.
-    pub fn store_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
-        self.file.write_block(id, bytes)?;
-        self.changes.send_replace(());
-        self.file.sync()
     }
 
     pub async fn wait_for_state(&self, condition: impl Fn(&ContainerState) -> bool) {
@@ -110,6 +109,7 @@ impl ContainerReplica {
             () = self.follow_leadership() => {}
             () = self.fetch_missing_blocks() => {}
             () = self.sweep_file() => {}
+            () = self.repair_suspect_blocks() => {}
             () = self.store_checkpoints_when_idle() => {}
         }
         self.leadership.send_replace(None);
@@ -175,6 +175,8 @@ impl ContainerReplica {
                     "version expired: block {id} of {key} has been collected; run the query again"
                 ))
             } else {
+                let block = self.storage.state.read().get_block(id).map(|entry| entry.descriptor.clone());
+                self.storage.require_blocks(None, block.as_deref());
                 Error::unavailable(format!("node {node} has not copied block {id} of {key} yet"))
             }
         })

@@ -16,10 +16,10 @@ use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 
 use super::ContainerService;
 use super::leadership::{Leadership, READINESS_TIMEOUT};
-use super::throttle::WriteKind;
 use super::uploads::{AppendedRows, Author, collect_named_blocks};
 use super::workers::run_blocking;
 use crate::convert_consensus_error;
+use crate::disk::WriteKind;
 
 /// The digest of an append is compared across nodes and restarts, so its key is fixed. A client that forges a
 /// collision only gets the first receipt of its own id.
@@ -56,7 +56,11 @@ pub(super) async fn handle_open_upload(
             replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
         }
     }
-    Ok(match leadership.open_upload(request, Author::Client(caller))? {
+    let outcome = match leadership.open_upload(request, Author::Client(caller)) {
+        Ok(outcome) => outcome,
+        Err(error) => return Err(leadership.hand_over_after_refusal(error, 0).await.into()),
+    };
+    Ok(match outcome {
         OpenOutcome::Opened(upload) => OpenUploadResponse::Opened(upload),
         OpenOutcome::Committed(receipt) => {
             OpenUploadResponse::Committed(leadership.publish_receipt(receipt).await?)
@@ -73,8 +77,11 @@ pub(super) async fn handle_write_block(
     let leadership = service.get_leadership(request.key).await?;
     leadership.uploads.lock().check_owner(request.block.upload, &caller)?;
     let block = run_blocking(move || EncodedBlock::from_bytes(bytes)).await?;
-    leadership.stage_block(request, block).await?;
-    Ok(((), Bytes::new()))
+    let byte_count = block.fingerprint.length;
+    match leadership.stage_block(request, block).await {
+        Ok(()) => Ok(((), Bytes::new())),
+        Err(error) => Err(leadership.hand_over_after_refusal(error, byte_count).await.into()),
+    }
 }
 
 pub(super) async fn handle_renew_upload(
@@ -124,7 +131,7 @@ impl Leadership {
         let reserved_entries = reserved_blocks.iter().filter_map(|id| state.get_block(*id));
         let expected_bytes = reserved_entries.map(|entry| entry.descriptor.fingerprint.length).sum();
         drop(state);
-        self.replica.check_free_space(write_kind, expected_bytes)?;
+        self.replica.check_disk(write_kind, expected_bytes)?;
         let upload = uploads.open_upload(request, author, reserved_blocks, Instant::now())?;
         self.has_opened_upload.notify_one();
         Ok(OpenOutcome::Opened(upload))
@@ -146,12 +153,11 @@ impl Leadership {
             }
             UploadPurpose::Reorganization { .. } => (WriteKind::Reorganization, None),
         };
-        self.replica.check_free_space(write_kind, block.fingerprint.length)?;
+        self.replica.check_disk(write_kind, block.fingerprint.length)?;
         self.uploads.lock().register_block(request, block.fingerprint)?;
 
         let push = self.replica.push_block(id, &block);
-        let (storage, bytes) = (self.replica.storage.clone(), block.bytes.clone());
-        let store = run_blocking(move || storage.store_block(id, &bytes));
+        let store = self.replica.store_block(id, block.bytes.clone());
         let validate = async {
             let Some(schema) = append_schema else { return Ok(None) };
             let validate = move || validate_appended_block(&block, &schema, preceding_row_count);
@@ -159,7 +165,7 @@ impl Leadership {
             result.map(Some).map_err(|error| error.with_context(format_args!("uploaded block {id}")))
         };
         let ((), appended_rows) = tokio::try_join!(store, validate)?;
-        push.await;
+        push.await?;
         self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())
     }
 }

@@ -1,4 +1,4 @@
-//! Refuses writes that would fill the disk. Reorganizations are refused first, so that appends go on.
+//! Refuses reorganizations while too many replaced blocks are retained, so that they cannot fill the disk.
 
 use restow_state::container::{BlockUsage, ContainerState};
 use restow_types::{Error, Result};
@@ -12,41 +12,9 @@ const MIN_RETAINED_BYTES_LIMIT: u64 = 4 << 30;
 /// Each retained block costs memory, and time in every checkpoint.
 const MAX_RETAINED_BLOCK_COUNT: u64 = 200_000;
 
-#[derive(Clone, Copy, Debug)]
-pub(super) enum WriteKind {
-    Append,
-    Reorganization,
-}
-
-impl WriteKind {
-    /// Returns the space that such a write must leave free. Appends leave enough for the Raft log and for
-    /// the checkpoints that garbage collection needs.
-    fn get_reserved_bytes(self, disk_bytes: u64) -> u64 {
-        match self {
-            Self::Append => (disk_bytes / 50).min(256 << 20),
-            Self::Reorganization => (disk_bytes / 10).min(2 << 30),
-        }
-    }
-}
-
 impl ContainerReplica {
     pub(super) fn check_retained_garbage(&self, state: &ContainerState) -> Result<()> {
         check_usage(state.get_block_usage()).map_err(|error| error.with_context(self.key))
-    }
-
-    pub(super) fn check_free_space(&self, kind: WriteKind, byte_count: u64) -> Result<()> {
-        let node = &self.shared.node;
-        let disk = rustix::fs::statvfs(&node.container_directory).map_err(Error::internal)?;
-        let free_bytes = disk.f_bavail.saturating_mul(disk.f_frsize);
-        let reserved_bytes = kind.get_reserved_bytes(disk.f_blocks.saturating_mul(disk.f_frsize));
-        if free_bytes < reserved_bytes.saturating_add(byte_count) {
-            return Err(Error::overloaded(format!(
-                "node {} has {free_bytes} bytes of free disk space; this write needs {byte_count} and must leave \
-                 {reserved_bytes}; free disk space and retry",
-                node.pool.get_node_name(node.id)
-            )));
-        }
-        Ok(())
     }
 }
 

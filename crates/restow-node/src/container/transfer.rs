@@ -14,19 +14,20 @@ use parking_lot::Mutex;
 use restow_format::EncodedBlock;
 use restow_protocol::messages::container::{FetchBlock, FetchBlockResponse, PushBlock};
 use restow_state::container::ContainerState;
-use restow_types::{BlockDescriptor, BlockId, ContentHash, Error, NodeId, Result};
+use restow_types::{BlockDescriptor, BlockId, ContentHash, Error, ErrorKind, NodeId, Result};
 use tokio::sync::{Notify, Semaphore};
 
 use super::replica::ReplicaStorage;
-use super::throttle::WriteKind;
 use super::workers::run_blocking;
 use super::{ContainerReplica, ContainerService};
+use crate::disk::WriteKind;
 
 /// A follower that is this far behind gets no more pushes, so it cannot hold the leader's memory.
 const MAX_PUSH_BYTES_PER_NODE: usize = 256 << 20;
 /// An entry can overtake the push of its last block. Waiting this long avoids copying that block twice.
 const FETCH_DELAY: Duration = Duration::from_millis(20);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(200);
+const FULL_DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_FETCHES: usize = 4;
 
 #[derive(Default)]
@@ -50,6 +51,10 @@ pub(super) struct MissingBlocks {
 impl MissingBlocks {
     pub fn is_known_garbage(&self, id: BlockId) -> bool {
         self.known_garbage.lock().contains(&id)
+    }
+
+    pub fn add_known_garbage(&self, ids: impl IntoIterator<Item = BlockId>) {
+        self.known_garbage.lock().extend(ids);
     }
 
     /// Drops the peers' answers that `state` now implies.
@@ -84,21 +89,64 @@ impl ReplicaStorage {
 }
 
 impl ContainerReplica {
-    /// Starts pushing `block` to every other replica. The future completes when one has synced it or all have
-    /// failed, so an upload runs at the speed of the fastest follower.
-    pub(super) fn push_block(&self, id: BlockId, block: &EncodedBlock) -> impl Future<Output = ()> + use<> {
+    /// Writes a block and syncs it. After a failure, the node refuses blocks until its disk works.
+    pub(super) async fn store_block(&self, id: BlockId, bytes: Bytes) -> Result<()> {
+        let (storage, disk) = (self.storage.clone(), self.shared.node.disk.clone());
+        run_blocking(move || {
+            let result = storage.file.store_block(id, &bytes);
+            storage.changes.send_replace(());
+            result.map_err(|error| {
+                // Otherwise the block's upload was closed and freed meanwhile.
+                if error.kind == ErrorKind::InvalidInput || storage.state.read().is_block_garbage(id) {
+                    return error;
+                }
+                disk.record_failure(&error);
+                error.with_kind(ErrorKind::Unavailable)
+            })
+        })
+        .await
+    }
+
+    /// Starts pushing `block` to every other replica. The future completes when one voter has synced it or all
+    /// have failed, so an upload runs at the speed of the fastest follower.
+    ///
+    /// It fails if none has the block and one has no room. The commit could then not complete, and its entry
+    /// would block the later ones that free space.
+    pub(super) fn push_block(
+        &self,
+        id: BlockId,
+        block: &EncodedBlock,
+    ) -> impl Future<Output = Result<()>> + use<> {
+        let membership = self.group.get_status().membership;
         let mut pushes = FuturesUnordered::new();
+        let mut has_skipped_voter = false;
         for peer in self.list_peers() {
             let budget = self.shared.push_budgets.get_budget(peer);
-            let Ok(permit) = budget.try_acquire_many_owned(block.bytes.len() as u32) else { continue };
+            let Ok(permit) = budget.try_acquire_many_owned(block.bytes.len() as u32) else {
+                has_skipped_voter |= membership.is_voter(peer);
+                continue;
+            };
             let request = PushBlock { key: self.key, block: id, hash: block.fingerprint.hash };
             let (pool, bytes) = (self.shared.node.pool.clone(), block.bytes.clone());
-            pushes.push(tokio::spawn(async move {
+            let push = tokio::spawn(async move {
                 let _permit = permit;
-                pool.call_with_payload(peer, &request, bytes).await.is_ok()
-            }));
+                pool.call_with_payload(peer, &request, bytes).await.map_err(Error::from)
+            });
+            pushes.extend(membership.is_voter(peer).then_some(push));
         }
-        async move { while pushes.next().await.is_some_and(|result| !matches!(result, Ok(true))) {} }
+        async move {
+            let mut outcome = Ok(());
+            while let Some(result) = pushes.next().await {
+                match result.map_err(Error::internal)? {
+                    Ok(_) => return Ok(()),
+                    Err(error) if error.kind == ErrorKind::Overloaded && !has_skipped_voter => {
+                        outcome = Err(error)
+                    }
+                    Err(_) => {}
+                }
+            }
+            outcome
+        }
     }
 
     /// A failed fetch is not retried here. The entry, snapshot or sweep that still needs it queues it again.
@@ -108,6 +156,7 @@ impl ContainerReplica {
             missing_blocks.has_queued.notified().await;
             tokio::time::sleep(FETCH_DELAY).await;
             let queue = missing_blocks.queue.lock().clone();
+            let queued_ids = queue.keys().copied().collect();
             let fetch_block = |(id, (hash, source))| async move {
                 let result = self.fetch_block(id, hash, source).await;
                 missing_blocks.queue.lock().remove(&id);
@@ -117,7 +166,11 @@ impl ContainerReplica {
                 futures::stream::iter(queue).map(fetch_block).buffer_unordered(MAX_CONCURRENT_FETCHES);
             if let Some(error) = fetches.fold(None, |first, error| async { first.or(error) }).await {
                 tracing::debug!("{}: {error}", self.key);
-                tokio::time::sleep(FETCH_RETRY_DELAY).await;
+                let is_refused = error.kind == ErrorKind::Overloaded;
+                if is_refused && let Err(error) = self.free_garbage_of_peers(queued_ids).await {
+                    tracing::debug!("{}: cannot free garbage: {error}", self.key);
+                }
+                tokio::time::sleep(if is_refused { FULL_DISK_RETRY_DELAY } else { FETCH_RETRY_DELAY }).await;
             }
             self.group.notify_payload_arrived();
         }
@@ -127,13 +180,12 @@ impl ContainerReplica {
         if !self.storage.is_block_missing(id) {
             return Ok(());
         }
-        self.check_free_space(WriteKind::Append, 0)?;
+        self.check_disk(WriteKind::Append, 0)?;
         let Some(bytes) = self.download_block(id, hash, source).await? else {
-            self.storage.missing_blocks.known_garbage.lock().insert(id);
+            self.storage.missing_blocks.add_known_garbage([id]);
             return Ok(());
         };
-        let storage = self.storage.clone();
-        run_blocking(move || storage.store_block(id, &bytes)).await
+        self.store_block(id, bytes).await
     }
 
     /// Replaces the block with a peer's copy if its stored bytes are damaged, and returns whether it did.
@@ -147,6 +199,8 @@ impl ContainerReplica {
         };
         let storage = self.storage.clone();
         run_blocking(move || storage.file.repair_block(id, &bytes)).await?;
+        tracing::warn!("{}: replaced damaged block {id} with a copy from another replica", self.key);
+        self.shared.node.disk.update_status(|status| status.repaired_block_count += 1);
         Ok(true)
     }
 
@@ -178,7 +232,7 @@ impl ContainerReplica {
         result
     }
 
-    fn list_peers(&self) -> Vec<NodeId> {
+    pub(super) fn list_peers(&self) -> Vec<NodeId> {
         let nodes = self.group.get_status().membership.get_nodes();
         nodes.into_iter().filter(|node| *node != self.shared.node.id).collect()
     }
@@ -197,10 +251,12 @@ pub(super) async fn handle_push_block(
     bytes: Bytes,
 ) -> Result<((), Bytes)> {
     let replica = service.get_replica(request.key)?;
-    replica.check_free_space(WriteKind::Append, bytes.len() as u64)?;
-    let (id, storage) = (request.block, replica.storage.clone());
-    run_blocking(move || check_hash(id, request.hash, &bytes).and_then(|()| storage.store_block(id, &bytes)))
-        .await?;
+    replica.check_disk(WriteKind::Append, bytes.len() as u64)?;
+    let id = request.block;
+    let bytes = run_blocking(move || check_hash(id, request.hash, &bytes).map(|()| bytes)).await?;
+    // A leader refuses its client only for `Overloaded`, so a failed write must report itself as that.
+    let result = replica.store_block(id, bytes).await;
+    result.map_err(|error| replica.check_disk(WriteKind::Append, 0).err().unwrap_or(error))?;
     if replica.storage.missing_blocks.queue.lock().contains_key(&id) {
         replica.group.notify_payload_arrived();
     }
@@ -218,7 +274,12 @@ pub(super) async fn handle_fetch_block(
         Err(_) if replica.storage.state.read().is_block_garbage(request.block) => {
             Ok((FetchBlockResponse::Garbage, Bytes::new()))
         }
-        Err(error) => Err(error),
+        Err(error) => {
+            if error.kind == ErrorKind::Corruption {
+                replica.storage.suspect_blocks.add_block(request.block);
+            }
+            Err(error)
+        }
     })
     .await
 }

@@ -199,6 +199,57 @@ impl Request for FetchBlock {
     }
 }
 
+/// Fails with `Overloaded` unless the replica's disk accepts `byte_count` bytes of an append.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CheckDisk {
+    pub key: ContainerKey,
+    pub byte_count: u64,
+}
+
+impl Request for CheckDisk {
+    const METHOD: &'static str = "container.check_disk";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Returns those of `blocks` that no readable or future version contains.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindGarbage {
+    pub key: ContainerKey,
+    pub blocks: Vec<BlockId>,
+}
+
+impl Request for FindGarbage {
+    const METHOD: &'static str = "container.find_garbage";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<BlockId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Makes a replica check a block whose bytes failed a checksum on a client, and replace it if it is damaged.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportDamage {
+    pub key: ContainerKey,
+    pub block: BlockId,
+}
+
+impl Request for ReportDamage {
+    const METHOD: &'static str = "container.report_damage";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Reader)
+    }
+}
+
 /// Reads one page of the commit ids that a successor inherits. Any replica that has applied the seal answers.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadAppendRecords {

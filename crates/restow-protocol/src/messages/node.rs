@@ -1,6 +1,8 @@
 //! Requests about one node.
 
-use restow_types::GroupId;
+use std::collections::BTreeMap;
+
+use restow_types::{ContainerKey, GroupId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request};
@@ -28,6 +30,24 @@ pub struct NodeStatus {
     /// Whether the node has registered this boot and has read the replicas that were assigned to it before.
     pub is_registered: bool,
     pub replicas: Vec<ReplicaStatus>,
+    pub disk: DiskStatus,
+}
+
+/// The counters start with the node's process.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    /// Why the node stores no more blocks.
+    pub write_refusal: Option<String>,
+    pub scrub_pass_count: u64,
+    pub scrubbed_bytes: u64,
+    /// The damaged blocks that were replaced with a peer's copy.
+    pub repaired_block_count: u64,
+    /// The container files whose metadata was rewritten, or that are copied again from their peers.
+    pub repaired_file_count: u64,
+    /// The replicas with a damaged block that no peer has supplied yet.
+    pub damage: BTreeMap<ContainerKey, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,9 @@ pub enum ContainerCommand {
     Collect {
         oldest_readable_version: ContainerVersion,
     },
+    /// Replaces [`super::ContainerState::get_version_ages`], so that the next leader continues the retention
+    /// periods of this one.
+    RecordVersionAges(Vec<VersionAge>),
     /// Adds one page of the sealed predecessor's [`super::ContainerState::iter_append_records`]. The last
     /// page opens the container. Repeating a page has no effect.
     Inherit {
@@ -48,6 +51,13 @@ pub enum ContainerCommand {
         clock_ms: u64,
         is_last_page: bool,
     },
+}
+
+/// `version` was published at least `age_ms` before the log entry that says so was proposed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct VersionAge {
+    pub version: ContainerVersion,
+    pub age_ms: u64,
 }
 
 impl ContainerCommand {

@@ -15,7 +15,9 @@ use restow_types::{
 };
 
 pub use blocks::{BlockEntry, BlockUsage};
-pub use command::{Commit, CommitAnnotation, CommitId, CommitKind, CommitReceipt, ContainerCommand, Refusal};
+pub use command::{
+    Commit, CommitAnnotation, CommitId, CommitKind, CommitReceipt, ContainerCommand, Refusal, VersionAge,
+};
 pub use commit_records::{COMMIT_ID_RETENTION_MS, CommitRecord};
 
 use crate::table::Publication;
@@ -65,6 +67,7 @@ pub struct ContainerState {
     commit_records: CommitRecords,
     clock_ms: u64,
     history: VecDeque<CommitSummary>,
+    version_ages: Vec<VersionAge>,
 }
 
 impl ContainerState {
@@ -81,6 +84,7 @@ impl ContainerState {
             commit_records: CommitRecords::default(),
             clock_ms: 0,
             history: VecDeque::new(),
+            version_ages: Vec::new(),
         }
     }
 
@@ -99,7 +103,9 @@ impl ContainerState {
                 self.versions.drain(..(version.0 - self.oldest_readable_version.0) as usize);
                 self.oldest_readable_version = version;
                 self.blocks.collect(version);
+                self.version_ages.retain(|age| age.version > version);
             }
+            ContainerCommand::RecordVersionAges(ages) => self.version_ages = ages,
             ContainerCommand::Inherit { records, clock_ms, is_last_page } => {
                 if !self.is_open {
                     for (id, record) in records {
@@ -128,6 +134,10 @@ impl ContainerState {
 
     pub fn get_oldest_readable_version(&self) -> ContainerVersion {
         self.oldest_readable_version
+    }
+
+    pub fn get_version_ages(&self) -> &[VersionAge] {
+        &self.version_ages
     }
 
     pub fn get_row_count(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! A cluster of node processes on loopback. `restow cluster up`, the tests and the benchmarks all use it.
 
+mod disk_faults;
 mod layout;
 
 use std::fs::File;
@@ -29,11 +30,22 @@ pub struct ClusterOptions {
     pub base_port: Option<u16>,
     pub version_retention: Option<Duration>,
     pub no_merge: bool,
+    pub scrub_interval: Option<Duration>,
+    /// Allows [`ProcessCluster::set_disk_fault`], at the cost of reading a file before each write and sync.
+    pub enable_disk_faults: bool,
 }
 
 impl Default for ClusterOptions {
     fn default() -> Self {
-        Self { node_count: 3, directory: None, base_port: None, version_retention: None, no_merge: false }
+        Self {
+            node_count: 3,
+            directory: None,
+            base_port: None,
+            version_retention: None,
+            no_merge: false,
+            scrub_interval: None,
+            enable_disk_faults: false,
+        }
     }
 }
 
@@ -45,6 +57,7 @@ pub struct ProcessCluster {
     cluster: ClusterFile,
     /// `None` for a node that is known to have exited.
     processes: Vec<Option<Child>>,
+    has_disk_faults: bool,
     _directory_lock: File,
     _temporary_directory: Option<TempDir>,
 }
@@ -69,6 +82,7 @@ impl ProcessCluster {
             directory,
             processes: config.cluster.nodes.iter().map(|_| None).collect(),
             cluster: config.cluster,
+            has_disk_faults: options.enable_disk_faults,
             _directory_lock: directory_lock,
             _temporary_directory: temporary_directory,
         };
@@ -149,11 +163,13 @@ impl ProcessCluster {
     pub fn spawn_node(&mut self, index: usize) -> Result<()> {
         self.kill_node(index);
         let log = File::options().create(true).append(true).open(self.get_log_file(index));
+        let fault_file = self.get_disk_fault_file(index);
         let node = &mut self.cluster.nodes[index];
         let mut command = Command::new(&self.binary);
         command
             .args(&node.command[1..])
             .arg("--exit-on-stdin-close")
+            .envs(fault_file.map(|path| (restow_types::DISK_FAULT_VARIABLE, path)))
             .stdin(Stdio::piped())
             .stdout(Stdio::null());
         let process = log.and_then(|log| command.stderr(log).spawn());

@@ -61,6 +61,24 @@ async fn restart_never_shortens_the_retention() {
 }
 
 #[tokio::test]
+async fn container_is_collected_although_every_node_restarts_more_often_than_the_retention() {
+    let retention = Duration::from_secs(4);
+    let mut fixture = Fixture::start_with_retention(retention).await;
+    fixture.append_rows("id", 0..1000).await;
+    let start = Instant::now();
+    fixture.recluster_table().await;
+    wait_until("the replaced block is collected", async || {
+        fixture.cluster.kill_all_nodes();
+        fixture.cluster.restart_stopped_nodes().await.unwrap();
+        tokio::time::sleep(retention / 3).await;
+        fixture.get_replica_status(0).await.unwrap().retained_bytes == 0
+    })
+    .await;
+    assert!(start.elapsed() >= retention);
+    fixture.assert_rows(0..1000).await;
+}
+
+#[tokio::test]
 async fn disk_use_returns_to_the_live_size_after_repeated_rewrites() {
     let fixture = Fixture::start_with_retention(SHORT_RETENTION).await;
     for index in 0..4 {

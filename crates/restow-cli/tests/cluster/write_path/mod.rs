@@ -1,7 +1,9 @@
 //! Appends, uploads, garbage collection and verification, on a table with one integer column.
 
 mod appends;
+mod bad_disks;
 mod collection;
+mod damage;
 mod replication;
 mod uploads;
 

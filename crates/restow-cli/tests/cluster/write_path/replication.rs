@@ -6,7 +6,7 @@ use restow_client::ErrorKind;
 use super::*;
 use crate::support::{assert_failure, parse_json, run_restow, run_restow_json};
 
-async fn verify_table(fixture: &Fixture) {
+pub(super) async fn verify_table(fixture: &Fixture) {
     let report = run_restow_json(&fixture.cluster, &["verify", TABLE]).await;
     assert_eq!(report["is_intact"], true);
     assert_eq!(report["replicas"].as_array().unwrap().len(), 3);

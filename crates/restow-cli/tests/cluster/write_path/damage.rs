@@ -1,0 +1,165 @@
+//! Flipped bytes in each kind of file.
+
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use restow_protocol::messages::node::DiskStatus;
+
+use super::replication::verify_table;
+use super::*;
+use crate::support::{assert_exit_code, run_restow, run_restow_json};
+
+const ROW_COUNT: i64 = 20_000;
+const FORMAT_VERSION_OFFSET: u64 = 8;
+const ROOT_OFFSETS: [u64; 2] = [4096, 8192];
+
+fn flip_byte(path: &Path, offset: u64) {
+    let file = std::fs::File::options().read(true).write(true).open(path).unwrap();
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+}
+
+/// Returns the offset of the middle of the only block, which is in a column chunk.
+fn find_block_offset(fixture: &Fixture, index: usize) -> u64 {
+    let (bytes, block) =
+        (std::fs::read(fixture.get_file_path(index)).unwrap(), encode_block(0..ROW_COUNT).bytes);
+    let page_index = bytes.chunks(4096).position(|page| page.starts_with(&block[..64])).unwrap();
+    (page_index * 4096 + block.len() / 2) as u64
+}
+
+/// Returns the offset of the metadata block that the root at `root_offset` names.
+fn read_metadata_offset(path: &Path, root_offset: u64) -> u64 {
+    let bytes = std::fs::read(path).unwrap();
+    let decode = |length| restow_types::deserialize::<(u64, u64)>(&bytes[root_offset as usize..][..length]);
+    (2..20).find_map(|length| decode(length).ok()).unwrap().1
+}
+
+fn list_files(directory: &Path) -> Vec<PathBuf> {
+    std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+async fn start_fixture(scrub_interval: Option<Duration>) -> Fixture {
+    let version_retention = Some(Duration::from_secs(5));
+    let options =
+        ClusterOptions { no_merge: true, scrub_interval, version_retention, ..ClusterOptions::default() };
+    let fixture = Fixture::start_with(options, TableOptions::default()).await;
+    let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
+    let mut upload = fixture.client.open_append(&snapshot, "id", "id").await.unwrap();
+    upload.write_block(encode_block(0..ROW_COUNT), Vec::new()).await.unwrap();
+    upload.commit(Vec::new()).await.unwrap();
+    verify_table(&fixture).await;
+    fixture
+}
+
+async fn wait_for_disk_status(fixture: &Fixture, index: usize, condition: impl Fn(&DiskStatus) -> bool) {
+    wait_until("the disk's status changes", async || {
+        fixture.client.get_status().await[index].status.as_ref().is_ok_and(|status| condition(&status.disk))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn scrub_replaces_a_block_and_the_header_that_no_query_reads() {
+    let fixture = start_fixture(Some(Duration::from_millis(200))).await;
+    flip_byte(&fixture.get_file_path(0), find_block_offset(&fixture, 0));
+    flip_byte(&fixture.get_file_path(1), FORMAT_VERSION_OFFSET);
+    wait_for_disk_status(&fixture, 0, |disk| disk.repaired_block_count == 1).await;
+    wait_for_disk_status(&fixture, 1, |disk| disk.repaired_file_count == 1).await;
+    verify_table(&fixture).await;
+    restow_format::ContainerFile::open_read_only(&fixture.get_file_path(1)).unwrap();
+    let status = run_restow_json(&fixture.cluster, &["status"]).await;
+    let get_count = |index: usize| status["nodes"][index]["disk"]["repaired_block_count"].as_u64().unwrap();
+    assert_eq!([0, 1, 2].map(get_count), [1, 0, 0]);
+}
+
+#[tokio::test]
+async fn every_kind_of_read_succeeds_on_another_replica_and_repairs_the_damaged_one() {
+    let fixture = start_fixture(None).await;
+    let query = "SELECT count(DISTINCT value) AS value_count FROM numbers";
+    let commands: [&[&str]; 3] = [
+        &["sql", query, "--format", "csv"],
+        &["sql", query, "--format", "csv", "--no-pushdown"],
+        &["export", TABLE, "exported"],
+    ];
+    for (index, arguments) in commands.into_iter().enumerate() {
+        flip_byte(&fixture.get_file_path(index), find_block_offset(&fixture, index));
+        wait_until("a read repairs the block", async || {
+            let output = run_restow(&fixture.cluster, arguments).await;
+            assert_exit_code(&output, 0);
+            assert!(arguments[0] != "sql" || output.stdout == b"value_count\n20000\n");
+            let reports = fixture.client.get_status().await;
+            reports[index].status.as_ref().unwrap().disk.repaired_block_count > 0
+        })
+        .await;
+    }
+    verify_table(&fixture).await;
+}
+
+#[tokio::test]
+async fn block_that_is_damaged_on_every_replica_is_reported_and_never_served() {
+    let fixture = start_fixture(None).await;
+    ALL_NODES
+        .iter()
+        .for_each(|index| flip_byte(&fixture.get_file_path(*index), find_block_offset(&fixture, *index)));
+    let error = fixture.read_values(&fixture.get_view().await).await.unwrap_err();
+    assert_eq!(error.kind, restow_client::ErrorKind::Corruption, "{error}");
+    wait_for_disk_status(&fixture, 0, |disk| disk.damage.contains_key(&fixture.key)).await;
+    assert_eq!(run_restow_json(&fixture.cluster, &["status"]).await["is_healthy"], false);
+
+    flip_byte(&fixture.get_file_path(2), find_block_offset(&fixture, 2));
+    for index in [0, 1] {
+        wait_for_disk_status(&fixture, index, |disk| disk.repaired_block_count == 1).await;
+    }
+    verify_table(&fixture).await;
+}
+
+#[tokio::test]
+async fn node_that_starts_with_a_damaged_file_of_any_kind_rebuilds_it() {
+    let mut fixture = start_fixture(None).await;
+    for case_index in 0..10 {
+        let index = case_index % 3;
+        fixture.cluster.kill_node(index);
+        let (path, directory) = (fixture.get_file_path(index), fixture.cluster.get_data_directory(index));
+        let flip_metadata = |root_offset| flip_byte(&path, read_metadata_offset(&path, root_offset));
+        let mut log_files = list_files(&directory.join("raft/engine"));
+        log_files.retain(|path| path.extension().is_some_and(|extension| extension == "raftlog"));
+        match case_index {
+            0 => flip_byte(&path, 0),
+            1 => flip_byte(&path, FORMAT_VERSION_OFFSET),
+            2 => flip_byte(&path, ROOT_OFFSETS[0]),
+            3 | 4 => flip_metadata(ROOT_OFFSETS[case_index - 3]),
+            5 => ROOT_OFFSETS.into_iter().for_each(flip_metadata),
+            6 => log_files.iter().for_each(|path| flip_byte(path, 3)),
+            7 => log_files.iter().for_each(|path| flip_byte(path, 600)),
+            8 => flip_byte(&directory.join("raft/write-count"), 1),
+            _ => list_files(&directory.join("replicas")).iter().for_each(|path| flip_byte(path, 150)),
+        }
+        fixture.cluster.restart_stopped_nodes().await.unwrap();
+        let first_row = ROW_COUNT + 10 * case_index as i64;
+        let receipt = fixture.append_rows(&case_index.to_string(), first_row..first_row + 10).await;
+        let is_complete = |status: &ReplicaStatus| {
+            status.version >= receipt.container_version && status.missing_block_count == 0
+        };
+        fixture.wait_for_replicas("the replica has every block", &[index], is_complete).await;
+        verify_table(&fixture).await;
+    }
+    fixture.assert_rows(0..ROW_COUNT + 100).await;
+}
+
+#[tokio::test]
+async fn node_with_a_damaged_identity_refuses_to_start_and_names_the_remedy() {
+    let mut fixture = start_fixture(None).await;
+    fixture.cluster.kill_node(0);
+    let path = fixture.cluster.get_data_directory(0).join("identity.json");
+    let cluster_id_offset = std::fs::read_to_string(&path).unwrap().find("cluster_id").unwrap() + 20;
+    flip_byte(&path, cluster_id_offset as u64);
+    let error = fixture.cluster.restart_stopped_nodes().await.unwrap_err();
+    assert!(
+        error.message.contains("identity.json is damaged") && error.message.contains("delete"),
+        "{error}"
+    );
+    std::fs::remove_file(path).unwrap();
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    verify_table(&fixture).await;
+}

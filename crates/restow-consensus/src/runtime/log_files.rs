@@ -1,0 +1,151 @@
+//! The file system under raft-engine, which makes a failed sync safe.
+//!
+//! After a failed sync the kernel marks the dirty pages clean, so they stay readable and a later sync succeeds
+//! without writing them. Records appended after them would be lost with them at the next power loss. So the
+//! unsynced end of the file is truncated, and nothing is changed until the engine is reopened.
+//!
+//! raft-engine panics on a sync error, also in a destructor, where that aborts the process. So it is never told:
+//! its caller asks [`LogFileSystem::check_synced`] instead.
+
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
+use restow_types::DiskFault;
+
+type DefaultHandle = <DefaultFileSystem as FileSystem>::Handle;
+
+#[derive(Default)]
+struct SyncFailure {
+    message: Option<String>,
+    /// The files whose sync failed, each with the length that was synced before.
+    synced_lengths: Vec<(PathBuf, u64)>,
+}
+
+#[derive(Clone, Default)]
+pub struct LogFileSystem(Arc<Mutex<SyncFailure>>);
+
+impl LogFileSystem {
+    /// Fails if a sync has failed since the last [`Self::discard_unsynced_writes`].
+    pub fn check_synced(&self) -> io::Result<()> {
+        self.0.lock().message.as_deref().map_or(Ok(()), |message| Err(io::Error::other(message)))
+    }
+
+    /// Truncates what a failed sync left behind, and accepts changes again. No engine may be open.
+    pub fn discard_unsynced_writes(&self) -> io::Result<()> {
+        let mut failure = self.0.lock();
+        for (path, length) in &failure.synced_lengths {
+            File::options().write(true).open(path)?.set_len(*length)?;
+        }
+        *failure = SyncFailure::default();
+        Ok(())
+    }
+
+    fn wrap_handle(&self, path: &Path, inner: DefaultHandle) -> LogFile {
+        LogFile {
+            inner: Arc::new(inner),
+            path: path.to_owned(),
+            unsynced_offset: Mutex::default(),
+            file_system: self.clone(),
+        }
+    }
+}
+
+impl FileSystem for LogFileSystem {
+    type Handle = LogFile;
+    type Reader = <DefaultFileSystem as FileSystem>::Reader;
+    type Writer = LogFileWriter;
+
+    fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<LogFile> {
+        self.check_synced()?;
+        Ok(self.wrap_handle(path.as_ref(), DefaultFileSystem.create(&path)?))
+    }
+
+    fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
+        Ok(self.wrap_handle(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
+    }
+
+    /// A purge deletes a file after it has synced a copy of its live records, so that sync must have succeeded.
+    fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
+        self.check_synced()?;
+        DefaultFileSystem.delete(path)
+    }
+
+    fn rename<P: AsRef<Path>>(&self, source_path: P, target_path: P) -> io::Result<()> {
+        self.check_synced()?;
+        DefaultFileSystem.rename(source_path, target_path)
+    }
+
+    fn new_reader(&self, file: Arc<LogFile>) -> io::Result<Self::Reader> {
+        DefaultFileSystem.new_reader(file.inner.clone())
+    }
+
+    fn new_writer(&self, file: Arc<LogFile>) -> io::Result<LogFileWriter> {
+        Ok(LogFileWriter { inner: DefaultFileSystem.new_writer(file.inner.clone())?, file })
+    }
+}
+
+pub struct LogFile {
+    inner: Arc<DefaultHandle>,
+    path: PathBuf,
+    /// The offset of the first write since the last sync. Log files are only appended to.
+    unsynced_offset: Mutex<Option<u64>>,
+    file_system: LogFileSystem,
+}
+
+impl Handle for LogFile {
+    fn truncate(&self, offset: usize) -> io::Result<()> {
+        self.inner.truncate(offset)
+    }
+
+    fn file_size(&self) -> io::Result<usize> {
+        self.inner.file_size()
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let unsynced_offset = self.unsynced_offset.lock().take();
+        if let Err(error) = DiskFault::check_sync().and_then(|()| self.inner.sync()) {
+            let mut failure = self.file_system.0.lock();
+            failure.message = Some(format!("cannot sync {}: {error}", self.path.display()));
+            failure.synced_lengths.extend(unsynced_offset.map(|offset| (self.path.clone(), offset)));
+        }
+        Ok(())
+    }
+}
+
+pub struct LogFileWriter {
+    inner: <DefaultFileSystem as FileSystem>::Writer,
+    file: Arc<LogFile>,
+}
+
+impl Write for LogFileWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.file.file_system.check_synced()?;
+        DiskFault::check_write()?;
+        self.file.unsynced_offset.lock().get_or_insert(self.inner.stream_position()?);
+        self.inner.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.inner.flush()
+    }
+}
+
+impl Seek for LogFileWriter {
+    fn seek(&mut self, position: SeekFrom) -> io::Result<u64> {
+        self.inner.seek(position)
+    }
+}
+
+impl WriteExt for LogFileWriter {
+    fn truncate(&mut self, offset: usize) -> io::Result<()> {
+        self.inner.truncate(offset)
+    }
+
+    fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
+        self.inner.allocate(offset, size)
+    }
+}

@@ -1,0 +1,58 @@
+//! Finds and overwrites the damaged parts of an open container file.
+
+use restow_types::{BlockId, Error, Result};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::layout::{FIRST_EXTENT_OFFSET, HEADER_BYTES, Root, encode_header, encode_record};
+use super::{ContainerFile, convert_io_error, recovery};
+
+impl ContainerFile {
+    /// Registers the function that is told of each block that fails a read or a checksum. It must not block.
+    pub fn set_damage_listener(&self, listener: impl Fn(BlockId) + Send + Sync + 'static) {
+        let _ = self.damage_listener.set(Box::new(listener));
+    }
+
+    /// Overwrites a damaged block in place with an intact copy, and syncs it. Open handles stay valid.
+    pub fn repair_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
+        self.check_writable()?;
+        // Freeing needs this lock before it releases an extent, so the extent cannot be reused meanwhile.
+        let mut journal = self.journal.lock();
+        let extent = self.get_block(id).map(|block| block.extent);
+        let extent = extent
+            .filter(|extent| (extent.length, extent.checksum) == (bytes.len() as u64, xxh3_64(bytes)))
+            .ok_or_else(|| Error::invalid_input(format!("block {id} was not stored with these bytes")))?;
+        self.device.write_bytes(extent.offset, bytes).map_err(convert_io_error)?;
+        self.sync_device(&mut journal)
+    }
+
+    /// Reads the header, the roots, the metadata blocks and the journal from the disk, and returns whether all
+    /// pass their checksums. A checkpoint and then [`Self::rewrite_metadata`] replace all of them.
+    pub fn is_metadata_intact(&self) -> bool {
+        let journal = self.journal.lock();
+        let has_bytes =
+            |range, expected: Vec<u8>| self.device.read_range(range).is_ok_and(|it| it == expected);
+        let is_root_intact = |root: &Root| {
+            self.device.evict_cached_pages(root.get_pages_range());
+            has_bytes(Root::get_slot_range(root.generation), encode_record(root, 0))
+                && matches!(recovery::read_metadata_block(&*self.device, root), Ok(Some(_)))
+        };
+        self.device.evict_cached_pages(0..FIRST_EXTENT_OFFSET);
+        // After a failed write, a root slot has unknown contents until the next generation replaces it.
+        journal.needs_generation
+            || (has_bytes(0..HEADER_BYTES, encode_header())
+                && journal.roots.iter().flatten().all(is_root_intact)
+                && recovery::read_journal(&*self.device, &journal.get_root()).is_ok_and(|records| {
+                    records.iter().take_while(|record| record.is_some()).count() as u64
+                        >= journal.record_count
+                }))
+    }
+
+    /// Rewrites the header and the older generation. The current generation must be intact.
+    pub fn rewrite_metadata(&self) -> Result<()> {
+        self.check_writable()?;
+        let mut journal = self.journal.lock();
+        self.device.write_bytes(0, &encode_header()).map_err(convert_io_error)?;
+        let checkpoint = self.read_root_checkpoint(&journal.get_root())?;
+        self.write_generation(&mut journal, checkpoint)
+    }
+}

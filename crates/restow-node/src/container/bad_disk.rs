@@ -1,0 +1,89 @@
+//! What a replica does while its disk is full or failing: a leader hands over, and a follower frees garbage.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use restow_protocol::messages::container::{CheckDisk, FindGarbage};
+use restow_types::{BlockId, Error, ErrorKind, NodeId, Result};
+
+use super::leadership::Leadership;
+use super::workers::run_blocking;
+use super::{ContainerReplica, ContainerService};
+use crate::disk::WriteKind;
+
+const PEER_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl ContainerReplica {
+    /// Fails with `Overloaded` unless this replica can store `byte_count` bytes of blocks and log their commit.
+    pub(super) fn check_disk(&self, kind: WriteKind, byte_count: u64) -> Result<()> {
+        let node = &self.shared.node;
+        node.disk.check_write(kind, byte_count)?;
+        match &self.group.subscribe_to_status().borrow().failure {
+            Some(failure) => {
+                Err(Error::overloaded(format!("node {}: {failure}", node.pool.get_node_name(node.id))))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Frees the stored blocks that a peer has collected.
+    ///
+    /// A follower without room for the blocks of one entry cannot apply the later entries that would give it
+    /// room. A peer's applied state is committed, so the retention of these blocks has ended (invariant I9).
+    pub(super) async fn free_garbage_of_peers(&self, missing_blocks: Vec<BlockId>) -> Result<()> {
+        let stored_blocks = self.storage.file.list_blocks().into_iter().map(|(id, _)| id);
+        let request = FindGarbage { key: self.key, blocks: stored_blocks.chain(missing_blocks).collect() };
+        let pool = &self.shared.node.pool;
+        let calls = self.list_peers().into_iter().map(|peer| pool.call(peer, &request));
+        let garbage: Vec<BlockId> = join_all(calls).await.into_iter().flatten().flatten().collect();
+        self.storage.missing_blocks.add_known_garbage(garbage.iter().copied());
+        let storage = self.storage.clone();
+        run_blocking(move || storage.file.free_blocks(&garbage)).await
+    }
+}
+
+impl Leadership {
+    /// Returns the error for a write that failed with `error`. If this node's disk refuses `byte_count` bytes and a
+    /// majority's disks accept them, one of those leads first, and the error makes the client retry there.
+    pub async fn hand_over_after_refusal(&self, error: Error, byte_count: u64) -> Error {
+        let replica = &self.replica;
+        if error.kind != ErrorKind::Overloaded || replica.check_disk(WriteKind::Append, byte_count).is_ok() {
+            return error;
+        }
+        let (node, request) = (&replica.shared.node, CheckDisk { key: replica.key, byte_count });
+        let voters = replica.group.get_status().membership.voters;
+        let check_peer = async |peer: NodeId| {
+            let result = tokio::time::timeout(PEER_TIMEOUT, node.pool.call(peer, &request)).await;
+            matches!(result, Ok(Ok(()))).then_some(peer)
+        };
+        let checks = voters.iter().copied().filter(|voter| *voter != node.id).map(check_peer);
+        let candidates: BTreeSet<NodeId> = join_all(checks).await.into_iter().flatten().collect();
+        if candidates.len() <= voters.len() / 2 {
+            return error;
+        }
+        // Concurrent requests choose the same candidate, and different containers different ones.
+        let index = replica.key.container.0 as usize % candidates.len();
+        for candidate in candidates.iter().cycle().skip(index).take(candidates.len()) {
+            if replica.group.transfer_leadership(*candidate).await.is_ok() {
+                break;
+            }
+        }
+        error.with_kind(ErrorKind::Unavailable)
+    }
+}
+
+pub(super) async fn handle_check_disk(service: Arc<ContainerService>, request: CheckDisk) -> Result<()> {
+    service.get_replica(request.key)?.check_disk(WriteKind::Append, request.byte_count)
+}
+
+pub(super) async fn handle_find_garbage(
+    service: Arc<ContainerService>,
+    mut request: FindGarbage,
+) -> Result<Vec<BlockId>> {
+    let replica = service.get_replica(request.key)?;
+    let state = replica.storage.state.read();
+    request.blocks.retain(|id| state.is_block_garbage(*id));
+    Ok(request.blocks)
+}

@@ -1,0 +1,53 @@
+//! Disk faults that a test injects into a running node, without privileges.
+//!
+//! They are off unless the environment variable [`DISK_FAULT_VARIABLE`] names a file, which is then read before
+//! each write and sync. A missing file means a working disk.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
+
+use serde::{Deserialize, Serialize};
+
+pub const DISK_FAULT_VARIABLE: &str = "RESTOW_DISK_FAULT_FILE";
+
+static FAULT_PATH: LazyLock<Option<PathBuf>> =
+    LazyLock::new(|| std::env::var_os(DISK_FAULT_VARIABLE).map(PathBuf::from));
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskFault {
+    /// The disk has this many bytes, of which the container files use their share. No write fails.
+    Capacity(u64),
+    /// No space is free, and every write to a container file or to the Raft log fails.
+    Full,
+    /// Every sync of a container file or of the Raft log fails.
+    FailedSync,
+}
+
+impl DiskFault {
+    /// Returns the fault that is injected into this process.
+    pub fn get_current() -> Option<Self> {
+        crate::deserialize(&std::fs::read(FAULT_PATH.as_ref()?).ok()?).ok().flatten()
+    }
+
+    /// Atomically sets or clears the fault of the process whose [`DISK_FAULT_VARIABLE`] is `path`.
+    pub fn write_file(path: &Path, fault: Option<Self>) -> io::Result<()> {
+        let temporary_path = path.with_added_extension("tmp");
+        std::fs::write(&temporary_path, crate::serialize(&fault))?;
+        std::fs::rename(temporary_path, path)
+    }
+
+    pub fn check_write() -> io::Result<()> {
+        match Self::get_current() {
+            Some(Self::Full) => Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk")),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_sync() -> io::Result<()> {
+        match Self::get_current() {
+            Some(Self::FailedSync) => Err(io::Error::other("injected I/O error")),
+            _ => Ok(()),
+        }
+    }
+}
