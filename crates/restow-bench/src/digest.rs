@@ -83,14 +83,17 @@ fn hash_column(hashes: &mut [RowHash], column: &ArrayRef, kind: QueryKind) -> Re
             let values = column.as_primitive::<Float64Type>().iter();
             update_hashes(hashes, values.map(|value| value.map(convert_to_tenths)), RowHash::add_integer);
         }
-        DataType::Float64 => {
-            update_hashes(hashes, column.as_primitive::<Float64Type>().iter(), RowHash::add_float)
+        DataType::Float32 | DataType::Float64 => {
+            let floats = cast(column, &DataType::Float64)?;
+            update_hashes(hashes, floats.as_primitive::<Float64Type>().iter(), RowHash::add_float)
         }
-        DataType::Int64 | DataType::UInt64 | DataType::Timestamp(..) => {
+        data_type
+            if data_type.is_integer() || matches!(data_type, DataType::Boolean | DataType::Timestamp(..)) =>
+        {
             let integers = cast(column, &DataType::Int64)?;
             update_hashes(hashes, integers.as_primitive::<Int64Type>().iter(), RowHash::add_integer);
         }
-        DataType::Utf8 | DataType::Utf8View => {
+        DataType::Utf8 | DataType::Utf8View | DataType::LargeUtf8 | DataType::Dictionary(..) => {
             let strings = cast(column, &DataType::Utf8)?;
             update_hashes(hashes, strings.as_string::<i32>().iter(), RowHash::add_string);
         }

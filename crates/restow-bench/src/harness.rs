@@ -131,6 +131,7 @@ impl Harness {
             query,
             min_version,
             version: answer.version,
+            later_version_count: answer.later_version_count,
             digest,
         });
         Ok(Sample {

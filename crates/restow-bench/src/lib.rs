@@ -7,12 +7,15 @@
 pub mod demo;
 mod digest;
 mod harness;
+pub mod herd;
 pub mod long_scan;
 pub mod main_job;
+mod options;
 mod oracle;
 mod report;
 mod systems;
 mod trial;
+mod worker;
 mod workload;
 
 use std::path::PathBuf;

@@ -1,12 +1,15 @@
 //! The `restow-bench` command.
 
+use std::fmt::Display;
 use std::io::Write;
+use std::path::Path;
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{long_scan, main_job};
+use restow_bench::{herd, long_scan, main_job};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
+use serde::Serialize;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,22 +23,32 @@ enum Command {
     MainJob(Box<main_job::Options>),
     /// Read a table slowly while all its blocks are replaced and older garbage is collected
     LongScan(long_scan::Options),
+    /// Let many client processes rewrite parts of one table at once, on Restow, Delta Lake and Lance
+    Herd(herd::Options),
+    #[command(hide = true)]
+    HerdClient(herd::ClientOptions),
 }
 
-async fn run_main_job(options: main_job::Options) -> Result<()> {
-    let report = main_job::run_benchmark(options).await?;
+fn write_report(report: &(impl Display + Serialize), json_file: Option<&Path>) -> Result<()> {
     writeln!(std::io::stdout(), "{report}").map_err(Error::internal)?;
-    if let Some(path) = &report.options.json {
-        let json = serde_json::to_string_pretty(&report).map_err(Error::internal)?;
-        std::fs::write(path, json + "\n")
-            .map_err(|error| Error::invalid_input(error).with_context(path.display()))?;
-    }
-    report.verification.check_answers()
+    let Some(path) = json_file else { return Ok(()) };
+    let json = serde_json::to_string_pretty(report).map_err(Error::internal)?;
+    std::fs::write(path, json + "\n")
+        .map_err(|error| Error::invalid_input(error).with_context(path.display()))
 }
 
 async fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::MainJob(options) => run_main_job(*options).await,
+        Command::MainJob(options) => {
+            let report = main_job::run_benchmark(*options).await?;
+            write_report(&report, report.options.json.as_deref())?;
+            report.verification.check_answers()
+        }
+        Command::Herd(options) => {
+            let report = herd::run_benchmark(options).await?;
+            write_report(&report, report.options.json.as_deref())
+        }
+        Command::HerdClient(options) => herd::run_client(options).await,
         Command::LongScan(options) => {
             let report = long_scan::run_benchmark(options).await?;
             writeln!(std::io::stdout(), "{report}").map_err(Error::internal)

@@ -27,7 +27,7 @@ pub struct Summary {
 
 impl Summary {
     /// `None` is a miss.
-    fn new(operations: impl Iterator<Item = Option<Sample>>) -> Self {
+    pub fn new(operations: impl Iterator<Item = Option<Sample>>) -> Self {
         let operations: Vec<_> = operations.collect();
         let mut samples: Vec<_> = operations.iter().flatten().collect();
         samples.sort_unstable_by_key(|sample| sample.latency);

@@ -12,12 +12,13 @@ use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
 use restow_types::Result;
 
 use crate::harness::{Harness, measure_usage};
+use crate::options::get_value_name;
 use crate::report::TrialReport;
-use crate::systems::{RestowSystem, System};
+use crate::systems::{PeerSystem, RestowSystem, System};
 use crate::trial::{BackgroundLoad, Pacing, Trial};
 use crate::workload::Workload;
 use crate::{get_core_count, print_progress};
-pub use options::{Layout, Options};
+pub use options::{Layout, Options, SystemName};
 pub use report::Report;
 use report::{Headline, LayoutReport};
 use search::RateSearch;
@@ -37,6 +38,12 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         ..TelemetryOptions::for_row_count(options.seed, options.rows)
     };
     let harness = Harness::new(Workload::new(telemetry, &options.mix, options.region_rows)?);
+    if options.system != SystemName::Restow {
+        let peer =
+            PeerSystem::start(&get_value_name(&options.system), &options.peer, telemetry, options.rows)
+                .await?;
+        return measure_system(Options { layout: Layout::Manual, ..options }, harness, Arc::new(peer)).await;
+    }
     let rows_per_day = harness.workload.generator.get_rows_per_day();
     let container_rows = options.container_rows.unwrap_or(rows_per_day.max(MIN_DEFAULT_CONTAINER_ROWS));
 

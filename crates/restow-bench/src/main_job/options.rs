@@ -5,8 +5,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::value_parser;
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
+use crate::options::{parse_duration, parse_rate, serialize_duration};
+use crate::systems::PeerOptions;
 use crate::workload::{DEFAULT_MIX, DEFAULT_REGION_ROWS};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -18,8 +20,22 @@ pub enum Layout {
     Manual,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SystemName {
+    Restow,
+    Clickhouse,
+    Duckdb,
+}
+
 #[derive(Clone, Debug, clap::Parser, Serialize)]
 pub struct Options {
+    /// The system under test. A peer always gets its hand-tuned layout
+    #[arg(long, value_enum, default_value_t = SystemName::Restow)]
+    pub system: SystemName,
+    #[command(flatten)]
+    pub peer: PeerOptions,
+
     /// Use this cluster instead of starting a local one
     #[arg(long, value_name = "FILE", help_heading = "Cluster", conflicts_with_all = ["nodes", "data_dir", "restow_binary"])]
     pub cluster: Option<PathBuf>,
@@ -95,19 +111,4 @@ pub struct Options {
     /// Also write the report to this file as JSON
     #[arg(long, value_name = "FILE", help_heading = "Measurement")]
     pub json: Option<PathBuf>,
-}
-
-fn parse_rate(text: &str) -> Result<f64, String> {
-    let rate = text.parse().ok().filter(|rate: &f64| rate.is_sign_positive() && *rate <= 1e7);
-    rate.ok_or_else(|| "expected a number from 0 to 10000000".to_owned())
-}
-
-fn parse_duration(text: &str) -> Result<Duration, String> {
-    let duration = humantime::parse_duration(text).map_err(|error| error.to_string())?;
-    let is_valid = (Duration::from_millis(1)..=Duration::from_hours(24)).contains(&duration);
-    is_valid.then_some(duration).ok_or_else(|| "expected a duration from 1ms to 24h".to_owned())
-}
-
-fn serialize_duration<S: Serializer>(duration: &Duration, serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.collect_str(&humantime::format_duration(*duration))
 }

@@ -104,8 +104,8 @@ impl fmt::Display for Report {
             self.background;
         writeln!(
             formatter,
-            "Main job: {} rows, seed {}, {} cores",
-            options.rows, options.seed, self.core_count
+            "Main job: {:?}, {} rows, seed {}, {} cores",
+            options.system, options.rows, options.seed, self.core_count
         )?;
         writeln!(
             formatter,

@@ -35,6 +35,8 @@ pub struct AnswerRecord {
     pub min_version: u64,
     /// The version that the answer claims to be of.
     pub version: u64,
+    /// The answer is also right if it is of one of this many versions after `version`.
+    pub later_version_count: u64,
     pub digest: Digest,
 }
 
@@ -66,19 +68,31 @@ impl Verification {
 }
 
 pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Verification {
-    let expected_answers: Vec<Mutex<PartialAnswer>> =
-        history.answers.iter().map(|_| Mutex::default()).collect();
+    // For each answer, the expected answer at each version that it may be of.
+    let create_candidates =
+        |answer: &AnswerRecord| (0..=answer.later_version_count).map(|_| PartialAnswer::default()).collect();
+    let expected_answers: Vec<Mutex<Vec<PartialAnswer>>> =
+        history.answers.iter().map(create_candidates).map(Mutex::new).collect();
     divide_into_segments(&history.appends).par_iter().for_each(|appends| {
         let segment = Segment::generate(generator, appends);
+        let newest_version = appends.iter().map(|append| append.version).max().unwrap_or(0);
         for (answer, expected) in history.answers.iter().zip(&expected_answers) {
-            if let Some(partial) = segment.answer_query(&answer.query, answer.version) {
-                expected.lock().merge(partial);
+            let mut partial = None;
+            for (index, version) in (answer.version..=answer.version + answer.later_version_count).enumerate()
+            {
+                if index == 0 || version <= newest_version {
+                    partial = segment.answer_query(&answer.query, version);
+                }
+                if let Some(partial) = &partial {
+                    expected.lock()[index].merge(partial);
+                }
             }
         }
     });
     let mut problems: Vec<_> = (history.answers.iter().zip(expected_answers))
         .filter_map(|(answer, expected)| {
-            describe_problem(answer, expected.into_inner().finish(&answer.query))
+            let expected = expected.into_inner().into_iter().map(|candidate| candidate.finish(&answer.query));
+            describe_problem(answer, &expected.collect::<Vec<_>>())
         })
         .collect();
     let wrong_count = problems.len();
@@ -86,10 +100,10 @@ pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Veri
     Verification { checked_count: history.answers.len(), wrong_count, problems }
 }
 
-fn describe_problem(answer: &AnswerRecord, expected: Digest) -> Option<String> {
+fn describe_problem(answer: &AnswerRecord, expected: &[Digest]) -> Option<String> {
     let problem = if answer.version < answer.min_version {
         format!("version {} was acknowledged before the query started", answer.min_version)
-    } else if answer.digest != expected {
+    } else if !expected.contains(&answer.digest) {
         format!("got {:?}, expected {expected:?}", answer.digest)
     } else {
         return None;

@@ -158,10 +158,10 @@ impl Segment {
 }
 
 impl PartialAnswer {
-    pub fn merge(&mut self, other: Self) {
+    pub fn merge(&mut self, other: &Self) {
         self.rows.merge(other.rows);
         self.match_count += other.match_count;
-        other.groups.into_iter().for_each(|group| self.add_group(group));
+        other.groups.iter().for_each(|group| self.add_group(*group));
     }
 
     fn add_group(&mut self, added: Group) {

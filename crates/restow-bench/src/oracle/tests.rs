@@ -45,7 +45,13 @@ impl Fixture {
     fn create_answer(&self, row_indexes: &[u32], min_version: u64, version: u64) -> AnswerRecord {
         let rows = take_record_batch(&self.table, &UInt32Array::from(row_indexes.to_vec())).unwrap();
         let digest = Digest::from_batches(QueryKind::Region, &[rows]).unwrap();
-        AnswerRecord { query: Query::Region(self.window), min_version, version, digest }
+        AnswerRecord {
+            query: Query::Region(self.window),
+            min_version,
+            version,
+            later_version_count: 0,
+            digest,
+        }
     }
 
     fn count_wrong_answers(&self, answers: Vec<AnswerRecord>) -> usize {
@@ -80,4 +86,18 @@ fn wrong_and_stale_answers_are_reported() {
         fixture.create_answer(&rows, 7, 6),
     ];
     assert_eq!(fixture.count_wrong_answers(answers), 6);
+}
+
+#[test]
+fn an_answer_with_an_uncertain_version_must_equal_one_of_its_candidates() {
+    let fixture = Fixture::new();
+    let (old_rows, new_rows) = (fixture.find_matches(LOADED_ROWS), fixture.find_matches(TOTAL_ROWS));
+    let count_wrong = |rows: &[u32], later_version_count| {
+        fixture.count_wrong_answers(vec![AnswerRecord {
+            later_version_count,
+            ..fixture.create_answer(rows, 2, 5)
+        }])
+    };
+    assert_eq!([count_wrong(&old_rows, 3), count_wrong(&new_rows, 3)], [0, 0]);
+    assert_eq!([count_wrong(&new_rows, 1), count_wrong(&new_rows[..new_rows.len() - 1], 3)], [1, 1]);
 }

@@ -1,5 +1,6 @@
 //! The drivers of the systems under test.
 
+mod peer;
 mod restow;
 
 use std::ops::AddAssign;
@@ -11,12 +12,15 @@ use restow_types::{Error, ErrorKind, Result};
 use serde::Serialize;
 
 use crate::workload::Query;
+pub use peer::{PeerOptions, PeerSystem};
 pub use restow::RestowSystem;
 
 pub struct Answer {
     pub batches: Vec<RecordBatch>,
     /// The table version that the query read.
     pub version: u64,
+    /// A system that cannot name its version may also have read one of this many versions after `version`.
+    pub later_version_count: u64,
     pub rows_scanned: u64,
     pub bytes_received: u64,
 }

@@ -124,6 +124,7 @@ impl System for RestowSystem {
                 .version
                 .ok_or_else(|| Error::internal("the answer names no table version"))?
                 .0,
+            later_version_count: 0,
             rows_scanned: statistics.rows_scanned,
             bytes_received: statistics.bytes_received,
         })

@@ -38,7 +38,7 @@ impl fmt::Display for QueryKind {
 }
 
 /// A box on the map, with its edges, and the microseconds `start_time..end_time`.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Window {
     pub min_lat: f64,
     pub max_lat: f64,
@@ -48,7 +48,8 @@ pub struct Window {
     pub end_time: i64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Query {
     Region(Window),
     Lookup {
