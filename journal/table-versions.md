@@ -33,5 +33,6 @@ query reads the table log once and then names exact container versions, so any r
 - **Publishing a seal creates the successor's entry in the same step.** With a separate command, a crash between
   the two would leave a stream with no open container and nothing in the state to say so. An entry without replicas
   is a visible, resumable to-do.
-- **Deltas come from an index by change version,** so a version read that finds nothing new costs the same with 4
-  containers as with 40,000.
+- **Entries are in shared chunks of 64,** each with its newest change and its merged bounds. The first design was a
+  flat list with an index by change version: the leader's deltas were cheap, but a client copied and pruned the whole
+  list for almost every query. See `scaling.md`.

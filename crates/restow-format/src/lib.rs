@@ -24,8 +24,9 @@ pub use envelope::{
     read_footer, read_sections,
 };
 pub use index::{
-    CoveredBlock, IndexHeader, KeyFilter, KeyHash, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN,
-    build_index_blocks, get_index_key, normalize_index_definition, validate_index_block,
+    CoveredBlock, IndexHeader, KEY_SLICE_COUNT, KeyFilter, KeyFilterSlice, KeyHash, KeySlice,
+    SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN, build_index_blocks, get_index_key, normalize_index_definition,
+    validate_index_block,
 };
 pub use row_digest::{RowDigest, RowHasher};
 pub use source::{BlockSource, BlockStore, MemoryBlockStore, read_verified_ranges};

@@ -4,12 +4,14 @@ pub mod container;
 mod data_directory;
 mod directory;
 mod disk;
+mod key_summary;
 mod node;
 mod query;
 mod replicas;
 mod replicated;
 mod server;
 mod table_log;
+mod version_relay;
 
 pub use node::{Node, check_leadership, convert_consensus_error};
 pub use server::{NodeOptions, run_node};

@@ -17,10 +17,13 @@ use crate::container::ContainerService;
 use crate::data_directory::DataDirectory;
 use crate::directory::DirectoryService;
 use crate::disk::Disk;
+use crate::key_summary::KeySummaryService;
 use crate::query::QueryService;
 use crate::replicas::{ReplicaManager, describe_replica};
 use crate::table_log::TableLogService;
+use crate::version_relay::VersionRelay;
 
+const KEY_SUMMARY_BYTES: u64 = 256 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 /// A killed predecessor can release its port slightly after its lock.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -79,9 +82,11 @@ async fn start_services(node: Arc<Node>, data_directory: &DataDirectory) -> Resu
     }
     let table_logs = TableLogService::new(Arc::clone(&node));
     table_logs.register_handlers(&mut router);
+    VersionRelay::new(Arc::clone(&node)).register_handlers(&mut router);
     let containers = ContainerService::new(Arc::clone(&node))?;
     containers.register_handlers(&mut router);
     QueryService::new(Arc::clone(&containers))?.register_handlers(&mut router);
+    KeySummaryService::new(Arc::clone(&node), KEY_SUMMARY_BYTES).register_handlers(&mut router);
 
     let record_directory = data_directory.replica_record_directory.clone();
     let disk = Arc::clone(&node.disk);

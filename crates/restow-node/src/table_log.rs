@@ -12,7 +12,7 @@ use restow_protocol::messages::table::{
     AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishedVersion, ReadTable,
     ReadTableCut, TableUpdate,
 };
-use restow_protocol::{HandlerError, Router};
+use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::TableEntry;
 use restow_state::table::{TableCommand, TableCut, TableState};
 use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion};
@@ -20,6 +20,7 @@ use tokio::sync::watch;
 
 use crate::Node;
 use crate::replicated::{Replicated, ReplicatedState};
+use crate::version_relay::DirectReaders;
 
 const MAX_LISTED_PUBLICATIONS: usize = 100_000;
 const MAX_PLACEMENT_BATCH: usize = 64;
@@ -41,11 +42,17 @@ pub struct TableLogService {
     logs: RwLock<HashMap<TableId, Arc<TableLog>>>,
     /// Answers for these tables need no leader, and remain possible after their logs are deleted.
     dropped_tables: RwLock<HashSet<TableId>>,
+    direct_readers: DirectReaders,
 }
 
 impl TableLogService {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node, logs: RwLock::default(), dropped_tables: RwLock::default() })
+        Arc::new(Self {
+            node,
+            logs: RwLock::default(),
+            dropped_tables: RwLock::default(),
+            direct_readers: DirectReaders::default(),
+        })
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
@@ -85,10 +92,17 @@ impl TableLogService {
         self.dropped_tables.read().contains(&table)
     }
 
-    async fn read_table(self: Arc<Self>, request: ReadTable) -> Result<Option<TableUpdate>, HandlerError> {
-        self.read_unless_dropped(request.table, |state| match request.known_version {
-            Some(known_version) => TableUpdate::Delta(state.get_delta(known_version)),
-            None => TableUpdate::Snapshot(state.get_snapshot().clone()),
+    async fn read_table(
+        self: Arc<Self>,
+        input: Authenticated<ReadTable>,
+    ) -> Result<Option<TableUpdate>, HandlerError> {
+        let Authenticated { caller, request } = input;
+        self.read_unless_dropped(request.table, |state| {
+            let snapshot = state.get_snapshot();
+            let relay = request.accepts_relay.then(|| self.direct_readers.choose_relay(&caller, snapshot));
+            relay
+                .flatten()
+                .map_or_else(|| TableUpdate::new(snapshot, request.known_version), TableUpdate::Relay)
         })
         .await
     }

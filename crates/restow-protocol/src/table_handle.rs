@@ -1,17 +1,22 @@
 //! Linearizable reads of one table's log, for clients and nodes.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use restow_state::table::TableSnapshot;
-use restow_types::{Error, ErrorKind, GroupId, Result};
+use restow_types::{Error, ErrorKind, GroupId, NodeId, Result, TableVersion};
 
 use crate::messages::directory::TableLocation;
-use crate::messages::table::{ReadTable, TableUpdate};
+use crate::messages::table::{ReadTable, RelayTableRead, TableUpdate};
 use crate::{ConnectionPool, Request};
+
+/// After this long the client asks the leader again, which may have become quiet.
+const RELAY_PERIOD: Duration = Duration::from_secs(30);
+/// A relay that takes this long for a delta is abandoned. A whole snapshot can take longer.
+const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
 
 type ReadFuture = BoxFuture<'static, Result<Option<Arc<TableSnapshot>>>>;
 
@@ -27,6 +32,8 @@ pub struct TableHandle {
     next_read: Mutex<Option<WeakShared<ReadFuture>>>,
     /// Held while a read is in flight.
     read_lock: tokio::sync::Mutex<()>,
+    /// The relay that the leader named, and when it did.
+    relay: Mutex<Option<(NodeId, Instant)>>,
 }
 
 impl TableHandle {
@@ -37,6 +44,7 @@ impl TableHandle {
             cached_snapshot: Mutex::default(),
             next_read: Mutex::default(),
             read_lock: tokio::sync::Mutex::default(),
+            relay: Mutex::default(),
         })
     }
 
@@ -97,9 +105,8 @@ impl TableHandle {
         let _read_guard = self.read_lock.lock().await;
         *self.next_read.lock() = None;
         let known = self.get_cached_snapshot();
-        let request =
-            ReadTable { table: self.location.id, known_version: known.as_ref().map(|known| known.version) };
-        let snapshot = match (self.call_leader(&request, deadline).await?, known) {
+        let known_version = known.as_ref().map(|known| known.version);
+        let snapshot = match (self.read_update(known_version, deadline).await?, known) {
             (None, _) => return Ok(None),
             (Some(TableUpdate::Snapshot(snapshot)), _) => Arc::new(snapshot),
             (Some(TableUpdate::Delta(delta)), Some(mut snapshot)) => {
@@ -108,11 +115,41 @@ impl TableHandle {
                 }
                 snapshot
             }
-            (Some(TableUpdate::Delta(_)), None) => {
-                return Err(Error::internal("received a delta without a base version"));
+            (Some(_), _) => {
+                return Err(Error::internal("received neither a snapshot nor an applicable delta"));
             }
         };
         *self.cached_snapshot.lock() = Some(Arc::clone(&snapshot));
         Ok(Some(snapshot))
+    }
+
+    /// Asks the relay if there is one, and otherwise or after its failure the leader.
+    async fn read_update(
+        &self,
+        known_version: Option<TableVersion>,
+        deadline: Instant,
+    ) -> Result<Option<TableUpdate>> {
+        let table = self.location.id;
+        let mut relay =
+            self.relay.lock().take().filter(|(_, start_time)| start_time.elapsed() < RELAY_PERIOD);
+        if relay.is_none() {
+            match self.call_leader(&ReadTable { table, known_version, accepts_relay: true }, deadline).await?
+            {
+                Some(TableUpdate::Relay(node)) => relay = Some((node, Instant::now())),
+                update => return Ok(update),
+            }
+        }
+        if let Some((node, _)) = relay.filter(|(node, _)| !self.pool.is_suspected(*node)) {
+            let relay_deadline =
+                known_version.map_or(deadline, |_| deadline.min(Instant::now() + RELAY_TIMEOUT));
+            let request = RelayTableRead { table, known_version };
+            if let Ok(Ok(update)) =
+                tokio::time::timeout_at(relay_deadline.into(), self.pool.call(node, &request)).await
+            {
+                *self.relay.lock() = relay;
+                return Ok(update);
+            }
+        }
+        self.call_leader(&ReadTable { table, known_version, accepts_relay: false }, deadline).await
     }
 }

@@ -6,7 +6,7 @@
 use std::cell::OnceCell;
 
 use arrow::buffer::BooleanBuffer;
-use restow_format::{BlockKind, DataBlockMetadata, DataBlockReader, IndexHeader};
+use restow_format::{BlockKind, DataBlockReader, IndexHeader};
 use restow_types::{ColumnId, IndexDefinition, Result};
 
 use crate::columns::FIRST_STORED_SLOT;
@@ -106,14 +106,7 @@ impl<'a> Planner<'a, '_> {
             if !index.sources.iter().any(|source| self.pending[source.position as usize]) {
                 continue;
             }
-            let block = &self.target.manifest.blocks[index.position];
-            let metadata = self.cache.blocks.get_or_load(block.fingerprint.hash, || {
-                DataBlockMetadata::read(
-                    &*self.target.store.open_block(block)?,
-                    &block.fingerprint,
-                    index.kind,
-                )
-            })?;
+            let metadata = self.cache.load_index_metadata(self.target.manifest, self.target.store, index)?;
             let key_filter = IndexHeader::parse(&metadata)?.key_filter;
             if !hashes.iter().any(|hash| key_filter.may_contain(*hash)) {
                 index.sources.iter().for_each(|source| self.pending[source.position as usize] = false);

@@ -14,6 +14,7 @@ mod columns;
 mod compiled;
 mod expression;
 mod index_lookup;
+mod key_filters;
 mod manifest_summary;
 mod order;
 mod output;

@@ -42,6 +42,11 @@ impl<'a> RowSetBounds<'a> {
         Self::new(container, statistics, &(0..statistics.row_count))
     }
 
+    pub fn for_containers(containers: RangeInclusive<ContainerId>, statistics: &'a Statistics) -> Self {
+        let last_row_id = *Self::for_container(*containers.end(), statistics).row_ids.end();
+        Self { statistics, row_ids: containers.start().get_first_row_id()..=last_row_id }
+    }
+
     pub fn for_block(container: ContainerId, block: &'a DataBlockInfo) -> Self {
         Self::new(container, &block.statistics, &block.row_offsets)
     }

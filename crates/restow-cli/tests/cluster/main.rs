@@ -6,6 +6,7 @@ mod cluster_command;
 mod failover;
 mod long_scan;
 mod main_job;
+mod many_containers;
 mod random_operations;
 mod reorganize;
 mod scan_failover;

@@ -1,5 +1,6 @@
 //! A table of one integer column, whose rows identify the append that wrote them.
 
+use std::fmt::Debug;
 use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
@@ -17,7 +18,7 @@ use crate::support::{assert_exit_code, run_restow};
 
 pub const TABLE: &str = "events";
 
-pub fn create_batch(values: Range<i64>) -> RecordBatch {
+pub fn create_batch(values: impl IntoIterator<Item = i64>) -> RecordBatch {
     RecordBatch::try_from_iter([("value", Arc::new(Int64Array::from_iter_values(values)) as ArrayRef)])
         .unwrap()
 }
@@ -34,7 +35,10 @@ pub async fn create_table(client: &Client, container_rows: u64) -> TableId {
         .id
 }
 
-pub async fn append_values(client: &Client, values: Range<i64>) -> Result<Receipt> {
+pub async fn append_values(
+    client: &Client,
+    values: impl IntoIterator<Item = i64> + Debug,
+) -> Result<Receipt> {
     let options = AppendOptions { id: format!("{values:?}"), routing_key: None };
     client.append_reader(TABLE, std::iter::once(Ok(create_batch(values))), &options).await
 }

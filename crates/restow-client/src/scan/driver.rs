@@ -33,6 +33,7 @@ type PageResult = (PageRequest, Result<ReceivedPage>);
 
 pub(super) struct ScanDriver {
     reader: Arc<PageReader>,
+    is_started: bool,
     /// `None` once the result is complete.
     merger: Option<ResultMerger>,
     queued_requests: VecDeque<PageRequest>,
@@ -46,24 +47,8 @@ pub(super) struct ScanDriver {
 
 impl ScanDriver {
     pub fn new(reader: PageReader) -> Result<Self> {
-        let view = &reader.view;
-        let mut summary = ScanSummary::default();
-        let mut tasks = Vec::new();
-        for entry in view.get_snapshot().containers.iter().filter(|entry| view.get_row_count(entry) > 0) {
-            if reader.compiled.may_match(entry.definition.id, &entry.publication.statistics) {
-                summary.containers_scanned += 1;
-                tasks.push(view.create_task(entry));
-            } else {
-                summary.containers_pruned += 1;
-            }
-        }
-        // Scanning the best containers first lets the top-k bound prune the rest.
-        tasks.sort_by_cached_key(|task| {
-            reader
-                .compiled
-                .rank_container(task.manifest.container, &view.get_entry(task).publication.statistics)
-        });
-        let mut driver = Self {
+        Ok(Self {
+            is_started: false,
             merger: Some(ResultMerger::new(&reader.compiled)?),
             reader: Arc::new(reader),
             queued_requests: VecDeque::new(),
@@ -71,13 +56,23 @@ impl ScanDriver {
             early_result: None,
             output: VecDeque::new(),
             service_time: Duration::ZERO,
-            summary: Arc::new(Mutex::new(summary)),
-        };
-        driver.queue_tasks(tasks, RetryState::default())?;
-        Ok(driver)
+            summary: Arc::default(),
+        })
+    }
+
+    async fn start_scan(&mut self) -> Result<()> {
+        let tasks = self.reader.select_containers().await;
+        let mut summary = self.summary.lock();
+        summary.containers_scanned = tasks.len() as u64;
+        summary.containers_pruned = (self.reader.view.get_snapshot().containers.len() - tasks.len()) as u64;
+        drop(summary);
+        self.queue_tasks(tasks, RetryState::default())
     }
 
     pub async fn read_next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        if !std::mem::replace(&mut self.is_started, true) {
+            self.start_scan().await?;
+        }
         while self.output.is_empty() && self.merger.is_some() {
             self.start_requests();
             let result = match self.early_result.take() {

@@ -1,5 +1,6 @@
 //! Scans one table version: prunes containers, fans out to replicas and merges their pages.
 
+mod container_pruning;
 mod driver;
 mod page;
 mod remote_store;

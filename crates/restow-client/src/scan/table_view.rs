@@ -61,11 +61,7 @@ impl TableView {
     pub(super) fn create_task(&self, entry: &ContainerEntry) -> ScanTask {
         let (publication, row_count) = (&entry.publication, self.get_row_count(entry));
         ScanTask {
-            manifest: ManifestReference {
-                container: entry.definition.id,
-                version: publication.version,
-                hash: Some(publication.manifest_hash),
-            },
+            manifest: ManifestReference::for_published_version(entry),
             stripe: Stripe::WHOLE,
             cursor: ScanCursor::default(),
             row_count_limit: (row_count < publication.statistics.row_count).then_some(row_count),

@@ -14,7 +14,7 @@ mod tests;
 mod validate;
 
 pub use build::build_index_blocks;
-pub use key_filter::{KeyFilter, KeyHash};
+pub use key_filter::{KEY_SLICE_COUNT, KeyFilter, KeyFilterSlice, KeyHash, KeySlice};
 use restow_types::{ColumnId, Error, IndexDefinition, Result};
 pub use validate::validate_index_block;
 

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use restow_format::{BlockCache, BlockSource};
+use restow_format::{BlockCache, BlockSource, KeyFilterSlice};
 use restow_protocol::Router;
+use restow_protocol::messages::key_summary::ReadKeyFilters;
 use restow_protocol::messages::query::{
     MAX_READ_BYTES, MAX_READ_RANGES, MAX_SCAN_TASKS, ManifestReference, ReadBlockRanges, ReadManifest,
     ScanPage, ScanPageResponse, encode_batches,
@@ -50,6 +51,7 @@ impl QueryService {
         router.register_with_payload(self, |service, request, _| service.handle_scan_page(request));
         router.register_with_payload(self, |service, request, _| service.handle_read_block_ranges(request));
         router.register(self, Self::handle_read_manifest);
+        router.register(self, Self::handle_read_key_filters);
     }
 
     async fn handle_scan_page(self: Arc<Self>, request: ScanPage) -> Result<(ScanPageResponse, Bytes)> {
@@ -109,6 +111,22 @@ impl QueryService {
             buffers => Ok(((), buffers.concat().into())),
         };
         self.raw_reads.run(Duration::ZERO, read).await
+    }
+
+    async fn handle_read_key_filters(
+        self: Arc<Self>,
+        request: ReadKeyFilters,
+    ) -> Result<Vec<Result<Option<Vec<KeyFilterSlice>>>>> {
+        let mut versions = Vec::new();
+        for manifest in request.manifests {
+            versions.push(self.open_version(request.table, manifest, Instant::now()).await);
+        }
+        let service = self.clone();
+        let read_filters = move |version: Result<OpenVersion>| {
+            let (replica, manifest) = version?;
+            service.cache.read_key_filters(&manifest, replica.as_ref(), request.column, request.slice)
+        };
+        self.raw_reads.run(Duration::ZERO, move || Ok(versions.into_iter().map(read_filters).collect())).await
     }
 
     async fn open_version(

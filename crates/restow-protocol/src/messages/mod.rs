@@ -2,6 +2,7 @@
 
 pub mod container;
 pub mod directory;
+pub mod key_summary;
 pub mod node;
 pub mod query;
 pub mod table;

@@ -12,6 +12,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use restow_format::BlockStore;
 use restow_scan::{PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget, Stripe};
+use restow_state::table::ContainerEntry;
 use restow_types::{
     BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, Result, TableId,
 };
@@ -34,6 +35,17 @@ pub struct ManifestReference {
     /// The published hash. `None` only when a reorganization is planned against an earlier version, which the
     /// commit rule checks.
     pub hash: Option<ContentHash>,
+}
+
+impl ManifestReference {
+    pub fn for_published_version(entry: &ContainerEntry) -> Self {
+        let publication = &entry.publication;
+        Self {
+            container: entry.definition.id,
+            version: publication.version,
+            hash: Some(publication.manifest_hash),
+        }
+    }
 }
 
 /// The part of one container that remains to be scanned.

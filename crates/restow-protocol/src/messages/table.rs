@@ -3,7 +3,7 @@
 use restow_state::table::{
     ContainerPosition, Publication, SchemaChange, TableCut, TableDelta, TableSnapshot,
 };
-use restow_types::{ContainerId, ContainerVersion, TableId, TableVersion};
+use restow_types::{ContainerId, ContainerVersion, NodeId, TableId, TableVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
@@ -13,16 +13,46 @@ pub struct ReadTable {
     pub table: TableId,
     /// The version that the caller holds. With one, the response is a delta.
     pub known_version: Option<TableVersion>,
+    /// Allows the response [`TableUpdate::Relay`].
+    pub accepts_relay: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum TableUpdate {
     Snapshot(TableSnapshot),
     Delta(TableDelta),
+    /// The leader has many readers. Send [`RelayTableRead`] to this node instead.
+    Relay(NodeId),
+}
+
+impl TableUpdate {
+    pub fn new(snapshot: &TableSnapshot, known_version: Option<TableVersion>) -> Self {
+        match known_version {
+            Some(known_version) => Self::Delta(snapshot.get_delta(known_version)),
+            None => Self::Snapshot(snapshot.clone()),
+        }
+    }
 }
 
 impl Request for ReadTable {
     const METHOD: &'static str = "table.read";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableUpdate>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
+}
+
+/// Like [`ReadTable`], to any node that has a replica of one of the table's containers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelayTableRead {
+    pub table: TableId,
+    pub known_version: Option<TableVersion>,
+}
+
+impl Request for RelayTableRead {
+    const METHOD: &'static str = "table.relay_read";
     const IS_READ_ONLY: bool = true;
     type Response = Option<TableUpdate>;
 

@@ -20,10 +20,7 @@ struct DelayedLog {
 
 impl DelayedLog {
     async fn read_table(self: Arc<Self>, request: ReadTable) -> Result<Option<TableUpdate>> {
-        let update = match request.known_version {
-            Some(version) => TableUpdate::Delta(self.state.lock().get_delta(version)),
-            None => TableUpdate::Snapshot(self.state.lock().get_snapshot().clone()),
-        };
+        let update = TableUpdate::new(self.state.lock().get_snapshot(), request.known_version);
         self.known_versions.lock().push(request.known_version);
         self.permits.acquire().await.unwrap().forget();
         Ok(Some(update))

@@ -1,8 +1,9 @@
 //! The table log: the schema, and the published version of each container (invariants I1 and I2).
 
+mod container_list;
 mod snapshot;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use restow_types::{
     TableVersion,
 };
 
+pub use container_list::ContainerList;
 pub use snapshot::{
     ContainerEntry, ContainerPosition, Publication, TableCut, TableDelta, TableOptions, TableSnapshot,
 };
@@ -51,8 +53,6 @@ pub enum SchemaChange {
 pub struct TableState {
     snapshot: TableSnapshot,
     is_dropped: bool,
-    /// `(changed_at, id)` of each container, so that a delta costs only its own size.
-    containers_by_change: BTreeSet<(TableVersion, ContainerId)>,
     /// The publications of each container, indexed by container id, oldest first.
     publications: Vec<Vec<(TableVersion, ContainerPosition)>>,
     /// Each schema with the version that introduced it, oldest first. The first is at version 0.
@@ -66,9 +66,15 @@ impl TableState {
     pub fn new(id: TableId, schema: TableSchema, options: TableOptions) -> Self {
         let (version, schema) = (TableVersion(0), Arc::new(schema));
         let mut state = Self {
-            snapshot: TableSnapshot { id, version, options, schema: schema.clone(), containers: Vec::new() },
+            snapshot: TableSnapshot {
+                id,
+                version,
+                options,
+                schema: schema.clone(),
+                schema_version: version,
+                containers: ContainerList::default(),
+            },
             is_dropped: false,
-            containers_by_change: BTreeSet::new(),
             publications: Vec::new(),
             schemas: vec![(version, schema)],
             schema_changes: BTreeMap::new(),
@@ -103,20 +109,6 @@ impl TableState {
 
     pub fn is_dropped(&self) -> bool {
         self.is_dropped
-    }
-
-    /// Returns the changes after `known_version`.
-    pub fn get_delta(&self, known_version: TableVersion) -> TableDelta {
-        let changes = self.containers_by_change.iter().rev();
-        let mut ids: Vec<_> =
-            changes.take_while(|(changed_at, _)| *changed_at > known_version).map(|(_, id)| *id).collect();
-        ids.sort_unstable();
-        let new_schema = self.schemas.last().filter(|(changed_at, _)| *changed_at > known_version);
-        TableDelta {
-            version: self.snapshot.version,
-            schema: new_schema.map(|(_, schema)| schema.clone()),
-            containers: ids.iter().map(|id| self.snapshot.containers[id.0 as usize].clone()).collect(),
-        }
     }
 
     /// Describes `version`, and fails with `InvalidInput` if it is in the future.
@@ -182,16 +174,12 @@ impl TableState {
     /// Starts a new table version in which the existing container `id` changes.
     fn change_container(&mut self, id: ContainerId) -> &mut ContainerEntry {
         self.snapshot.version.0 += 1;
-        let entry = Arc::make_mut(&mut self.snapshot.containers[id.0 as usize]);
-        self.containers_by_change.remove(&(entry.changed_at, id));
-        entry.changed_at = self.snapshot.version;
-        self.containers_by_change.insert((entry.changed_at, id));
-        entry
+        self.snapshot.containers.change_entry(id.0 as usize, self.snapshot.version)
     }
 
     fn add_container(&mut self, stream: u32, predecessor: Option<ContainerId>) {
         let id = ContainerId(self.snapshot.containers.len() as u32);
-        self.snapshot.containers.push(Arc::new(ContainerEntry {
+        self.snapshot.containers.insert(Arc::new(ContainerEntry {
             definition: ContainerDefinition {
                 id,
                 row_limit: self.snapshot.options.container_rows,
@@ -202,7 +190,6 @@ impl TableState {
             publication: Publication::default(),
             changed_at: self.snapshot.version,
         }));
-        self.containers_by_change.insert((self.snapshot.version, id));
         self.publications.push(Vec::new());
     }
 
@@ -230,6 +217,7 @@ impl TableState {
         schema.validate()?;
         self.snapshot.version.0 += 1;
         self.snapshot.schema = Arc::new(schema);
+        self.snapshot.schema_version = self.snapshot.version;
         self.schemas.push((self.snapshot.version, self.snapshot.schema.clone()));
         self.schema_changes.insert(request_id, self.snapshot.version);
         Ok(self.snapshot.version)

@@ -9,6 +9,7 @@ use restow_types::{
     TableSchema, TableVersion,
 };
 
+use super::ContainerList;
 use crate::container::ContainerDefinition;
 
 const MAX_WRITE_STREAMS: u32 = 1024;
@@ -71,15 +72,17 @@ pub struct TableSnapshot {
     pub version: TableVersion,
     pub options: TableOptions,
     pub schema: Arc<TableSchema>,
-    /// Indexed by container id.
-    pub containers: Vec<Arc<ContainerEntry>>,
+    /// The table version that last changed `schema`.
+    pub schema_version: TableVersion,
+    pub containers: ContainerList,
 }
 
 /// Turns a snapshot of one version into a snapshot of a later one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDelta {
     pub version: TableVersion,
-    pub schema: Option<Arc<TableSchema>>,
+    /// The changed schema, with the version that changed it.
+    pub schema: Option<(TableVersion, Arc<TableSchema>)>,
     /// The changed and the new entries, by id.
     pub containers: Vec<Arc<ContainerEntry>>,
 }
@@ -128,6 +131,15 @@ impl TableSnapshot {
         self.containers.iter().rev().find(|entry| entry.stream == stream)
     }
 
+    /// Returns the changes after `known_version`.
+    pub fn get_delta(&self, known_version: TableVersion) -> TableDelta {
+        TableDelta {
+            version: self.version,
+            schema: (self.schema_version > known_version).then(|| (self.schema_version, self.schema.clone())),
+            containers: self.containers.iter_changed_after(known_version).cloned().collect(),
+        }
+    }
+
     /// Applies a delta that was requested for this version or an earlier one. An older delta has no effect.
     pub fn apply_delta(&mut self, delta: TableDelta) {
         if delta.version <= self.version {
@@ -135,13 +147,8 @@ impl TableSnapshot {
         }
         self.version = delta.version;
         if let Some(schema) = delta.schema {
-            self.schema = schema;
+            (self.schema_version, self.schema) = schema;
         }
-        for entry in delta.containers {
-            match self.containers.get_mut(entry.definition.id.0 as usize) {
-                Some(existing) => *existing = entry,
-                None => self.containers.push(entry),
-            }
-        }
+        delta.containers.into_iter().for_each(|entry| self.containers.insert(entry));
     }
 }

@@ -69,10 +69,10 @@ fn a_delta_from_any_version_gives_the_current_snapshot() {
             snapshot.get_row_count()
         );
         assert_eq!(cut.schema, snapshot.schema);
-        snapshot.apply_delta(table.get_delta(snapshot.version));
+        snapshot.apply_delta(table.get_snapshot().get_delta(snapshot.version));
         assert_eq!(&snapshot, table.get_snapshot());
     }
-    assert!(table.get_delta(table.get_snapshot().version).containers.is_empty());
+    assert!(table.get_snapshot().get_delta(table.get_snapshot().version).containers.is_empty());
 }
 
 #[test]
@@ -103,4 +103,22 @@ fn a_retried_schema_change_applies_once() {
     table.apply(rename("second", 2)).unwrap();
     assert_eq!(table.apply(rename("first", 1)), Ok(first));
     assert_eq!(table.get_snapshot().schema.columns[0].name, "second");
+}
+
+#[test]
+fn chunks_follow_the_changes_of_their_containers() {
+    let mut table = create_table(200);
+    let mut snapshot = table.get_snapshot().clone();
+    for (container, row_count) in [(0, 10), (63, 100), (64, 20), (200, 30), (1, 40)] {
+        publish_rows(&mut table, container, 1, row_count).unwrap();
+        let delta = table.get_snapshot().get_delta(snapshot.version);
+        assert_eq!(delta.containers.len(), if row_count == 100 { 2 } else { 1 });
+        snapshot.apply_delta(delta);
+        assert_eq!(&snapshot, table.get_snapshot());
+        let chunks = snapshot.containers.iter_chunks();
+        assert_eq!(
+            chunks.map(|(_, chunk)| chunk.get_statistics().row_count).sum::<u64>(),
+            snapshot.get_row_count()
+        );
+    }
 }
