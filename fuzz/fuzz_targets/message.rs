@@ -8,7 +8,7 @@ use restow_format::{BlockCache, MemoryBlockStore};
 use restow_fuzz::HONEST_BLOCK;
 use restow_fuzz::support::validate_append;
 use restow_protocol::Request;
-use restow_protocol::messages::{container, directory, node, query, table};
+use restow_protocol::messages::{container, directory, node, query, table, token};
 use restow_scan::{CompiledScan, PageOptions, ScanCache, ScanPlan, ScanTarget};
 use restow_types::{
     BlockContent, BlockDescriptor, BlockId, Column, ContainerId, Manifest, deserialize, serialize,
@@ -55,6 +55,10 @@ const MESSAGE_CHECKS: &[fn(&[u8])] = &[
     check_message::<table::Publish>,
     check_message::<table::AlterTable>,
     check_message::<table::DropTable>,
+    check_message::<token::CreateToken>,
+    check_message::<token::RevokeToken>,
+    check_message::<token::ListTokens>,
+    check_message::<token::WatchAccess>,
 ];
 
 static CONTAINER: LazyLock<(Arc<Manifest>, MemoryBlockStore, ScanCache)> = LazyLock::new(|| {

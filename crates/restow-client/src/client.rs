@@ -41,7 +41,7 @@ impl Client {
     pub fn new(cluster: ClusterFile) -> Self {
         let directory_replicas = cluster.get_directory_replicas();
         let shared = SharedState {
-            pool: Arc::new(ConnectionPool::new(Credentials::Client { token: cluster.token }, &cluster.nodes)),
+            pool: Arc::new(ConnectionPool::new(Credentials::for_client(&cluster), &cluster.nodes)),
             nodes: cluster.nodes,
             directory_replicas,
             tables_by_name: RwLock::default(),

@@ -8,6 +8,7 @@ mod replicas;
 mod scan;
 mod sql;
 mod status;
+mod tokens;
 mod upload;
 
 pub use append::AppendOptions;
@@ -17,8 +18,9 @@ pub use reorganize::{
     ReorganizeReport,
 };
 pub use restow_format::quad_tree::BoundingBox;
-pub use restow_protocol::ClusterFile;
 pub use restow_protocol::messages::table::PublishedVersion;
+pub use restow_protocol::messages::token::TokenInfo;
+pub use restow_protocol::{ClusterFile, Permissions, Right, Token};
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
 pub use scan::{RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};

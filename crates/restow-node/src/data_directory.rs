@@ -38,6 +38,7 @@ pub struct DataDirectory {
     pub log_directory: PathBuf,
     pub container_directory: PathBuf,
     pub replica_record_directory: PathBuf,
+    pub access_file: PathBuf,
     _lock: File,
 }
 
@@ -50,6 +51,7 @@ impl DataDirectory {
             log_directory: path.join("raft"),
             container_directory: path.join("containers"),
             replica_record_directory: path.join("replicas"),
+            access_file: path.join("access.json"),
             _lock: lock_directory(path).map_err(describe)?,
         };
         let expected = Identity {

@@ -47,7 +47,7 @@ pub fn describe_node(entry: &NodeEntry) -> NodeInfo {
 
 pub struct DirectoryService {
     node: Arc<Node>,
-    replica: Replicated<DirectoryState>,
+    pub(crate) replica: Replicated<DirectoryState>,
 }
 
 impl DirectoryService {
@@ -64,6 +64,7 @@ impl DirectoryService {
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
+        self.register_token_handlers(router);
         router.register(self, Self::register_node);
         router.register(self, Self::create_table);
         router.register(self, Self::find_table);

@@ -5,6 +5,8 @@ mod data_directory;
 mod directory;
 mod disk;
 mod key_summary;
+mod http;
+mod metrics;
 mod node;
 mod query;
 mod replicas;
@@ -12,6 +14,7 @@ mod replicated;
 mod server;
 mod table_log;
 mod version_relay;
+mod tokens;
 
 pub use node::{Node, check_leadership, convert_consensus_error};
 pub use server::{NodeOptions, run_node};

@@ -1,5 +1,6 @@
 //! Starts a node: opens its data directory, connects its services and serves its port.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use restow_consensus::{Consensus, ConsensusConfig, MessageSender};
 use restow_protocol::messages::node::{GetNodeStatus, NodeStatus, Ping};
-use restow_protocol::{ClusterConfig, ConnectionPool, Credentials, Router, ServerIdentity};
+use restow_protocol::{Authenticator, ClusterConfig, ConnectionPool, Credentials, Router, ServerIdentity};
 use restow_types::{Error, GroupId, NodeId, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::block_in_place;
@@ -22,6 +23,8 @@ use crate::query::QueryService;
 use crate::replicas::{ReplicaManager, describe_replica};
 use crate::table_log::TableLogService;
 use crate::version_relay::VersionRelay;
+use crate::http::HttpService;
+use crate::tokens::{read_access_snapshot, synchronize_access};
 
 const KEY_SUMMARY_BYTES: u64 = 256 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
@@ -33,8 +36,8 @@ pub struct NodeOptions {
     pub config: ClusterConfig,
     /// Selects this node's entry in `config`.
     pub name: String,
-    pub data_directory: PathBuf,
-    /// The address to bind, if it differs from the one in `config`.
+    /// This and the next override `config`.
+    pub data_directory: Option<PathBuf>,
     pub listen_address: Option<String>,
 }
 
@@ -47,15 +50,20 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         let names: Vec<_> = config.cluster.nodes.iter().map(|entry| entry.name.as_str()).collect();
         Error::invalid_input(format!("--name is {name:?}; the configured nodes are {}", names.join(", ")))
     })?;
-    let (id, address) = (entry.id, listen_address.unwrap_or_else(|| entry.address.clone()));
+    let (id, settings) = (entry.id, &config.settings);
+    let address = match (listen_address, settings.listen_ip) {
+        (Some(address), _) => address,
+        (None, Some(ip)) => SocketAddr::new(ip, entry.split_address()?.1).to_string(),
+        (None, None) => entry.address.clone(),
+    };
+    let data_directory = data_directory.or(entry.data_dir.clone()).unwrap_or(settings.data_dir.clone());
     let data_directory = block_in_place(|| DataDirectory::open(&data_directory, &config, id))?;
     let listener = bind_listener(&address)
         .await
         .map_err(|error| Error::invalid_input(format!("cannot listen on {address}: {error}")))?;
 
-    let identity =
-        ServerIdentity { id, token: config.cluster.token.clone(), node_token: config.node_token.clone() };
-    let credentials = Credentials::Node { id, node_token: config.node_token.clone() };
+    let identity = ServerIdentity::new(&config, id, read_access_snapshot(&data_directory.access_file))?;
+    let credentials = Credentials::for_node(&config, id);
     let pool = Arc::new(ConnectionPool::new(credentials, &config.cluster.nodes));
     let consensus_config = ConsensusConfig::new(id, &data_directory.log_directory);
     let consensus =
@@ -65,13 +73,20 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let node =
         Arc::new(Node { id, config, pool, consensus, container_directory, disk, tables: Default::default() });
 
-    let router = start_services(node, &data_directory).await?;
+    let (authenticator, access_file) =
+        (Arc::clone(&identity.authenticator), data_directory.access_file.clone());
+    tokio::spawn(synchronize_access(Arc::clone(&node), Arc::clone(&authenticator), access_file));
+    let router = start_services(node, &data_directory, authenticator).await?;
     tracing::info!("{name} is listening on {address}");
     restow_protocol::serve(listener, identity, router).await;
     Ok(())
 }
 
-async fn start_services(node: Arc<Node>, data_directory: &DataDirectory) -> Result<Router> {
+async fn start_services(
+    node: Arc<Node>,
+    data_directory: &DataDirectory,
+    authenticator: Arc<Authenticator>,
+) -> Result<Router> {
     let mut router = Router::default();
     let consensus = node.consensus.clone();
     router.set_consensus_handler(move |sender, message| consensus.receive_message(sender, message));
@@ -92,8 +107,11 @@ async fn start_services(node: Arc<Node>, data_directory: &DataDirectory) -> Resu
     let disk = Arc::clone(&node.disk);
     let replicas = ReplicaManager::start(node, table_logs, containers, record_directory)?;
     let status = Arc::new(StatusService { start_time: Instant::now(), directory, replicas, disk });
-    router.register(&status, StatusService::get_status);
+    router.register(&status, async |status, _: GetNodeStatus| Result::<_>::Ok(status.get_status()));
     router.register(&status, async |_, _: Ping| Result::<()>::Ok(()));
+    let http = Arc::new(HttpService { authenticator, get_status: Box::new(move || status.get_status()) });
+    router.set_http_handler(move |stream| Arc::clone(&http).serve_connection(stream));
+    router.set_call_observer(crate::metrics::record_call);
     Ok(router)
 }
 
@@ -128,19 +146,19 @@ struct StatusService {
 }
 
 impl StatusService {
-    async fn get_status(self: Arc<Self>, _: GetNodeStatus) -> Result<NodeStatus> {
+    fn get_status(&self) -> NodeStatus {
         // Read before the replicas, so that the list of a registered node is complete.
         let is_registered = self.replicas.is_registered();
         let directory = self
             .directory
             .iter()
             .map(|directory| describe_replica(GroupId::Directory, &directory.subscribe_to_status().borrow()));
-        Ok(NodeStatus {
+        NodeStatus {
             pid: std::process::id(),
             uptime_seconds: self.start_time.elapsed().as_secs(),
             is_registered,
             replicas: directory.chain(self.replicas.list_replicas()).collect(),
             disk: self.disk.get_status(),
-        })
+        }
     }
 }

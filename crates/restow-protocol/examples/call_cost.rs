@@ -1,13 +1,14 @@
 //! Measures the CPU time of a call, caller and server together, each on its own runtime.
 //!
-//! `cargo run --release -p restow-protocol --example call_cost -- THREADS`
+//! `cargo run --release -p restow-protocol --example call_cost -- THREADS [--tls]`
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use restow_protocol::{
-    Access, ConnectionPool, Credentials, NodeEntry, Request, Router, ServerIdentity, Token, serve,
+    Access, AccessSnapshot, ClusterConfig, ConnectionPool, Credentials, NodeEntry, Request, Router,
+    ServerIdentity, serve,
 };
 use restow_types::{NodeId, Result};
 use rustix::time::{ClockId, clock_gettime};
@@ -19,6 +20,7 @@ use tokio::task::JoinSet;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const NODE: NodeId = NodeId(1);
+const CONNECTION_COUNT: u32 = 1000;
 
 #[derive(serde::Serialize, serde::Deserialize)]
 struct Read {
@@ -59,15 +61,16 @@ async fn measure_calls(pool: &Arc<ConnectionPool>, concurrency: usize, byte_coun
     );
 }
 
-fn main() -> std::io::Result<()> {
+fn main() -> Result<(), Box<dyn std::error::Error>> {
     let thread_count = std::env::args().nth(1).and_then(|count| count.parse().ok()).unwrap_or(2);
     let create_runtime = || Builder::new_multi_thread().worker_threads(thread_count).enable_all().build();
     let (server_runtime, client_runtime) = (create_runtime()?, create_runtime()?);
 
     let listener = server_runtime.block_on(TcpListener::bind("127.0.0.1:0"))?;
     let entry = NodeEntry { id: NODE, address: listener.local_addr()?.to_string(), ..NodeEntry::default() };
-    let identity = ServerIdentity { id: NODE, token: Token::generate(), node_token: Token::generate() };
-    let credentials = Credentials::Client { token: identity.token.clone() };
+    let mut config = ClusterConfig::generate(vec![entry])?;
+    config.cluster.tls.tls_on_loopback = std::env::args().any(|argument| argument == "--tls");
+    let identity = ServerIdentity::new(&config, NODE, AccessSnapshot::default())?;
     let mut router = Router::default();
     router.register_with_payload(&Arc::new(Bytes::from(vec![1; 8 << 20])), async |data, request: Read, _| {
         Result::<_>::Ok(((), data.slice(..request.byte_count)))
@@ -75,7 +78,14 @@ fn main() -> std::io::Result<()> {
     server_runtime.spawn(serve(listener, identity, router));
 
     client_runtime.block_on(async {
-        let pool = Arc::new(ConnectionPool::new(credentials, &[entry]));
+        let create_pool =
+            || Arc::new(ConnectionPool::new(Credentials::for_client(&config.cluster), &config.cluster.nodes));
+        let start_time = Instant::now();
+        for _ in 0..CONNECTION_COUNT {
+            create_pool().call(NODE, &Read { byte_count: 0 }).await.expect("the server is running");
+        }
+        println!("a new client's first call: {:.1?}", start_time.elapsed() / CONNECTION_COUNT);
+        let pool = create_pool();
         for (concurrency, byte_count) in [(1, 64), (8, 64), (64, 64), (8, 128 << 10), (2, 8 << 20)] {
             measure_calls(&pool, concurrency, byte_count).await;
         }

@@ -7,30 +7,18 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use restow_state::directory::get_replica_count;
-use restow_types::{ContentHash, Error, GroupId, NodeId, Result};
+use restow_types::{Error, GroupId, NodeId, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// A shared secret. `Debug` does not print it.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Token(pub String);
-
-impl Token {
-    pub fn generate() -> Self {
-        Self(ContentHash(rand::random()).to_string())
-    }
-}
-
-impl fmt::Debug for Token {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Token(..)")
-    }
-}
+use crate::{AuthorityKey, NodeSettings, TlsSettings, Token};
 
 /// `cluster.json`, for clients.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {
     pub token: Token,
+    #[serde(flatten)]
+    pub tls: TlsSettings,
     pub nodes: Vec<NodeEntry>,
 }
 
@@ -53,7 +41,30 @@ pub struct NodeEntry {
     pub command: Vec<String>,
 }
 
+impl NodeEntry {
+    /// Returns the host, without the brackets of an IPv6 address, and the port.
+    pub fn split_address(&self) -> Result<(&str, u16)> {
+        match self.address.rsplit_once(':').map(|(host, port)| (host, port.parse())) {
+            Some((host, Ok(port))) if !host.is_empty() => Ok((host.trim_matches(['[', ']']), port)),
+            _ => Err(Error::invalid_input(format!("address {:?} is not HOST:PORT", self.address))),
+        }
+    }
+}
+
 impl ClusterFile {
+    /// Creates a file without a certificate authority, which reaches only loopback addresses.
+    pub fn new(token: Token, nodes: Vec<NodeEntry>) -> Self {
+        Self { token, tls: TlsSettings::default(), nodes }
+    }
+
+    /// Returns the file of another user, without the fields for operators. A gateway acts for each of its
+    /// callers with a client of such a file, which shares no connection or cache with the others.
+    pub fn with_token(&self, token: Token) -> Self {
+        let strip_entry =
+            |node: &NodeEntry| NodeEntry { data_dir: None, pid: None, command: Vec::new(), ..node.clone() };
+        Self { token, nodes: self.nodes.iter().map(strip_entry).collect(), ..self.clone() }
+    }
+
     pub fn read(path: &Path) -> Result<Self> {
         let file: Self = read_json_file(path)?;
         file.validate().map_err(|error| error.with_context(path.display()))?;
@@ -87,12 +98,13 @@ impl ClusterFile {
     }
 }
 
-/// `nodes.json`, the same on every node. Clients must not read it, because it holds `node_token`.
+/// `nodes.json`, the same on every node. Clients must not read it, because it holds `node_token` and `ca_key`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterConfig {
     /// Recorded in each data directory, so that a node refuses the data of another cluster.
     pub cluster_id: String,
     pub node_token: Token,
+    pub ca_key: AuthorityKey,
     /// How long a replaced version stays readable (invariant I9).
     #[serde(default = "get_default_version_retention", with = "human_duration")]
     pub version_retention: Duration,
@@ -102,6 +114,8 @@ pub struct ClusterConfig {
     /// Turns off the nodes' own merging of small blocks.
     #[serde(default)]
     pub no_merge: bool,
+    #[serde(default)]
+    pub settings: NodeSettings,
     #[serde(flatten)]
     pub cluster: ClusterFile,
 }
@@ -111,15 +125,18 @@ impl ClusterConfig {
     pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 
     /// Creates the configuration of a new cluster, with random secrets.
-    pub fn generate(nodes: Vec<NodeEntry>) -> Self {
-        Self {
+    pub fn generate(nodes: Vec<NodeEntry>) -> Result<Self> {
+        let (ca_key, tls) = AuthorityKey::generate()?;
+        Ok(Self {
+            ca_key,
+            settings: NodeSettings::default(),
             cluster_id: format!("{:032x}", rand::random::<u128>()),
             node_token: Token::generate(),
             version_retention: Self::DEFAULT_VERSION_RETENTION,
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             no_merge: false,
-            cluster: ClusterFile { token: Token::generate(), nodes },
-        }
+            cluster: ClusterFile { token: Token::generate(), tls, nodes },
+        })
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -154,7 +171,16 @@ pub fn read_json_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let describe =
         |cause: &dyn fmt::Display| Error::invalid_input(format!("cannot read {}: {cause}", path.display()));
     let file = std::fs::File::open(path).map_err(|error| describe(&error))?;
-    serde_json::from_reader(std::io::BufReader::new(file)).map_err(|error| describe(&error))
+    serde_json::from_reader(std::io::BufReader::new(file))
+        .map_err(|error| describe(&remove_quoted_value(&error.to_string())))
+}
+
+/// serde quotes a string of the wrong type, and it can be a secret.
+fn remove_quoted_value(message: &str) -> String {
+    match (message.split_once("string \""), message.rsplit_once("\", expected")) {
+        (Some((prefix, _)), Some((_, suffix))) => format!("{prefix}string, expected{suffix}"),
+        _ => message.to_owned(),
+    }
 }
 
 /// Replaces `path` atomically and durably with a file of mode 0600.

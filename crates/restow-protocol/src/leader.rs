@@ -46,7 +46,12 @@ impl ConnectionPool {
             }
         };
         // These kinds promise that nothing was submitted, which an earlier attempt can contradict.
-        if may_be_submitted && matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Overloaded) {
+        if may_be_submitted
+            && matches!(
+                error.kind,
+                ErrorKind::Unavailable | ErrorKind::Overloaded | ErrorKind::PermissionDenied
+            )
+        {
             return Err(error.with_kind(ErrorKind::OutcomeUnknown));
         }
         Err(error)

@@ -4,23 +4,25 @@
 //! through serde. A node registers handlers on a [`Router`] and runs [`serve`]. Clients and nodes call through
 //! a [`ConnectionPool`].
 
-mod access;
 mod cluster_file;
 mod leader;
 pub mod messages;
+mod node_settings;
 mod pool;
 mod request;
 mod router;
+mod security;
 mod table_handle;
 mod transport;
 
-pub use access::{Access, Caller, ROOT_USER};
-pub use cluster_file::{
-    ClusterConfig, ClusterFile, NodeEntry, Token, read_json_file, write_private_json_file,
-};
+pub use cluster_file::{ClusterConfig, ClusterFile, NodeEntry, read_json_file, write_private_json_file};
+pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;
 pub use request::{CallError, Channel, HandlerError, Request};
 pub use restow_state::directory::{Permissions, Right};
 pub use router::{Authenticated, HandlerInput, Router};
+pub use security::{Access, AccessSnapshot, Authenticator, AuthorityKey, Caller, TlsSettings, Token};
 pub use table_handle::TableHandle;
-pub use transport::{Credentials, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, serve};
+#[cfg(feature = "fuzzing")]
+pub use transport::fuzzing;
+pub use transport::{Credentials, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, Stream, serve};

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -9,7 +10,7 @@ use futures::future::BoxFuture;
 use restow_types::{NodeId, deserialize, serialize};
 
 use crate::request::compute_method_id;
-use crate::{Caller, HandlerError, Request};
+use crate::{Caller, HandlerError, Request, Stream};
 
 /// Resolves to the encoded response and its payload.
 type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
@@ -22,6 +23,7 @@ pub(crate) struct Route {
 }
 
 type Handler = dyn Fn(Arc<Caller>, Vec<u8>, Bytes) -> HandlerFuture + Send + Sync;
+type HttpHandler = dyn Fn(Stream) -> BoxFuture<'static, std::io::Result<()>> + Send + Sync;
 
 /// A handler that needs its caller takes this in place of the request.
 pub struct Authenticated<R> {
@@ -52,6 +54,9 @@ impl<R: Request> HandlerInput for Authenticated<R> {
     }
 }
 
+/// Takes the method, the duration and the failure of a call that has ended.
+type CallObserver = fn(&'static str, Duration, Option<&HandlerError>);
+
 type Response<I> = <<I as HandlerInput>::Request as Request>::Response;
 
 /// The handlers of one node.
@@ -61,6 +66,8 @@ type Response<I> = <<I as HandlerInput>::Request as Request>::Response;
 #[derive(Default)]
 pub struct Router {
     routes: HashMap<u32, Route>,
+    pub(crate) call_observer: Option<CallObserver>,
+    pub(crate) http_handler: Option<Box<HttpHandler>>,
     pub(crate) consensus_handler: Option<Box<dyn Fn(NodeId, Bytes) + Send + Sync>>,
 }
 
@@ -115,6 +122,18 @@ impl Router {
     /// message, in the order of sending, and must not block.
     pub fn set_consensus_handler(&mut self, handler: impl Fn(NodeId, Bytes) + Send + Sync + 'static) {
         self.consensus_handler = Some(Box::new(handler));
+    }
+
+    pub fn set_call_observer(&mut self, observer: CallObserver) {
+        self.call_observer = Some(observer);
+    }
+
+    /// Sets the server of connections that begin like HTTP. They have TLS where it is required, but no token.
+    pub fn set_http_handler<F>(&mut self, handler: impl Fn(Stream) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = std::io::Result<()>> + Send + 'static,
+    {
+        self.http_handler = Some(Box::new(move |stream| handler(stream).boxed()));
     }
 
     pub(crate) fn find_route(&self, method_id: u32) -> Option<&Route> {

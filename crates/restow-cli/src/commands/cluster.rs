@@ -14,6 +14,8 @@ use crate::output::print_diagnostic;
 pub enum Command {
     /// Start node processes on loopback, and stop them on SIGINT or SIGTERM
     Up(Arguments),
+    /// Generate the configuration, secrets and certificate authority of a cluster on separate machines
+    Init(super::cluster_init::Arguments),
 }
 
 #[derive(clap::Args)]

@@ -2,6 +2,7 @@
 
 mod append;
 mod cluster;
+mod cluster_init;
 mod demo;
 mod generate;
 mod history;
@@ -10,6 +11,7 @@ mod node;
 mod reorganize;
 mod sql;
 mod status;
+mod token;
 mod transfer;
 mod verify;
 
@@ -21,11 +23,13 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Write sample shipment telemetry
     Generate(generate::Arguments),
-    /// Run a local cluster
+    /// Run a local cluster, or configure one on separate machines
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one storage node
     Node(node::Arguments),
+    /// Create, list and revoke tokens
+    Token(token::Arguments),
     /// Append files to a table, each as one atomic commit
     Append(append::Arguments),
     /// List the commits of a table
@@ -52,6 +56,8 @@ impl Command {
             Self::Demo(arguments) => demo::run(arguments).await,
             Self::Generate(arguments) => generate::run(&arguments),
             Self::Cluster(cluster::Command::Up(arguments)) => cluster::run(arguments).await,
+            Self::Cluster(cluster::Command::Init(arguments)) => cluster_init::run(arguments),
+            Self::Token(arguments) => token::run(arguments).await,
             Self::Node(arguments) => node::run(arguments).await,
             Self::Append(arguments) => append::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,

@@ -4,12 +4,10 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use restow_node::{NodeOptions, run_node};
-use restow_protocol::ClusterConfig;
-use restow_types::Result;
+use restow_protocol::{ClusterConfig, LogFormat, NodeSettings};
+use restow_types::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
-
-const DEFAULT_LOG_FILTER: &str = "warn,restow=info";
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -19,10 +17,10 @@ pub struct Arguments {
     /// The name of this node in the configuration
     #[arg(long)]
     name: String,
-    /// The directory of this node's data, which is created if it is missing
+    /// The directory of this node's data, which is created if it is missing [default: from the configuration]
     #[arg(long, value_name = "DIR")]
-    data_dir: PathBuf,
-    /// The address to bind [default: this node's address in the configuration]
+    data_dir: Option<PathBuf>,
+    /// The address to bind [default: from the configuration]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
     /// Exit at the end of stdin, so that the node cannot outlive the process that holds the pipe
@@ -31,13 +29,8 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let filter = EnvFilter::try_from_env("RESTOW_LOG").unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_ansi(std::io::stderr().is_terminal())
-        .with_writer(std::io::stderr)
-        .log_internal_errors(false)
-        .init();
+    let config = ClusterConfig::read(&arguments.config)?;
+    start_logging(&config.settings)?;
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
@@ -49,10 +42,26 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 
     let options = NodeOptions {
-        config: ClusterConfig::read(&arguments.config)?,
+        config,
         name: arguments.name,
         data_directory: arguments.data_dir,
         listen_address: arguments.listen,
     };
     run_node(options).await
+}
+
+/// Logs to stderr. `RESTOW_LOG` overrides `log_filter`.
+fn start_logging(settings: &NodeSettings) -> Result<()> {
+    let filter = std::env::var("RESTOW_LOG").unwrap_or_else(|_| settings.log_filter.clone());
+    let filter = EnvFilter::try_new(&filter)
+        .map_err(|error| Error::invalid_input(format!("the log filter {filter:?} is invalid: {error}")))?;
+    let builder = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
+    match settings.log_format {
+        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+        LogFormat::Json => builder.json().flatten_event(true).init(),
+    }
+    Ok(())
 }

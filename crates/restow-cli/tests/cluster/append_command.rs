@@ -145,7 +145,7 @@ async fn a_bad_file_is_refused_whole_and_the_other_files_commit() {
 async fn a_wrong_token_exits_8_and_a_stopped_cluster_exits_6() {
     let mut cluster = start_cluster().await;
     write_parquet_file(&cluster.get_directory().join("a"), &create_batch(0..10));
-    let wrong = ClusterFile { token: Token::generate(), nodes: cluster.get_nodes().to_vec() };
+    let wrong = ClusterFile::new(Token::generate(), cluster.get_nodes().to_vec());
     write_private_json_file(&cluster.get_directory().join("wrong.json"), &wrong).unwrap();
     let commands =
         [&["status"][..], &["inspect", TABLE], &["history", TABLE], &["append", TABLE, "a", "--create"]];

@@ -10,6 +10,7 @@ mod many_containers;
 mod random_operations;
 mod reorganize;
 mod scan_failover;
+mod security;
 mod support;
 mod values;
 mod write_path;

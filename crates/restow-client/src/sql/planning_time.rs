@@ -45,7 +45,7 @@ async fn print_median_time<T>(label: &str, operation: impl AsyncFn() -> T) {
 #[tokio::test]
 #[ignore = "a measurement"]
 async fn measure_planning_time() {
-    let client = Client::new(ClusterFile { token: Token::generate(), nodes: Vec::new() });
+    let client = Client::new(ClusterFile::new(Token::generate(), Vec::new()));
     let context = QueryContext::new(&client, &SqlOptions::default());
     let table = create_table(&context);
     for text in [

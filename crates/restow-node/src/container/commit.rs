@@ -17,6 +17,7 @@ use restow_types::{
 use super::ContainerService;
 use super::leadership::Leadership;
 use super::uploads::{Author, StagedBlock, collect_named_blocks};
+use crate::metrics::metric;
 
 /// Abandons its upload unless the commit was applied, also after a panic or a cancellation.
 pub(super) struct UploadGuard<'a> {
@@ -110,7 +111,32 @@ impl Leadership {
         self.uploads.lock().start_proposal(upload)?;
         let outcome = self.propose_command(&command).await?;
         self.uploads.lock().finish_upload(upload);
+        if let Ok(Some(receipt)) = &outcome {
+            self.record_commit(&opening.purpose, receipt.row_count);
+        }
         outcome.transpose().ok_or_else(|| Error::internal("a commit was applied without a receipt"))
+    }
+
+    fn record_commit(&self, purpose: &UploadPurpose, row_count: u64) {
+        let Ok(handle) = self.replica.shared.node.get_table(self.replica.key.table) else { return };
+        let table = handle.get_location().name.as_str();
+        let kind = if matches!(purpose, UploadPurpose::Append { .. }) { "append" } else { "reorganization" };
+        metric!(
+            IntCounterVec,
+            "restow_commits_total",
+            "Commits that this node led",
+            table = table,
+            kind = kind
+        )
+        .inc();
+        metric!(
+            IntCounterVec,
+            "restow_committed_rows_total",
+            "Rows of those commits",
+            table = table,
+            kind = kind
+        )
+        .inc_by(row_count);
     }
 
     /// Returns the outcome of a reorganization if the applied state already determines it.

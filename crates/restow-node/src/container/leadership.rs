@@ -48,7 +48,7 @@ impl ContainerReplica {
             let leadership = Arc::new(Leadership {
                 replica: self.clone(),
                 term,
-                uploads: Mutex::new(Uploads::new(term)),
+                uploads: Mutex::new(Uploads::new(term, self.shared.upload_quotas.clone())),
                 has_opened_upload: Notify::new(),
                 last_publication: tokio::sync::Mutex::new(None),
                 start_time: Instant::now(),

@@ -11,6 +11,7 @@ mod inspection;
 mod leadership;
 mod merge;
 mod publication;
+mod quotas;
 mod replica;
 mod scrub;
 mod staging;
@@ -34,6 +35,7 @@ use restow_state::container::ContainerDefinition;
 use restow_types::{ContainerKey, Error, ErrorKind, GroupId, Result};
 use tokio::sync::watch;
 
+use self::quotas::UploadQuotas;
 pub use self::replica::ContainerReplica;
 use self::replica::ReplicaStorage;
 use self::state_machine::ContainerStateMachine;
@@ -50,13 +52,19 @@ pub struct ContainerService {
 /// What all replicas of a node share.
 struct SharedResources {
     node: Arc<Node>,
+    upload_quotas: Arc<UploadQuotas>,
     workers: Workers,
     push_budgets: PushBudgets,
 }
 
 impl ContainerService {
     pub fn new(node: Arc<Node>) -> Result<Arc<Self>> {
-        let shared = SharedResources { node, workers: Workers::new()?, push_budgets: PushBudgets::default() };
+        let shared = SharedResources {
+            upload_quotas: UploadQuotas::new(&node.config.settings),
+            node,
+            workers: Workers::new()?,
+            push_budgets: PushBudgets::default(),
+        };
         let service = Arc::new(Self { shared: Arc::new(shared), replicas: RwLock::default() });
         tokio::spawn(service.clone().scrub_replicas());
         Ok(service)

@@ -11,6 +11,8 @@ use restow_protocol::messages::container::{MAX_UPLOAD_BLOCK_COUNT, OpenUpload, W
 use restow_state::container::Refusal;
 use restow_types::{BlockFingerprint, BlockId, DataBlockInfo, Error, Result, UploadId};
 
+use super::quotas::{QuotaLease, UploadQuotas};
+
 /// A reservation lapses this long after its last renewal.
 pub(super) const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A reservation also lapses this long after its last block, so a live client that is stuck frees it.
@@ -59,6 +61,7 @@ pub(super) struct StagedBlock {
 struct Upload {
     request: Arc<OpenUpload>,
     author: Author,
+    quota: Option<QuotaLease>,
     phase: Phase,
     reserved_blocks: BTreeSet<BlockId>,
     blocks: BTreeMap<u32, StagedBlock>,
@@ -98,6 +101,7 @@ pub(super) fn collect_named_blocks<'a>(
 }
 
 pub(super) struct Uploads {
+    quotas: Arc<UploadQuotas>,
     next_id: UploadId,
     open: BTreeMap<UploadId, Upload>,
     holders: HashMap<BlockId, UploadId>,
@@ -106,9 +110,9 @@ pub(super) struct Uploads {
 }
 
 impl Uploads {
-    pub fn new(term: u64) -> Self {
+    pub fn new(term: u64, quotas: Arc<UploadQuotas>) -> Self {
         let next_id = UploadId { term, sequence: 0 };
-        Self { next_id, open: BTreeMap::new(), holders: HashMap::new(), abandoned: Vec::new() }
+        Self { quotas, next_id, open: BTreeMap::new(), holders: HashMap::new(), abandoned: Vec::new() }
     }
 
     /// Opens an upload that reserves all of `reserved_blocks`, or changes nothing.
@@ -132,6 +136,10 @@ impl Uploads {
                 request.key
             )));
         }
+        let quota = match &author {
+            Author::Client(caller) => self.quotas.acquire_lease(caller)?,
+            Author::Merge => None,
+        };
         let mut displaced_uploads = BTreeSet::new();
         for block in &reserved_blocks {
             let Some((&id, holder)) = self.holders.get(block).and_then(|id| self.open.get_key_value(id))
@@ -163,6 +171,7 @@ impl Uploads {
         let upload = Upload {
             request: Arc::new(request),
             author,
+            quota,
             phase: Phase::Staging,
             reserved_blocks,
             blocks: BTreeMap::new(),
@@ -212,6 +221,9 @@ impl Uploads {
                 "block {id} exceeds an upload's limits of {MAX_UPLOAD_BLOCK_COUNT} blocks and \
                  {MAX_COVERED_BLOCK_COUNT} covered blocks; use several commits"
             )));
+        }
+        if let Some(quota) = &mut upload.quota {
+            quota.add_bytes(fingerprint.length)?;
         }
         upload.covered_block_count += covered_blocks.len();
         let block = StagedBlock {
@@ -335,14 +347,18 @@ impl Uploads {
 
 #[cfg(test)]
 mod tests {
-    use restow_protocol::Right;
     use restow_protocol::messages::container::UploadPurpose;
+    use restow_protocol::{NodeSettings, Right};
     use restow_state::container::CommitId;
     use restow_types::{ContainerId, ContainerKey, ErrorKind, TableId, TokenId};
 
     use super::*;
 
     const KEY: ContainerKey = ContainerKey { table: TableId(0), container: ContainerId(0) };
+
+    fn create_uploads() -> Uploads {
+        Uploads::new(1, UploadQuotas::new(&NodeSettings::default()))
+    }
 
     fn create_client_author() -> Author {
         Author::Client(Arc::new(Caller::for_user("ada", TokenId(1), Right::Writer)))
@@ -368,7 +384,7 @@ mod tests {
 
     #[test]
     fn refused_reservation_reserves_nothing() {
-        let (mut uploads, now) = (Uploads::new(1), Instant::now());
+        let (mut uploads, now) = (create_uploads(), Instant::now());
         reserve_blocks(&mut uploads, "a", create_client_author(), &[2], now).unwrap();
         assert_eq!(
             reserve_blocks(&mut uploads, "b", create_client_author(), &[1, 2], now),
@@ -383,7 +399,7 @@ mod tests {
 
     #[test]
     fn reservation_lapses_without_renewal_or_without_progress() {
-        let (mut uploads, start) = (Uploads::new(1), Instant::now());
+        let (mut uploads, start) = (create_uploads(), Instant::now());
         let holder = reserve_blocks(&mut uploads, "a", create_client_author(), &[1], start).unwrap();
         let renewal_time = start + RESERVATION_TIMEOUT / 2;
         uploads.renew_upload(holder, renewal_time).unwrap();
@@ -401,7 +417,7 @@ mod tests {
 
     #[test]
     fn merge_yields_to_a_client_until_it_is_proposed() {
-        let (mut uploads, now) = (Uploads::new(1), Instant::now());
+        let (mut uploads, now) = (create_uploads(), Instant::now());
         let [preempted, proposed] = [1, 2].map(|index| {
             let id = reserve_blocks(&mut uploads, "merge", Author::Merge, &[index], now).unwrap();
             uploads.start_verification(id, 0).unwrap();
@@ -418,7 +434,7 @@ mod tests {
 
     #[test]
     fn block_id_is_bound_to_its_first_contents_and_must_be_staged_to_commit() {
-        let (mut uploads, now) = (Uploads::new(1), Instant::now());
+        let (mut uploads, now) = (create_uploads(), Instant::now());
         let upload = reserve_blocks(&mut uploads, "a", create_client_author(), &[], now).unwrap();
         let block = BlockId { upload, index: 0 };
         let request = WriteBlock { key: KEY, block, preceding_row_count: 0, covered_blocks: Vec::new() };
@@ -431,7 +447,7 @@ mod tests {
 
     #[test]
     fn only_an_unrenewed_upload_that_is_not_committing_expires() {
-        let (mut uploads, start, timeout) = (Uploads::new(1), Instant::now(), Duration::from_secs(60));
+        let (mut uploads, start, timeout) = (create_uploads(), Instant::now(), Duration::from_secs(60));
         let [idle, renewed, committing] = ["a", "b", "c"]
             .map(|name| reserve_blocks(&mut uploads, name, create_client_author(), &[], start).unwrap());
         uploads.renew_upload(renewed, start + timeout / 2).unwrap();

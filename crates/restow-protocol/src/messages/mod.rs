@@ -6,3 +6,4 @@ pub mod key_summary;
 pub mod node;
 pub mod query;
 pub mod table;
+pub mod token;

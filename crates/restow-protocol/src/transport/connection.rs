@@ -12,6 +12,7 @@ use tokio::sync::{Semaphore, SetOnce, oneshot};
 use tokio::time::Instant;
 
 use super::frame::{Frame, FrameKind, FrameReader};
+use super::handshake::Stream;
 use super::outbox::Outbox;
 use super::{Credentials, HEARTBEAT_INTERVAL, MAX_CALLS_IN_FLIGHT, create_heartbeat_timer, handshake};
 use crate::request::compute_method_id;
@@ -57,8 +58,8 @@ impl Connection {
     ) -> Error {
         let has_received = AtomicBool::new(false);
         let transfer = async {
-            let (read_half, write_half) =
-                handshake::connect(address, target, credentials).await?.into_split();
+            let Stream { reader: read_half, writer: write_half } =
+                handshake::connect(address, target, credentials).await?;
             has_received.store(true, Ordering::Relaxed);
             on_established();
             let _ = self.is_established.set(true);

@@ -6,7 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use bytes::{Buf, BufMut, Bytes};
 use restow_types::{Error, Result};
 use tokio::io::{AsyncReadExt, BufReader};
-use tokio::net::tcp::OwnedReadHalf;
+
+use super::handshake::ReadHalf;
 
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
 pub const MAX_PAYLOAD_BYTES: usize = 128 << 20;
@@ -93,13 +94,13 @@ impl FrameHeader {
 }
 
 pub struct FrameReader<'a> {
-    stream: BufReader<OwnedReadHalf>,
+    stream: BufReader<ReadHalf>,
     /// Set on every read, so that a large frame on a slow link counts as activity before it is complete.
     has_received: &'a AtomicBool,
 }
 
 impl<'a> FrameReader<'a> {
-    pub fn new(stream: OwnedReadHalf, has_received: &'a AtomicBool) -> Self {
+    pub fn new(stream: ReadHalf, has_received: &'a AtomicBool) -> Self {
         Self { stream: BufReader::with_capacity(READ_BUFFER_BYTES, stream), has_received }
     }
 

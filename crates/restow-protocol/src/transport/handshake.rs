@@ -1,101 +1,235 @@
-//! Challenge-response authentication of a new connection. The token itself is never sent.
+//! Mutual authentication of a new connection, inside TLS unless both ends are on loopback.
 //!
-//! The server sends [`MAGIC`] and a nonce. The caller sends its node id (0 for a client), the id of the node
-//! that it expects, and a keyed hash of the nonce and both ids. The server answers with one status byte. All
-//! sizes are fixed, so an unauthenticated peer causes no allocation.
+//! 1. The caller sends a hello: [`MAGIC`], its node id (0 for a client), the id of the node that it expects,
+//!    its token's id and a nonce.
+//! 2. The server sends a status, a nonce, and a keyed hash of all that, which shows that it holds the token's
+//!    verifier.
+//! 3. The caller sends its client key, masked with another keyed hash. The server unmasks it and checks its
+//!    hash against the verifier.
+//!
+//! This is the construction of SCRAM (RFC 5802), with the server's proof first, which is safe for random secrets.
+//! The token is never sent, and a verifier does not suffice to authenticate. All sizes are fixed.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use restow_types::{Error, NodeId, Result};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use restow_types::{Error, NodeId, Result, TokenId};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use crate::Token;
+use crate::security::{AcceptedStream, ClientTls, ServerTls, TokenRefusal, is_client_key_valid};
+use crate::{AccessSnapshot, Authenticator, Caller, ClusterConfig, ClusterFile, Token};
 
 /// The last byte is the protocol version.
-const MAGIC: [u8; 8] = *b"RESTOW\x00\x01";
+const MAGIC: [u8; 8] = *b"RESTOW\x00\x02";
 const NONCE_BYTES: usize = 16;
-const ID_PAIR_BYTES: usize = 8;
+const HELLO_BYTES: usize = MAGIC.len() + 4 + 4 + 8 + NONCE_BYTES;
 
 const ACCEPTED: u8 = 0;
-const WRONG_TOKEN: u8 = 1;
-const WRONG_NODE: u8 = 2;
+const INVALID_TOKEN: u8 = 1;
+const UNKNOWN_TOKEN: u8 = 2;
+const WRONG_NODE: u8 = 3;
+const TLS_REQUIRED: u8 = 4;
 
-/// How a caller authenticates.
-#[derive(Clone, Debug)]
-pub enum Credentials {
-    Client { token: Token },
-    Node { id: NodeId, node_token: Token },
+pub type ReadHalf = Box<dyn AsyncRead + Send + Unpin>;
+pub type WriteHalf = Box<dyn AsyncWrite + Send + Unpin>;
+
+/// The two directions of a connection, with or without TLS.
+pub struct Stream {
+    pub reader: ReadHalf,
+    pub writer: WriteHalf,
 }
 
-/// What a server checks callers against. Clients never get `node_token`, so they cannot take part in
-/// consensus or publish versions.
-#[derive(Clone, Debug)]
-pub struct ServerIdentity {
-    pub id: NodeId,
-    pub token: Token,
-    pub node_token: Token,
-}
+impl Stream {
+    pub fn new(stream: impl AsyncRead + AsyncWrite + Send + 'static) -> Self {
+        let (reader, writer) = tokio::io::split(stream);
+        Self { reader: Box::new(reader), writer: Box::new(writer) }
+    }
 
-fn compute_proof(token: &Token, nonce: &[u8], id_pair: &[u8]) -> blake3::Hash {
-    let key = blake3::derive_key("restow connection handshake 1", token.0.as_bytes());
-    blake3::Hasher::new_keyed(&key).update(nonce).update(id_pair).finalize()
-}
+    /// Unlike those of [`Self::new`], these halves share no lock.
+    fn from_tcp(stream: TcpStream) -> Self {
+        let (reader, writer) = stream.into_split();
+        Self { reader: Box::new(reader), writer: Box::new(writer) }
+    }
 
-/// Connects to node `target` at `address` and authenticates.
-pub async fn connect(address: &str, target: NodeId, credentials: &Credentials) -> Result<TcpStream> {
-    let (caller, token) = match credentials {
-        Credentials::Client { token } => (0, token),
-        Credentials::Node { id, node_token } => (id.0, node_token),
-    };
-    let exchange = async {
-        let mut stream = TcpStream::connect(address).await?;
-        stream.set_nodelay(true)?;
-        let mut challenge = [0; MAGIC.len() + NONCE_BYTES];
-        stream.read_exact(&mut challenge).await?;
-        let nonce = challenge
-            .strip_prefix(&MAGIC)
-            .ok_or_else(|| io::Error::other("the peer does not speak this version of the Restow protocol"))?;
-        let mut response = Vec::new();
-        response.put_u32_le(caller);
-        response.put_u32_le(target.0);
-        let proof = compute_proof(token, nonce, &response);
-        response.put_slice(proof.as_bytes());
-        stream.write_all(&response).await?;
-        io::Result::Ok((stream.read_u8().await?, stream))
-    };
-    match exchange.await.map_err(Error::unavailable)? {
-        (ACCEPTED, stream) => Ok(stream),
-        (WRONG_TOKEN, _) => {
-            Err(Error::permission_denied("the token is wrong; use this cluster's cluster.json"))
-        }
-        _ => Err(Error::unavailable(format!("the node at this address does not have id {target}"))),
+    async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.writer.write_all(bytes).await?;
+        self.writer.flush().await
+    }
+
+    async fn receive<const LENGTH: usize>(&mut self) -> io::Result<[u8; LENGTH]> {
+        let mut bytes = [0; LENGTH];
+        self.reader.read_exact(&mut bytes).await?;
+        Ok(bytes)
     }
 }
 
-/// Authenticates an accepted connection. Returns the caller's id if it is a node.
-pub async fn authenticate_caller(
-    stream: &mut TcpStream,
-    identity: &ServerIdentity,
-) -> io::Result<Option<NodeId>> {
-    stream.set_nodelay(true)?;
-    let nonce: [u8; NONCE_BYTES] = rand::random();
-    stream.write_all(&[&MAGIC[..], &nonce].concat()).await?;
-    let mut response = [0; ID_PAIR_BYTES + blake3::OUT_LEN];
-    stream.read_exact(&mut response).await?;
-    let (id_pair, proof) = response.split_at(ID_PAIR_BYTES);
-    let mut ids = id_pair;
-    let caller = Some(NodeId(ids.get_u32_le())).filter(|id| id.0 != 0);
-    let token = if caller.is_some() { &identity.node_token } else { &identity.token };
-    // `blake3::Hash` compares in constant time.
-    let (status, result) = if compute_proof(token, &nonce, id_pair) != *proof {
-        (WRONG_TOKEN, Err(io::Error::other("the caller's token is wrong")))
-    } else if NodeId(ids.get_u32_le()) != identity.id {
-        (WRONG_NODE, Err(io::Error::other("the caller expects another node at this address")))
+/// How a caller authenticates itself and the nodes.
+pub struct Credentials {
+    node: Option<NodeId>,
+    token: Token,
+    tls: ClientTls,
+}
+
+impl Credentials {
+    pub fn for_client(cluster: &ClusterFile) -> Self {
+        Self { node: None, token: cluster.token.clone(), tls: ClientTls::new(&cluster.tls) }
+    }
+
+    /// Clients never get `node_token`, so they cannot take part in consensus or publish versions.
+    pub fn for_node(config: &ClusterConfig, id: NodeId) -> Self {
+        Self { node: Some(id), token: config.node_token.clone(), ..Self::for_client(&config.cluster) }
+    }
+}
+
+/// What a server presents, and checks callers against.
+pub struct ServerIdentity {
+    id: NodeId,
+    pub authenticator: Arc<Authenticator>,
+    tls: ServerTls,
+}
+
+impl ServerIdentity {
+    /// Creates the identity of node `id` of `config`, which knows the tokens in `snapshot`.
+    pub fn new(config: &ClusterConfig, id: NodeId, snapshot: AccessSnapshot) -> Result<Self> {
+        let entry = config.cluster.nodes.iter().find(|entry| entry.id == id);
+        let host = entry.and_then(|entry| entry.split_address().ok()).map(|(host, _)| host);
+        Ok(Self {
+            id,
+            authenticator: Arc::new(Authenticator::new(&config.cluster.token, &config.node_token, snapshot)),
+            tls: ServerTls::new(&config.ca_key, id, host.as_slice(), config.cluster.tls.tls_on_loopback)?,
+        })
+    }
+}
+
+fn hash_transcript(key: &[u8; 32], hello: &[u8], server_nonce: &[u8; NONCE_BYTES]) -> blake3::Hash {
+    blake3::Hasher::new_keyed(key).update(hello).update(server_nonce).finalize()
+}
+
+fn apply_mask(bytes: [u8; 32], mask: blake3::Hash) -> [u8; 32] {
+    std::array::from_fn(|index| bytes[index] ^ mask.as_bytes()[index])
+}
+
+/// Connects to node `target` at `address`, authenticates it, and then authenticates to it.
+pub async fn connect(address: &str, target: NodeId, credentials: &Credentials) -> Result<Stream> {
+    let socket = TcpStream::connect(address).await.map_err(Error::unavailable)?;
+    socket.set_nodelay(true).map_err(Error::unavailable)?;
+    let mut stream = if credentials.tls.is_required(&socket).map_err(Error::unavailable)? {
+        Stream::new(credentials.tls.connect(socket, target).await?)
     } else {
-        (ACCEPTED, Ok(caller))
+        Stream::from_tcp(socket)
     };
-    stream.write_u8(status).await?;
-    result
+    authenticate_server(&mut stream, target, credentials).await.map_err(Error::unavailable)??;
+    Ok(stream)
+}
+
+/// The inner error is a refusal by either side.
+pub async fn authenticate_server(
+    stream: &mut Stream,
+    target: NodeId,
+    credentials: &Credentials,
+) -> io::Result<Result<()>> {
+    let Credentials { node, token, .. } = credentials;
+    let mut hello = MAGIC.to_vec();
+    hello.put_u32_le(node.map_or(0, |id| id.0));
+    hello.put_u32_le(target.0);
+    hello.put_u64_le(token.get_id().0);
+    hello.put_slice(&rand::random::<[u8; NONCE_BYTES]>());
+    stream.send(&hello).await?;
+    let [status] = stream.receive().await?;
+    if status != ACCEPTED {
+        return Ok(Err(describe_refusal(status, target)));
+    }
+    let (nonce, server_proof) = (stream.receive().await?, stream.receive::<32>().await?);
+    let verifier = token.compute_verifier();
+    // `blake3::Hash` compares in constant time.
+    if hash_transcript(&verifier.server_key, &hello, &nonce) != server_proof {
+        return Ok(Err(TokenRefusal::Invalid.into()));
+    }
+    let mask = hash_transcript(&verifier.stored_key, &hello, &nonce);
+    stream.send(&apply_mask(token.compute_client_key(), mask)).await.map(Ok)
+}
+
+fn describe_refusal(status: u8, target: NodeId) -> Error {
+    match status {
+        INVALID_TOKEN => TokenRefusal::Invalid.into(),
+        UNKNOWN_TOKEN => TokenRefusal::NotYetKnown.into(),
+        WRONG_NODE => Error::unavailable(format!("the node at this address does not have id {target}")),
+        TLS_REQUIRED => Error::permission_denied(
+            "the node requires TLS; set \"tls_on_loopback\": true in the cluster file",
+        ),
+        _ => Error::unavailable("the peer does not speak this version of the Restow protocol"),
+    }
+}
+
+/// What an accepted connection speaks.
+pub enum Protocol {
+    Restow(Caller),
+    /// Not authenticated yet.
+    Http,
+}
+
+/// Authenticates an accepted connection, unless it begins like an HTTP request.
+pub async fn accept(socket: TcpStream, identity: &ServerIdentity) -> io::Result<(Stream, Protocol)> {
+    let stream = match identity.tls.accept(socket).await? {
+        AcceptedStream::Tls(stream) => Stream::new(stream),
+        AcceptedStream::Loopback(socket) => Stream::from_tcp(socket),
+        AcceptedStream::Refused(socket) => {
+            let mut stream = Stream::from_tcp(socket);
+            // Closing with unread bytes would reset the connection, and the caller could lose the status.
+            if stream.receive::<HELLO_BYTES>().await?.starts_with(&MAGIC) {
+                stream.send(&[TLS_REQUIRED]).await?;
+            }
+            return Err(io::Error::other("the caller does not use TLS"));
+        }
+    };
+    identify_peer(stream, identity).await
+}
+
+pub async fn identify_peer(mut stream: Stream, identity: &ServerIdentity) -> io::Result<(Stream, Protocol)> {
+    let [first_byte] = stream.receive().await?;
+    // No standard HTTP method begins with the first letter of `MAGIC`.
+    if first_byte != MAGIC[0] {
+        stream.reader = Box::new(AsyncReadExt::chain(io::Cursor::new([first_byte]), stream.reader));
+        return Ok((stream, Protocol::Http));
+    }
+    let caller = authenticate_caller(&mut stream, identity).await?;
+    Ok((stream, Protocol::Restow(caller)))
+}
+
+async fn authenticate_caller(stream: &mut Stream, identity: &ServerIdentity) -> io::Result<Caller> {
+    let authenticator = &identity.authenticator;
+    let mut hello = [MAGIC[0]; HELLO_BYTES];
+    stream.reader.read_exact(&mut hello[1..]).await?;
+    let mut fields = hello
+        .strip_prefix(&MAGIC)
+        .ok_or_else(|| io::Error::other("the caller does not speak this version of the Restow protocol"))?;
+    let (node, target) = (NodeId(fields.get_u32_le()), NodeId(fields.get_u32_le()));
+    if target != identity.id {
+        return refuse(stream, WRONG_NODE, "the caller expects another node at this address").await;
+    }
+    let claim = match node {
+        NodeId(0) => authenticator.find_client(TokenId(fields.get_u64_le())).await,
+        node => Ok(authenticator.find_node(node)),
+    };
+    let (caller, verifier) = match claim {
+        Ok(claim) => claim,
+        Err(TokenRefusal::Invalid) => return refuse(stream, INVALID_TOKEN, "the token is revoked").await,
+        Err(TokenRefusal::NotYetKnown) => return refuse(stream, UNKNOWN_TOKEN, "the token is unknown").await,
+    };
+    let nonce = rand::random();
+    let server_proof = hash_transcript(&verifier.server_key, &hello, &nonce);
+    stream.send(&[&[ACCEPTED][..], &nonce, server_proof.as_bytes()].concat()).await?;
+    let client_key =
+        apply_mask(stream.receive().await?, hash_transcript(&verifier.stored_key, &hello, &nonce));
+    if !is_client_key_valid(&client_key, &verifier) {
+        return Err(io::Error::other("the caller's token is wrong"));
+    }
+    Ok(caller)
+}
+
+async fn refuse<T>(stream: &mut Stream, status: u8, cause: &str) -> io::Result<T> {
+    stream.send(&[status]).await?;
+    Err(io::Error::other(cause))
 }

@@ -7,6 +7,8 @@
 
 mod connection;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod handshake;
 mod outbox;
 mod server;
@@ -17,7 +19,7 @@ use std::time::Duration;
 
 pub(crate) use connection::Connection;
 pub use frame::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
-pub use handshake::{Credentials, ServerIdentity};
+pub use handshake::{Credentials, ServerIdentity, Stream};
 pub use server::serve;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 

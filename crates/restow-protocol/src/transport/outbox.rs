@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::net::tcp::OwnedWriteHalf;
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
 use super::frame::Frame;
+use super::handshake::WriteHalf;
 
 /// A larger frame is accepted only by an empty queue.
 const MAX_QUEUED_BYTES: usize = 32 << 20;
@@ -83,7 +83,7 @@ impl Outbox {
     }
 
     /// Writes queued frames until the stream fails.
-    pub async fn write_frames(&self, mut stream: OwnedWriteHalf) -> io::Result<()> {
+    pub async fn write_frames(&self, mut stream: WriteHalf) -> io::Result<()> {
         loop {
             self.has_frames.notified().await;
             // Tasks that are ready to run queue their frames first, so that they share the system call.
@@ -98,6 +98,8 @@ impl Outbox {
                     tokio::time::timeout(WRITE_STALL_TIMEOUT, stream.write_vectored(remaining)).await??;
                 IoSlice::advance_slices(&mut remaining, byte_count);
             }
+            // TLS holds back what the socket did not take.
+            tokio::time::timeout(WRITE_STALL_TIMEOUT, stream.flush()).await??;
             self.capacity.add_permits(batch.permit_count);
         }
     }

@@ -5,22 +5,23 @@ use std::io;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
-use restow_types::{Error, TokenId, serialize};
+use restow_types::{Error, serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use super::frame::{Frame, FrameKind, FrameReader};
+use super::handshake::{Protocol, Stream};
 use super::outbox::Outbox;
 use super::{MAX_CALLS_IN_FLIGHT, ServerIdentity, create_heartbeat_timer, handshake};
 use crate::router::Route;
-use crate::{Caller, HandlerError, ROOT_USER, Right, Router};
+use crate::{Authenticator, Caller, HandlerError, Router};
 
 const MAX_CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -55,17 +56,28 @@ pub async fn serve(listener: TcpListener, identity: ServerIdentity, router: Rout
 }
 
 async fn serve_connection(
-    mut stream: TcpStream,
+    socket: TcpStream,
     identity: Arc<ServerIdentity>,
     router: Arc<Router>,
 ) -> io::Result<()> {
-    let caller = timeout(HANDSHAKE_TIMEOUT, handshake::authenticate_caller(&mut stream, &identity)).await??;
-    let (read_half, write_half) = stream.into_split();
+    let (stream, protocol) = timeout(HANDSHAKE_TIMEOUT, handshake::accept(socket, &identity)).await??;
+    serve_stream(stream, protocol, &identity, router).await
+}
+
+pub(super) async fn serve_stream(
+    stream: Stream,
+    protocol: Protocol,
+    identity: &ServerIdentity,
+    router: Arc<Router>,
+) -> io::Result<()> {
+    let Protocol::Restow(caller) = protocol else {
+        let serve_http = router.http_handler.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        return serve_http(stream).await;
+    };
+    let (read_half, write_half) = (stream.reader, stream.writer);
     let session = Arc::new(Session {
         router,
-        caller: Arc::new(
-            caller.map_or_else(|| Caller::for_user(ROOT_USER, TokenId::ROOT, Right::Admin), Caller::for_node),
-        ),
+        caller: Arc::new(caller),
         outbox: Outbox::new(),
         running_calls: Mutex::default(),
         request_bytes: Arc::new(Semaphore::new(MAX_RUNNING_REQUEST_BYTES)),
@@ -74,9 +86,10 @@ async fn serve_connection(
     let has_received = AtomicBool::new(false);
     tokio::select! {
         biased;
+        // It comes first, so that a caller cannot postpone a revocation by keeping the connection busy.
+        () = session.send_heartbeats_until_revoked(&has_received, &identity.authenticator) => Err(io::Error::other("the token was revoked")),
         result = session.outbox.write_frames(write_half) => result,
         result = session.read_requests(FrameReader::new(read_half, &has_received)) => result,
-        () = session.send_heartbeats(&has_received) => Ok(()),
     }
 }
 
@@ -146,10 +159,14 @@ impl Session {
         let handler = AssertUnwindSafe(handler(Arc::clone(&self.caller), message, payload)).catch_unwind();
         let session = Arc::clone(self);
         let call = async move {
+            let start_time = Instant::now();
             let result = handler.await.unwrap_or_else(|_| {
                 Err(Error::internal(format!("the handler of {method} panicked; see the node's log")).into())
             });
             drop(permit);
+            if let Some(observe_call) = session.router.call_observer {
+                observe_call(method, start_time.elapsed(), result.as_ref().err());
+            }
             let response = result.and_then(|(message, payload)| {
                 let frame = Frame { message, payload, ..Frame::new(FrameKind::Response, call_id) };
                 frame.check_limits()?;
@@ -190,9 +207,9 @@ impl Session {
         }
     }
 
-    async fn send_heartbeats(&self, has_received: &AtomicBool) {
+    async fn send_heartbeats_until_revoked(&self, has_received: &AtomicBool, authenticator: &Authenticator) {
         let mut timer = create_heartbeat_timer();
-        loop {
+        while !authenticator.is_revoked(&self.caller) {
             timer.tick().await;
             if has_received.swap(false, Ordering::Relaxed) || !self.running_calls.lock().is_empty() {
                 self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0));

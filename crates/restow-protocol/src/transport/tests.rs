@@ -6,14 +6,15 @@ use std::sync::atomic::AtomicBool;
 use bytes::Bytes;
 use restow_types::{ErrorKind, NodeId, Result, deserialize, serialize};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 
 use super::frame::{Frame, FrameKind, FrameReader};
+use super::handshake::Stream;
 use super::server::RESPONSE_QUEUE_TIMEOUT;
 use super::{Credentials, MAX_CALLS_IN_FLIGHT, ServerIdentity, handshake, serve};
 use crate::request::compute_method_id;
-use crate::{Access, HandlerError, Request, Router, Token};
+use crate::{Access, AccessSnapshot, ClusterConfig, HandlerError, Request, Router};
 
 /// Returns a payload of this size, or never responds.
 #[derive(Serialize, Deserialize)]
@@ -29,11 +30,12 @@ impl Request for Read {
     }
 }
 
-async fn connect_to_new_server() -> TcpStream {
+async fn connect_to_new_server() -> Stream {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let identity = ServerIdentity { id: NodeId(1), token: Token::generate(), node_token: Token::generate() };
-    let credentials = Credentials::Client { token: identity.token.clone() };
+    let config = ClusterConfig::generate(Vec::new()).unwrap();
+    let identity = ServerIdentity::new(&config, NodeId(1), AccessSnapshot::default()).unwrap();
+    let credentials = Credentials::for_client(&config.cluster);
     let mut router = Router::default();
     router.register_with_payload(&Arc::new(Bytes::from(vec![0; 16 << 20])), async |data, Read(length), _| {
         match length {
@@ -56,9 +58,9 @@ fn encode_requests(call_ids: impl IntoIterator<Item = u64>, message: &[u8]) -> V
 }
 
 /// Returns the error kind of each of the next `count` responses, or `None` for a success.
-async fn read_outcomes(stream: TcpStream, count: usize) -> Vec<Option<ErrorKind>> {
-    let ((read_half, _write_half), has_received) = (stream.into_split(), AtomicBool::new(false));
-    let mut reader = FrameReader::new(read_half, &has_received);
+async fn read_outcomes(stream: Stream, count: usize) -> Vec<Option<ErrorKind>> {
+    let has_received = AtomicBool::new(false);
+    let mut reader = FrameReader::new(stream.reader, &has_received);
     let mut outcomes = Vec::new();
     while outcomes.len() < count {
         let header = reader.read_header().await.unwrap();
@@ -79,16 +81,16 @@ async fn an_invalid_header_closes_the_connection() {
         let mut stream = connect_to_new_server().await;
         let mut header = encode_requests([0], &[]);
         header[range].fill(0xff);
-        stream.write_all(&header).await.unwrap();
-        stream.read_to_end(&mut Vec::new()).await.unwrap();
+        stream.writer.write_all(&header).await.unwrap();
+        stream.reader.read_to_end(&mut Vec::new()).await.unwrap();
     }
 }
 
 #[tokio::test]
 async fn an_undecodable_message_and_a_repeated_call_id_are_refused() {
     let mut stream = connect_to_new_server().await;
-    stream.write_all(&encode_requests([0], &[0xff; 20])).await.unwrap();
-    stream.write_all(&encode_requests([1, 1], &serialize(&Read(None)))).await.unwrap();
+    stream.writer.write_all(&encode_requests([0], &[0xff; 20])).await.unwrap();
+    stream.writer.write_all(&encode_requests([1, 1], &serialize(&Read(None)))).await.unwrap();
     assert_eq!(read_outcomes(stream, 2).await, [Some(ErrorKind::InvalidInput); 2]);
 }
 
@@ -96,6 +98,7 @@ async fn an_undecodable_message_and_a_repeated_call_id_are_refused() {
 async fn calls_past_the_limit_are_refused() {
     let mut stream = connect_to_new_server().await;
     stream
+        .writer
         .write_all(&encode_requests(0..MAX_CALLS_IN_FLIGHT as u64 + 3, &serialize(&Read(None))))
         .await
         .unwrap();
@@ -105,9 +108,11 @@ async fn calls_past_the_limit_are_refused() {
 #[tokio::test]
 async fn responses_that_the_caller_does_not_read_are_released() {
     let mut stream = connect_to_new_server().await;
-    stream.write_all(&encode_requests(0..16, &serialize(&Read(Some(16 << 20))))).await.unwrap();
+    stream.writer.write_all(&encode_requests(0..16, &serialize(&Read(Some(16 << 20))))).await.unwrap();
     // The server runs on this thread, so its timers expire before this longer one.
-    stream.peek(&mut [0]).await.unwrap();
+    let mut reader = BufReader::new(stream.reader);
+    reader.fill_buf().await.unwrap();
+    stream.reader = Box::new(reader);
     tokio::time::sleep(RESPONSE_QUEUE_TIMEOUT * 3 / 2).await;
     let outcomes = read_outcomes(stream, 16).await;
     let refused_count = outcomes.iter().filter(|outcome| **outcome == Some(ErrorKind::Overloaded)).count();

@@ -1,15 +1,16 @@
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use restow_protocol::{ConnectionPool, Credentials, NodeEntry, Router, ServerIdentity, Token, serve};
+use restow_protocol::{
+    AccessSnapshot, ClusterConfig, ConnectionPool, Credentials, NodeEntry, Router, ServerIdentity, serve,
+};
 use restow_types::NodeId;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::{JoinHandle, JoinSet};
 
-pub const TOKEN: &str = "client token";
-pub const NODE_TOKEN: &str = "node token";
+pub static CONFIG: LazyLock<ClusterConfig> = LazyLock::new(|| ClusterConfig::generate(Vec::new()).unwrap());
 
 /// Declares a request type with one field.
 macro_rules! define_request {
@@ -42,11 +43,14 @@ pub struct TestServer {
 
 impl TestServer {
     pub async fn start(id: u32, router: Router) -> Self {
+        Self::start_with_config(id, router, &CONFIG).await
+    }
+
+    pub async fn start_with_config(id: u32, router: Router, config: &ClusterConfig) -> Self {
         let (listener, proxy) = (bind_loopback().await, bind_loopback().await);
         let address = proxy.local_addr().unwrap().to_string();
         let entry = NodeEntry { id: NodeId(id), name: format!("node{id}"), address, ..NodeEntry::default() };
-        let identity =
-            ServerIdentity { id: entry.id, token: Token(TOKEN.into()), node_token: Token(NODE_TOKEN.into()) };
+        let identity = ServerIdentity::new(config, entry.id, AccessSnapshot::default()).unwrap();
         let is_paused = watch::Sender::new(false);
         let proxy = tokio::spawn(run_proxy(proxy, listener.local_addr().unwrap(), is_paused.subscribe()));
         Self { entry, is_paused, tasks: [proxy, tokio::spawn(serve(listener, identity, router))] }
@@ -92,7 +96,7 @@ pub fn create_pool(credentials: Credentials, servers: &[&TestServer]) -> Arc<Con
 }
 
 pub fn create_client_pool(servers: &[&TestServer]) -> Arc<ConnectionPool> {
-    create_pool(Credentials::Client { token: Token(TOKEN.into()) }, servers)
+    create_pool(Credentials::for_client(&CONFIG.cluster), servers)
 }
 
 /// Returns a deadline that a passing test never reaches.

@@ -4,15 +4,15 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use restow_protocol::{CallError, ConnectionPool, Credentials, MAX_PAYLOAD_BYTES, Router, Token};
+use restow_protocol::{
+    CallError, ClusterConfig, ConnectionPool, Credentials, MAX_PAYLOAD_BYTES, Router, Token,
+};
 use restow_types::{Error, ErrorKind, NodeId, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, mpsc};
 
-use crate::fixtures::{
-    NODE_TOKEN, TOKEN, TestServer, create_client_pool, create_pool, define_request, wait_until,
-};
+use crate::fixtures::{CONFIG, TestServer, create_client_pool, create_pool, define_request, wait_until};
 
 define_request!(Echo(u64) -> u64, read_only: true);
 define_request!(BlockingRead(()) -> (), read_only: true);
@@ -102,9 +102,14 @@ async fn a_failed_call_leaves_the_connection_usable() {
 async fn each_role_needs_its_own_token() {
     let (server, client_pool, _) = start_server().await;
     assert_eq!(get_error_kind(client_pool.call(NODE, &NodeOnly(())).await), ErrorKind::PermissionDenied);
-    let as_node = |token: &str| Credentials::Node { id: NodeId(2), node_token: Token(token.into()) };
-    assert_eq!(create_pool(as_node(NODE_TOKEN), &[&server]).call(NODE, &NodeOnly(())).await, Ok(()));
-    for credentials in [as_node(TOKEN), Credentials::Client { token: Token("wrong".into()) }] {
+    let as_node = |token: &Token| {
+        Credentials::for_node(&ClusterConfig { node_token: token.clone(), ..CONFIG.clone() }, NodeId(2))
+    };
+    let as_client = |token: &Token| Credentials::for_client(&CONFIG.cluster.with_token(token.clone()));
+    assert_eq!(create_pool(as_node(&CONFIG.node_token), &[&server]).call(NODE, &NodeOnly(())).await, Ok(()));
+    for credentials in
+        [as_node(&CONFIG.cluster.token), as_client(&CONFIG.node_token), as_client(&Token::generate())]
+    {
         let result = create_pool(credentials, &[&server]).call(NODE, &Echo(1)).await;
         assert_eq!(get_error_kind(result), ErrorKind::PermissionDenied);
     }
@@ -129,8 +134,7 @@ async fn only_nodes_send_consensus_messages_and_they_arrive_in_order() {
     client_pool.send_consensus_message(NODE, Bytes::from_static(b"forged"));
     wait_until(|| client_pool.is_suspected(NODE)).await;
 
-    let node_pool =
-        create_pool(Credentials::Node { id: NodeId(2), node_token: Token(NODE_TOKEN.into()) }, &[&server]);
+    let node_pool = create_pool(Credentials::for_node(&CONFIG, NodeId(2)), &[&server]);
     assert!((0..100).all(|index| node_pool.send_consensus_message(NODE, vec![index].into())));
     for index in 0..100 {
         assert_eq!(receiver.recv().await, Some((NodeId(2), vec![index].into())));
@@ -196,6 +200,6 @@ async fn a_caller_that_fails_the_handshake_is_disconnected() {
     stream.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\nAccept: */*\r\n\r\n").await.unwrap();
     let mut received = Vec::new();
     let _ = stream.read_to_end(&mut received).await;
-    assert!(received.len() <= 25, "expected only the challenge and the status: {received:?}");
+    assert!(received.is_empty(), "expected no response: {received:?}");
     assert_eq!(pool.call(NODE, &Echo(3)).await, Ok(3));
 }

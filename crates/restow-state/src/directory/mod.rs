@@ -2,6 +2,7 @@
 
 mod permissions;
 mod placement;
+mod tokens;
 
 use std::collections::BTreeMap;
 
@@ -11,6 +12,7 @@ use restow_types::{ContainerKey, Error, GroupId, NodeId, Result, TableId, TableS
 
 pub use permissions::{Permissions, Right};
 pub use placement::{NodeLoad, ReplicaPlacement, get_replica_count};
+pub use tokens::{ROOT_USER, TokenCommand, TokenDelta, TokenEntry, TokenList, TokenVerifier};
 
 use crate::table::TableOptions;
 
@@ -47,6 +49,7 @@ pub struct TableEntry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DirectoryCommand {
+    ChangeTokens(TokenCommand),
     RegisterNode {
         info: NodeInfo,
         boot_nonce: u64,
@@ -73,6 +76,7 @@ pub enum DirectoryCommand {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DirectoryState {
+    tokens: TokenList,
     nodes: BTreeMap<NodeId, NodeEntry>,
     /// Indexed by table id. Dropped tables stay, so that ids are never reused.
     tables: Vec<TableEntry>,
@@ -91,6 +95,7 @@ impl DirectoryState {
             |info: NodeInfo| (info.id, NodeEntry { info, boot_nonce: None, load: NodeLoad::default() });
         Self {
             nodes: nodes.into_iter().map(create_entry).collect(),
+            tokens: TokenList::default(),
             tables: Vec::new(),
             table_ids: BTreeMap::new(),
             placements: BTreeMap::new(),
@@ -103,6 +108,7 @@ impl DirectoryState {
     /// the state.
     pub fn apply(&mut self, command: DirectoryCommand) -> Result<()> {
         match command {
+            DirectoryCommand::ChangeTokens(command) => self.tokens.apply(command)?,
             DirectoryCommand::RegisterNode { info, boot_nonce } => {
                 let load = self.nodes.get(&info.id).map(|node| node.load).unwrap_or_default();
                 self.nodes.insert(info.id, NodeEntry { info, boot_nonce: Some(boot_nonce), load });
@@ -155,6 +161,10 @@ impl DirectoryState {
     /// Iterates over the tables that are not dropped, by name.
     pub fn iter_tables(&self) -> impl Iterator<Item = &TableEntry> {
         self.table_ids.values().filter_map(|id| self.get_table(*id))
+    }
+
+    pub fn get_tokens(&self) -> &TokenList {
+        &self.tokens
     }
 
     /// Returns a table even if it is dropped.

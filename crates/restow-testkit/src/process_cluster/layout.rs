@@ -44,7 +44,7 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
     let mut config = if is_new {
         let create_entry =
             |id| NodeEntry { id: NodeId(id), name: format!("node{id}"), ..NodeEntry::default() };
-        ClusterConfig::generate((1..=node_count as u32).map(create_entry).collect())
+        ClusterConfig::generate((1..=node_count as u32).map(create_entry).collect())?
     } else {
         ClusterConfig::read(&path)?
     };

@@ -7,9 +7,6 @@ use parking_lot::RwLock;
 use restow_state::directory::{Permissions, Right};
 use restow_types::{Error, NodeId, Result, TableId, TokenId};
 
-/// The user of the token in the nodes' configuration.
-pub const ROOT_USER: &str = "root";
-
 /// What the caller of a request must hold. A node passes every check.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Access<'a> {
@@ -26,7 +23,7 @@ pub enum Access<'a> {
     Node,
 }
 
-/// The lowercase name of every table that was ever created, indexed by id.
+/// The name of every table that was ever created, indexed by id.
 pub(crate) type TableNames = Arc<RwLock<Vec<String>>>;
 
 /// The authenticated peer of a connection.

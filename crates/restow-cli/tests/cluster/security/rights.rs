@@ -1,0 +1,112 @@
+use restow_protocol::messages::{container, directory, node, query, table, token};
+use restow_protocol::{CallError, Request};
+use restow_scan::{ScanOutput, ScanPlan};
+use restow_types::{NodeId, TableId, deserialize, serialize};
+
+use super::*;
+use crate::support::wait_until;
+
+/// The weakest caller that a request must accept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Level {
+    AnyToken,
+    Table(Right),
+    ClusterAdmin,
+    Node,
+}
+
+/// Returns the request whose every field is zero or empty. It thus names the table with id 0.
+fn create_zeroed_request<R: Request>() -> R {
+    decode_with_zero_padding(&[])
+}
+
+fn decode_with_zero_padding<R: Request>(prefix: &[u8]) -> R {
+    (0..1024).find_map(|length| deserialize(&[prefix, &vec![0; length]].concat()).ok()).expect(R::METHOD)
+}
+
+/// Node 1 has a replica of every group. It checks the right before it redirects or validates.
+async fn check_request<R: Request>(callers: &[(Level, Client)], expected: Level, request: &R) {
+    for (index, (level, client)) in callers.iter().enumerate() {
+        let result = client.get_pool().call(NodeId(1), request).await;
+        let error = match result {
+            Err(CallError::Failed(error)) => Some(error),
+            Ok(_) | Err(CallError::NotLeader { .. }) => None,
+            Err(error) => panic!("{} did not reach the node: {error:?}", R::METHOD),
+        };
+        let is_denied = error.as_ref().is_some_and(|error| error.kind == ErrorKind::PermissionDenied);
+        assert_eq!(is_denied, *level < expected, "{} from caller {index} at {level:?}: {error:?}", R::METHOD);
+    }
+}
+
+#[tokio::test]
+async fn each_request_needs_exactly_its_right() {
+    use Right::{Admin, Organizer, Reader, Writer};
+
+    let fixture = Fixture::start(|_| {}).await;
+    let mut grants = vec![
+        (Level::AnyToken, Permissions { can_monitor: true, ..Permissions::default() }),
+        (Level::AnyToken, Permissions::default().with_table(OTHER_TABLE, Admin)),
+        (Level::ClusterAdmin, Permissions::for_all_tables(Admin)),
+    ];
+    grants.extend(Right::ALL.map(|right| (Level::Table(right), grant_on_table(right))));
+    grants.extend(
+        [Reader, Organizer, Writer].map(|right| (Level::Table(right), Permissions::for_all_tables(right))),
+    );
+    let mut callers = vec![(Level::ClusterAdmin, fixture.root.clone())];
+    for (level, permissions) in grants {
+        let client = fixture.create_user("ada", permissions).await;
+        wait_until("node 1 knows the token", async || {
+            client.get_pool().call(NodeId(1), &node::Ping).await.is_ok()
+        })
+        .await;
+        callers.push((level, client));
+    }
+
+    macro_rules! check_requests {
+        ($expected:expr; $($request:ty),+) => {
+            $(check_request(&callers, $expected, &create_zeroed_request::<$request>()).await;)+
+        };
+    }
+    check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables);
+    check_requests!(Level::Table(Reader);
+        query::ReadManifest, query::ReadBlockRanges,
+        table::ReadTable, table::ReadTableCut, table::FindTableVersion, table::ListPublications,
+        container::ReadHistory, container::GetReplicaStatus);
+    let output = ScanOutput::Rows { projection: Vec::new(), top_k: None };
+    let plan = ScanPlan { columns: Vec::new(), filter: None, output, use_pruning: true };
+    let scan: query::ScanPage = decode_with_zero_padding(&serialize(&(TableId(0), plan)));
+    check_request(&callers, Level::Table(Reader), &scan).await;
+    check_request(&callers, Level::Table(Reader), &directory::FindTable { name: "SALES".to_owned() }).await;
+    check_requests!(Level::Table(Organizer);
+        container::WriteBlock, container::CommitUpload, container::RenewUpload, container::AbortUpload,
+        container::VerifyReplica);
+    let append: container::OpenUpload = create_zeroed_request();
+    assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
+    check_request(&callers, Level::Table(Writer), &append).await;
+    let purpose = container::UploadPurpose::Reorganization {
+        request_digest: 0,
+        base_version: Default::default(),
+        reserved_blocks: Vec::new(),
+    };
+    check_request(&callers, Level::Table(Organizer), &container::OpenUpload { purpose, ..append }).await;
+    check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken);
+    check_requests!(Level::Node;
+        container::PushBlock, container::FetchBlock, container::ReadAppendRecords, table::Publish,
+        directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::WatchAssignments,
+        token::WatchAccess);
+    let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };
+    check_request(&callers, Level::Table(Admin), &creation).await;
+    check_requests!(Level::Table(Admin); table::AlterTable, table::DropTable);
+}
+
+#[tokio::test]
+async fn a_right_applies_to_a_table_that_is_created_later_or_again() {
+    let fixture = Fixture::start(|_| {}).await;
+    let owner = fixture.create_user("ada", Permissions::default().with_table("drafts", Right::Admin)).await;
+    for _ in 0..2 {
+        owner.create_table("Drafts", get_schema(), TableOptions::default()).await.unwrap();
+        append_rows(&owner, "drafts", "id", 0..10).await.unwrap();
+        assert_eq!(owner.list_tables().await.unwrap(), ["Drafts"]);
+        owner.drop_table("drafts").await.unwrap();
+    }
+}

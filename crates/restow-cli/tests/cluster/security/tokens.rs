@@ -1,0 +1,88 @@
+use std::os::unix::fs::PermissionsExt;
+
+use restow_protocol::messages::node::Ping;
+use restow_types::{ContainerId, NodeId};
+
+use super::*;
+use crate::support::{assert_exit_code, assert_failure, run_restow, run_restow_json, wait_until};
+
+async fn ping_node(client: &Client, node: u32) -> Option<ErrorKind> {
+    get_error_kind(client.get_pool().call(NodeId(node), &Ping).await.map_err(Into::into))
+}
+
+#[tokio::test]
+async fn an_analyst_reads_and_organizes_until_the_token_is_revoked() {
+    let fixture = Fixture::start(|_| {}).await;
+    let cluster = &fixture.cluster;
+    let creation = ["token", "create", "ada", "--grant", "organizer:sales", "--output", "ada.json"];
+    let created = run_restow_json(cluster, &creation).await;
+    assert!(created["token"].is_null());
+    assert_failure(&run_restow(cluster, &creation).await, 2, "exists");
+    let file = cluster.get_directory().join("ada.json");
+    assert_eq!(file.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+
+    let run_as_analyst = async |arguments: &[&str]| {
+        run_restow(cluster, &[arguments, &["--cluster", "ada.json"]].concat()).await
+    };
+    let query = ["sql", "SELECT sum(value % 7) FROM sales"];
+    assert_exit_code(&run_as_analyst(&query).await, 0);
+    assert_exit_code(&run_as_analyst(&[&query[..], &["--no-pushdown"]].concat()).await, 0);
+    assert_exit_code(&run_as_analyst(&["recluster", TABLE, "--by", "value"]).await, 0);
+    for command in ["history", "inspect", "verify"] {
+        assert_exit_code(&run_as_analyst(&[command, TABLE]).await, 0);
+    }
+    assert_failure(&run_as_analyst(&["sql", "SELECT * FROM salaries"]).await, 8, "the reader right");
+    assert_failure(&run_as_analyst(&["sql", "DROP TABLE sales"]).await, 8, "the admin right");
+    assert_failure(&run_as_analyst(&["token", "create", "eve"]).await, 8, "the admin right on all tables");
+    let analyst = Client::connect(&file).await.unwrap();
+    assert_eq!(
+        get_error_kind(append_rows(&analyst, TABLE, "id", 0..1).await),
+        Some(ErrorKind::PermissionDenied)
+    );
+    let snapshot = analyst.get_table_snapshot(TABLE).await.unwrap();
+    let history = analyst.get_container_history(&snapshot, ContainerId(0)).await.unwrap();
+    assert_eq!(history.iter().map(|commit| &commit.annotation.author).collect::<Vec<_>>(), ["root", "ada"]);
+
+    let default_token = run_restow_json(cluster, &["token", "create", "bob"]).await;
+    assert_eq!(default_token["permissions"]["all_tables"], "organizer");
+    for node in 1..=3 {
+        wait_until("the connection opens", async || ping_node(&analyst, node).await.is_none()).await;
+    }
+    run_restow_json(cluster, &["token", "revoke", &created["id"].to_string()]).await;
+    for node in 1..=3 {
+        let is_denied = async || ping_node(&analyst, node).await == Some(ErrorKind::PermissionDenied);
+        wait_until("the open connection is closed", is_denied).await;
+    }
+    assert_failure(&run_as_analyst(&query).await, 8, "revoked");
+    let tokens = run_restow_json(cluster, &["token", "list"]).await;
+    assert_eq!(tokens["tokens"].as_array().unwrap().len(), 1);
+    assert_eq!(tokens["tokens"][0]["user"], "bob");
+}
+
+#[tokio::test]
+async fn a_restarted_node_decides_alone_while_the_directory_is_unreachable() {
+    let mut fixture = Fixture::start(|_| {}).await;
+    let revoked = fixture.root.create_token("eve", grant_on_table(Right::Reader)).await.unwrap();
+    fixture.root.revoke_token(revoked.get_id()).await.unwrap();
+    let valid = fixture.root.create_token("last-user", grant_on_table(Right::Reader)).await.unwrap();
+    let access_file = fixture.cluster.get_data_directory(0).join("access.json");
+    let is_saved =
+        async || std::fs::read_to_string(&access_file).is_ok_and(|text| text.contains("last-user"));
+    wait_until("node 1 saves the token", is_saved).await;
+    let key = fixture.root.get_table_snapshot(TABLE).await.unwrap().get_container_key(ContainerId(0));
+
+    fixture.cluster.kill_all_nodes();
+    fixture.cluster.spawn_node(0).unwrap();
+    let reader = fixture.connect_with_token(valid.clone());
+    wait_until("node 1 serves the reader", async || reader.get_replica_status(key, NodeId(1)).await.is_ok())
+        .await;
+    let forged = Token::generate().with_id(valid.get_id());
+    let future = valid.with_id(restow_types::TokenId(100));
+    for (token, expected) in [
+        (revoked, ErrorKind::PermissionDenied),
+        (forged, ErrorKind::PermissionDenied),
+        (future, ErrorKind::Unavailable),
+    ] {
+        assert_eq!(ping_node(&fixture.connect_with_token(token), 1).await, Some(expected));
+    }
+}

@@ -1,0 +1,126 @@
+//! Serves the token list from the directory, and keeps each node's copy of it current.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use restow_protocol::messages::token::{
+    AccessUpdate, CreateToken, ListTokens, RevokeToken, TokenInfo, WatchAccess,
+};
+use restow_protocol::{
+    AccessSnapshot, Authenticated, Authenticator, HandlerError, Router, read_json_file,
+    write_private_json_file,
+};
+use restow_state::directory::{DirectoryCommand, DirectoryState, TokenCommand, TokenEntry};
+use restow_types::{Error, Result, TableId, TokenId};
+use tokio::sync::Notify;
+
+use crate::Node;
+use crate::directory::DirectoryService;
+
+/// After an empty update a node asks the next replica, so a stale replica delays a revocation by this much.
+const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_UPDATE_TABLE_NAMES: usize = 4096;
+
+impl DirectoryService {
+    pub(crate) fn register_token_handlers(self: &Arc<Self>, router: &mut Router) {
+        router.register(self, Self::create_token);
+        router.register(self, Self::revoke_token);
+        router.register(self, Self::list_tokens);
+        router.register(self, Self::watch_access);
+    }
+
+    async fn create_token(
+        self: Arc<Self>,
+        call: Authenticated<CreateToken>,
+    ) -> Result<TokenId, HandlerError> {
+        let CreateToken { user, permissions, verifier } = call.request;
+        let creation_unix_time_ms =
+            SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
+        let entry = TokenEntry { user: user.clone(), permissions, verifier, creation_unix_time_ms };
+        self.replica.propose(&DirectoryCommand::ChangeTokens(TokenCommand::Create(entry))).await?;
+        let id = self.replica.read_applied(|state| state.get_tokens().find_token_id(&verifier));
+        let id = id.ok_or_else(|| Error::invalid_input("the token was revoked while it was created"))?;
+        tracing::info!(token = id.0, user, admin = &*call.caller.user, "created a token");
+        Ok(id)
+    }
+
+    async fn revoke_token(self: Arc<Self>, call: Authenticated<RevokeToken>) -> Result<(), HandlerError> {
+        self.replica.propose(&DirectoryCommand::ChangeTokens(TokenCommand::Revoke(call.request.id))).await?;
+        tracing::info!(token = call.request.id.0, admin = &*call.caller.user, "revoked a token");
+        Ok(())
+    }
+
+    async fn list_tokens(self: Arc<Self>, _: ListTokens) -> Result<Vec<TokenInfo>, HandlerError> {
+        let describe_token = |(id, entry): (TokenId, &TokenEntry)| TokenInfo {
+            id,
+            user: entry.user.clone(),
+            permissions: entry.permissions.clone(),
+            creation_unix_time_ms: entry.creation_unix_time_ms,
+        };
+        self.replica
+            .read_linearizable(|state| state.get_tokens().iter_tokens().map(describe_token).collect())
+            .await
+    }
+
+    async fn watch_access(self: Arc<Self>, request: WatchAccess) -> Result<AccessUpdate> {
+        let create_update = |state: &DirectoryState| {
+            let tables =
+                (request.table_count..=u32::MAX as usize).map_while(|id| state.get_table(TableId(id as u32)));
+            AccessUpdate {
+                tokens: state.get_tokens().create_delta(request.token_version),
+                table_names: tables.take(MAX_UPDATE_TABLE_NAMES).map(|table| table.name.clone()).collect(),
+            }
+        };
+        let has_changed = self.replica.wait_until(|state| !create_update(state).is_empty());
+        tokio::time::timeout(WATCH_TIMEOUT, has_changed).await.unwrap_or(Ok(()))?;
+        Ok(self.replica.read_applied(create_update))
+    }
+}
+
+/// Reads the copy that an earlier run saved. A missing or damaged one is fetched from the directory again.
+pub(crate) fn read_access_snapshot(path: &Path) -> AccessSnapshot {
+    if !path.exists() {
+        return AccessSnapshot::default();
+    }
+    read_json_file(path).inspect_err(|error| tracing::warn!("{error}; replacing it")).unwrap_or_default()
+}
+
+/// Runs forever. Saving is concurrent, so that a slow disk never delays a revocation.
+pub(crate) async fn synchronize_access(node: Arc<Node>, authenticator: Arc<Authenticator>, path: PathBuf) {
+    let has_changed = Notify::new();
+    let save_changes = async {
+        loop {
+            has_changed.notified().await;
+            let (path, snapshot) = (path.clone(), authenticator.create_snapshot());
+            let result = tokio::task::spawn_blocking(move || write_private_json_file(&path, &snapshot)).await;
+            if let Ok(Err(error)) = result {
+                tracing::warn!("{error}; retrying");
+                tokio::time::sleep(WATCH_TIMEOUT).await;
+                has_changed.notify_one();
+            }
+        }
+    };
+    tokio::join!(follow_directory(&node, &authenticator, &has_changed), save_changes);
+}
+
+async fn follow_directory(node: &Node, authenticator: &Authenticator, has_changed: &Notify) {
+    for source_index in node.id.0 as usize.. {
+        let sources = node.config.cluster.get_directory_replicas();
+        let source = sources[source_index % sources.len()];
+        let update = if node.pool.is_suspected(source) {
+            None
+        } else {
+            node.pool.call(source, &authenticator.create_watch_request()).await.ok()
+        };
+        match update {
+            Some(update) if update.is_empty() => {}
+            Some(update) => {
+                authenticator.apply_update(update);
+                has_changed.notify_one();
+            }
+            None => tokio::time::sleep(RETRY_DELAY).await,
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Requests about tokens. All but [`WatchAccess`] go to the directory's leader.
+
+use restow_state::directory::{TokenDelta, TokenVerifier};
+use restow_types::TokenId;
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Permissions, Request};
+
+/// The caller generates the secret, which thus never reaches a node. A repeated request returns the same id.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CreateToken {
+    pub user: String,
+    pub permissions: Permissions,
+    pub verifier: TokenVerifier,
+}
+
+impl Request for CreateToken {
+    const METHOD: &'static str = "token.create";
+    const IS_READ_ONLY: bool = false;
+    type Response = TokenId;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RevokeToken {
+    pub id: TokenId,
+}
+
+impl Request for RevokeToken {
+    const METHOD: &'static str = "token.revoke";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListTokens;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenInfo {
+    pub id: TokenId,
+    pub user: String,
+    pub permissions: Permissions,
+    pub creation_unix_time_ms: u64,
+}
+
+impl Request for ListTokens {
+    const METHOD: &'static str = "token.list";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<TokenInfo>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+/// Waits up to 2 seconds for changes past what a node holds. Any replica of the directory answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WatchAccess {
+    pub token_version: u64,
+    pub table_count: usize,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AccessUpdate {
+    pub tokens: Option<TokenDelta>,
+    /// The names of the tables with ids from `table_count`. Rights name tables, but requests carry ids.
+    pub table_names: Vec<String>,
+}
+
+impl AccessUpdate {
+    pub fn is_empty(&self) -> bool {
+        self.tokens.is_none() && self.table_names.is_empty()
+    }
+}
+
+impl Request for WatchAccess {
+    const METHOD: &'static str = "token.watch_access";
+    const IS_READ_ONLY: bool = true;
+    type Response = AccessUpdate;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}

@@ -1,0 +1,43 @@
+//! The optional settings in `nodes.json`. A node reads them when it starts. docs/deployment.md lists them.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NodeSettings {
+    /// For a node whose entry has no `data_dir`.
+    pub data_dir: PathBuf,
+    /// The interface to bind, with the port of the node's address. `None` binds that address itself.
+    pub listen_ip: Option<IpAddr>,
+    pub log_format: LogFormat,
+    /// In the syntax of `tracing_subscriber::EnvFilter`.
+    pub log_filter: String,
+    /// Over all the containers that one node leads. Cluster admins are exempt from this and the next.
+    pub max_uploads_per_user: u64,
+    /// The blocks of a user's open uploads.
+    pub max_upload_bytes_per_user: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    Text,
+    /// One object per line.
+    Json,
+}
+
+impl Default for NodeSettings {
+    fn default() -> Self {
+        Self {
+            data_dir: "/var/lib/restow".into(),
+            listen_ip: None,
+            log_format: LogFormat::Text,
+            log_filter: "warn,restow=info".to_owned(),
+            max_uploads_per_user: 1024,
+            max_upload_bytes_per_user: 64 << 30,
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! A node's copy of the token list, which decides who may connect without asking the directory.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use restow_state::directory::{Permissions, ROOT_USER, Right, TokenList, TokenVerifier};
+use restow_types::{Error, NodeId, Result, TokenId};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::access::{Caller, TableNames};
+use super::token::{Token, is_client_key_valid};
+use crate::messages::token::{AccessUpdate, WatchAccess};
+
+/// How long a token that is newer than the copy waits for it. A caller's silence timeout is 2 seconds.
+const NEW_TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Why a token's id is not accepted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum TokenRefusal {
+    Invalid,
+    NotYetKnown,
+}
+
+impl From<TokenRefusal> for Error {
+    fn from(refusal: TokenRefusal) -> Self {
+        match refusal {
+            TokenRefusal::Invalid => Error::permission_denied(
+                "the token is wrong or has been revoked; use a current cluster file of this cluster",
+            ),
+            TokenRefusal::NotYetKnown => Error::unavailable(
+                "the node does not know the token yet; either it cannot reach the directory, or the token \
+                 belongs to another cluster",
+            ),
+        }
+    }
+}
+
+/// What a node keeps on disk, so that it can authenticate after a restart while the directory is unreachable.
+#[derive(Default, Serialize, Deserialize)]
+pub struct AccessSnapshot {
+    tokens: TokenList,
+    table_names: Vec<String>,
+}
+
+pub struct Authenticator {
+    root_verifier: TokenVerifier,
+    node_verifier: TokenVerifier,
+    tokens: watch::Sender<TokenList>,
+    table_names: TableNames,
+}
+
+impl Authenticator {
+    pub fn new(root_token: &Token, node_token: &Token, snapshot: AccessSnapshot) -> Self {
+        Self {
+            root_verifier: root_token.compute_verifier(),
+            node_verifier: node_token.compute_verifier(),
+            tokens: watch::Sender::new(snapshot.tokens),
+            table_names: Arc::new(snapshot.table_names.into()),
+        }
+    }
+
+    /// Returns the request for what this copy lacks.
+    pub fn create_watch_request(&self) -> WatchAccess {
+        WatchAccess {
+            token_version: self.tokens.borrow().get_version(),
+            table_count: self.table_names.read().len(),
+        }
+    }
+
+    /// Applies the response to the latest [`Self::create_watch_request`]. Revoked tokens lose their connections.
+    pub fn apply_update(&self, update: AccessUpdate) {
+        self.table_names.write().extend(update.table_names);
+        if let Some(delta) = update.tokens {
+            self.tokens.send_modify(|tokens| tokens.apply_delta(delta));
+        }
+    }
+
+    pub fn create_snapshot(&self) -> AccessSnapshot {
+        AccessSnapshot { tokens: self.tokens.borrow().clone(), table_names: self.table_names.read().clone() }
+    }
+
+    /// Authenticates a token that was sent as it is, as over HTTP.
+    pub async fn authenticate_token(&self, token: &Token) -> Result<Caller> {
+        let (caller, verifier) = self.find_client(token.get_id()).await?;
+        if !is_client_key_valid(&token.compute_client_key(), &verifier) {
+            return Err(TokenRefusal::Invalid.into());
+        }
+        Ok(caller)
+    }
+
+    pub(crate) fn find_node(&self, id: NodeId) -> (Caller, TokenVerifier) {
+        (Caller::for_node(id), self.node_verifier)
+    }
+
+    /// Returns who holds the token with this id, and the verifier that they have yet to satisfy.
+    pub(crate) async fn find_client(&self, id: TokenId) -> Result<(Caller, TokenVerifier), TokenRefusal> {
+        let create_caller = |user: &str, permissions| Caller {
+            permissions,
+            table_names: Arc::clone(&self.table_names),
+            ..Caller::for_user(user, id, Right::Reader)
+        };
+        if id == TokenId::ROOT {
+            return Ok((
+                create_caller(ROOT_USER, Permissions::for_all_tables(Right::Admin)),
+                self.root_verifier,
+            ));
+        }
+        let mut receiver = self.tokens.subscribe();
+        let is_known = receiver.wait_for(|tokens| tokens.get_version() >= id.0);
+        let Ok(Ok(tokens)) = tokio::time::timeout(NEW_TOKEN_TIMEOUT, is_known).await else {
+            return Err(TokenRefusal::NotYetKnown);
+        };
+        let entry = tokens.get_token(id).ok_or(TokenRefusal::Invalid)?;
+        Ok((create_caller(&entry.user, entry.permissions.clone()), entry.verifier))
+    }
+
+    pub(crate) fn is_revoked(&self, caller: &Caller) -> bool {
+        caller.token_id.is_some_and(|id| id != TokenId::ROOT && self.tokens.borrow().get_token(id).is_none())
+    }
+}

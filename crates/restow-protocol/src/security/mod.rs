@@ -1,0 +1,14 @@
+//! Tokens, rights and TLS. docs/security.md states the model.
+
+mod access;
+mod authenticator;
+mod tls;
+mod token;
+
+pub use access::{Access, Caller};
+pub(crate) use authenticator::TokenRefusal;
+pub use authenticator::{AccessSnapshot, Authenticator};
+pub(crate) use tls::{AcceptedStream, ClientTls, ServerTls};
+pub use tls::{AuthorityKey, TlsSettings};
+pub use token::Token;
+pub(crate) use token::is_client_key_valid;

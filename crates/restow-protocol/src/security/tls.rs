@@ -1,0 +1,203 @@
+//! The cluster's certificate authority, and the TLS 1.3 configurations that derive from it.
+//!
+//! Each node signs its own certificate when it starts, so there is nothing to distribute or renew. Certificates
+//! do not expire, so a wrong clock cannot stop a cluster.
+
+use std::fmt;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use restow_types::{Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_rustls::client::TlsStream;
+use tokio_rustls::rustls::crypto::{CryptoProvider, ring};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, ServerName};
+use tokio_rustls::rustls::{self, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+/// The first byte of a TLS handshake.
+const HANDSHAKE_RECORD_TYPE: u8 = 22;
+
+/// What a caller needs for TLS. It is part of the cluster file.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TlsSettings {
+    /// The authority's certificate, in PEM. Without it, only loopback addresses are reachable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ca_certificate: Option<String>,
+    /// Uses TLS on loopback too, which a tunnel or a port mapping needs. It is off by default because loopback
+    /// traffic never leaves the machine and TLS costs CPU time; see journal/security.md.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub tls_on_loopback: bool,
+}
+
+/// The authority's private key, in PEM. `Debug` does not print it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AuthorityKey(pub String);
+
+impl fmt::Debug for AuthorityKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("AuthorityKey(..)")
+    }
+}
+
+impl AuthorityKey {
+    /// Generates an ECDSA P-256 authority, and returns its key and its settings for callers.
+    pub fn generate() -> Result<(Self, TlsSettings)> {
+        let key = KeyPair::generate().map_err(Error::internal)?;
+        let certificate = create_authority_parameters().self_signed(&key).map_err(Error::internal)?;
+        let settings = TlsSettings { ca_certificate: Some(certificate.pem()), tls_on_loopback: false };
+        Ok((Self(key.serialize_pem()), settings))
+    }
+}
+
+fn create_authority_parameters() -> CertificateParams {
+    let mut parameters = CertificateParams::default();
+    parameters.distinguished_name.push(DnType::CommonName, "Restow cluster authority");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    parameters
+}
+
+/// A caller verifies this name, not the address, so a node can be reached through any address.
+fn get_server_name(node: NodeId) -> String {
+    format!("node-{node}.restow.invalid")
+}
+
+/// AES-128-GCM comes first because it is the fastest suite on processors with AES instructions.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with only a C compiler")]
+fn create_provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![
+        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn is_tls_required(local: SocketAddr, peer: SocketAddr, tls_on_loopback: bool) -> bool {
+    tls_on_loopback || [local, peer].iter().any(|address| !address.ip().to_canonical().is_loopback())
+}
+
+pub(crate) struct ClientTls {
+    /// The error is reported by the first connection that needs TLS.
+    connector: Result<TlsConnector>,
+    tls_on_loopback: bool,
+}
+
+impl ClientTls {
+    pub fn new(settings: &TlsSettings) -> Self {
+        let create_connector = || -> Result<_, Box<dyn std::error::Error>> {
+            let pem = settings.ca_certificate.as_ref().ok_or("it is missing")?;
+            let mut roots = RootCertStore::empty();
+            roots.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+            let builder = ClientConfig::builder_with_provider(create_provider())
+                .with_safe_default_protocol_versions()?;
+            Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
+        };
+        let connector = create_connector().map_err(|error| {
+            Error::invalid_input(format!(
+                "TLS needs \"ca_certificate\" in the cluster file, but {error}; use a file that restow wrote"
+            ))
+        });
+        Self { connector, tls_on_loopback: settings.tls_on_loopback }
+    }
+
+    pub fn is_required(&self, stream: &TcpStream) -> std::io::Result<bool> {
+        Ok(is_tls_required(stream.local_addr()?, stream.peer_addr()?, self.tls_on_loopback))
+    }
+
+    /// Succeeds only if the peer has a certificate of the cluster's authority for `node`.
+    pub async fn connect(&self, stream: TcpStream, node: NodeId) -> Result<TlsStream<TcpStream>> {
+        let name = ServerName::try_from(get_server_name(node)).map_err(Error::internal)?;
+        self.connector.clone()?.connect(name, stream).await.map_err(|error| {
+            match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+                Some(rustls::Error::InvalidCertificate(rustls::CertificateError::NotValidForNameContext { .. })) => {
+                    Error::unavailable(format!("the node at this address does not have id {node}"))
+                }
+                Some(rustls::Error::InvalidCertificate(cause)) => Error::permission_denied(format!(
+                    "the peer's certificate is not from \"ca_certificate\" ({cause:?}); use this cluster's file"
+                )),
+                _ => Error::unavailable(format!("the TLS handshake failed: {error}")),
+            }
+        })
+    }
+}
+
+#[derive(Clone)]
+pub struct ServerTls {
+    acceptor: TlsAcceptor,
+    tls_on_loopback: bool,
+}
+
+/// An accepted connection, after its TLS handshake if it began with one.
+pub enum AcceptedStream {
+    Tls(Box<tokio_rustls::server::TlsStream<TcpStream>>),
+    Loopback(TcpStream),
+    /// Plain TCP where TLS is required. It may only be told so.
+    Refused(TcpStream),
+}
+
+impl ServerTls {
+    /// Signs a new certificate for `node`. It also names `hosts`, for HTTPS clients, which verify the address.
+    pub fn new(key: &AuthorityKey, node: NodeId, hosts: &[&str], tls_on_loopback: bool) -> Result<Self> {
+        let create_config = || -> Result<_, Box<dyn std::error::Error>> {
+            // The parser's error could quote the key.
+            let authority_key =
+                KeyPair::from_pem(&key.0).map_err(|_| "\"ca_key\" is not a private key in PEM")?;
+            let names = hosts.iter().map(|host| host.to_string()).chain([get_server_name(node)]);
+            let mut parameters = CertificateParams::new(names.collect::<Vec<_>>())?;
+            parameters.distinguished_name.push(DnType::CommonName, get_server_name(node));
+            parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
+            parameters.use_authority_key_identifier_extension = true;
+            let node_key = KeyPair::generate()?;
+            let certificate = parameters
+                .signed_by(&node_key, &Issuer::new(create_authority_parameters(), authority_key))?;
+            let builder = ServerConfig::builder_with_provider(create_provider())
+                .with_safe_default_protocol_versions()?;
+            Ok(builder.with_no_client_auth().with_single_cert(vec![certificate.into()], node_key.into())?)
+        };
+        let config = create_config().map_err(|error| {
+            Error::invalid_input(format!("cannot create this node's certificate: {error}"))
+        })?;
+        Ok(Self { acceptor: Arc::new(config).into(), tls_on_loopback })
+    }
+
+    /// Decides by the addresses of the socket, which the peer cannot choose, whether plain TCP is acceptable.
+    pub async fn accept(&self, stream: TcpStream) -> std::io::Result<AcceptedStream> {
+        stream.set_nodelay(true)?;
+        let mut first_byte = [0];
+        stream.peek(&mut first_byte).await?;
+        Ok(if first_byte == [HANDSHAKE_RECORD_TYPE] {
+            AcceptedStream::Tls(Box::new(self.acceptor.accept(stream).await?))
+        } else if is_tls_required(stream.local_addr()?, stream.peer_addr()?, self.tls_on_loopback) {
+            AcceptedStream::Refused(stream)
+        } else {
+            AcceptedStream::Loopback(stream)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_tls_required;
+
+    #[test]
+    fn plain_tcp_needs_two_loopback_addresses() {
+        let loopback = ["127.0.0.1:1", "127.0.1.1:1", "[::1]:1", "[::ffff:127.0.0.1]:1"];
+        let others = ["192.0.2.1:1", "[2001:db8::1]:1", "[::ffff:192.0.2.1]:1", "0.0.0.0:1"];
+        for local in loopback.iter().chain(&others) {
+            for peer in loopback.iter().chain(&others) {
+                let expected = others.contains(local) || others.contains(peer);
+                let (local, peer) = (local.parse().unwrap(), peer.parse().unwrap());
+                assert_eq!(is_tls_required(local, peer, false), expected, "{local} and {peer}");
+                assert!(is_tls_required(local, peer, true));
+            }
+        }
+    }
+}

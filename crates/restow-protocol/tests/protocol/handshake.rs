@@ -1,0 +1,83 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use restow_protocol::{CallError, ClusterConfig, Credentials, Router, Token};
+use restow_types::{ErrorKind, NodeId, Result};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::fixtures::{CONFIG, TestServer, create_pool, define_request};
+
+define_request!(Echo(()) -> (), read_only: true);
+
+async fn start_server(config: &ClusterConfig) -> TestServer {
+    let mut router = Router::default();
+    router.register_with_payload(&Arc::new(()), async |_, _: Echo, payload| Result::<_>::Ok(((), payload)));
+    TestServer::start_with_config(1, router, config).await
+}
+
+fn enable_tls(mut config: ClusterConfig) -> ClusterConfig {
+    config.cluster.tls.tls_on_loopback = true;
+    config
+}
+
+#[tokio::test]
+async fn tls_carries_payloads_larger_than_the_socket_buffers() {
+    let config = enable_tls(CONFIG.clone());
+    let server = start_server(&config).await;
+    let pool = create_pool(Credentials::for_node(&config, NodeId(2)), &[&server]);
+    for length in [0, 1, 16_384, 16_385, 40 << 20] {
+        let payload = Bytes::from_iter((0..length).map(|index: u32| (index % 251) as u8));
+        assert!(pool.call_with_payload(NodeId(1), &Echo(()), payload.clone()).await.unwrap().1 == payload);
+    }
+}
+
+#[tokio::test]
+async fn a_caller_refuses_a_server_with_another_authority_id_or_token() {
+    let config = enable_tls(CONFIG.clone());
+    let other_key = ClusterConfig::generate(Vec::new()).unwrap().ca_key;
+    let server = start_server(&ClusterConfig { ca_key: other_key, ..config.clone() }).await;
+    let result =
+        create_pool(Credentials::for_client(&config.cluster), &[&server]).call(NodeId(1), &Echo(())).await;
+    assert!(
+        matches!(&result, Err(CallError::Failed(error)) if error.message.contains("certificate")),
+        "{result:?}"
+    );
+
+    let mut server = start_server(&config).await;
+    server.entry.id = NodeId(2);
+    let result =
+        create_pool(Credentials::for_client(&config.cluster), &[&server]).call(NodeId(2), &Echo(())).await;
+    assert!(
+        matches!(&result, Err(CallError::Unreachable(error)) if error.message.contains("id 2")),
+        "{result:?}"
+    );
+
+    let other_cluster = CONFIG.cluster.with_token(Token::generate());
+    let server = start_server(&ClusterConfig { cluster: other_cluster, ..CONFIG.clone() }).await;
+    let result =
+        create_pool(Credentials::for_client(&CONFIG.cluster), &[&server]).call(NodeId(1), &Echo(())).await;
+    assert!(matches!(&result, Err(CallError::Failed(error)) if error.kind == ErrorKind::PermissionDenied));
+}
+
+/// An honest caller with a wrong token stops at the server's proof, so this one is written by hand.
+#[tokio::test]
+async fn a_stolen_verifier_does_not_authenticate() {
+    let server = start_server(&CONFIG).await;
+    let token = &CONFIG.cluster.token;
+    let verifier = token.compute_verifier();
+    let client_key = blake3::derive_key("restow token client key", token.0.as_bytes());
+    for (key, is_accepted) in [(client_key, true), (verifier.stored_key, false), (verifier.server_key, false)]
+    {
+        let mut stream = TcpStream::connect(&server.entry.address).await.unwrap();
+        let hello = [&b"RESTOW\x00\x02"[..], &0_u32.to_le_bytes(), &1_u32.to_le_bytes(), &[0; 24]].concat();
+        stream.write_all(&hello).await.unwrap();
+        let mut challenge = [0; 49];
+        stream.read_exact(&mut challenge).await.unwrap();
+        let mask = blake3::keyed_hash(&verifier.stored_key, &[&hello, &challenge[1..17]].concat());
+        let proof: Vec<_> = key.iter().zip(mask.as_bytes()).map(|(key, mask)| key ^ mask).collect();
+        let empty_request = [0; 21];
+        stream.write_all(&[&proof[..], &empty_request].concat()).await.unwrap();
+        assert_eq!(stream.read_u8().await.is_ok(), is_accepted);
+    }
+}
