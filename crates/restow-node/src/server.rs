@@ -18,13 +18,13 @@ use crate::container::ContainerService;
 use crate::data_directory::DataDirectory;
 use crate::directory::DirectoryService;
 use crate::disk::Disk;
+use crate::http::HttpService;
 use crate::key_summary::KeySummaryService;
 use crate::query::QueryService;
 use crate::replicas::{ReplicaManager, describe_replica};
 use crate::table_log::TableLogService;
-use crate::version_relay::VersionRelay;
-use crate::http::HttpService;
 use crate::tokens::{read_access_snapshot, synchronize_access};
+use crate::version_relay::VersionRelay;
 
 const KEY_SUMMARY_BYTES: u64 = 256 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
