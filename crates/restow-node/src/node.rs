@@ -7,10 +7,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use restow_consensus::{Consensus, ConsensusError, Group};
-use restow_protocol::messages::table::Publish;
 use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, Request, TableHandle};
-use restow_state::table::Publication;
-use restow_types::{ContainerKey, Error, GroupId, NodeId, Result, TableId, TableVersion};
+use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
 use crate::disk::Disk;
 
@@ -41,20 +39,6 @@ impl Node {
         let (replicas, deadline) =
             (self.config.cluster.get_directory_replicas(), Instant::now() + CALL_TIMEOUT);
         Ok(self.pool.call_leader(GroupId::Directory, &replicas, request, deadline).await?.0)
-    }
-
-    /// Publishes a committed version, and returns the first table version that includes it.
-    ///
-    /// It is idempotent, also for a version older than the published one. A published seal makes the table
-    /// log open the successor. Fails with `InvalidInput` if the table has been dropped.
-    pub async fn publish(
-        &self,
-        key: ContainerKey,
-        publication: Publication,
-        deadline: Instant,
-    ) -> Result<TableVersion> {
-        let request = Publish { table: key.table, container: key.container, publication };
-        self.get_table(key.table)?.call_leader(&request, deadline).await
     }
 }
 

@@ -9,13 +9,13 @@ use parking_lot::RwLock;
 use restow_consensus::{GroupOptions, GroupStatus};
 use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
 use restow_protocol::messages::table::{
-    AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishedVersion, ReadTable,
-    ReadTableCut, TableUpdate,
+    AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishResponse, PublishedVersion,
+    ReadTable, ReadTableCut, TableUpdate, UpdateWitness,
 };
 use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::TableEntry;
 use restow_state::table::{TableCommand, TableCut, TableState};
-use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion};
+use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion, WitnessRecord};
 use tokio::sync::watch;
 
 use crate::Node;
@@ -61,6 +61,7 @@ impl TableLogService {
         router.register(self, Self::find_table_version);
         router.register(self, Self::list_publications);
         router.register(self, Self::publish);
+        router.register(self, Self::update_witness);
         router.register(self, Self::alter_table);
         router.register(self, Self::drop_table);
     }
@@ -136,9 +137,30 @@ impl TableLogService {
         self.read_unless_dropped(request.table, |state| merge_latest_publications(state, limit)).await
     }
 
-    async fn publish(self: Arc<Self>, request: Publish) -> Result<TableVersion, HandlerError> {
-        let Publish { table, container, publication } = request;
-        self.propose(table, TableCommand::Publish { container, publication }).await
+    async fn publish(self: Arc<Self>, request: Publish) -> Result<PublishResponse, HandlerError> {
+        let Publish { table, container, publication, position } = request;
+        match self.propose(table, TableCommand::Publish { container, publication, position }).await {
+            Ok(version) => Ok(PublishResponse::Published(version)),
+            Err(error) => match self.get_witness_record(table, container) {
+                Ok(record) if position.term < record.fence_term => Ok(PublishResponse::Fenced(record)),
+                _ => Err(error),
+            },
+        }
+    }
+
+    /// A record only advances, so one that is read after the update is as safe as the update's own.
+    async fn update_witness(self: Arc<Self>, request: UpdateWitness) -> Result<WitnessRecord, HandlerError> {
+        let UpdateWitness { table, container, update } = request;
+        self.propose(table, TableCommand::Witness { container, update }).await?;
+        self.get_witness_record(table, container)
+    }
+
+    fn get_witness_record(
+        &self,
+        table: TableId,
+        container: ContainerId,
+    ) -> Result<WitnessRecord, HandlerError> {
+        Ok(self.get_log(table)?.read_applied(|state| state.get_witness_record(container))?)
     }
 
     async fn alter_table(self: Arc<Self>, request: AlterTable) -> Result<TableVersion, HandlerError> {

@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Error;
+
 /// The high bits of a term are its epoch. Only a fence or a forced recovery starts a new one.
 const EPOCH_SHIFT: u32 = 32;
 
@@ -55,5 +57,12 @@ impl WitnessRecord {
             self.published = self.published.max(position);
         }
         is_accepted
+    }
+
+    pub fn create_fenced_error(&self, position: LogPosition) -> Error {
+        Error::unavailable(format!(
+            "the leader of term {} cannot publish, because a recovery fenced the terms before {}; retry",
+            position.term, self.fence_term
+        ))
     }
 }

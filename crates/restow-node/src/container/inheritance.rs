@@ -1,10 +1,12 @@
 //! Copies a sealed container's append ids to its successor, so that a retry finds them (invariant I6).
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use restow_protocol::messages::container::{AppendRecordPage, ReadAppendRecords};
-use restow_state::container::{ContainerCommand, ContainerState};
-use restow_types::{ContainerId, ContainerKey, Error, GroupId, Result};
+use restow_state::container::ContainerCommand;
+use restow_state::table::ContainerEntry;
+use restow_types::{ContainerId, ContainerKey, Error, ErrorKind, GroupId, Result};
 
 use super::ContainerService;
 use super::leadership::{Leadership, READINESS_TIMEOUT, get_call_deadline};
@@ -28,8 +30,10 @@ impl Leadership {
         let key = ContainerKey { table: self.replica.key.table, container: predecessor };
         let snapshot = node.get_table(key.table)?.read_snapshot(get_call_deadline()).await?;
         let entry = snapshot.get_container(predecessor);
-        let replicas = &entry.ok_or_else(|| Error::internal(format!("the table log lacks {key}")))?.replicas;
-        let mut request = ReadAppendRecords { key, after: None };
+        let ContainerEntry { replicas, publication, .. } =
+            &**entry.ok_or_else(|| Error::internal(format!("the table log lacks {key}")))?;
+        let (version, manifest_hash) = (publication.version, publication.manifest_hash);
+        let mut request = ReadAppendRecords { key, version, manifest_hash, after: None };
         loop {
             let (AppendRecordPage { records, clock_ms, is_last_page }, _) = node
                 .pool
@@ -49,14 +53,10 @@ pub(super) async fn handle_read_append_records(
     request: ReadAppendRecords,
 ) -> Result<AppendRecordPage> {
     let replica = service.get_replica(request.key)?;
-    if !replica.storage.state.read().is_sealed() {
-        replica.group.wake();
-        tokio::time::timeout(READINESS_TIMEOUT, replica.storage.wait_for_state(ContainerState::is_sealed))
-            .await
-            .map_err(|_| {
-                Error::unavailable(format!("this replica has not applied the seal of {}", request.key))
-            })?;
-    }
+    // A seal in the replica's own state is no proof, because an unpublished commit can be lost.
+    let deadline = Instant::now() + READINESS_TIMEOUT;
+    let manifest = replica.wait_for_manifest(request.version, Some(request.manifest_hash), deadline).await;
+    manifest.map_err(|error| error.with_kind(ErrorKind::Unavailable))?;
     let state = replica.storage.state.read();
     let records: Vec<_> = state.iter_append_records(request.after).take(PAGE_RECORD_COUNT).collect();
     Ok(AppendRecordPage {

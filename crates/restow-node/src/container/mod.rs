@@ -19,6 +19,7 @@ mod state_machine;
 mod throttle;
 mod transfer;
 mod uploads;
+mod witness;
 mod workers;
 
 use std::collections::HashMap;
@@ -41,6 +42,7 @@ use self::replica::ReplicaStorage;
 use self::state_machine::ContainerStateMachine;
 pub use self::state_machine::read_container_state;
 use self::transfer::PushBudgets;
+use self::witness::TableLogWitness;
 use self::workers::{Workers, run_blocking};
 use crate::Node;
 
@@ -105,8 +107,10 @@ impl ContainerService {
         let file = self.open_file(key, &options).await?;
         let storage = Arc::new(ReplicaStorage::new(file, definition));
         options.checkpoint_store = Some(storage.clone());
-        let group =
-            self.shared.node.consensus.open_group(options, ContainerStateMachine(storage.clone())).await?;
+        let node = &self.shared.node;
+        let witness = Arc::new(TableLogWitness { table: node.get_table(key.table)?, key });
+        let state_machine = ContainerStateMachine(storage.clone());
+        let group = node.consensus.open_group_with_witness(options, witness, state_machine).await?;
         let status = group.subscribe_to_status();
         self.replicas.write().insert(key, ContainerReplica::start(key, self.shared.clone(), storage, group));
         Ok(status)

@@ -1,11 +1,13 @@
 //! Publishes committed versions to the table log, in batches (invariant I1).
 
 use std::ops::RangeInclusive;
+use std::time::Instant;
 
 use restow_protocol::messages::container::PublishedCommit;
-use restow_protocol::messages::table::FindTableVersion;
+use restow_protocol::messages::table::{FindTableVersion, Publish, PublishResponse};
 use restow_state::container::CommitReceipt;
-use restow_types::{ContainerVersion, Error, Result, TableVersion};
+use restow_state::table::Publication;
+use restow_types::{ContainerVersion, Error, LogPosition, Result, TableVersion};
 
 use super::leadership::{Leadership, get_call_deadline};
 
@@ -60,14 +62,42 @@ impl Leadership {
         }
         // A call that fails can still publish, so the start of the next range is then unknown.
         let previous = last_publication.take();
-        let publication = self.replica.storage.state.read().get_publication();
+        let (publication, position) = self.get_publication_of_term(deadline).await?;
         let last_version = publication.version;
         let first_version =
             previous.map_or(last_version, |range| ContainerVersion(range.versions.end().0 + 1));
-        let table_version = self.replica.shared.node.publish(self.replica.key, publication, deadline).await?;
+        let key = self.replica.key;
+        let request = Publish { table: key.table, container: key.container, publication, position };
+        let table = self.replica.shared.node.get_table(key.table)?;
+        let table_version = match table.call_leader(&request, deadline).await? {
+            PublishResponse::Published(table_version) => table_version,
+            PublishResponse::Fenced(record) => {
+                self.replica.group.observe_fence(record.fence_term);
+                return Err(record.create_fenced_error(position));
+            }
+        };
         self.replica.schedule_expiry(last_version);
         Ok(last_publication
             .insert(PublishedRange { versions: first_version..=last_version, table_version })
             .clone())
+    }
+
+    /// Returns the applied state's publication and position, once the position is in this leader's term.
+    ///
+    /// The witness fences a leader by that term. A state of a later term may have replaced this leader's commits.
+    async fn get_publication_of_term(&self, deadline: Instant) -> Result<(Publication, LogPosition)> {
+        let storage = &self.replica.storage;
+        // Every leader starts its term with a command, which closes the earlier uploads.
+        let has_command = storage.wait_for_state(|_| storage.get_applied_position().term >= self.term);
+        let _ = tokio::time::timeout_at(deadline.into(), has_command).await;
+        let state = storage.state.read();
+        let position = storage.get_applied_position();
+        if position.term != self.term {
+            return Err(Error::unavailable(format!(
+                "the leader of term {} cannot publish the state at {position}; retry",
+                self.term
+            )));
+        }
+        Ok((state.get_publication(), position))
     }
 }

@@ -10,7 +10,8 @@ use restow_consensus::Group;
 use restow_format::{BlockSource, BlockStore, ContainerFile, StoredBlock};
 use restow_state::container::{ContainerDefinition, ContainerState};
 use restow_types::{
-    BlockDescriptor, BlockId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, Result,
+    BlockDescriptor, BlockId, ContainerKey, ContainerVersion, ContentHash, Error, LogPosition, Manifest,
+    Result,
 };
 use tokio::sync::watch;
 
@@ -32,6 +33,8 @@ pub(super) struct ReplicaStorage {
     pub file: ContainerFile,
     /// The consensus thread writes it, so a reader holds the lock briefly and never during I/O.
     pub state: RwLock<ContainerState>,
+    /// The position of `state`. It changes under the write lock of `state`.
+    applied_position: Mutex<LogPosition>,
     /// Signalled after each change to `state`, and after a block is staged.
     pub changes: watch::Sender<()>,
     pub missing_blocks: MissingBlocks,
@@ -50,6 +53,7 @@ impl ReplicaStorage {
             file,
             suspect_blocks,
             state: RwLock::new(ContainerState::new(definition)),
+            applied_position: Mutex::default(),
             changes: watch::Sender::new(()),
             missing_blocks: MissingBlocks::default(),
             oldest_readable_version: AtomicU64::new(0),
@@ -57,13 +61,26 @@ impl ReplicaStorage {
         }
     }
 
-    pub fn update_state<T>(&self, update: impl FnOnce(&mut ContainerState) -> T) -> T {
+    pub fn update_state<T>(&self, position: LogPosition, update: impl FnOnce(&mut ContainerState) -> T) -> T {
         let mut state = self.state.write();
         let result = update(&mut state);
+        *self.applied_position.lock() = position;
         self.oldest_readable_version.store(state.get_oldest_readable_version().0, Ordering::SeqCst);
         drop(state);
         self.changes.send_replace(());
         result
+    }
+
+    /// The restored state can lack unpublished versions of the current one, and then reuses their numbers.
+    pub fn restore_state(&self, position: LogPosition, restored: ContainerState) {
+        self.update_state(position, |state| {
+            *state = restored;
+            self.manifests.write().clear();
+        });
+    }
+
+    pub fn get_applied_position(&self) -> LogPosition {
+        *self.applied_position.lock()
     }
 
     pub async fn wait_for_state(&self, condition: impl Fn(&ContainerState) -> bool) {
@@ -147,10 +164,14 @@ impl ContainerReplica {
             return Ok(None);
         };
         match expected_hash {
-            Some(expected_hash) if expected_hash != manifest.hash => Err(Error::corruption(format!(
-                "node {} has manifest hash {} for version {version} of {}, expected {expected_hash}",
-                self.shared.node.id, manifest.hash, self.key
-            ))),
+            Some(expected_hash) if expected_hash != manifest.hash => {
+                // If this version was lost before its publication, the leader replaces the state.
+                self.group.wake();
+                Err(Error::corruption(format!(
+                    "node {} has manifest hash {} for version {version} of {}, expected {expected_hash}",
+                    self.shared.node.id, manifest.hash, self.key
+                )))
+            }
             _ => Ok(Some(manifest)),
         }
     }
@@ -198,8 +219,9 @@ impl ContainerReplica {
             return Ok(None);
         }
         let manifest = Arc::new(state.get_manifest(version)?);
-        drop(state);
+        // Locked before `state` is released, so that a restore clears this manifest too.
         let mut manifests = self.storage.manifests.write();
+        drop(state);
         // Scans cache what they derive by the address of the manifest, so concurrent callers share one.
         if let Some(existing) = find_version(&manifests, version) {
             return Ok(Some(existing));

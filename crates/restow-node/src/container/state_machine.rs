@@ -26,16 +26,15 @@ impl StateMachine for ContainerStateMachine {
 
     fn apply(&mut self, position: LogPosition, command: &[u8]) -> ApplyOutcome {
         let command = deserialize(command).map_err(|error| Refusal::Invalid(error.message))?;
-        self.0.update_state(|state| state.apply(position.term, command))
+        self.0.update_state(position, |state| state.apply(position.term, command))
     }
 
     fn create_snapshot(&self) -> Vec<u8> {
         serialize(&*self.0.state.read())
     }
 
-    fn restore_snapshot(&mut self, _position: LogPosition, snapshot: &[u8]) -> Result<()> {
-        let restored = deserialize_stored(snapshot)?;
-        self.0.update_state(|state| *state = restored);
+    fn restore_snapshot(&mut self, position: LogPosition, snapshot: &[u8]) -> Result<()> {
+        self.0.restore_state(position, deserialize_stored(snapshot)?);
         Ok(())
     }
 

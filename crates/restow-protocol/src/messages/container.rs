@@ -254,6 +254,9 @@ impl Request for ReportDamage {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadAppendRecords {
     pub key: ContainerKey,
+    /// A published version that includes the seal. The replica must have it.
+    pub version: ContainerVersion,
+    pub manifest_hash: ContentHash,
     pub after: Option<CommitId>,
 }
 

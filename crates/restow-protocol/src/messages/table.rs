@@ -1,9 +1,11 @@
 //! Requests to the leader of a table log. Reads are linearizable, and return `None` for a dropped table.
 
 use restow_state::table::{
-    ContainerPosition, Publication, SchemaChange, TableCut, TableDelta, TableSnapshot,
+    ContainerPosition, Publication, SchemaChange, TableCut, TableDelta, TableSnapshot, WitnessUpdate,
 };
-use restow_types::{ContainerId, ContainerVersion, NodeId, TableId, TableVersion};
+use restow_types::{
+    ContainerId, ContainerVersion, LogPosition, NodeId, TableId, TableVersion, WitnessRecord,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
@@ -122,18 +124,45 @@ impl Request for ListPublications {
     }
 }
 
-/// Publishes a committed container version, and returns the first table version that includes it.
+/// Publishes a committed container version. `position` is the leader's applied position, in its own term.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Publish {
     pub table: TableId,
     pub container: ContainerId,
     pub publication: Publication,
+    pub position: LogPosition,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PublishResponse {
+    /// The first table version that includes the container version.
+    Published(TableVersion),
+    /// The leader may acknowledge nothing more.
+    Fenced(WitnessRecord),
 }
 
 impl Request for Publish {
     const METHOD: &'static str = "table.publish";
     const IS_READ_ONLY: bool = false;
-    type Response = TableVersion;
+    type Response = PublishResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Changes a container's witness record, and returns the record at or after that change.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct UpdateWitness {
+    pub table: TableId,
+    pub container: ContainerId,
+    pub update: WitnessUpdate,
+}
+
+impl Request for UpdateWitness {
+    const METHOD: &'static str = "table.update_witness";
+    const IS_READ_ONLY: bool = false;
+    type Response = WitnessRecord;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

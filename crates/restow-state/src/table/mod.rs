@@ -9,8 +9,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use restow_types::{
-    Column, ColumnId, ColumnType, ContainerId, ContainerVersion, Error, NodeId, Result, TableId, TableSchema,
-    TableVersion,
+    Column, ColumnId, ColumnType, ContainerId, ContainerVersion, Error, LogPosition, NodeId, Result, TableId,
+    TableSchema, TableVersion, WitnessRecord,
 };
 
 pub use container_list::ContainerList;
@@ -27,9 +27,17 @@ const MAX_SCHEMA_CHANGES: usize = 4096;
 pub enum TableCommand {
     /// Publishes a committed container version. One that is not newer than the published one has no effect.
     /// A seal adds the stream's next container, without replicas.
+    ///
+    /// `position` is the leader's applied position, in its own term. A fenced leader gets `Unavailable`.
     Publish {
         container: ContainerId,
         publication: Publication,
+        position: LogPosition,
+    },
+    /// Changes the container's [`WitnessRecord`], and makes no table version.
+    Witness {
+        container: ContainerId,
+        update: WitnessUpdate,
     },
     SetReplicas {
         container: ContainerId,
@@ -41,6 +49,13 @@ pub enum TableCommand {
         request_id: u128,
     },
     Drop,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WitnessUpdate {
+    FenceTerms,
+    /// Has no effect if the position's term is fenced.
+    PublishPosition(LogPosition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -55,6 +70,8 @@ pub struct TableState {
     is_dropped: bool,
     /// The publications of each container, indexed by container id, oldest first.
     publications: Vec<Vec<(TableVersion, ContainerPosition)>>,
+    /// Indexed by container id. Clients never read these, so they are not part of the snapshot.
+    witness_records: Vec<WitnessRecord>,
     /// Each schema with the version that introduced it, oldest first. The first is at version 0.
     schemas: Vec<(TableVersion, Arc<TableSchema>)>,
     /// The version that each schema change made, by request id.
@@ -76,6 +93,7 @@ impl TableState {
             },
             is_dropped: false,
             publications: Vec::new(),
+            witness_records: Vec::new(),
             schemas: vec![(version, schema)],
             schema_changes: BTreeMap::new(),
         };
@@ -91,7 +109,24 @@ impl TableState {
             return Err(Error::invalid_input(format!("table {} has been dropped", self.snapshot.id)));
         }
         match command {
-            TableCommand::Publish { container, publication } => return self.publish(container, publication),
+            TableCommand::Publish { container, publication, position } => {
+                let mut record = self.get_witness_record(container)?;
+                if !record.publish_position(position) {
+                    return Err(record.create_fenced_error(position));
+                }
+                let version = self.publish(container, publication)?;
+                self.witness_records[container.0 as usize] = record;
+                return Ok(version);
+            }
+            TableCommand::Witness { container, update } => {
+                let mut record = self.get_witness_record(container)?;
+                match update {
+                    WitnessUpdate::FenceTerms => record.fence_terms(),
+                    // The proposer compares the term with the resulting record.
+                    WitnessUpdate::PublishPosition(position) => _ = record.publish_position(position),
+                }
+                self.witness_records[container.0 as usize] = record;
+            }
             TableCommand::SetReplicas { container, replicas } => {
                 if self.get_container(container)?.replicas != replicas {
                     self.change_container(container).replicas = replicas;
@@ -109,6 +144,10 @@ impl TableState {
 
     pub fn is_dropped(&self) -> bool {
         self.is_dropped
+    }
+
+    pub fn get_witness_record(&self, container: ContainerId) -> Result<WitnessRecord> {
+        self.get_container(container).map(|_| self.witness_records[container.0 as usize])
     }
 
     /// Describes `version`, and fails with `InvalidInput` if it is in the future.
@@ -191,6 +230,7 @@ impl TableState {
             changed_at: self.snapshot.version,
         }));
         self.publications.push(Vec::new());
+        self.witness_records.push(WitnessRecord::default());
     }
 
     fn alter_schema(&mut self, change: SchemaChange, request_id: u128) -> Result<TableVersion> {

@@ -335,7 +335,8 @@ fn publish_in_order(versions: [u64; 2]) -> u64 {
     let mut table = TableState::new(TableId(0), create_schema(), TableOptions::default());
     for version in versions {
         let publication = Publication { version: ContainerVersion(version), ..Publication::default() };
-        table.apply(TableCommand::Publish { container: ContainerId(0), publication }).unwrap();
+        let position = Default::default();
+        table.apply(TableCommand::Publish { container: ContainerId(0), publication, position }).unwrap();
     }
     table.get_snapshot().containers[0].publication.version.0
 }

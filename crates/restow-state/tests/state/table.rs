@@ -1,7 +1,7 @@
-use restow_state::table::{Publication, SchemaChange, TableCommand, TableOptions, TableState};
+use restow_state::table::{Publication, SchemaChange, TableCommand, TableOptions, TableState, WitnessUpdate};
 use restow_types::{
-    ColumnType, ContainerId, ContainerVersion, ContentHash, ErrorKind, Result, Statistics, TableId,
-    TableVersion,
+    ColumnType, ContainerId, ContainerVersion, ContentHash, ErrorKind, LogPosition, Result, Statistics,
+    TableId, TableVersion,
 };
 
 use crate::fixtures::create_schema;
@@ -23,7 +23,27 @@ fn publish_rows(
         is_sealed: row_count >= 100,
         ..Publication::default()
     };
-    table.apply(TableCommand::Publish { container: ContainerId(container), publication })
+    let position = LogPosition { term: 1, index: version };
+    table.apply(TableCommand::Publish { container: ContainerId(container), publication, position })
+}
+
+#[test]
+fn a_fence_refuses_every_publication_of_an_earlier_term_and_makes_no_version() {
+    let mut table = create_table(2);
+    let version = publish_rows(&mut table, 0, 3, 30).unwrap();
+    let fence = TableCommand::Witness { container: ContainerId(0), update: WitnessUpdate::FenceTerms };
+    assert_eq!(table.apply(fence), Ok(version));
+    for container_version in [2, 3, 4] {
+        assert_eq!(
+            publish_rows(&mut table, 0, container_version, 30).unwrap_err().kind,
+            ErrorKind::Unavailable
+        );
+    }
+    assert_eq!(
+        table.get_witness_record(ContainerId(0)).unwrap().published,
+        LogPosition { term: 1, index: 3 }
+    );
+    publish_rows(&mut table, 1, 1, 10).unwrap();
 }
 
 #[test]

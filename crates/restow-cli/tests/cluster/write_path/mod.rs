@@ -6,6 +6,7 @@ mod collection;
 mod damage;
 mod replication;
 mod uploads;
+mod witness;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,0 +1,89 @@
+//! A container recovers through the table log while one of its replicas is dead. Five nodes keep that log available.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use restow_client::ErrorKind;
+
+use super::*;
+use crate::support::run_restow_json;
+
+/// Several times the duration of a recovery. If a wrong one took longer, the test would only be weaker.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Returns the node indexes of the container's leader and of its followers too.
+async fn start_five_nodes() -> (Fixture, [usize; 3]) {
+    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
+    let fixture = Fixture::start_with(options, TableOptions::default()).await;
+    fixture.append_rows("first", 0..100).await;
+    let leader = fixture.find_leader().await;
+    let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
+    let mut indexes: Vec<_> =
+        snapshot.containers[0].replicas.iter().map(|node| node.0 as usize - 1).collect();
+    indexes.sort_by_key(|index| *index != leader);
+    fixture.wait_for_replicas("the append is applied", &indexes, |status| status.version.0 == 1).await;
+    (fixture, indexes.try_into().unwrap())
+}
+
+fn copy_directory(source: &Path) -> PathBuf {
+    let copy = source.with_extension("copy");
+    assert!(Command::new("cp").arg("-a").args([source, &copy]).status().unwrap().success());
+    copy
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_continue_with_one_replica_dead_and_another_restarted_or_wiped() {
+    let (mut fixture, [dead, restarted, wiped]) = start_five_nodes().await;
+    fixture.cluster.kill_node(dead);
+    fixture.cluster.spawn_node(restarted).unwrap();
+    fixture.append_rows("restarted", 100..200).await;
+    fixture.cluster.wait_until_ready().await.unwrap();
+
+    fixture.cluster.wipe_node(wiped).unwrap();
+    fixture.cluster.spawn_node(wiped).unwrap();
+    fixture.append_rows("wiped", 200..300).await;
+    fixture.assert_rows(0..300).await;
+
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    assert_eq!(run_restow_json(&fixture.cluster, &["verify", TABLE]).await["is_intact"], true);
+}
+
+/// Commits on A and B while C is down, damages the disk of B, and pauses A.
+async fn check_survivors_without_a_commit(is_wiped: bool) {
+    let (mut fixture, [a, b, c]) = start_five_nodes().await;
+    let directory = fixture.cluster.get_data_directory(b);
+    fixture.cluster.kill_node(b);
+    let old_copy = copy_directory(&directory);
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    fixture.cluster.kill_node(c);
+    fixture.append_rows("second", 100..200).await;
+
+    fixture.cluster.wipe_node(b).unwrap();
+    if !is_wiped {
+        std::fs::rename(old_copy, directory).unwrap();
+    }
+    fixture.cluster.pause_node(a).unwrap();
+    // Its blocks are unavailable too, so C cannot catch up before B starts.
+    fixture.cluster.spawn_node(c).unwrap();
+    fixture.cluster.spawn_node(b).unwrap();
+    let client = fixture.client.with_timeout(REFUSAL_TIMEOUT);
+    let error = append_rows(&client, "third", 200..300).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+    for index in [b, c] {
+        assert!(fixture.get_replica_status(index).await.ok().is_none_or(|status| status.version.0 <= 1));
+    }
+
+    fixture.cluster.resume_node(a).unwrap();
+    fixture.append_rows("third", 200..300).await;
+    fixture.assert_rows(0..300).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wiped_replica_and_lagging_replica_never_serve_a_state_without_a_commit() {
+    check_survivors_without_a_commit(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rolled_back_replica_and_lagging_replica_never_serve_a_state_without_a_commit() {
+    check_survivors_without_a_commit(false).await;
+}
