@@ -1,0 +1,56 @@
+# Consensus
+
+## Problem
+
+A node of the reference customer holds about 100 containers, and almost all are sealed and idle. Each is a Raft
+group. Idle groups must cost nothing, a dead leader must be replaced in under 2 s, and the code must run under a
+deterministic simulation.
+
+## The library
+
+First data points, from throw-away programs with 3 nodes and 1,000 groups on one core, in memory:
+
+| | raft-rs 0.7, without a driver | openraft 0.10 |
+|---|---|---|
+| Idle CPU, 100 ms heartbeat | 4 to 7% | 70 to 84% |
+| Memory per replica | 3 KiB | 66 KiB |
+| Proposals a second | 41,000 to 153,000 | 2,700 to 4,500 |
+
+raft-rs has no I/O or clock, which the recovery gate and the simulation need. It decides votes, log matching, flow
+control and commitment. These parts of it are not used:
+
+| Part | Why not |
+|---|---|
+| `tick` | It draws from a thread-local generator, so a seed would not reproduce a run. |
+| ReadIndex | It drops requests until the leader has committed in its term, never repeats a lost one, and a reused context gave a stale read on a deposed leader. Rounds are named by a boot nonce and a counter instead. |
+| Its protobuf messages on the network | protobuf 2.28 has RUSTSEC-2024-0437. |
+| `restore` | It never lowers the commit index, which a recovery through the witness needs. |
+
+Release 0.7.0 also lets a delayed rejection move `next_idx` to or below `matched`, from where it never advances. The
+driver bounds the hint.
+
+## Idle groups
+
+Even 4% of a core per 1,000 groups is a cost per idle container. A leader without requests now marks its heartbeats
+as idle, and the group then leaves the set that is ticked: 3,000 idle groups used 0.7 ms of CPU in 5 s.
+
+The price is that nobody notices the death of an idle leader. A client that finds no leader asks a follower, which
+wakes. At first each such group then waited a full election timeout, one after another, so a query over several
+groups paid it several times. The silence is now tracked per node. The first commit after a leader's death takes
+0.83 s in an active group and 0.82 s in an idle one (medians of 6; at most 1.06 s).
+
+## Asking only a quorum in a read round: dropped
+
+The guess was that waking peers is most of a read's cost, so a round should ask only the voters that answered last,
+and the others at the next tick. Three alternating runs on 8 cores:
+
+| Reads a second (CPU each) | All voters | A quorum |
+|---|---|---|
+| 3 voters, 1 client | 4,809 to 5,795 (160 to 188 µs) | 3,732 to 6,047 (122 to 174 µs) |
+| 5 voters, 1 client | 2,664 to 5,110 (252 to 384 µs) | 4,215 to 4,905 (179 to 201 µs) |
+| 3 voters, 64 clients | 257,000 to 320,000 (3.4 to 3.7 µs) | 206,000 to 245,000 (3.3 to 3.6 µs) |
+| 5 voters, 64 clients | 266,000 to 321,000 (4.9 to 5.1 µs) | 221,000 to 249,000 (4.4 to 4.7 µs) |
+
+It saves about 30% of the CPU of a lone read with five voters, and loses about 20% of the throughput under load.
+A round that asks everyone ends with the fastest majority; one that asks a quorum waits for its slowest member, and
+for up to 50 ms if that member is paused. Under load, batching has already made the saving negligible.
