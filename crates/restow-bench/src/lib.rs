@@ -6,6 +6,7 @@
 
 pub mod demo;
 mod digest;
+pub mod faults;
 mod harness;
 pub mod herd;
 pub mod long_scan;

@@ -2,11 +2,11 @@
 
 use std::fmt::Display;
 use std::io::Write;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{herd, long_scan, main_job};
+use restow_bench::{faults, herd, long_scan, main_job};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -27,6 +27,10 @@ enum Command {
     Herd(herd::Options),
     #[command(hide = true)]
     HerdClient(herd::ClientOptions),
+    /// Inject faults into a cluster under load, and check every request and reply against the promises
+    Faults(faults::Options),
+    /// Check a history that `faults` recorded
+    CheckHistory { file: PathBuf },
 }
 
 fn write_report(report: &(impl Display + Serialize), json_file: Option<&Path>) -> Result<()> {
@@ -49,6 +53,8 @@ async fn run_command(command: Command) -> Result<()> {
             write_report(&report, report.options.json.as_deref())
         }
         Command::HerdClient(options) => herd::run_client(options).await,
+        Command::Faults(options) => faults::run_faults(options).await?.print_and_check(),
+        Command::CheckHistory { file } => faults::Report::from_history_file(&file)?.print_and_check(),
         Command::LongScan(options) => {
             let report = long_scan::run_benchmark(options).await?;
             writeln!(std::io::stdout(), "{report}").map_err(Error::internal)

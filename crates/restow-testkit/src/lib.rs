@@ -1,5 +1,7 @@
-//! Local process clusters and sample data for tests, benchmarks and the `restow` command.
+//! Local process clusters, faults, a history checker and sample data for tests, benchmarks and the `restow` command.
 
+pub mod faults;
+pub mod history;
 mod process_cluster;
 mod signals;
 mod telemetry;

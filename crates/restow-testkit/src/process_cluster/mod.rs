@@ -3,6 +3,7 @@
 mod disk_faults;
 mod layout;
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
@@ -12,7 +13,7 @@ use restow_client::{Client, NodeReport};
 use restow_protocol::messages::node::NodeStatus;
 use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
@@ -49,6 +50,9 @@ impl Default for ClusterOptions {
     }
 }
 
+/// Further arguments and environment variables of one node.
+type CommandExtension = (Vec<String>, Vec<(String, String)>);
+
 /// Nodes are addressed by their index in the cluster file, from 0. They are killed on drop, and exit by
 /// themselves if this process dies.
 pub struct ProcessCluster {
@@ -58,6 +62,7 @@ pub struct ProcessCluster {
     /// `None` for a node that is known to have exited.
     processes: Vec<Option<Child>>,
     has_disk_faults: bool,
+    command_extensions: HashMap<usize, CommandExtension>,
     _directory_lock: File,
     _temporary_directory: Option<TempDir>,
 }
@@ -66,6 +71,13 @@ impl ProcessCluster {
     /// Starts the nodes with the `restow` executable `binary`, and writes `cluster.json` once all are ready,
     /// or 30 seconds after they have registered if a replica is still recovering.
     pub async fn start(binary: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
+        let mut cluster = Self::create(binary, options)?;
+        cluster.start_nodes().await?;
+        Ok(cluster)
+    }
+
+    /// Writes the configuration, and starts nothing.
+    pub(crate) fn create(binary: impl AsRef<Path>, options: ClusterOptions) -> Result<Self> {
         let mut temporary_directory = None;
         let directory = match &options.directory {
             Some(directory) => directory.as_path(),
@@ -77,7 +89,7 @@ impl ProcessCluster {
         let binary = std::path::absolute(binary).map_err(Error::invalid_input)?;
         let directory_lock = layout::lock_directory(&directory)?;
         let config = layout::prepare_config(&binary, &directory, &options)?;
-        let mut cluster = Self {
+        Ok(Self {
             binary,
             directory,
             processes: config.cluster.nodes.iter().map(|_| None).collect(),
@@ -85,15 +97,28 @@ impl ProcessCluster {
             has_disk_faults: options.enable_disk_faults,
             _directory_lock: directory_lock,
             _temporary_directory: temporary_directory,
-        };
+            command_extensions: HashMap::new(),
+        })
+    }
+
+    /// Applies to every later start of the node at `index`.
+    pub(crate) fn extend_command(
+        &mut self,
+        index: usize,
+        arguments: Vec<String>,
+        environment: Vec<(String, String)>,
+    ) {
+        self.command_extensions.insert(index, (arguments, environment));
+    }
+
+    pub(crate) async fn start_nodes(&mut self) -> Result<()> {
         // Scripts wait for this file, so the one of an earlier run must not be there.
-        let _ = std::fs::remove_file(cluster.get_cluster_file());
-        (0..cluster.processes.len()).try_for_each(|index| cluster.spawn_node(index))?;
-        cluster.wait_for_nodes(|status| status.is_registered, READINESS_TIMEOUT).await??;
+        let _ = std::fs::remove_file(self.get_cluster_file());
+        (0..self.processes.len()).try_for_each(|index| self.spawn_node(index))?;
+        self.wait_for_nodes(|status| status.is_registered, READINESS_TIMEOUT).await??;
         // One replica that cannot recover must not make every other table unreachable.
-        let _ = cluster.wait_for_nodes(NodeStatus::is_ready, RECOVERY_TIMEOUT).await?;
-        write_private_json_file(&cluster.get_cluster_file(), &cluster.cluster)?;
-        Ok(cluster)
+        let _ = self.wait_for_nodes(NodeStatus::is_ready, RECOVERY_TIMEOUT).await?;
+        write_private_json_file(&self.get_cluster_file(), &self.cluster)
     }
 
     pub fn get_directory(&self) -> &Path {
@@ -149,6 +174,17 @@ impl ProcessCluster {
         self.send_signal(index, Signal::STOP)
     }
 
+    /// Waits until every thread of a node that was sent SIGSTOP has stopped, or the node has exited.
+    pub(crate) fn wait_until_paused(&self, index: usize) -> Result<()> {
+        let Some(process) = &self.processes[index] else { return Ok(()) };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+        waitid(WaitId::Pid(Pid::from_child(process)), options).map(drop).map_err(Error::internal)
+    }
+
+    pub fn is_node_running(&self, index: usize) -> bool {
+        self.processes[index].is_some()
+    }
+
     pub fn resume_node(&self, index: usize) -> Result<()> {
         self.send_signal(index, Signal::CONT)
     }
@@ -172,6 +208,9 @@ impl ProcessCluster {
             .envs(fault_file.map(|path| (restow_types::DISK_FAULT_VARIABLE, path)))
             .stdin(Stdio::piped())
             .stdout(Stdio::null());
+        if let Some((arguments, environment)) = self.command_extensions.get(&index) {
+            command.args(arguments).envs(environment.iter().cloned());
+        }
         let process = log.and_then(|log| command.stderr(log).spawn());
         let process =
             process.map_err(|error| Error::internal(format!("cannot start {}: {error}", node.name)))?;
@@ -255,7 +294,7 @@ impl ProcessCluster {
         exits
     }
 
-    fn read_log_tail(&self, index: usize) -> String {
+    pub fn read_log_tail(&self, index: usize) -> String {
         let log = std::fs::read_to_string(self.get_log_file(index)).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
         lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")

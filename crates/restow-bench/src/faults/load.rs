@@ -1,0 +1,162 @@
+//! The table under test, and the clients that use it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use restow_client::{Client, ClusterFile, TableOptions};
+use restow_testkit::history::{Event, Filter, Recorder, Reply, Request, hash_text};
+use restow_types::{Error, Result, TableSchema};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::{Options, appends, queries, reorganizations};
+
+/// Longer than any single fault lasts.
+pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Small, so that a container is sealed every few seconds.
+const CONTAINER_ROWS: u64 = 40_000;
+const WRITE_STREAM_COUNT: u32 = 2;
+/// Enough that a whole-table scan takes many pages.
+const INITIAL_APPEND_ROW_COUNTS: [u64; 2] = [150_000; 2];
+const WORKER_STOP_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub(super) struct Load {
+    pub table: String,
+    pub recorder: Recorder,
+    pub version_retention: Duration,
+    pub filters: Vec<Filter>,
+    /// The row count of each batch whose outcome is unknown.
+    pub unresolved_batches: Mutex<BTreeMap<u64, u64>>,
+    pub acknowledged_append_count: AtomicU64,
+    /// The greatest table version in any reply.
+    pub known_version: AtomicU64,
+    seed: u64,
+    cluster_file: ClusterFile,
+    next_id: AtomicU64,
+    is_stopped: watch::Sender<bool>,
+}
+
+/// One client, with its own connections, caches and random numbers.
+pub(super) struct Worker {
+    pub load: Arc<Load>,
+    pub name: String,
+    pub client: Client,
+    pub random: ChaCha8Rng,
+}
+
+impl Load {
+    pub async fn create_table(
+        cluster_file: ClusterFile,
+        recorder: Recorder,
+        options: &Options,
+    ) -> Result<Arc<Self>> {
+        let load = Arc::new(Self {
+            table: format!("faults_{:08x}", rand::random::<u32>()),
+            recorder,
+            version_retention: options.version_retention,
+            filters: queries::generate_filters(&mut ChaCha8Rng::seed_from_u64(options.seed)),
+            unresolved_batches: Mutex::default(),
+            acknowledged_append_count: AtomicU64::new(0),
+            known_version: AtomicU64::new(0),
+            seed: options.seed,
+            cluster_file,
+            next_id: AtomicU64::new(0),
+            is_stopped: watch::Sender::new(false),
+        });
+        let worker = load.create_worker("setup");
+        let schema = TableSchema::from_arrow(&appends::generate_batch(0, 0)?.schema())?;
+        let table_options =
+            TableOptions { write_streams: WRITE_STREAM_COUNT, container_rows: CONTAINER_ROWS };
+        worker.client.create_table(&load.table, schema, table_options).await?;
+        for row_count in INITIAL_APPEND_ROW_COUNTS {
+            worker.append_batch(load.allocate_id(), row_count, Duration::MAX).await?;
+        }
+        Ok(load)
+    }
+
+    pub fn create_worker(self: &Arc<Self>, name: &str) -> Worker {
+        let mut random = ChaCha8Rng::seed_from_u64(self.seed);
+        random.set_stream(hash_text(name.as_bytes()));
+        Worker {
+            load: self.clone(),
+            name: name.to_owned(),
+            client: Client::new(self.cluster_file.clone()),
+            random,
+        }
+    }
+
+    pub fn start_workers(self: &Arc<Self>) -> JoinSet<()> {
+        let mut workers = JoinSet::new();
+        let create_workers =
+            |role, count| (0..count).map(move |index| self.create_worker(&format!("{role}-{index}")));
+        create_workers("append", 3).for_each(|worker| _ = workers.spawn(appends::run_appends(worker)));
+        create_workers("abandon", 1)
+            .for_each(|worker| _ = workers.spawn(appends::run_abandoned_appends(worker)));
+        create_workers("query", 3)
+            .for_each(|worker| _ = workers.spawn(queries::run_interactive_queries(worker)));
+        create_workers("scan", 1)
+            .for_each(|worker| _ = workers.spawn(queries::run_unoptimized_queries(worker)));
+        create_workers("slow-scan", 2).for_each(|worker| _ = workers.spawn(queries::run_slow_scans(worker)));
+        create_workers("reorganize", 2)
+            .for_each(|worker| _ = workers.spawn(reorganizations::run_reorganizations(worker)));
+        workers
+    }
+
+    /// Lets each worker finish its request.
+    pub async fn stop_workers(&self, workers: JoinSet<()>) {
+        self.is_stopped.send_replace(true);
+        if tokio::time::timeout(WORKER_STOP_TIMEOUT, workers.join_all()).await.is_err() {
+            self.record_problem(format_args!(
+                "a request had no reply {WORKER_STOP_TIMEOUT:?} after the load ended"
+            ));
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        !*self.is_stopped.borrow()
+    }
+
+    /// Returns early once the load has ended.
+    pub async fn sleep_while_running(&self, duration: Duration) {
+        _ = tokio::time::timeout(duration, self.is_stopped.subscribe().wait_for(|is_stopped| *is_stopped))
+            .await;
+    }
+
+    /// Returns a new batch number or reorganization id.
+    pub fn allocate_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn record_problem(&self, message: impl std::fmt::Display) {
+        self.recorder.record_event(Event::Problem(message.to_string()));
+    }
+}
+
+impl Worker {
+    pub async fn record_operation(
+        &self,
+        request: Request,
+        call: impl Future<Output = Result<Reply, Error>>,
+    ) -> Result<Reply> {
+        let reply = self.load.recorder.record_operation(&self.name, request, call).await?;
+        self.load.known_version.fetch_max(reply.get_version().unwrap_or(0), Ordering::Relaxed);
+        Ok(reply)
+    }
+
+    /// Waits for up to twice `mean_ms`, and returns whether the load still runs.
+    pub async fn wait_for_next_request(&mut self, mean_ms: u64) -> bool {
+        self.load.sleep_while_running(Duration::from_millis(self.random.random_range(0..=2 * mean_ms))).await;
+        self.load.is_running()
+    }
+
+    /// Returns a timeout that ends a commit at a random step, with probability `short_probability`.
+    pub fn choose_timeout(&mut self, short_probability: f64) -> Duration {
+        let short_timeout = Duration::from_secs_f64(0.001 * 300_f64.powf(self.random.random()));
+        if self.random.random_bool(short_probability) { short_timeout } else { REQUEST_TIMEOUT }
+    }
+}

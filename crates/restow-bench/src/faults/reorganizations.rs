@@ -1,0 +1,175 @@
+//! Rival reorganizations, planned from one base version of one container.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::{Rng, SeedableRng};
+use restow_client::{BoundingBox, ContainerSnapshot, ErrorKind, ReorganizationRequest};
+use restow_rewrite::{Plan, Reorganization, RewriteOptions, RowOrder, plan_reorganization};
+use restow_testkit::history::{self, Reply, Request, hash_cells};
+use restow_types::{DataBlockInfo, Error, IndexDefinition, Result, TableSchema};
+
+use super::appends::convert_receipt;
+use super::load::{REQUEST_TIMEOUT, Worker};
+
+const MEAN_ROUND_INTERVAL_MS: u64 = 300;
+const RIVAL_COUNT: u64 = 3;
+const MAX_PLAN_AGE: Duration = Duration::from_secs(10);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+struct Rival {
+    plan: Plan,
+    record: history::Reorganization,
+    delay: Duration,
+    first_timeout: Duration,
+    repeats_after_commit: bool,
+}
+
+pub(super) async fn run_reorganizations(mut worker: Worker) {
+    while worker.wait_for_next_request(MEAN_ROUND_INTERVAL_MS).await {
+        if let Some((base, rivals)) = worker.plan_rivals().await {
+            join_all(rivals.iter().map(|rival| worker.run_rival(&base, rival))).await;
+        }
+    }
+}
+
+fn choose_reorganization(schema: &TableSchema, random: &mut impl Rng) -> Result<Reorganization> {
+    let find_id = |name| schema.find_column(name).map(|column| column.id);
+    let (x, y, key, value) = (find_id("x")?, find_id("y")?, find_id("key")?, find_id("value")?);
+    let index = match random.random_bool(0.5) {
+        true => IndexDefinition::Secondary { key },
+        false => IndexDefinition::Covering { key, included: vec![value] },
+    };
+    let (x_min, y_min) = (random.random_range(-180.0..120.0), random.random_range(-90.0..60.0));
+    Ok(match random.random_range(0..12) {
+        0..3 => Reorganization::Split {
+            x,
+            y,
+            region: BoundingBox { x_min, y_min, x_max: x_min + 60.0, y_max: y_min + 30.0 },
+        },
+        3 => Reorganization::Absorb { x, y },
+        4 => Reorganization::Recluster(RowOrder::Columns(vec![key])),
+        5 => Reorganization::Recluster(RowOrder::Columns(vec![find_id("batch")?])),
+        6 => Reorganization::Recluster(RowOrder::Curve(vec![x, y])),
+        7 => Reorganization::Merge,
+        8..11 => Reorganization::AddIndex(index),
+        _ => Reorganization::DropIndex(index),
+    })
+}
+
+impl Worker {
+    /// In half of the rounds the rivals select disjoint blocks, and in the others overlapping ones.
+    async fn plan_rivals(&mut self) -> Option<(ContainerSnapshot, Vec<Rival>)> {
+        let plan_time_us = self.load.recorder.get_time_us();
+        let mut random = rand_chacha::ChaCha8Rng::from_rng(&mut self.random);
+        let mut planned = None;
+        let call = async {
+            let client = self.client.with_timeout(REQUEST_TIMEOUT);
+            let table = client.get_table_snapshot(&self.load.table).await?;
+            let candidates: Vec<_> =
+                table.containers.iter().rev().filter(|entry| entry.publication.version.0 > 0).collect();
+            let candidate_count =
+                if random.random_bool(0.6) { candidates.len().min(3) } else { candidates.len() };
+            let entry = candidates.get(random.random_range(0..candidate_count.max(1)));
+            let entry = entry.ok_or_else(|| Error::internal("the table has no rows"))?;
+            // The blocks are read later, so the snapshot must not keep this timeout.
+            let base =
+                self.client.open_container(&table, entry.definition.id, entry.publication.version).await?;
+            let plan_all = move || {
+                let (salt, are_disjoint) = (random.random(), random.random_bool(0.5));
+                let mut plans = Vec::new();
+                for rival_index in 0..RIVAL_COUNT {
+                    let reorganization = choose_reorganization(&base.table.schema, &mut random)?;
+                    let is_selected = |block: &DataBlockInfo| {
+                        let hash = hash_cells([salt, block.row_offsets.start, block.row_offsets.end]);
+                        (hash % RIVAL_COUNT == rival_index) == are_disjoint
+                    };
+                    let plan = plan_reorganization(&base.get_view(), &reorganization, &is_selected)?;
+                    plans.extend(plan.map(|plan| (format!("{reorganization:?}"), plan)));
+                }
+                Ok::<_, Error>((base, plans))
+            };
+            planned = Some(tokio::task::spawn_blocking(plan_all).await.map_err(Error::internal)??);
+            Ok(Reply::Planned { version: table.version.0 })
+        };
+        self.record_operation(Request::Plan, call).await.ok()?;
+        let (base, plans) = planned?;
+        let rivals = plans
+            .into_iter()
+            .map(|(description, plan)| self.create_rival(&base, description, plan, plan_time_us));
+        let rivals = rivals.collect();
+        Some((base, rivals))
+    }
+
+    fn create_rival(
+        &mut self,
+        base: &ContainerSnapshot,
+        description: String,
+        plan: Plan,
+        plan_time_us: u64,
+    ) -> Rival {
+        let mut touched_blocks = [plan.get_touched_blocks(), plan.get_removed_blocks()].concat();
+        touched_blocks.sort_unstable();
+        touched_blocks.dedup();
+        let max_delay = match self.random.random_range(0..100) {
+            0..2 => self.load.version_retention.saturating_mul(2).min(MAX_PLAN_AGE),
+            2..30 => Duration::from_millis(300),
+            _ => Duration::ZERO,
+        };
+        Rival {
+            plan,
+            record: history::Reorganization {
+                id: self.load.allocate_id(),
+                description,
+                plan_time_us,
+                container: base.id.0,
+                base_version: base.manifest.version.0,
+                touched_blocks: touched_blocks.iter().map(ToString::to_string).collect(),
+                uses_reservation: self.random.random_bool(0.5),
+            },
+            delay: max_delay.mul_f64(self.random.random()),
+            first_timeout: self.choose_timeout(0.2),
+            repeats_after_commit: self.random.random_bool(0.2),
+        }
+    }
+
+    /// Retries with the same id until the reorganization commits or is refused for good.
+    async fn run_rival(&self, base: &ContainerSnapshot, rival: &Rival) {
+        self.load.sleep_while_running(rival.delay).await;
+        let mut result = self.submit_rival(base, rival, rival.first_timeout).await;
+        let is_transient =
+            |error: &Error| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
+        while result.as_ref().is_err_and(is_transient) && self.load.is_running() {
+            self.load.sleep_while_running(RETRY_DELAY).await;
+            result = self.submit_rival(base, rival, REQUEST_TIMEOUT).await;
+        }
+        if result.is_ok() && rival.repeats_after_commit {
+            _ = self.submit_rival(base, rival, REQUEST_TIMEOUT).await;
+        }
+    }
+
+    async fn submit_rival(
+        &self,
+        base: &ContainerSnapshot,
+        rival: &Rival,
+        timeout: Duration,
+    ) -> Result<Reply> {
+        let (plan, record) = (rival.plan.clone(), &rival.record);
+        let request = ReorganizationRequest {
+            id: record.id.to_string(),
+            request_digest: record.id.into(),
+            base_version: base.manifest.version,
+            reserved_blocks: if record.uses_reservation { plan.get_touched_blocks() } else { Vec::new() },
+            description: format!("reorganization {}", record.id),
+        };
+        let call = async {
+            let client = self.client.with_timeout(timeout);
+            let outcome =
+                client.rewrite_container(base, request, plan.get_removed_blocks(), move |view, sink| {
+                    plan.execute(view, &RewriteOptions::default(), sink)
+                });
+            outcome.await.result.map(convert_receipt)
+        };
+        self.record_operation(Request::Reorganize(record.clone()), call).await
+    }
+}

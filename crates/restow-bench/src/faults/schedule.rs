@@ -1,0 +1,134 @@
+//! Runs episodes: one to three faults, of which at most one damages a disk, then healing and recovery.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Instant;
+
+use clap::ValueEnum;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use restow_testkit::faults::FaultCluster;
+use restow_testkit::history::Reply;
+use restow_types::{Error, GroupId, Result};
+
+use super::final_check::{RECOVERY_TIMEOUT, retry_until_recovery};
+use super::injection::{FaultKind, Injector};
+use super::load::{Load, Worker};
+use super::{Options, Report};
+
+/// Most faults outlast an election, and some the lapse of a reservation and the version retention.
+const FAULT_DURATION_MS: (u64, u64) = (300, 6000);
+const MAX_FAULT_COUNT: usize = 3;
+
+/// Returns `false` if it stopped early, on one of `options.stopping_violations` or because recovery failed.
+pub(super) async fn run_schedule(
+    cluster: &mut FaultCluster,
+    load: &Arc<Load>,
+    options: &Options,
+    history_file: &Path,
+) -> Result<bool> {
+    let Worker { mut random, .. } = load.create_worker("schedule");
+    let operator = load.create_worker("operator");
+    let all_kinds = if options.faults.is_empty() { FaultKind::value_variants() } else { &options.faults };
+    let (mut remaining_kinds, deadline) = (Vec::new(), Instant::now() + options.duration);
+    while Instant::now() < deadline {
+        // Every kind occurs before any repeats.
+        if remaining_kinds.is_empty() {
+            remaining_kinds = all_kinds.to_vec();
+            remaining_kinds.shuffle(&mut random);
+        }
+        let mut kinds = Vec::from_iter(remaining_kinds.pop());
+        while !options.single_faults && kinds.len() < MAX_FAULT_COUNT && random.random_bool(0.5) {
+            let has_damage = kinds.iter().any(|kind| kind.damages_disk());
+            kinds.extend(all_kinds.choose(&mut random).filter(|kind| !(has_damage && kind.damages_disk())));
+        }
+        let random = ChaCha8Rng::from_rng(&mut random);
+        let mut injector = Injector { cluster, load, random, failed_nodes: Vec::new() };
+        inject_faults(&mut injector, &operator, &kinds).await?;
+        record_crashes(injector.cluster, load);
+        injector.heal_faults()?;
+        if has_stopping_violation(options, history_file)? {
+            return Ok(false);
+        }
+        if let Err(error) = wait_for_recovery(&mut injector, &operator, &kinds).await {
+            load.record_problem(format_args!("no recovery from {kinds:?}: {error}"));
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+fn has_stopping_violation(options: &Options, history_file: &Path) -> Result<bool> {
+    if options.stopping_violations.is_empty() {
+        return Ok(false);
+    }
+    let verdict = Report::from_history_file(history_file)?.verdict;
+    Ok(options.stopping_violations.iter().any(|kind| verdict.has_violation(*kind)))
+}
+
+async fn inject_faults(injector: &mut Injector<'_>, operator: &Worker, kinds: &[FaultKind]) -> Result<()> {
+    let mut nodes = Vec::new();
+    for _ in kinds {
+        nodes.push(choose_node(injector, operator).await);
+    }
+    for (kind, node) in kinds.iter().zip(nodes) {
+        injector.sleep_randomly(0, 800).await;
+        injector.inject_fault(*kind, node).await?;
+    }
+    injector.sleep_randomly(FAULT_DURATION_MS.0, FAULT_DURATION_MS.1).await;
+    Ok(())
+}
+
+/// Chooses the leader of the table log, the leader of the newest container, or any node.
+async fn choose_node(injector: &mut Injector<'_>, operator: &Worker) -> usize {
+    let (any_node, choice) = (injector.choose_other_node(&[]), injector.random.random_range(0..3));
+    let Ok(table) = operator.client.get_table_snapshot(&operator.load.table).await else { return any_node };
+    let group = match (choice, table.containers.last()) {
+        (0, _) => GroupId::Table(table.id),
+        (1, Some(entry)) => GroupId::Container(table.get_container_key(entry.definition.id)),
+        _ => return any_node,
+    };
+    injector.cluster.processes.find_leader(group).await.unwrap_or(any_node)
+}
+
+/// Waits until another disk may fail.
+async fn wait_for_recovery(
+    injector: &mut Injector<'_>,
+    operator: &Worker,
+    kinds: &[FaultKind],
+) -> Result<()> {
+    injector.cluster.processes.wait_until_ready().await?;
+    if !injector.wait_for_appends(RECOVERY_TIMEOUT).await {
+        return Err(Error::unavailable(format!("appends did not resume within {RECOVERY_TIMEOUT:?}")));
+    }
+    if kinds.iter().any(|kind| matches!(kind, FaultKind::FlipRunning | FaultKind::FlipStopped)) {
+        let verify_replicas = async || match operator.verify_replicas(true).await? {
+            Reply::Verified { problems, .. } if !problems.is_empty() => Err(Error::corruption(&problems[0])),
+            reply => Ok(reply),
+        };
+        retry_until_recovery(verify_replicas).await?;
+    }
+    Ok(())
+}
+
+pub(super) fn record_crashes(cluster: &mut FaultCluster, load: &Load) {
+    for (index, status) in cluster.processes.reap_exited_nodes() {
+        let (name, log_tail) =
+            (&cluster.processes.get_nodes()[index].name, cluster.processes.read_log_tail(index));
+        load.record_problem(format_args!("{name} exited by itself ({status}):\n{log_tail}"));
+    }
+}
+
+/// A panic ends only its task, so a node can run on without one of its duties.
+pub(super) fn record_panics(cluster: &FaultCluster, load: &Load) {
+    for (index, node) in cluster.processes.get_nodes().iter().enumerate() {
+        let log = std::fs::read_to_string(cluster.processes.get_log_file(index)).unwrap_or_default();
+        // raft-engine reports a failed sync by a panic, which the log store catches.
+        if let Some(line) =
+            log.lines().find(|line| line.contains("panicked at") && !line.contains("raft-engine"))
+        {
+            load.record_problem(format_args!("{}: {line}", node.name));
+        }
+    }
+}

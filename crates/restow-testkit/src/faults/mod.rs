@@ -1,0 +1,146 @@
+//! A process cluster whose network and disks can fail. It needs Linux and `cc`, and no privileges.
+
+mod disk;
+mod network;
+
+use std::fs;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use restow_types::{Error, Result};
+
+pub use network::{Endpoint, Network};
+
+use crate::{ClusterOptions, ProcessCluster};
+
+const PRELOAD_SOURCE: &str = include_str!("preload.c");
+
+/// A condition of a node's disk, which lasts until it is switched off.
+#[derive(Clone, Copy, Debug)]
+pub enum DiskSwitch {
+    /// Writes fail with `ENOSPC`, some after a partial write.
+    FullDisk,
+    /// Syncs fail with `EIO`.
+    FailedSync,
+}
+
+/// Nodes are addressed by index, as in [`ProcessCluster`].
+pub struct FaultCluster {
+    pub processes: ProcessCluster,
+    pub network: Network,
+}
+
+impl FaultCluster {
+    /// `environment` is added to that of the nodes.
+    pub async fn start(
+        binary: &Path,
+        options: ClusterOptions,
+        environment: &[(String, String)],
+    ) -> Result<Self> {
+        let mut cluster =
+            Self { processes: ProcessCluster::create(binary, options)?, network: Network::new() };
+        let library = compile_preload_library(cluster.processes.get_directory())?;
+        for index in 0..cluster.processes.get_nodes().len() {
+            let address: SocketAddr =
+                cluster.processes.get_nodes()[index].address.parse().map_err(Error::internal)?;
+            cluster.network.start_proxy(index, address).await.map_err(Error::internal)?;
+            disk::clear_directory(&cluster.get_undo_directory(index)).map_err(Error::internal)?;
+            let mut environment = environment.to_vec();
+            let variables = [
+                ("LD_PRELOAD", library.display().to_string()),
+                ("RESTOW_FAULT_DIRECTORY", cluster.get_fault_directory(index).display().to_string()),
+                ("RESTOW_FAULT_ADDRESS", network::get_source_address(index).to_string()),
+            ];
+            environment.extend(variables.map(|(name, value)| (name.to_owned(), value)));
+            let arguments = vec!["--listen".to_owned(), network::get_listen_address(address).to_string()];
+            cluster.processes.extend_command(index, arguments, environment);
+        }
+        cluster.processes.start_nodes().await?;
+        Ok(cluster)
+    }
+
+    fn get_fault_directory(&self, index: usize) -> PathBuf {
+        self.processes.get_data_directory(index).with_extension("faults")
+    }
+
+    fn get_undo_directory(&self, index: usize) -> PathBuf {
+        self.get_fault_directory(index).join("undo")
+    }
+
+    fn get_copy_directory(&self, index: usize) -> PathBuf {
+        self.get_fault_directory(index).join("copy")
+    }
+
+    /// Kills the node and drops the writes that it has not synced. Returns their count.
+    pub fn cut_power(&mut self, index: usize, random: &mut impl Rng) -> Result<usize> {
+        self.processes.kill_node(index);
+        disk::drop_unsynced_writes(
+            &self.processes.get_data_directory(index),
+            &self.get_undo_directory(index),
+            random,
+        )
+        .map_err(Error::internal)
+    }
+
+    /// Kills the node and empties its disk.
+    pub fn wipe_disk(&mut self, index: usize) -> Result<()> {
+        self.processes.wipe_node(index)?;
+        disk::clear_directory(&self.get_undo_directory(index)).map_err(Error::internal)
+    }
+
+    /// Copies the disk of a running node for [`Self::restore_disk`]. The node is paused meanwhile.
+    pub fn copy_disk(&self, index: usize) -> Result<()> {
+        self.processes.pause_node(index)?;
+        self.processes.wait_until_paused(index)?;
+        let result =
+            disk::copy_directory(&self.processes.get_data_directory(index), &self.get_copy_directory(index));
+        self.processes.resume_node(index).and(result.map_err(Error::internal))
+    }
+
+    pub fn has_disk_copy(&self, index: usize) -> bool {
+        self.get_copy_directory(index).exists()
+    }
+
+    /// Kills the node and replaces its disk with the latest copy.
+    pub fn restore_disk(&mut self, index: usize) -> Result<()> {
+        self.wipe_disk(index)?;
+        disk::copy_directory(&self.get_copy_directory(index), &self.processes.get_data_directory(index))
+            .map_err(Error::internal)
+    }
+
+    /// Inverts a bit in a file under `subdirectory` of the node's data directory, and describes where.
+    pub fn flip_bit(&self, index: usize, subdirectory: &str, random: &mut impl Rng) -> Option<String> {
+        // A running node can delete or truncate the file meanwhile.
+        let files = disk::list_files(&self.processes.get_data_directory(index).join(subdirectory)).ok()?;
+        let path = files.choose(random)?;
+        Some(format!("{subdirectory}/{}@{}", path.file_name()?.display(), disk::flip_bit(path, random).ok()?))
+    }
+
+    pub fn set_disk_switch(&self, index: usize, switch: DiskSwitch, is_on: bool) -> Result<()> {
+        let path = self.get_fault_directory(index).join(match switch {
+            DiskSwitch::FullDisk => "full-disk",
+            DiskSwitch::FailedSync => "failed-sync",
+        });
+        match is_on {
+            true => fs::write(path, []).map_err(Error::internal),
+            false if path.exists() => fs::remove_file(path).map_err(Error::internal),
+            false => Ok(()),
+        }
+    }
+}
+
+fn compile_preload_library(directory: &Path) -> Result<PathBuf> {
+    let (source, library) = (directory.join("preload.c"), directory.join("preload.so"));
+    fs::write(&source, PRELOAD_SOURCE).map_err(Error::internal)?;
+    let output =
+        Command::new("cc").args(["-shared", "-fPIC", "-O1", "-o"]).args([&library, &source]).output();
+    let output = output
+        .map_err(|error| Error::invalid_input(format!("cannot run cc: {error}; install a C compiler")))?;
+    if !output.status.success() {
+        return Err(Error::internal(format!("cc failed: {}", String::from_utf8_lossy(&output.stderr))));
+    }
+    Ok(library)
+}

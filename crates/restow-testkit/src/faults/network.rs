@@ -1,0 +1,146 @@
+//! A TCP proxy in front of each node, which can hold back the traffic between any two endpoints.
+//!
+//! A node's configured address on 127.0.0.1 is its proxy's, and the node listens on the same port of 127.0.0.2.
+//! Node `i` connects from 127.0.1.`i`, so the proxy knows the caller without reading the protocol.
+
+use std::collections::HashSet;
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+const BUFFER_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Endpoint {
+    Node(usize),
+    Clients,
+}
+
+#[derive(Default)]
+struct Conditions {
+    /// Bytes from the first endpoint to the second wait, on the connections of both.
+    held_directions: HashSet<(Endpoint, Endpoint)>,
+    /// The connections that the first endpoint opens to the second carry nothing.
+    held_callers: HashSet<(Endpoint, Endpoint)>,
+    reset_count: u64,
+}
+
+/// Held bytes are delivered when the network heals, as TCP would retransmit them.
+pub struct Network {
+    conditions: watch::Sender<Conditions>,
+    proxies: JoinSet<io::Result<()>>,
+}
+
+pub(super) fn get_source_address(index: usize) -> Ipv4Addr {
+    Ipv4Addr::new(127, 0, 1, index as u8)
+}
+
+pub(super) fn get_listen_address(proxy_address: SocketAddr) -> SocketAddr {
+    (Ipv4Addr::new(127, 0, 0, 2), proxy_address.port()).into()
+}
+
+impl Network {
+    pub(super) fn new() -> Self {
+        Self { conditions: watch::Sender::default(), proxies: JoinSet::new() }
+    }
+
+    pub(super) async fn start_proxy(&mut self, index: usize, address: SocketAddr) -> io::Result<()> {
+        let (listener, conditions) = (TcpListener::bind(address).await?, self.conditions.subscribe());
+        self.proxies.spawn(async move {
+            let mut connections = JoinSet::new();
+            loop {
+                let (stream, source) = listener.accept().await?;
+                let caller = match source.ip() {
+                    IpAddr::V4(ip) if ip.octets()[2] == 1 => Endpoint::Node(ip.octets()[3].into()),
+                    _ => Endpoint::Clients,
+                };
+                let link = (caller, Endpoint::Node(index));
+                connections.spawn(forward_connection(
+                    stream,
+                    get_listen_address(address),
+                    link,
+                    conditions.clone(),
+                ));
+                while connections.try_join_next().is_some() {}
+            }
+        });
+        Ok(())
+    }
+
+    /// Holds back what `from` sends to `to`: requests, responses and handshakes.
+    pub fn hold_direction(&self, from: Endpoint, to: Endpoint) {
+        self.conditions.send_modify(|conditions| _ = conditions.held_directions.insert((from, to)));
+    }
+
+    /// Holds back the connections that `caller` opens to `target`. Those that `target` opens still work.
+    pub fn hold_caller(&self, caller: Endpoint, target: Endpoint) {
+        self.conditions.send_modify(|conditions| _ = conditions.held_callers.insert((caller, target)));
+    }
+
+    pub fn separate_endpoints(&self, first: Endpoint, second: Endpoint) {
+        self.hold_direction(first, second);
+        self.hold_direction(second, first);
+    }
+
+    /// Closes every connection, and discards the bytes that are held back.
+    pub fn reset_connections(&self) {
+        self.conditions.send_modify(|conditions| conditions.reset_count += 1);
+    }
+
+    pub fn heal_partitions(&self) {
+        self.conditions.send_modify(|conditions| {
+            conditions.held_directions.clear();
+            conditions.held_callers.clear();
+        });
+    }
+}
+
+async fn forward_connection(
+    mut incoming: TcpStream,
+    address: SocketAddr,
+    (caller, target): (Endpoint, Endpoint),
+    mut conditions: watch::Receiver<Conditions>,
+) -> io::Result<()> {
+    let mut outgoing = TcpStream::connect(address).await?;
+    incoming.set_nodelay(true)?;
+    outgoing.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_target, to_target)) = (incoming.split(), outgoing.split());
+    let create_condition = |direction| {
+        move |conditions: &Conditions| {
+            !conditions.held_directions.contains(&direction)
+                && !conditions.held_callers.contains(&(caller, target))
+        }
+    };
+    let requests =
+        forward_bytes(from_caller, to_target, conditions.clone(), create_condition((caller, target)));
+    let responses =
+        forward_bytes(from_target, to_caller, conditions.clone(), create_condition((target, caller)));
+    let reset_count = conditions.borrow().reset_count;
+    tokio::select! {
+        result = async { tokio::try_join!(requests, responses) } => result.map(drop),
+        _ = conditions.wait_for(|conditions| conditions.reset_count != reset_count) => Ok(()),
+    }
+}
+
+async fn forward_bytes(
+    mut reader: ReadHalf<'_>,
+    mut writer: WriteHalf<'_>,
+    mut conditions: watch::Receiver<Conditions>,
+    is_open: impl Fn(&Conditions) -> bool,
+) -> io::Result<()> {
+    let mut buffer = vec![0; BUFFER_BYTES];
+    loop {
+        let result = reader.read(&mut buffer).await;
+        // The end of the stream and a reset are held back too.
+        conditions.wait_for(&is_open).await.map_err(io::Error::other)?;
+        match result? {
+            0 => return writer.shutdown().await,
+            length => writer.write_all(&buffer[..length]).await?,
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! A record of every request and reply of a run, and a checker of that record against the promises.
+//!
+//! A history is JSON Lines of [`Entry`]. One process writes it under one lock, so the order of the lines is the
+//! order of the events, and `time_us` is that process's monotonic clock. This module uses no other code of
+//! Restow: it recomputes every answer from [`Row::generate`].
+
+mod check;
+mod recorder;
+mod rows;
+mod summary;
+
+use serde::{Deserialize, Serialize};
+
+pub use check::{Verdict, Violation, ViolationKind, check_history};
+pub use recorder::{Recorder, read_history};
+pub use restow_types::{Error, ErrorKind};
+pub use rows::{Answer, Filter, KEY_COUNT, NULL_CELL, Output, Row, TOP_ROW_COUNT, hash_cells, hash_text};
+pub use summary::Summary;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub time_us: u64,
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Event {
+    /// `wall_clock` is for finding a time in the nodes' logs. No check uses it.
+    Start {
+        seed: u64,
+        version_retention_ms: u64,
+        wall_clock: String,
+    },
+    /// `client` is a role and an index, such as `append-0`.
+    Request {
+        operation: u64,
+        client: String,
+        request: Request,
+    },
+    Reply {
+        operation: u64,
+        result: Result<Reply, Error>,
+    },
+    Fault {
+        name: String,
+        details: String,
+    },
+    /// Every fault has ended.
+    Healed,
+    /// A failure that no reply shows: a node crashed, or the cluster did not recover.
+    Problem(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// Appends the first `row_count` rows of `batch`. The append's id is `batch`.
+    Append {
+        batch: u64,
+        row_count: u64,
+    },
+    /// Sends other rows under the id of the acknowledged `batch`.
+    ReuseId {
+        batch: u64,
+    },
+    Query(Query),
+    /// Counts the rows of each batch.
+    CountBatches,
+    /// Reads the table version and one container's blocks.
+    Plan,
+    Reorganize(Reorganization),
+    /// Reorganizes blocks that the history does not name.
+    Organize,
+    /// Makes every replica check its blocks. `expects_damage` follows a fault that flipped bytes.
+    Verify {
+        expects_damage: bool,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Query {
+    pub filter: Filter,
+    pub output: Output,
+    pub at_version: Option<u64>,
+    pub no_pushdown: bool,
+    pub no_index: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reorganization {
+    /// The same in each retry.
+    pub id: u64,
+    pub description: String,
+    /// When the request for the base version was sent.
+    pub plan_time_us: u64,
+    pub container: u32,
+    pub base_version: u64,
+    /// The blocks that it removes, and those that the indexes that it adds or removes cover.
+    pub touched_blocks: Vec<String>,
+    pub uses_reservation: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Committed(Receipt),
+    /// `row_id_checksum` covers the pairs of a row and its `_row_id`, if the query returns them.
+    Answered {
+        version: u64,
+        answer: Answer,
+        row_id_checksum: u64,
+    },
+    Counted {
+        version: u64,
+        row_counts: Vec<(u64, u64)>,
+    },
+    Planned {
+        version: u64,
+    },
+    Organized,
+    /// `container_versions` is indexed by container.
+    Verified {
+        version: u64,
+        container_versions: Vec<u64>,
+        problems: Vec<String>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first table version that holds the commit.
+    pub version: u64,
+    pub container: u32,
+    pub container_version: u64,
+    pub row_count: u64,
+}
+
+impl Reply {
+    /// Returns the table version that the reply proves to exist.
+    pub fn get_version(&self) -> Option<u64> {
+        match self {
+            Self::Committed(Receipt { version, .. })
+            | Self::Answered { version, .. }
+            | Self::Counted { version, .. }
+            | Self::Planned { version }
+            | Self::Verified { version, .. } => Some(*version),
+            Self::Organized => None,
+        }
+    }
+}
+
+/// A request with its reply.
+#[derive(Clone, Copy, Debug)]
+struct Operation<'a> {
+    id: u64,
+    client: &'a str,
+    request: &'a Request,
+    start_us: u64,
+    /// `u64::MAX` without a reply.
+    end_us: u64,
+    result: Option<&'a Result<Reply, Error>>,
+    /// The greatest table version in any reply before the request.
+    known_version: u64,
+}
+
+impl<'a> Operation<'a> {
+    /// Returns the operations in the order of their requests.
+    fn list_from_entries(entries: &'a [Entry]) -> Vec<Self> {
+        let (mut operations, mut indexes) = (Vec::new(), std::collections::HashMap::new());
+        let mut known_version = 0;
+        for Entry { time_us, event } in entries {
+            match event {
+                Event::Request { operation, client, request } => {
+                    indexes.insert(*operation, operations.len());
+                    let (id, start_us, end_us) = (*operation, *time_us, u64::MAX);
+                    operations.push(Self {
+                        id,
+                        client,
+                        request,
+                        start_us,
+                        end_us,
+                        result: None,
+                        known_version,
+                    });
+                }
+                Event::Reply { operation, result } => {
+                    let Some(index) = indexes.remove(operation) else { continue };
+                    (operations[index].end_us, operations[index].result) = (*time_us, Some(result));
+                    known_version =
+                        known_version.max(result.iter().find_map(Reply::get_version).unwrap_or(0));
+                }
+                _ => {}
+            }
+        }
+        operations
+    }
+
+    fn get_reply(&self) -> Option<&'a Reply> {
+        self.result?.as_ref().ok()
+    }
+
+    fn get_error(&self) -> Option<&'a Error> {
+        self.result?.as_ref().err()
+    }
+
+    fn get_receipt(&self) -> Option<Receipt> {
+        if let Reply::Committed(receipt) = self.get_reply()? { Some(*receipt) } else { None }
+    }
+
+    /// Returns whether no reply has said that this request committed nothing.
+    fn may_have_committed(&self) -> bool {
+        self.get_error().is_none_or(|error| error.kind == ErrorKind::OutcomeUnknown)
+    }
+}
