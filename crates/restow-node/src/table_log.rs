@@ -192,6 +192,9 @@ impl TableLogService {
         if self.is_dropped(table) {
             return Ok(None);
         }
+        if restow_types::InjectedBug::StaleVersionRead.is_active() {
+            return Ok(Some(self.get_log(table)?.read_applied(read)));
+        }
         self.get_log(table)?.read_linearizable(|state| (!state.is_dropped()).then(|| read(state))).await
     }
 

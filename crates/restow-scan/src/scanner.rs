@@ -96,6 +96,8 @@ impl CompiledScan {
         let steps = steps.filter(|(step_index, _)| target.stripe.contains_step(*step_index as u32));
         for (finished_count, (step_index, step)) in steps.enumerate() {
             let zone_position = if step_index == first_step { target.cursor.zone_index as usize } else { 0 };
+            let zone_position =
+                zone_position.saturating_sub(restow_types::InjectedBug::DuplicateOnResume.is_active().into());
             let resume_position = if finished_count > 0 && page.is_full() {
                 Some(0)
             } else {

@@ -5,6 +5,7 @@ mod codec;
 mod disk_fault;
 mod error;
 mod ids;
+mod injected_bug;
 mod manifest;
 mod schema;
 mod statistics;
@@ -22,6 +23,7 @@ pub use ids::{
     BlockId, ColumnId, ContainerId, ContainerKey, ContainerVersion, GroupId, MAX_CONTAINER_ROWS, NodeId,
     TableId, TableVersion, TokenId, UploadId,
 };
+pub use injected_bug::InjectedBug;
 pub use manifest::Manifest;
 pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit};
 pub use statistics::{ColumnStatistics, Statistics};

@@ -9,12 +9,12 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use restow_testkit::faults::{DiskSwitch, Endpoint, FaultCluster};
 use restow_testkit::history::Event;
-use restow_types::Result;
+use restow_types::{DiskFault, Result};
 
 use super::load::Load;
 
 /// A fault that needs commits to happen first waits at most this long for them.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(20);
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(6);
 const PROGRESS_APPEND_COUNT: u64 = 10;
 const MAX_FLIPPED_BIT_COUNT: usize = 12;
 
@@ -52,7 +52,9 @@ pub enum FaultKind {
     FlipStopped,
     /// One node's writes fail with ENOSPC
     FullDisk,
-    /// One node's syncs fail with EIO, and it later loses the unsynced writes
+    /// One node's disk is too small for more blocks
+    LowSpace,
+    /// One node's syncs fail with EIO, and it may then lose power
     FailedSync,
 }
 
@@ -161,6 +163,9 @@ impl Injector<'_> {
                 details += &self.flip_bits(node, subdirectory);
             }
             FaultKind::FullDisk => self.cluster.set_disk_switch(node, DiskSwitch::FullDisk, true)?,
+            FaultKind::LowSpace => {
+                self.cluster.processes.set_disk_fault(node, Some(DiskFault::Capacity(1 << 20)))?
+            }
             FaultKind::FailedSync => {
                 self.cluster.set_disk_switch(node, DiskSwitch::FailedSync, true)?;
                 self.failed_nodes.push(node);
@@ -238,10 +243,13 @@ impl Injector<'_> {
 
     pub fn heal_faults(&mut self) -> Result<()> {
         for node in std::mem::take(&mut self.failed_nodes) {
-            self.cluster.cut_power(node, &mut self.random)?;
+            if self.random.random_bool(0.5) {
+                self.cluster.cut_power(node, &mut self.random)?;
+            }
         }
         self.cluster.network.heal_partitions();
         for node in 0..self.get_node_count() {
+            self.cluster.processes.set_disk_fault(node, None)?;
             self.cluster.set_disk_switch(node, DiskSwitch::FullDisk, false)?;
             self.cluster.set_disk_switch(node, DiskSwitch::FailedSync, false)?;
             match self.cluster.processes.is_node_running(node) {

@@ -27,6 +27,9 @@ use load::Load;
 
 use crate::print_progress;
 
+/// Short, so that scrubs race with collection and with the faults.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Options {
     /// Determines the faults and each client's requests, but not how they interleave
@@ -134,6 +137,8 @@ async fn start_cluster(options: &Options, directory: &Path) -> Result<FaultClust
         node_count: options.nodes.into(),
         directory: Some(directory.join("cluster")),
         version_retention: Some(options.version_retention),
+        enable_disk_faults: true,
+        scrub_interval: Some(SCRUB_INTERVAL),
         ..ClusterOptions::default()
     };
     let binary = crate::find_restow_binary(options.restow_binary.clone())?;

@@ -2,14 +2,14 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use clap::ValueEnum;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_testkit::faults::FaultCluster;
-use restow_testkit::history::Reply;
+use restow_testkit::history::{Reply, ViolationKind};
 use restow_types::{Error, GroupId, Result};
 
 use super::final_check::{RECOVERY_TIMEOUT, retry_until_recovery};
@@ -20,6 +20,7 @@ use super::{Options, Report};
 /// Most faults outlast an election, and some the lapse of a reservation and the version retention.
 const FAULT_DURATION_MS: (u64, u64) = (300, 6000);
 const MAX_FAULT_COUNT: usize = 3;
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Returns `false` if it stopped early, on one of `options.stopping_violations` or because recovery failed.
 pub(super) async fn run_schedule(
@@ -48,10 +49,12 @@ pub(super) async fn run_schedule(
         inject_faults(&mut injector, &operator, &kinds).await?;
         record_crashes(injector.cluster, load);
         injector.heal_faults()?;
-        if has_stopping_violation(options, history_file)? {
-            return Ok(false);
-        }
-        if let Err(error) = wait_for_recovery(&mut injector, &operator, &kinds).await {
+        let result = tokio::select! {
+            biased;
+            result = wait_for_violation(&options.stopping_violations, history_file) => return result.map(|()| false),
+            result = wait_for_recovery(&mut injector, &operator, &kinds) => result,
+        };
+        if let Err(error) = result {
             load.record_problem(format_args!("no recovery from {kinds:?}: {error}"));
             return Ok(false);
         }
@@ -59,12 +62,16 @@ pub(super) async fn run_schedule(
     Ok(true)
 }
 
-fn has_stopping_violation(options: &Options, history_file: &Path) -> Result<bool> {
-    if options.stopping_violations.is_empty() {
-        return Ok(false);
+async fn wait_for_violation(kinds: &[ViolationKind], history_file: &Path) -> Result<()> {
+    loop {
+        if !kinds.is_empty() {
+            let verdict = Report::from_history_file(history_file)?.verdict;
+            if kinds.iter().any(|kind| verdict.has_violation(*kind)) {
+                return Ok(());
+            }
+        }
+        tokio::time::sleep(CHECK_INTERVAL).await;
     }
-    let verdict = Report::from_history_file(history_file)?.verdict;
-    Ok(options.stopping_violations.iter().any(|kind| verdict.has_violation(*kind)))
 }
 
 async fn inject_faults(injector: &mut Injector<'_>, operator: &Worker, kinds: &[FaultKind]) -> Result<()> {

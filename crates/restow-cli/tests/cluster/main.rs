@@ -4,6 +4,7 @@ mod append_command;
 mod catalog;
 mod cluster_command;
 mod failover;
+mod faults;
 mod long_scan;
 mod main_job;
 mod many_containers;

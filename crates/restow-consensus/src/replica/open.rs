@@ -106,7 +106,8 @@ impl<M: StateMachine> Replica<M> {
 
         // A log that starts after the checkpoint proves that a later checkpoint was lost.
         let is_damaged = header.is_damaged || header.start.index > applied.index;
-        let is_trusted = options.skips_recovery_gate;
+        let is_trusted =
+            options.skips_recovery_gate || restow_types::InjectedBug::VoteWithOldDisk.is_active();
         let mut replica = Self {
             node_id,
             group_id: *group_id,

@@ -198,7 +198,11 @@ impl LogStore {
             let mut batch = LogBatch::default();
             fill(engine, &mut batch, header)?;
             batch.put(STORE_REGION, HEADER_KEY.to_vec(), serialize(&header))?;
-            engine.write(&mut batch, true)
+            engine.write(
+                &mut batch,
+                !restow_types::InjectedBug::AcknowledgeBeforeSync.is_active()
+                    || header.write_count.is_multiple_of(64),
+            )
         })?;
         self.header = header;
         let count = u128::from(!header.write_count) << 64 | u128::from(header.write_count);

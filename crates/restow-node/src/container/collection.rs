@@ -95,7 +95,9 @@ impl Leadership {
                 has_deadline.notified().await;
                 continue;
             };
-            tokio::time::sleep_until(deadline.into()).await;
+            if !restow_types::InjectedBug::CollectEarly.is_active() {
+                tokio::time::sleep_until(deadline.into()).await;
+            }
             let Some((_, oldest_readable_version)) = schedule.lock().deadlines.front().copied() else {
                 continue;
             };

@@ -253,7 +253,9 @@ impl ContainerState {
             )));
         }
         let touched = self.blocks.find_touched(named_blocks, base_version);
-        self.blocks.check_conflicts(&touched, base_version)?;
+        if !restow_types::InjectedBug::SkipConflictCheck.is_active() {
+            self.blocks.check_conflicts(&touched, base_version)?;
+        }
         Ok(touched)
     }
 

@@ -1,0 +1,80 @@
+//! The fault harness finds nothing in the real system, and finds each injected bug.
+
+use clap::Parser;
+use restow_bench::faults::{Options, run_faults};
+use restow_testkit::history::ViolationKind::{self, *};
+use restow_types::InjectedBug;
+
+use crate::support::BINARY;
+
+fn parse_options(arguments: &str) -> Options {
+    Options::parse_from(["faults", "--restow-binary", BINARY].into_iter().chain(arguments.split(' ')))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_under_faults() {
+    let report = run_faults(parse_options("--seed 1 --duration 40s")).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert_eq!(report.verdict.unchecked_answer_count, 0, "{report}");
+    for role in ["append", "query", "scan", "reorganize"] {
+        assert!(report.summary.get_outcome_count(role, "ok") > 0, "{report}");
+    }
+}
+
+/// The run ends at the first expected violation, usually after one fault. Its duration is only a bound.
+async fn assert_bug_is_detected(bug: InjectedBug, arguments: &str, expected_kinds: &[ViolationKind]) {
+    let mut options = parse_options(&format!("--nodes 3 --duration 5m --single-faults {arguments}"));
+    options.node_environment = vec![(InjectedBug::VARIABLE.to_owned(), format!("{bug:?}"))];
+    options.stopping_violations = expected_kinds.to_vec();
+    let report = run_faults(options).await.unwrap();
+    println!("{report}");
+    assert!(expected_kinds.iter().any(|kind| report.verdict.has_violation(*kind)));
+}
+
+/// The ways in which a lost commit shows, depending on what is requested first.
+const LOSS_KINDS: &[ViolationKind] = &[LostAppend, StaleVersion, InconsistentReceipt];
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no injected bugs")]
+async fn checker_detects_an_acknowledgement_before_sync() {
+    // The lost commit can be the table's creation, and every request then fails.
+    let expected_kinds = [LOSS_KINDS, &[UnexpectedError]].concat();
+    assert_bug_is_detected(InjectedBug::AcknowledgeBeforeSync, "--faults power-loss-all", &expected_kinds)
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no injected bugs")]
+async fn checker_detects_a_stale_version_read() {
+    assert_bug_is_detected(InjectedBug::StaleVersionRead, "--faults isolate", &[StaleVersion]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no injected bugs")]
+async fn checker_detects_a_skipped_conflict_check() {
+    assert_bug_is_detected(
+        InjectedBug::SkipConflictCheck,
+        "--faults reset-connections",
+        &[OverlappingCommits],
+    )
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no injected bugs")]
+async fn checker_detects_early_collection() {
+    assert_bug_is_detected(InjectedBug::CollectEarly, "--faults reset-connections", &[EarlyExpiry]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no injected bugs")]
+async fn checker_detects_a_duplicate_on_resume() {
+    assert_bug_is_detected(InjectedBug::DuplicateOnResume, "--faults reset-connections", &[WrongAnswer])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[cfg_attr(not(debug_assertions), ignore = "a release build has no injected bugs")]
+async fn checker_detects_a_vote_with_an_old_disk() {
+    assert_bug_is_detected(InjectedBug::VoteWithOldDisk, "--faults hidden-rollback", LOSS_KINDS).await;
+}
