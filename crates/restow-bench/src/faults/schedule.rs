@@ -91,7 +91,7 @@ async fn inject_faults(injector: &mut Injector<'_>, operator: &Worker, kinds: &[
 async fn choose_node(injector: &mut Injector<'_>, operator: &Worker) -> usize {
     let (any_node, choice) = (injector.choose_other_node(&[]), injector.random.random_range(0..3));
     let Ok(table) = operator.client.get_table_snapshot(&operator.load.table).await else { return any_node };
-    let group = match (choice, table.containers.last()) {
+    let group = match (choice, table.containers.iter().next_back()) {
         (0, _) => GroupId::Table(table.id),
         (1, Some(entry)) => GroupId::Container(table.get_container_key(entry.definition.id)),
         _ => return any_node,

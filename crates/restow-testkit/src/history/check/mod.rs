@@ -138,14 +138,10 @@ fn check_reply(operation: &Operation, verdict: &mut Verdict) {
             let message = format!("the id of batch {batch} was accepted with other rows");
             verdict.add_violation(ViolationKind::InconsistentReceipt, operation, message);
         }
+        Request::Query(query) if query.at_version == Some(version) => {}
         Request::Query(query) if query.at_version.is_some() => {
-            if query.at_version != Some(version) {
-                verdict.add_violation(
-                    ViolationKind::WrongAnswer,
-                    operation,
-                    format!("{query:?} read version {version}"),
-                );
-            }
+            let message = format!("{query:?} read version {version}");
+            verdict.add_violation(ViolationKind::WrongAnswer, operation, message);
         }
         _ if version < operation.known_version => {
             let message =
