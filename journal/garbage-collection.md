@@ -32,10 +32,12 @@ block, because the follower will apply the same `Collect`. Until it does, a read
 | The container's replicated logical clock | Rejected: it records the commit, and the period must start at publication, which can be minutes later if the table log is down. |
 | A timer in the leader's memory, started when its publish call returns | Chosen. |
 
-A new leader always publishes the current version, so it starts a whole new period, and a restart can only lengthen
-retention. The cost: a container whose leader restarts more often than the retention never collects. Throttling
-bounds that. A replica keeps its schedule between its own terms, so moving the leadership back and forth does not
-have this effect.
+With that timer alone, a new leader started a whole new period, so a container whose leader restarted more often than
+the retention never collected. Timers on followers too would survive one node's restarts, but not rolling restarts of
+all. So while blocks are retained, the leader writes the age of each pending version to the log, 30 times per retention,
+and the next leader continues from there. An age is measured before it is proposed and resumed after it is applied, so a
+restart still only lengthens retention. The cost is one entry a minute in such a container. What remains: leaders that
+each last less than that minute make no progress.
 
 One timer per publication would be 900,000 entries at 500 commits a second. Deadlines are rounded up to a grid of at
 most 10 s, which leaves about 190.

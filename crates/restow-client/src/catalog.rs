@@ -8,7 +8,7 @@ use restow_protocol::messages::directory::{CreateTable, FindTable, ListTables, T
 use restow_protocol::messages::table::{AlterTable, DropTable, ListPublications, ReadTableCut};
 use restow_types::{Error, Result, TableId, TableSchema, TableVersion};
 
-use crate::{Client, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
+use crate::{Client, ContainerEntry, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
 
 const MIN_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -52,8 +52,16 @@ impl Client {
     /// Drops a table. Running queries can read it for the version retention period, after which its files are
     /// deleted.
     pub async fn drop_table(&self, name: &str) -> Result<()> {
-        let table = self.get_table_snapshot(name).await?.id;
-        self.get_table_handle(table)?.call_leader(&DropTable { table }, self.get_call_deadline()).await
+        self.drop_table_if_exists(name).await?.then_some(()).ok_or_else(|| create_missing_table_error(name))
+    }
+
+    /// Like [`Self::drop_table`], but returns whether the table existed.
+    pub async fn drop_table_if_exists(&self, name: &str) -> Result<bool> {
+        let Some(table) = self.find_any_snapshot(name).await?.map(|snapshot| snapshot.id) else {
+            return Ok(false);
+        };
+        self.get_table_handle(table)?.call_leader(&DropTable { table }, self.get_call_deadline()).await?;
+        Ok(true)
     }
 
     /// Returns the names of the tables, sorted.
@@ -65,15 +73,22 @@ impl Client {
     ///
     /// A container that is not placed yet has no replicas and no rows.
     pub async fn get_table_snapshot(&self, name: &str) -> Result<Arc<TableSnapshot>> {
-        self.find_table_snapshot(name).await?.ok_or_else(|| {
-            Error::invalid_input(format!(
-                "table {name:?} does not exist; create it with CREATE TABLE or append --create"
-            ))
-        })
+        self.find_table_snapshot(name).await?.ok_or_else(|| create_missing_table_error(name))
     }
 
     /// Like [`Self::get_table_snapshot`], but a missing table is `None`.
     pub async fn find_table_snapshot(&self, name: &str) -> Result<Option<Arc<TableSnapshot>>> {
+        match self.find_any_snapshot(name).await? {
+            Some(snapshot) if snapshot.options.is_restoring => Err(Error::invalid_input(format!(
+                "table {name:?} is being restored; wait for `restow restore`, or if that has stopped, drop the \
+                 table and run it again"
+            ))),
+            snapshot => Ok(snapshot),
+        }
+    }
+
+    /// Also returns a table that is being restored.
+    async fn find_any_snapshot(&self, name: &str) -> Result<Option<Arc<TableSnapshot>>> {
         let cached_handle = self.shared.tables_by_name.read().get(&name.to_ascii_lowercase()).cloned();
         if let Some(handle) = cached_handle {
             if let Some(snapshot) = handle.read_snapshot_unless_dropped(self.get_call_deadline()).await? {
@@ -101,7 +116,7 @@ impl Client {
         let mut poll_interval = MIN_PLACEMENT_POLL_INTERVAL;
         loop {
             let snapshot = self.refresh_table_snapshot(table).await?;
-            let Some(unplaced) = snapshot.containers.iter().find(|entry| entry.replicas.is_empty()) else {
+            let Some(unplaced) = snapshot.containers.iter().find(|entry| entry.needs_placement()) else {
                 return Ok(snapshot);
             };
             if Instant::now() + poll_interval >= deadline {
@@ -116,7 +131,7 @@ impl Client {
     }
 
     /// Describes `version`, and returns it with a snapshot that is at least as new and so holds its rows. A
-    /// future version is `InvalidInput`.
+    /// future version is `InvalidInput`, and one with rows that data retention has removed is `VersionExpired`.
     pub async fn get_table_cut(
         &self,
         name: &str,
@@ -130,6 +145,16 @@ impl Client {
         let cut = cut.ok_or_else(|| handle.create_dropped_error())?;
         if snapshot.version < version {
             snapshot = handle.read_snapshot(self.get_call_deadline()).await?;
+        }
+        let is_expired = |entry: &&Arc<ContainerEntry>| {
+            entry.expired_at.is_some() && cut.get_position(entry.definition.id).row_count > 0
+        };
+        if let Some(entry) = snapshot.containers.iter().find(is_expired) {
+            return Err(Error::version_expired(format!(
+                "version expired: version {version} of table {name:?} has rows of container {}, which has passed \
+                 the table's retention; read a later version",
+                entry.definition.id
+            )));
         }
         Ok((snapshot, cut))
     }
@@ -174,11 +199,17 @@ impl Client {
         Arc::clone(handle)
     }
 
-    fn get_table_handle(&self, table: TableId) -> Result<Arc<TableHandle>> {
+    pub(crate) fn get_table_handle(&self, table: TableId) -> Result<Arc<TableHandle>> {
         self.shared.tables_by_id.read().get(&table).cloned().ok_or_else(|| {
             Error::invalid_input(format!(
                 "this client has not read table {table}; get its snapshot by name first"
             ))
         })
     }
+}
+
+fn create_missing_table_error(name: &str) -> Error {
+    Error::invalid_input(format!(
+        "table {name:?} does not exist; create it with CREATE TABLE or append --create"
+    ))
 }

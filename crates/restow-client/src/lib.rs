@@ -14,8 +14,8 @@ mod upload;
 pub use append::AppendOptions;
 pub use client::Client;
 pub use reorganize::{
-    ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation, ReorganizeOptions,
-    ReorganizeReport,
+    BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,
+    ReorganizeOptions, ReorganizeReport, get_container_path,
 };
 pub use restow_format::quad_tree::BoundingBox;
 pub use restow_protocol::messages::table::PublishedVersion;

@@ -5,8 +5,8 @@ use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use restow_protocol::{ClusterConfig, read_json_file, write_private_json_file};
-use restow_types::{ContentHash, Error, NodeId, Result, serialize};
+use restow_protocol::{ClusterConfig, read_checksummed_file, write_checksummed_file};
+use restow_types::{Error, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
@@ -21,17 +21,6 @@ struct Identity {
     node_id: NodeId,
     /// The rack of each node. The directory's first state derives from it, so it must never change.
     racks: BTreeMap<NodeId, Option<String>>,
-}
-
-/// The checksum tells a damaged identity from another node's.
-#[derive(Serialize, Deserialize)]
-struct ChecksummedIdentity {
-    checksum: String,
-    identity: Identity,
-}
-
-fn compute_checksum(identity: &Identity) -> String {
-    ContentHash::compute(&serialize(identity)).to_string()
 }
 
 pub struct DataDirectory {
@@ -62,18 +51,15 @@ impl DataDirectory {
         };
         let identity_path = path.join("identity.json");
         if identity_path.exists() {
-            let stored = read_json_file::<ChecksummedIdentity>(&identity_path).ok();
-            let stored = stored.filter(|stored| stored.checksum == compute_checksum(&stored.identity));
-            let stored = stored.ok_or_else(|| {
+            let stored = read_checksummed_file(&identity_path).map_err(|_| {
                 describe(std::io::Error::other(format!(
                     "identity.json is damaged; if the directory belongs to the node with id {node_id} of this \
                      cluster, delete that file and start the node again"
                 )))
             })?;
-            check_identity(&stored.identity, &expected).map_err(describe)?;
+            check_identity(&stored, &expected).map_err(describe)?;
         } else {
-            let stored = ChecksummedIdentity { checksum: compute_checksum(&expected), identity: expected };
-            write_private_json_file(&identity_path, &stored)?;
+            write_checksummed_file(&identity_path, &expected)?;
         }
         let subdirectories =
             [&directory.log_directory, &directory.container_directory, &directory.replica_record_directory];

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use restow_consensus::{GroupOptions, GroupStatus};
 use restow_protocol::messages::directory::{
     Assignment, AssignmentPage, CreateTable, CreateTableResponse, FindTable, ListTables, PlaceContainers,
-    RegisterNode, ReleaseTable, TableLocation, WatchAssignments,
+    RegisterNode, ReleaseContainer, ReleaseTable, TableLocation, WatchAssignments,
 };
 use restow_protocol::messages::node::Ping;
 use restow_protocol::{Authenticated, HandlerError, NodeEntry, Router};
@@ -70,6 +70,7 @@ impl DirectoryService {
         router.register(self, Self::find_table);
         router.register(self, Self::list_tables);
         router.register(self, Self::release_table);
+        router.register(self, Self::release_container);
         router.register(self, Self::place_containers);
         router.register(self, Self::watch_assignments);
     }
@@ -134,6 +135,10 @@ impl DirectoryService {
         self.replica.propose(&DirectoryCommand::DropTable { table: request.table }).await
     }
 
+    async fn release_container(self: Arc<Self>, request: ReleaseContainer) -> Result<(), HandlerError> {
+        self.replica.propose(&DirectoryCommand::ReleaseContainer { key: request.key }).await
+    }
+
     async fn place_containers(
         self: Arc<Self>,
         request: PlaceContainers,
@@ -155,6 +160,7 @@ impl DirectoryService {
         let has_new_entries = |state: &DirectoryState| {
             state.get_node_groups(node).len() > cursor.group_count
                 || state.get_dropped_tables().len() > cursor.dropped_table_count
+                || state.get_released_containers().len() > cursor.released_container_count
         };
         timeout(WATCH_TIMEOUT, self.replica.wait_until(has_new_entries)).await.unwrap_or(Ok(()))?;
         self.replica.read_applied(|state| {
@@ -164,6 +170,9 @@ impl DirectoryService {
             Ok(AssignmentPage {
                 assignments: assignments
                     .ok_or_else(|| Error::internal("an assigned group has no table or placement"))?,
+                released_containers: (state.get_released_containers().get(cursor.released_container_count..))
+                    .unwrap_or_default()
+                    .to_vec(),
                 dropped_tables: state
                     .get_dropped_tables()
                     .iter()

@@ -2,6 +2,7 @@
 
 pub mod container;
 mod data_directory;
+mod data_retention;
 mod directory;
 mod disk;
 mod http;

@@ -10,7 +10,7 @@ use restow_consensus::{GroupOptions, GroupStatus};
 use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
 use restow_protocol::messages::table::{
     AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishResponse, PublishedVersion,
-    ReadTable, ReadTableCut, TableUpdate, UpdateWitness,
+    ReadTable, ReadTableCut, RestoreTable, TableUpdate, UpdateWitness,
 };
 use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::TableEntry;
@@ -19,6 +19,7 @@ use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion, W
 use tokio::sync::watch;
 
 use crate::Node;
+use crate::data_retention::apply_retention;
 use crate::replicated::{Replicated, ReplicatedState};
 use crate::version_relay::DirectReaders;
 
@@ -63,6 +64,7 @@ impl TableLogService {
         router.register(self, Self::publish);
         router.register(self, Self::update_witness);
         router.register(self, Self::alter_table);
+        router.register(self, Self::restore_table);
         router.register(self, Self::drop_table);
     }
 
@@ -75,6 +77,7 @@ impl TableLogService {
         let log = Arc::new(TableLog::open(&self.node.consensus, options, initial_state).await?);
         self.logs.write().insert(table.id, Arc::clone(&log));
         let status = log.subscribe_to_status();
+        tokio::spawn(apply_retention(Arc::clone(&self.node), table.id, Arc::clone(&log)));
         tokio::spawn(run_leader_tasks(Arc::clone(&self.node), table.id, log));
         Ok(status)
     }
@@ -166,6 +169,10 @@ impl TableLogService {
     async fn alter_table(self: Arc<Self>, request: AlterTable) -> Result<TableVersion, HandlerError> {
         let AlterTable { table, change, request_id } = request;
         self.propose(table, TableCommand::Alter { change, request_id }).await
+    }
+
+    async fn restore_table(self: Arc<Self>, request: RestoreTable) -> Result<TableVersion, HandlerError> {
+        self.propose(request.table, TableCommand::Restore(request.step)).await
     }
 
     async fn drop_table(self: Arc<Self>, DropTable { table }: DropTable) -> Result<(), HandlerError> {
@@ -261,7 +268,7 @@ fn iter_unplaced_containers(state: &TableState) -> impl Iterator<Item = Containe
         .get_snapshot()
         .containers
         .iter()
-        .filter(|entry| entry.replicas.is_empty())
+        .filter(|entry| entry.needs_placement())
         .map(|entry| entry.definition.id)
 }
 

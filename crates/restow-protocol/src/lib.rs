@@ -4,6 +4,7 @@
 //! through serde. A node registers handlers on a [`Router`] and runs [`serve`]. Clients and nodes call through
 //! a [`ConnectionPool`].
 
+mod checksummed_file;
 mod cluster_file;
 mod leader;
 pub mod messages;
@@ -15,6 +16,7 @@ mod security;
 mod table_handle;
 mod transport;
 
+pub use checksummed_file::{read_checksummed_file, write_checksummed_file};
 pub use cluster_file::{ClusterConfig, ClusterFile, NodeEntry, read_json_file, write_private_json_file};
 pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;

@@ -70,8 +70,11 @@ impl Load {
         });
         let worker = load.create_worker("setup");
         let schema = TableSchema::from_arrow(&appends::generate_batch(0, 0)?.schema())?;
-        let table_options =
-            TableOptions { write_streams: WRITE_STREAM_COUNT, container_rows: CONTAINER_ROWS };
+        let table_options = TableOptions {
+            write_streams: WRITE_STREAM_COUNT,
+            container_rows: CONTAINER_ROWS,
+            ..TableOptions::default()
+        };
         worker.client.create_table(&load.table, schema, table_options).await?;
         for row_count in INITIAL_APPEND_ROW_COUNTS {
             worker.append_batch(load.allocate_id(), row_count, Duration::MAX).await?;

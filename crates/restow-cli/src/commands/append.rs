@@ -74,8 +74,11 @@ async fn resolve_table(
     arguments: &Arguments,
     first_input: &mut Option<InputFile>,
 ) -> Result<TableVersion> {
-    let options =
-        TableOptions { write_streams: arguments.write_streams, container_rows: arguments.container_rows };
+    let options = TableOptions {
+        write_streams: arguments.write_streams,
+        container_rows: arguments.container_rows,
+        ..TableOptions::default()
+    };
     options.validate()?;
     if !arguments.create {
         return Ok(client.get_table_snapshot(&arguments.table).await?.version);

@@ -1,6 +1,7 @@
 //! One module per command, each with its `Arguments` and `run`.
 
 mod append;
+mod backup;
 mod cluster;
 mod cluster_init;
 mod demo;
@@ -48,6 +49,10 @@ pub enum Command {
     Export(transfer::ExportArguments),
     /// Append the rows of exported files to a table, and restore their layout
     Import(transfer::ImportArguments),
+    /// Write one version of a table, with its options, row ids, layout and indexes, to a directory
+    Backup(backup::Arguments),
+    /// Create a table from a backup
+    Restore(backup::Arguments),
 }
 
 impl Command {
@@ -67,6 +72,8 @@ impl Command {
             Self::Verify(arguments) => verify::run(arguments).await,
             Self::Reorganize(command) => reorganize::run(command).await,
             Self::Export(arguments) => transfer::run_export(arguments).await,
+            Self::Backup(arguments) => backup::run_backup(arguments).await,
+            Self::Restore(arguments) => backup::run_restore(arguments).await,
             Self::Import(arguments) => transfer::run_import(arguments).await,
         }
     }

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use restow_client::{AppendOptions, Client, ExportedContainer, ImportOutcome};
+use restow_client::{AppendOptions, Client, ExportedContainer, ImportOutcome, get_container_path};
 use restow_types::{ContainerId, Error, Result};
 
 use crate::options::ClientOptions;
@@ -63,8 +63,7 @@ async fn export_containers(arguments: &ExportArguments, report: &mut Report) -> 
         None => filled_entries.map(|entry| entry.definition.id).collect(),
     };
     for container in containers {
-        // Padding makes a shell's glob list the files in container order.
-        let path = arguments.directory.join(format!("container-{:07}.restow", container.0));
+        let path = get_container_path(&arguments.directory, container);
         let result = client.export_container(&table, container, path.clone()).await;
         let entry = table.get_container(container).filter(|_| result.is_ok());
         report.add_item(Item {

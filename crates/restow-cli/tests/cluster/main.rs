@@ -5,6 +5,7 @@ mod catalog;
 mod cluster_command;
 mod failover;
 mod faults;
+mod lifecycle;
 mod long_scan;
 mod main_job;
 mod many_containers;

@@ -234,7 +234,11 @@ async fn run_seed(client: Client, seed: u64) {
     let table = format!("seed_{seed}");
     let schema = TableSchema::from_arrow(&convert_rows(&[]).schema()).unwrap();
     client
-        .create_table(&table, schema, TableOptions { write_streams: 1, container_rows: 15_000 })
+        .create_table(
+            &table,
+            schema,
+            TableOptions { write_streams: 1, container_rows: 15_000, ..TableOptions::default() },
+        )
         .await
         .unwrap();
     let (random, row_counts) = (ChaCha8Rng::seed_from_u64(seed), BTreeMap::from([(TableVersion(0), 0)]));

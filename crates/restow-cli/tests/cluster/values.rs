@@ -29,7 +29,11 @@ pub fn get_schema() -> TableSchema {
 
 pub async fn create_table(client: &Client, container_rows: u64) -> TableId {
     client
-        .create_table(TABLE, get_schema(), TableOptions { container_rows, write_streams: 1 })
+        .create_table(
+            TABLE,
+            get_schema(),
+            TableOptions { container_rows, write_streams: 1, ..TableOptions::default() },
+        )
         .await
         .unwrap()
         .id

@@ -93,7 +93,7 @@ impl Client {
     }
 }
 
-async fn upload_blocks(
+pub(super) async fn upload_blocks(
     upload: &mut Upload,
     base: ContainerSnapshot,
     write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,

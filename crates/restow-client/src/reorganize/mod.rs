@@ -1,7 +1,9 @@
 //! Reorganizations of a table: one plan, one reservation and one commit per container.
 
+mod backup;
 mod container;
 mod operations;
+mod restore;
 mod selection;
 mod transfer;
 
@@ -12,6 +14,7 @@ use futures::{StreamExt, stream};
 use restow_rewrite::{Plan, Reorganization, RewriteOptions, plan_reorganization};
 use restow_types::{ContainerId, ContainerVersion, ContentHash, Error, Result, TableVersion};
 
+pub use backup::{BackupSummary, get_container_path};
 pub use container::{ContainerOutcome, ContainerSnapshot};
 pub use operations::Operation;
 pub use transfer::{ExportedContainer, ImportOutcome};

@@ -12,13 +12,15 @@ use restow_rewrite::{
     ContainerView, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
 };
 use restow_types::{
-    BlockContent, ColumnId, ContainerId, ContainerVersion, Error, Manifest, Result, TableSchema,
+    BlockContent, BlockId, ColumnId, ContainerId, ContainerVersion, Error, Manifest, Result, TableSchema,
     TableVersion, deserialize, serialize,
 };
 use serde::{Deserialize, Serialize};
 
 use super::run_blocking;
-use crate::{AppendOptions, Client, Receipt, ReorganizationRequest, TableOptions, TableSnapshot};
+use crate::{
+    AppendOptions, Client, ContainerSnapshot, Receipt, ReorganizationRequest, TableOptions, TableSnapshot,
+};
 
 /// Tells the checkpoint of an exported file from a replica's.
 const EXPORT_MAGIC: &[u8] = b"restow export 1\n";
@@ -59,9 +61,26 @@ impl ExportedContainer {
         })?;
         Ok((exported, file))
     }
+}
 
-    fn get_view<'a>(&'a self, file: &'a ContainerFile) -> ContainerView<'a> {
-        ContainerView { schema: &self.schema, manifest: &self.manifest, store: file }
+/// An open exported file.
+pub(super) struct ExportedFile {
+    pub exported: ExportedContainer,
+    file: ContainerFile,
+}
+
+impl ExportedFile {
+    /// Checks the hash, the statistics and the index entries of every block.
+    pub fn open_verified(path: &Path) -> Result<Self> {
+        let (exported, file) = ExportedContainer::open_file(path)?;
+        let source = Self { exported, file };
+        let view = source.get_view();
+        view.manifest.blocks.iter().try_for_each(|block| verify_committed_block(&view, block))?;
+        Ok(source)
+    }
+
+    pub fn get_view(&self) -> ContainerView<'_> {
+        ContainerView { schema: &self.exported.schema, manifest: &self.exported.manifest, store: &self.file }
     }
 }
 
@@ -117,16 +136,14 @@ impl Client {
         options: &AppendOptions,
     ) -> Result<ImportOutcome> {
         let read_file = move || {
-            let (exported, file) = ExportedContainer::open_file(&path)?;
-            let view = exported.get_view(&file);
-            exported.manifest.blocks.iter().try_for_each(|block| verify_committed_block(&view, block))?;
-            let rows = read_rows_by_id(&view, &RewriteOptions::default())?;
-            Ok((has_layout(&view)?, exported, file, rows))
+            let source = ExportedFile::open_verified(&path)?;
+            let rows = read_rows_by_id(&source.get_view(), &RewriteOptions::default())?;
+            Ok((has_layout(&source.get_view())?, source, rows))
         };
-        let (has_layout, exported, file, rows) = self.run_until_deadline(run_blocking(read_file)).await?;
+        let (has_layout, source, rows) = self.run_until_deadline(run_blocking(read_file)).await?;
         let append = self.append_reader(table, rows, options).await?;
         let layout = match has_layout {
-            true => Some(self.restore_layout(table, &options.id, append, exported, file).await),
+            true => Some(self.restore_layout(table, &options.id, append, source).await),
             false => None,
         };
         Ok(ImportOutcome { append, layout })
@@ -137,11 +154,10 @@ impl Client {
         table: &str,
         id: &str,
         append: Receipt,
-        mut exported: ExportedContainer,
-        file: ContainerFile,
+        mut source: ExportedFile,
     ) -> Result<Receipt> {
         let table = self.get_table_snapshot(table).await?;
-        if !table.schema.columns.starts_with(&exported.schema.columns) {
+        if !table.schema.columns.starts_with(&source.exported.schema.columns) {
             return Err(Error::invalid_input("the table's columns are not in the order of the file's"));
         }
         let previous_version = ContainerVersion(append.container_version.0 - 1);
@@ -150,20 +166,31 @@ impl Client {
         let ids = base.manifest.blocks.iter().map(|block| block.id);
         let appended_blocks: Vec<_> = ids.filter(|id| previous.find_block(*id).is_none()).collect();
 
-        for block in &mut Arc::make_mut(&mut exported.manifest).blocks {
+        for block in &mut Arc::make_mut(&mut source.exported.manifest).blocks {
             if let BlockContent::Data(data) = &mut Arc::make_mut(block).content {
                 data.row_offset_base += previous.row_count;
             }
         }
+        self.copy_layout(&base, id, appended_blocks, Arc::new(source)).await
+    }
+
+    /// Replaces `appended_blocks`, which hold the rows of `source`, with the blocks and indexes of `source`.
+    pub(super) async fn copy_layout(
+        &self,
+        base: &ContainerSnapshot,
+        id: &str,
+        appended_blocks: Vec<BlockId>,
+        source: Arc<ExportedFile>,
+    ) -> Result<Receipt> {
         let request = ReorganizationRequest {
             id: format!("{id}/layout"),
-            request_digest: append.container_version.0.into(),
-            base_version: append.container_version,
+            request_digest: base.manifest.version.0.into(),
+            base_version: base.manifest.version,
             reserved_blocks: appended_blocks.clone(),
             description: format!("restore the layout of import {id}"),
         };
-        let outcome = self.rewrite_container(&base, request, appended_blocks, move |_, sink| {
-            let view = exported.get_view(&file);
+        let outcome = self.rewrite_container(base, request, appended_blocks, move |_, sink| {
+            let view = source.get_view();
             plan_copy(&view)?.map_or(Ok(()), |plan| plan.execute(&view, &RewriteOptions::default(), sink))
         });
         outcome.await.result

@@ -48,7 +48,9 @@ pub(super) async fn execute_statement(
                 return Err(Error::invalid_input("DROP TABLE takes one table; use a statement for each"));
             };
             let name = get_table_name(name)?;
-            if !if_exists || client.find_table_snapshot(name).await?.is_some() {
+            if *if_exists {
+                client.drop_table_if_exists(name).await?;
+            } else {
                 client.drop_table(name).await?;
             }
         }
@@ -74,7 +76,7 @@ async fn create_table(create: &CreateTable, context: &QueryContext) -> Result<()
     if supported != *create {
         return Err(Error::invalid_input(
             "the only supported form of CREATE TABLE is CREATE TABLE [IF NOT EXISTS] name (column type, ...) \
-             [WITH (container_rows = N, write_streams = N)]; to load a file, use `restow append --create`",
+             [WITH (container_rows = N, write_streams = N, retention = '45d')]; to load a file, use `restow append --create`",
         ));
     }
     let name = get_table_name(&create.name)?;
@@ -109,9 +111,20 @@ async fn alter_table(alter: &AlterTable, context: &QueryContext) -> Result<()> {
                 client.get_table_snapshot(name).await?.schema.find_column(&old_column_name.value)?.id;
             SchemaChange::RenameColumn { column, name: new_column_name.value.clone() }
         }
+        [AlterTableOperation::SetOptionsParens { options }] => match options.as_slice() {
+            [SqlOption::KeyValue { key, value }] if key.value.eq_ignore_ascii_case("retention") => {
+                SchemaChange::SetRetention { retention_ms: parse_retention(&value.to_string())? }
+            }
+            _ => {
+                return Err(Error::invalid_input(
+                    "only the option retention can change: SET (retention = '45d')",
+                ));
+            }
+        },
         _ => {
             return Err(Error::invalid_input(
-                "ALTER TABLE takes one change, which is ADD COLUMN name type or RENAME COLUMN old TO new",
+                "ALTER TABLE takes one change, which is ADD COLUMN name type, RENAME COLUMN old TO new or SET \
+                 (retention = '45d')",
             ));
         }
     };
@@ -143,7 +156,8 @@ fn convert_columns(definitions: &[ColumnDef]) -> Result<TableSchema> {
 fn convert_table_options(clause: &CreateTableOptions) -> Result<TableOptions> {
     let create_error = |option: &dyn std::fmt::Display| {
         Error::invalid_input(format!(
-            "invalid table option {option}; the options are WITH (container_rows = N, write_streams = N)"
+            "invalid table option {option}; the options are WITH (container_rows = N, write_streams = N, \
+             retention = '45d')"
         ))
     };
     let mut options = TableOptions::default();
@@ -158,9 +172,24 @@ fn convert_table_options(clause: &CreateTableOptions) -> Result<TableOptions> {
         match key.value.to_ascii_lowercase().as_str() {
             "container_rows" => options.container_rows = value.parse().map_err(|_| create_error(setting))?,
             "write_streams" => options.write_streams = value.parse().map_err(|_| create_error(setting))?,
+            "retention" => options.retention_ms = parse_retention(&value)?,
             _ => return Err(create_error(setting)),
         }
     }
     options.validate()?;
     Ok(options)
+}
+
+/// `literal` is the SQL text of the value, with its quotes.
+fn parse_retention(literal: &str) -> Result<Option<u64>> {
+    let text = literal.trim_matches('\'');
+    if text.eq_ignore_ascii_case("none") {
+        return Ok(None);
+    }
+    let duration = humantime::parse_duration(text).ok();
+    duration.and_then(|duration| duration.as_millis().try_into().ok()).map(Some).ok_or_else(|| {
+        Error::invalid_input(format!(
+            "retention is {literal}; it must be a duration such as '45d' or '12h', or 'none' to keep every row"
+        ))
+    })
 }

@@ -116,6 +116,18 @@ impl Client {
         Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
     }
 
+    /// Opens an append to a container of a table that is being restored. A seal makes it fail with `Conflict`.
+    pub(crate) async fn open_container_append(
+        &self,
+        snapshot: &Arc<TableSnapshot>,
+        container: ContainerId,
+        id: &str,
+    ) -> Result<Upload> {
+        let purpose = UploadPurpose::Append { column_count: snapshot.schema.columns.len() };
+        let (target, commit_id) = (Target::Container(container), CommitId::for_append("", id));
+        Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
+    }
+
     /// Reserves the blocks and opens a reorganization. Fails with `Conflict`, before any work, if another
     /// reorganization has reserved one of them or has changed it since the base version.
     pub async fn open_reorganization(
@@ -175,7 +187,7 @@ impl Upload {
         let id =
             BlockId { upload: self.original_upload.unwrap_or_default(), index: self.blocks.len() as u32 };
         let preceding_row_count = self.appended_row_count;
-        if matches!(self.target, Target::Stream(_)) {
+        if matches!(self.purpose, UploadPurpose::Append { .. }) {
             let reader = DataBlockReader::from_block(&block)
                 .map_err(|error| error.with_kind(ErrorKind::InvalidInput))?;
             self.appended_row_count += reader.get_row_count() as u64;
@@ -333,6 +345,9 @@ impl Upload {
     /// Returns the container to upload to, refreshing the snapshot if that container is sealed or unplaced.
     async fn find_container(&mut self) -> Result<ContainerId> {
         let routing_key = match &self.target {
+            Target::Container(container) if self.sealed_container == Some(*container) => {
+                return Err(Error::conflict(format!("container {container} is sealed")));
+            }
             Target::Container(container) => return Ok(*container),
             Target::Stream(routing_key) => routing_key,
         };

@@ -106,13 +106,19 @@ impl Handle for LogFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        self.record_sync(DiskFault::check_sync().and_then(|()| self.inner.sync()));
+        Ok(())
+    }
+}
+
+impl LogFile {
+    fn record_sync(&self, result: io::Result<()>) {
         let unsynced_offset = self.unsynced_offset.lock().take();
-        if let Err(error) = DiskFault::check_sync().and_then(|()| self.inner.sync()) {
+        if let Err(error) = result {
             let mut failure = self.file_system.0.lock();
             failure.message = Some(format!("cannot sync {}: {error}", self.path.display()));
             failure.synced_lengths.extend(unsynced_offset.map(|offset| (self.path.clone(), offset)));
         }
-        Ok(())
     }
 }
 
@@ -147,5 +153,30 @@ impl WriteExt for LogFileWriter {
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
         self.inner.allocate(offset, size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn failed_sync_refuses_changes_until_the_unsynced_bytes_are_truncated() {
+        let (directory, file_system) = (tempfile::tempdir().unwrap(), LogFileSystem::default());
+        let path = directory.path().join("log");
+        let file = Arc::new(file_system.create(&path).unwrap());
+        let mut writer = file_system.new_writer(file.clone()).unwrap();
+        writer.write_all(b"synced").unwrap();
+        file.sync().unwrap();
+        writer.write_all(b"lost").unwrap();
+        file.record_sync(Err(io::Error::other("I/O error")));
+
+        file.sync().unwrap();
+        file_system.check_synced().unwrap_err();
+        writer.write_all(b"refused").unwrap_err();
+        file_system.delete(&path).unwrap_err();
+        file_system.discard_unsynced_writes().unwrap();
+        file_system.check_synced().unwrap();
+        assert_eq!(std::fs::read(&path).unwrap(), b"synced");
     }
 }

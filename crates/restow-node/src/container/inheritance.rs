@@ -30,6 +30,12 @@ impl Leadership {
         let key = ContainerKey { table: self.replica.key.table, container: predecessor };
         let snapshot = node.get_table(key.table)?.read_snapshot(get_call_deadline()).await?;
         let entry = snapshot.get_container(predecessor);
+        if entry.is_some_and(|entry| entry.expired_at.is_some()) {
+            // Data retention has removed the predecessor's rows, and its ids go with them.
+            let command = ContainerCommand::Inherit { records: Vec::new(), clock_ms: 0, is_last_page: true };
+            self.propose_command(&command).await??;
+            return Ok(());
+        }
         let ContainerEntry { replicas, publication, .. } =
             &**entry.ok_or_else(|| Error::internal(format!("the table log lacks {key}")))?;
         let (version, manifest_hash) = (publication.version, publication.manifest_hash);

@@ -22,7 +22,7 @@ mod uploads;
 mod witness;
 mod workers;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -49,6 +49,8 @@ use crate::Node;
 pub struct ContainerService {
     shared: Arc<SharedResources>,
     replicas: RwLock<HashMap<ContainerKey, Arc<ContainerReplica>>>,
+    /// The dropped containers whose version retention has ended here.
+    expired_containers: RwLock<HashSet<ContainerKey>>,
 }
 
 /// What all replicas of a node share.
@@ -67,7 +69,11 @@ impl ContainerService {
             workers: Workers::new()?,
             push_budgets: PushBudgets::default(),
         };
-        let service = Arc::new(Self { shared: Arc::new(shared), replicas: RwLock::default() });
+        let service = Arc::new(Self {
+            shared: Arc::new(shared),
+            replicas: RwLock::default(),
+            expired_containers: RwLock::default(),
+        });
         tokio::spawn(service.clone().scrub_replicas());
         Ok(service)
     }
@@ -93,8 +99,18 @@ impl ContainerService {
     pub fn get_replica(&self, key: ContainerKey) -> Result<Arc<ContainerReplica>> {
         let replica = self.replicas.read().get(&key).cloned();
         replica.ok_or_else(|| {
+            if self.expired_containers.read().contains(&key) {
+                return Error::version_expired(format!(
+                    "version expired: {key} has been deleted; run the query again"
+                ));
+            }
             Error::unavailable(format!("node {} has no replica of {key}", self.shared.node.id))
         })
+    }
+
+    /// Makes reads fail with `VersionExpired` once the replica is removed.
+    pub fn mark_expired(&self, key: ContainerKey) {
+        self.expired_containers.write().insert(key);
     }
 
     /// Creates or reopens a replica. It is called at every start, and again after it has failed.

@@ -22,11 +22,14 @@ use super::merge::MergeTiming;
 use super::scrub::SuspectBlocks;
 use super::state_machine::ApplyOutcome;
 use super::transfer::MissingBlocks;
+use crate::disk::WriteKind;
 
 /// Queries ask for the few latest published versions. A longer one rebuilds its manifest on a miss.
 const CACHED_MANIFEST_COUNT: usize = 16;
 /// A published version usually reaches a follower of an active group within this time, without a request.
 const WAKE_DELAY: Duration = Duration::from_millis(2);
+/// A replica that stores no blocks is unlikely to catch up, so its readers are soon sent to another.
+const MAX_BAD_DISK_LAG_WAIT: Duration = Duration::from_millis(10);
 
 /// The part of a replica that its state machine shares.
 pub(super) struct ReplicaStorage {
@@ -209,6 +212,10 @@ impl ContainerReplica {
             return Ok(());
         }
         self.group.wake();
+        let deadline = match self.check_disk(WriteKind::Append, 0) {
+            Ok(()) => deadline,
+            Err(_) => deadline.min(Instant::now() + MAX_BAD_DISK_LAG_WAIT),
+        };
         let result = tokio::time::timeout_at(deadline.into(), wait_for_apply()).await;
         result.or_else(|_| self.storage.state.read().check_readable(version))
     }

@@ -2,12 +2,13 @@
 //!
 //! The directory decides which replicas a node holds. A node pulls those decisions, so one code path creates a
 //! new replica, one that was placed while the node was down, and one that was lost with its disk. A replica is
-//! deleted only when the directory has committed the drop of its table, never because it is not listed.
+//! deleted only when the directory has committed the drop of its table or the release of its container, never
+//! because it is not listed.
 
 mod record;
 mod synchronization;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -39,8 +40,9 @@ pub struct ReplicaManager {
     boot_nonce: u64,
     is_registered: AtomicBool,
     replicas: Mutex<BTreeMap<GroupId, Replica>>,
-    /// For each table with a local replica, set when its drop becomes known.
-    drop_signals: Mutex<HashMap<TableId, Arc<SetOnce<()>>>>,
+    /// For each local replica, set when its drop becomes known.
+    drop_signals: Mutex<HashMap<GroupId, Arc<SetOnce<()>>>>,
+    released_containers: Mutex<HashSet<ContainerKey>>,
 }
 
 /// The status of an open replica, or why it is not open.
@@ -64,6 +66,7 @@ impl ReplicaManager {
             is_registered: AtomicBool::new(false),
             replicas: Mutex::default(),
             drop_signals: Mutex::default(),
+            released_containers: Mutex::default(),
         });
         for record in records {
             manager.add_replica(record, true);
@@ -78,14 +81,8 @@ impl ReplicaManager {
 
     /// Describes the replicas of the tables that are not dropped.
     pub fn list_replicas(&self) -> Vec<ReplicaStatus> {
-        let is_dropped = |group: GroupId| match group {
-            GroupId::Table(table) | GroupId::Container(ContainerKey { table, .. }) => {
-                self.table_logs.is_dropped(table)
-            }
-            GroupId::Directory => false,
-        };
         let replicas = self.replicas.lock();
-        let live_replicas = replicas.iter().filter(|(group, _)| !is_dropped(**group));
+        let live_replicas = replicas.iter().filter(|(group, _)| !self.is_dropped(**group));
         live_replicas
             .map(|(&group, replica)| match replica {
                 Ok(status) => describe_replica(group, &status.borrow()),
@@ -111,15 +108,29 @@ impl ReplicaManager {
                 TableLocation { id: table.id, name: table.name.clone(), replicas },
             )
         });
-        let drop_signal = Arc::clone(self.drop_signals.lock().entry(table.id).or_default());
+        let drop_signal = Arc::clone(self.drop_signals.lock().entry(record.get_group_id()).or_default());
         tokio::spawn(Arc::clone(self).run_replica(record, is_recorded, drop_signal));
     }
 
     fn mark_dropped(&self, table: TableId) {
         self.table_logs.mark_dropped(table);
-        if let Some(drop_signal) = self.drop_signals.lock().remove(&table) {
+        let mut drop_signals = self.drop_signals.lock();
+        for (_, drop_signal) in drop_signals.extract_if(|group, _| get_table(*group) == Some(table)) {
             let _ = drop_signal.set(());
         }
+    }
+
+    fn mark_released(&self, key: ContainerKey) {
+        self.released_containers.lock().insert(key);
+        if let Some(drop_signal) = self.drop_signals.lock().remove(&GroupId::Container(key)) {
+            let _ = drop_signal.set(());
+        }
+    }
+
+    /// Returns whether the group's table is dropped, or data retention has removed its container.
+    fn is_dropped(&self, group: GroupId) -> bool {
+        get_table(group).is_some_and(|table| self.table_logs.is_dropped(table))
+            || matches!(group, GroupId::Container(key) if self.released_containers.lock().contains(&key))
     }
 
     async fn run_replica(
@@ -144,12 +155,15 @@ impl ReplicaManager {
         drop_signal.wait().await;
         let retention = self.node.config.version_retention;
         tokio::time::sleep(retention.saturating_add(retention / 16)).await;
+        if let GroupId::Container(key) = group {
+            self.containers.mark_expired(key);
+        }
         while let Err(error) = self.remove_replica(&record).await {
             tracing::warn!("cannot remove the replica of {group}; retrying in {MAX_RETRY_DELAY:?}: {error}");
             tokio::time::sleep(MAX_RETRY_DELAY).await;
         }
         self.replicas.lock().remove(&group);
-        tracing::info!("removed the replica of {group}, whose table was dropped");
+        tracing::info!("removed the replica of {group}, which was dropped or has expired");
     }
 
     /// The record is written first and removed last, so every replica on disk has one.
@@ -188,6 +202,13 @@ impl ReplicaManager {
             _ => self.table_logs.remove_replica(record.assignment.table.id).await?,
         }
         record.remove(&self.record_directory).await
+    }
+}
+
+fn get_table(group: GroupId) -> Option<TableId> {
+    match group {
+        GroupId::Table(table) | GroupId::Container(ContainerKey { table, .. }) => Some(table),
+        GroupId::Directory => None,
     }
 }
 

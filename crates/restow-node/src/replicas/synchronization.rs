@@ -25,12 +25,17 @@ impl ReplicaManager {
                 continue;
             }
             match self.node.pool.call(source, &WatchAssignments { node: self.node.id, cursor }).await {
-                Ok(page) if page.assignments.is_empty() && page.dropped_tables.is_empty() => {
+                Ok(page)
+                    if page.assignments.is_empty()
+                        && page.dropped_tables.is_empty()
+                        && page.released_containers.is_empty() =>
+                {
                     source_index += 1
                 }
                 Ok(page) => {
                     cursor.group_count += page.assignments.len();
                     cursor.dropped_table_count += page.dropped_tables.len();
+                    cursor.released_container_count += page.released_containers.len();
                     self.apply_page(page);
                 }
                 Err(error) => {
@@ -60,9 +65,13 @@ impl ReplicaManager {
         for table in page.dropped_tables {
             self.mark_dropped(table);
         }
+        for key in page.released_containers {
+            self.mark_released(key);
+        }
         for assignment in page.assignments {
-            if !self.table_logs.is_dropped(assignment.table.id) {
-                self.add_replica(ReplicaRecord { assignment, definition: None }, false);
+            let record = ReplicaRecord { assignment, definition: None };
+            if !self.is_dropped(record.get_group_id()) {
+                self.add_replica(record, false);
             }
         }
     }

@@ -2,7 +2,7 @@
 
 use restow_state::directory::{NodeInfo, ReplicaPlacement, TableEntry};
 use restow_state::table::TableOptions;
-use restow_types::{ContainerId, NodeId, TableId, TableSchema};
+use restow_types::{ContainerId, ContainerKey, NodeId, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
@@ -125,6 +125,7 @@ impl Request for ReleaseTable {
 pub struct AssignmentCursor {
     pub group_count: usize,
     pub dropped_table_count: usize,
+    pub released_container_count: usize,
 }
 
 /// Waits a few seconds for entries after `cursor`. Any replica answers, since a stale one only answers late.
@@ -148,12 +149,29 @@ pub struct Assignment {
 pub struct AssignmentPage {
     pub assignments: Vec<Assignment>,
     pub dropped_tables: Vec<TableId>,
+    pub released_containers: Vec<ContainerKey>,
 }
 
 impl Request for WatchAssignments {
     const METHOD: &'static str = "directory.watch_assignments";
     const IS_READ_ONLY: bool = true;
     type Response = AssignmentPage;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Makes the nodes delete a container that its table's log has expired.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReleaseContainer {
+    pub key: ContainerKey,
+}
+
+impl Request for ReleaseContainer {
+    const METHOD: &'static str = "directory.release_container";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

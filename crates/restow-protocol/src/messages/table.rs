@@ -1,7 +1,8 @@
 //! Requests to the leader of a table log. Reads are linearizable, and return `None` for a dropped table.
 
 use restow_state::table::{
-    ContainerPosition, Publication, SchemaChange, TableCut, TableDelta, TableSnapshot, WitnessUpdate,
+    ContainerPosition, Publication, RestoreStep, SchemaChange, TableCut, TableDelta, TableSnapshot,
+    WitnessUpdate,
 };
 use restow_types::{
     ContainerId, ContainerVersion, LogPosition, NodeId, TableId, TableVersion, WitnessRecord,
@@ -179,6 +180,22 @@ pub struct AlterTable {
 
 impl Request for AlterTable {
     const METHOD: &'static str = "table.alter";
+    const IS_READ_ONLY: bool = false;
+    type Response = TableVersion;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Admin)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RestoreTable {
+    pub table: TableId,
+    pub step: RestoreStep,
+}
+
+impl Request for RestoreTable {
+    const METHOD: &'static str = "table.restore";
     const IS_READ_ONLY: bool = false;
     type Response = TableVersion;
 

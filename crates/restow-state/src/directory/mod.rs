@@ -4,7 +4,7 @@ mod permissions;
 mod placement;
 mod tokens;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -68,6 +68,10 @@ pub enum DirectoryCommand {
         key: ContainerKey,
         unavailable_nodes: Vec<NodeId>,
     },
+    /// Makes the nodes delete a container that its table's log has expired, after the version retention.
+    ReleaseContainer {
+        key: ContainerKey,
+    },
     /// Releases the name of a table whose log has committed its drop.
     DropTable {
         table: TableId,
@@ -86,6 +90,8 @@ pub struct DirectoryState {
     /// This list and the next only grow, so a node reads them incrementally from any replica.
     groups_by_node: BTreeMap<NodeId, Vec<GroupId>>,
     dropped_tables: Vec<TableId>,
+    /// In order of release, and as a set.
+    released_containers: (Vec<ContainerKey>, BTreeSet<ContainerKey>),
 }
 
 impl DirectoryState {
@@ -101,6 +107,7 @@ impl DirectoryState {
             placements: BTreeMap::new(),
             groups_by_node: BTreeMap::new(),
             dropped_tables: Vec::new(),
+            released_containers: Default::default(),
         }
     }
 
@@ -142,6 +149,18 @@ impl DirectoryState {
                     return Err(Error::invalid_input(format!("table {} does not exist", key.table)));
                 }
                 self.place_group(GroupId::Container(key), &unavailable_nodes);
+            }
+            DirectoryCommand::ReleaseContainer { key } => {
+                if self.released_containers.1.insert(key) {
+                    self.released_containers.0.push(key);
+                    let replicas = self.placements.get(&GroupId::Container(key)).into_iter().flatten();
+                    for (index, replica) in replicas.enumerate() {
+                        self.nodes.entry(replica.node).and_modify(|node| {
+                            node.load.replica_count -= 1;
+                            node.load.first_replica_count -= u32::from(index == 0);
+                        });
+                    }
+                }
             }
             DirectoryCommand::DropTable { table } => {
                 if let Some(entry) = self.tables.get_mut(table.0 as usize).filter(|entry| !entry.is_dropped) {
@@ -194,6 +213,11 @@ impl DirectoryState {
     /// Returns the dropped tables, in order of their drop.
     pub fn get_dropped_tables(&self) -> &[TableId] {
         &self.dropped_tables
+    }
+
+    /// Returns the containers that data retention has removed, in order of their release.
+    pub fn get_released_containers(&self) -> &[ContainerKey] {
+        &self.released_containers.0
     }
 
     fn place_group(&mut self, group: GroupId, unavailable_nodes: &[NodeId]) {

@@ -1,6 +1,8 @@
 //! The table log: the schema, and the published version of each container (invariants I1 and I2).
 
 mod container_list;
+mod restore;
+mod retention;
 mod snapshot;
 
 use std::collections::BTreeMap;
@@ -14,6 +16,8 @@ use restow_types::{
 };
 
 pub use container_list::ContainerList;
+pub use restore::{RestoreStep, RestoredContainer};
+use retention::Retention;
 pub use snapshot::{
     ContainerEntry, ContainerPosition, Publication, TableCut, TableDelta, TableOptions, TableSnapshot,
 };
@@ -48,6 +52,17 @@ pub enum TableCommand {
         change: SchemaChange,
         request_id: u128,
     },
+    /// Advances the table's clock, and expires the containers that are then too old. The proposer has seen the
+    /// clock at `start_ms` at least `elapsed_ms` ago. It has no effect if the clock has moved since.
+    AdvanceClock {
+        start_ms: u64,
+        elapsed_ms: u64,
+    },
+    /// Records that the directory has released an expired container.
+    ConfirmRelease {
+        container: ContainerId,
+    },
+    Restore(RestoreStep),
     Drop,
 }
 
@@ -62,6 +77,7 @@ pub enum WitnessUpdate {
 pub enum SchemaChange {
     AddColumn { name: String, column_type: ColumnType },
     RenameColumn { column: ColumnId, name: String },
+    SetRetention { retention_ms: Option<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -76,6 +92,7 @@ pub struct TableState {
     schemas: Vec<(TableVersion, Arc<TableSchema>)>,
     /// The version that each schema change made, by request id.
     schema_changes: BTreeMap<u128, TableVersion>,
+    retention: Retention,
 }
 
 impl TableState {
@@ -96,8 +113,9 @@ impl TableState {
             witness_records: Vec::new(),
             schemas: vec![(version, schema)],
             schema_changes: BTreeMap::new(),
+            retention: Retention::default(),
         };
-        for stream in 0..options.write_streams {
+        for stream in (0..options.write_streams).filter(|_| !options.is_restoring) {
             state.add_container(stream, None);
         }
         state
@@ -133,6 +151,11 @@ impl TableState {
                 }
             }
             TableCommand::Alter { change, request_id } => return self.alter_schema(change, request_id),
+            TableCommand::AdvanceClock { start_ms, elapsed_ms } => self.advance_clock(start_ms, elapsed_ms),
+            TableCommand::ConfirmRelease { container } => {
+                _ = self.retention.unreleased_containers.remove(&container)
+            }
+            TableCommand::Restore(step) => self.apply_restore_step(step)?,
             TableCommand::Drop => self.is_dropped = true,
         }
         Ok(self.snapshot.version)
@@ -159,8 +182,10 @@ impl TableState {
                     "table version {version} does not exist; the latest is {latest_version}"
                 ))
             })?;
-        let positions =
-            self.publications.iter().map(|history| find_latest(history, version).unwrap_or_default());
+        let positions = self.publications.iter().zip(&self.snapshot.containers).map(|(history, entry)| {
+            let has_rows = entry.expired_at.is_none_or(|expired_at| version < expired_at);
+            find_latest(history, version).filter(|_| has_rows).unwrap_or_default()
+        });
         Ok(TableCut { version, schema, containers: positions.collect() })
     }
 
@@ -182,6 +207,11 @@ impl TableState {
 
     fn publish(&mut self, container: ContainerId, publication: Publication) -> Result<TableVersion> {
         let entry = self.get_container(container)?;
+        if entry.expired_at.is_some() {
+            return self.find_table_version(container, publication.version).ok_or_else(|| {
+                Error::invalid_input(format!("container {container} has passed the table's retention"))
+            });
+        }
         let (published, stream) = (&entry.publication, entry.stream);
         if publication.version == published.version && publication.manifest_hash != published.manifest_hash {
             return Err(Error::corruption(format!(
@@ -194,11 +224,15 @@ impl TableState {
                 .find_table_version(container, publication.version)
                 .unwrap_or(self.snapshot.version));
         }
-        let needs_successor = publication.is_sealed && !published.is_sealed;
+        let is_new_seal = publication.is_sealed && !published.is_sealed;
         let position =
             ContainerPosition { version: publication.version, row_count: publication.statistics.row_count };
         self.change_container(container).publication = publication;
         self.publications[container.0 as usize].push((self.snapshot.version, position));
+        if is_new_seal {
+            self.retention.record_seal(container);
+        }
+        let needs_successor = is_new_seal && !self.snapshot.options.is_restoring;
         if needs_successor && self.snapshot.containers.len() <= ContainerId::MAX.0 as usize {
             self.add_container(stream, Some(container));
         }
@@ -228,6 +262,7 @@ impl TableState {
             replicas: Vec::new(),
             publication: Publication::default(),
             changed_at: self.snapshot.version,
+            expired_at: None,
         }));
         self.publications.push(Vec::new());
         self.witness_records.push(WitnessRecord::default());
@@ -252,6 +287,11 @@ impl TableState {
                 let renamed = schema.columns.iter_mut().find(|candidate| candidate.id == column);
                 renamed.ok_or_else(|| Error::invalid_input(format!("no column has id {column}")))?.name =
                     name;
+            }
+            SchemaChange::SetRetention { retention_ms } => {
+                let options = TableOptions { retention_ms, ..self.snapshot.options };
+                options.validate()?;
+                self.snapshot.options = options;
             }
         }
         schema.validate()?;

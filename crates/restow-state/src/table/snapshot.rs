@@ -13,19 +13,24 @@ use super::ContainerList;
 use crate::container::ContainerDefinition;
 
 const MAX_WRITE_STREAMS: u32 = 1024;
+const MIN_RETENTION_MS: u64 = 1000;
 
-/// Settings fixed when a table is created.
+/// The first two settings are fixed when a table is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableOptions {
     /// The number of containers that take appends at one time.
     pub write_streams: u32,
     /// The append that brings a container to this many rows seals it.
     pub container_rows: u64,
+    /// A container expires this long after its seal. `None` keeps every row.
+    pub retention_ms: Option<u64>,
+    /// Whether a restore is still filling the table. Clients then neither query nor change it.
+    pub is_restoring: bool,
 }
 
 impl Default for TableOptions {
     fn default() -> Self {
-        Self { write_streams: 1, container_rows: 50_000_000 }
+        Self { write_streams: 1, container_rows: 50_000_000, retention_ms: None, is_restoring: false }
     }
 }
 
@@ -39,6 +44,11 @@ impl TableOptions {
         }
         if self.container_rows == 0 {
             return Err(Error::invalid_input("container_rows is 0; it must be at least 1"));
+        }
+        if let Some(retention_ms @ ..MIN_RETENTION_MS) = self.retention_ms {
+            return Err(Error::invalid_input(format!(
+                "retention is {retention_ms} ms; it must be at least '1s', or 'none' to keep every row"
+            )));
         }
         Ok(())
     }
@@ -64,6 +74,14 @@ pub struct ContainerEntry {
     pub publication: Publication,
     /// The table version that last changed this entry.
     pub changed_at: TableVersion,
+    /// The table version in which data retention removed the rows. `publication` is then sealed and empty.
+    pub expired_at: Option<TableVersion>,
+}
+
+impl ContainerEntry {
+    pub fn needs_placement(&self) -> bool {
+        self.replicas.is_empty() && self.expired_at.is_none()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -81,6 +99,7 @@ pub struct TableSnapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableDelta {
     pub version: TableVersion,
+    pub options: TableOptions,
     /// The changed schema, with the version that changed it.
     pub schema: Option<(TableVersion, Arc<TableSchema>)>,
     /// The changed and the new entries, by id.
@@ -135,6 +154,7 @@ impl TableSnapshot {
     pub fn get_delta(&self, known_version: TableVersion) -> TableDelta {
         TableDelta {
             version: self.version,
+            options: self.options,
             schema: (self.schema_version > known_version).then(|| (self.schema_version, self.schema.clone())),
             containers: self.containers.iter_changed_after(known_version).cloned().collect(),
         }
@@ -145,7 +165,7 @@ impl TableSnapshot {
         if delta.version <= self.version {
             return;
         }
-        self.version = delta.version;
+        (self.version, self.options) = (delta.version, delta.options);
         if let Some(schema) = delta.schema {
             (self.schema_version, self.schema) = schema;
         }

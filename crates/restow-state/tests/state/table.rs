@@ -7,7 +7,11 @@ use restow_types::{
 use crate::fixtures::create_schema;
 
 fn create_table(write_streams: u32) -> TableState {
-    TableState::new(TableId(0), create_schema(), TableOptions { write_streams, container_rows: 100 })
+    TableState::new(
+        TableId(0),
+        create_schema(),
+        TableOptions { write_streams, container_rows: 100, ..TableOptions::default() },
+    )
 }
 
 fn publish_rows(
@@ -141,4 +145,27 @@ fn chunks_follow_the_changes_of_their_containers() {
             snapshot.get_row_count()
         );
     }
+}
+
+#[test]
+fn a_sealed_container_expires_only_after_a_whole_retention_on_the_tables_clock() {
+    let mut table = create_table(1);
+    let change = SchemaChange::SetRetention { retention_ms: Some(5000) };
+    table.apply(TableCommand::Alter { change, request_id: 1 }).unwrap();
+    let sealed_version = publish_rows(&mut table, 0, 1, 100).unwrap();
+    publish_rows(&mut table, 1, 1, 30).unwrap();
+    let mut follower = table.get_snapshot().clone();
+    // The first interval began before the seal, and the third is a former leader's repeat of the second.
+    for (start_ms, elapsed_ms, expected_rows) in
+        [(0, 9000, 130), (9000, 4999, 130), (9000, 4999, 130), (13_999, 1, 30), (14_000, 9000, 30)]
+    {
+        table.apply(TableCommand::AdvanceClock { start_ms, elapsed_ms }).unwrap();
+        assert_eq!(table.get_snapshot().get_row_count(), expected_rows);
+    }
+    follower.apply_delta(table.get_snapshot().get_delta(follower.version));
+    assert_eq!(&follower, table.get_snapshot());
+    assert_eq!(table.get_cut(follower.version).unwrap().containers[0].row_count, 0);
+    assert_eq!(publish_rows(&mut table, 0, 1, 100), Ok(sealed_version));
+    assert_eq!(publish_rows(&mut table, 0, 2, 100).unwrap_err().kind, ErrorKind::InvalidInput);
+    assert_eq!(&follower, table.get_snapshot());
 }

@@ -55,11 +55,11 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 
 async fn inspect_table(client: &Client, arguments: &Arguments) -> Result<()> {
     let mut snapshot = client.get_table_snapshot(&arguments.target).await?;
-    if snapshot.containers.iter().any(|entry| entry.replicas.is_empty()) {
+    if snapshot.containers.iter().any(|entry| entry.needs_placement()) {
         snapshot = client.wait_for_placement(snapshot.id).await?;
     }
-    let containers =
-        stream::iter(&snapshot.containers).map(|entry| describe_container(client, &snapshot, entry));
+    let entries = snapshot.containers.iter().filter(|entry| entry.expired_at.is_none());
+    let containers = stream::iter(entries).map(|entry| describe_container(client, &snapshot, entry));
     let containers: Vec<_> = containers.buffered(CONCURRENT_CONTAINER_COUNT).try_collect().await?;
     let (version, row_count, columns) =
         (snapshot.version, snapshot.get_row_count(), &snapshot.schema.columns);

@@ -21,8 +21,12 @@ async fn count_scanned_rows(fixture: &Fixture, query: &str) -> u64 {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_command_commits_once_per_container_and_changes_no_answer() {
-    let fixture =
-        Fixture::start_with(TableOptions { write_streams: 1, container_rows: 40_000 }, 8, 10_000).await;
+    let fixture = Fixture::start_with(
+        TableOptions { write_streams: 1, container_rows: 40_000, ..TableOptions::default() },
+        8,
+        10_000,
+    )
+    .await;
     let expected = fixture.read_answers("t").await;
     for (command, expected_row_count) in [
         ("merge t", 80_000),
@@ -119,8 +123,12 @@ async fn special_coordinates_and_a_million_rows_at_one_point_survive_splitting_t
 
 #[tokio::test(flavor = "multi_thread")]
 async fn import_restores_the_rows_order_layout_and_indexes_of_an_export() {
-    let fixture =
-        Fixture::start_with(TableOptions { write_streams: 1, container_rows: 40_000 }, 5, 10_000).await;
+    let fixture = Fixture::start_with(
+        TableOptions { write_streams: 1, container_rows: 40_000, ..TableOptions::default() },
+        5,
+        10_000,
+    )
+    .await;
     for command in [SPLIT_WORLD, SPLIT_WORLD, "index t --column k --include n"] {
         fixture.run_successfully(command).await;
     }

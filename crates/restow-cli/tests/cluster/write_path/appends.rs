@@ -76,7 +76,7 @@ async fn append_of_many_blocks_is_atomic_and_keeps_the_row_order() {
 
 #[tokio::test]
 async fn concurrent_appends_across_seals_each_commit_once() {
-    let table_options = TableOptions { container_rows: 700, write_streams: 2 };
+    let table_options = TableOptions { container_rows: 700, write_streams: 2, ..TableOptions::default() };
     let fixture = Fixture::start_with(ClusterOptions::default(), table_options).await;
     let start_append = |index: i64| {
         let client = fixture.client.clone();

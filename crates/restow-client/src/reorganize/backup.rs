@@ -1,0 +1,152 @@
+//! A backup of one table version: an export of each container, and `backup.json`, which is written last.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use restow_protocol::{read_checksummed_file, write_checksummed_file};
+use restow_state::table::RestoredContainer;
+use restow_types::{ContainerId, ContentHash, Error, ErrorKind, Result, TableSchema, TableVersion};
+use serde::{Deserialize, Serialize};
+
+use crate::{Client, ContainerEntry, TableOptions, TableSnapshot};
+
+const BACKUP_FILE_NAME: &str = "backup.json";
+const FORMAT_VERSION: u32 = 1;
+pub(super) const CONCURRENT_CONTAINER_COUNT: usize = 4;
+
+/// The contents of `backup.json`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Backup {
+    format_version: u32,
+    pub table_version: TableVersion,
+    pub schema: Arc<TableSchema>,
+    /// The columns that the table was created with, which every append must have.
+    pub initial_column_count: usize,
+    pub options: TableOptions,
+    /// Indexed by container id.
+    pub containers: Vec<BackupContainer>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BackupContainer {
+    pub definition: RestoredContainer,
+    /// A container without rows has no file.
+    pub row_count: u64,
+    pub manifest_hash: String,
+}
+
+/// What a backup or a restore has copied.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BackupSummary {
+    /// The version that was backed up, or the first complete version of the restored table.
+    pub version: TableVersion,
+    pub row_count: u64,
+    /// The size of the blocks in the backup.
+    pub byte_count: u64,
+}
+
+/// Returns the path of a container's file in the directory of an export or a backup.
+pub fn get_container_path(directory: &Path, container: ContainerId) -> PathBuf {
+    // Padding makes a shell's glob list the files in container order.
+    directory.join(format!("container-{:07}.restow", container.0))
+}
+
+impl Backup {
+    pub fn read(directory: &Path) -> Result<Self> {
+        let path = directory.join(BACKUP_FILE_NAME);
+        if !path.exists() {
+            return Err(Error::invalid_input(format!(
+                "{} has no {BACKUP_FILE_NAME}, so it is not a complete backup; write one with `restow backup`",
+                directory.display()
+            )));
+        }
+        let backup: Self = read_checksummed_file(&path)?;
+        if backup.format_version != FORMAT_VERSION {
+            return Err(Error::invalid_input(format!(
+                "the backup has format_version {}, and this release reads only {FORMAT_VERSION}",
+                backup.format_version
+            )));
+        }
+        backup.schema.validate()?;
+        Ok(backup)
+    }
+}
+
+impl Client {
+    /// Writes the current version of `table` to `directory`, which must not hold a complete backup.
+    pub async fn back_up_table(&self, table: &str, directory: &Path) -> Result<BackupSummary> {
+        let backup_path = directory.join(BACKUP_FILE_NAME);
+        if backup_path.exists() {
+            let directory = directory.display();
+            return Err(Error::invalid_input(format!(
+                "{directory} already holds a backup; use a new directory"
+            )));
+        }
+        let (snapshot, first_version) = self.get_table_cut(table, TableVersion(0)).await?;
+        std::fs::create_dir_all(directory).map_err(|error| {
+            Error::invalid_input(format!("cannot create the directory {}: {error}", directory.display()))
+        })?;
+
+        let mut entries: Vec<_> = snapshot.containers.iter().cloned().collect();
+        entries.retain(|entry| entry.publication.statistics.row_count > 0);
+        // Only this version has the rows of an open container, so those are copied before it can expire.
+        entries.sort_by_key(|entry| entry.publication.is_sealed);
+        let mut containers: Vec<_> =
+            snapshot.containers.iter().map(|entry| describe_container(entry)).collect();
+        let mut exports = stream::iter(entries)
+            .map(|entry| self.back_up_container(snapshot.clone(), entry, directory))
+            .buffer_unordered(CONCURRENT_CONTAINER_COUNT);
+        let mut byte_count = 0;
+        while let Some((container, manifest_hash, file_bytes)) = exports.try_next().await? {
+            containers[container.0 as usize].manifest_hash = manifest_hash.to_string();
+            byte_count += file_bytes;
+        }
+
+        let backup = Backup {
+            format_version: FORMAT_VERSION,
+            table_version: snapshot.version,
+            schema: snapshot.schema.clone(),
+            initial_column_count: first_version.schema.columns.len(),
+            options: snapshot.options,
+            containers,
+        };
+        super::run_blocking(move || write_checksummed_file(&backup_path, &backup)).await?;
+        Ok(BackupSummary { version: snapshot.version, row_count: snapshot.get_row_count(), byte_count })
+    }
+
+    /// A sealed container has the same rows in every version, so if its version expires, a later one is copied.
+    async fn back_up_container(
+        &self,
+        mut snapshot: Arc<TableSnapshot>,
+        entry: Arc<ContainerEntry>,
+        directory: &Path,
+    ) -> Result<(ContainerId, ContentHash, u64)> {
+        let (id, mut publication) = (entry.definition.id, entry.publication.clone());
+        loop {
+            let error = match self.export_container(&snapshot, id, get_container_path(directory, id)).await {
+                Ok(byte_count) => return Ok((id, publication.manifest_hash, byte_count)),
+                Err(error) if error.kind == ErrorKind::VersionExpired => error,
+                Err(error) => return Err(error.with_context(format_args!("container {id}"))),
+            };
+            let latest = self.refresh_table_snapshot(snapshot.id).await?;
+            let later = &latest.containers[id.0 as usize].publication;
+            if later.version <= publication.version
+                || later.statistics.row_count != publication.statistics.row_count
+                || latest.schema != snapshot.schema
+            {
+                return Err(error.with_context(format_args!("container {id}")));
+            }
+            publication = later.clone();
+            snapshot = latest;
+        }
+    }
+}
+
+fn describe_container(entry: &ContainerEntry) -> BackupContainer {
+    BackupContainer {
+        definition: RestoredContainer { stream: entry.stream, is_expired: entry.expired_at.is_some() },
+        row_count: entry.publication.statistics.row_count,
+        manifest_hash: String::new(),
+    }
+}

@@ -1,0 +1,155 @@
+//! Restores a backup into a new table, which nobody can read or write until it is complete.
+//!
+//! Each container is imported into the container with its id, so its rows get their old `_row_id`s. The copy of
+//! the layout then proves that: a node commits it only if the file and the container hold the same values under
+//! the same row ids (invariant I5).
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
+use restow_protocol::messages::table::{AlterTable, DropTable, RestoreTable};
+use restow_rewrite::{BlockSink, ContainerView, RewriteOptions, read_rows_by_id};
+use restow_state::table::RestoreStep;
+use restow_types::{ContainerId, ContainerVersion, Error, ErrorKind, Result, TableId, TableSchema};
+
+use super::backup::{Backup, BackupSummary, CONCURRENT_CONTAINER_COUNT, get_container_path};
+use super::container::upload_blocks;
+use super::run_blocking;
+use super::transfer::ExportedFile;
+use crate::{Client, ContainerSnapshot, SchemaChange, TableOptions, TableSnapshot};
+
+/// A node's merge of the appended blocks can conflict with the copy of the layout.
+const MAX_LAYOUT_ATTEMPTS: usize = 5;
+const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// Creates `table` from the backup in `directory`. After a failure, it drops the table if it can.
+    pub async fn restore_table(&self, table: &str, directory: &Path) -> Result<BackupSummary> {
+        let backup = Backup::read(directory)?;
+        let columns = backup.schema.columns.iter().take(backup.initial_column_count).cloned().collect();
+        let options = TableOptions { is_restoring: true, ..backup.options };
+        let table = self.create_table(table, TableSchema { columns }, options).await?.id;
+        let result = self.fill_table(table, &backup, directory).await;
+        if result.is_err() {
+            // If this fails too, the table keeps refusing queries until it is dropped.
+            let _ = self
+                .get_table_handle(table)?
+                .call_leader(&DropTable { table }, self.get_call_deadline())
+                .await;
+        }
+        result
+    }
+
+    async fn fill_table(&self, table: TableId, backup: &Backup, directory: &Path) -> Result<BackupSummary> {
+        let handle = self.get_table_handle(table)?;
+        for column in backup.schema.columns.iter().skip(backup.initial_column_count) {
+            let change = SchemaChange::AddColumn {
+                name: column.name.clone(),
+                column_type: column.column_type.clone(),
+            };
+            let request = AlterTable { table, change, request_id: rand::random() };
+            handle.call_leader(&request, self.get_call_deadline()).await?;
+        }
+        let step = RestoreStep::AddContainers(backup.containers.iter().map(|it| it.definition).collect());
+        handle.call_leader(&RestoreTable { table, step }, self.get_call_deadline()).await?;
+        let snapshot = self.wait_for_placement(table).await?;
+
+        let ids = (0..backup.containers.len() as u32).map(ContainerId);
+        let ids: Vec<_> = ids.filter(|id| backup.containers[id.0 as usize].row_count > 0).collect();
+        let byte_counts: Vec<u64> = stream::iter(ids)
+            .map(|id| self.restore_container(&snapshot, backup, id, get_container_path(directory, id)))
+            .buffer_unordered(CONCURRENT_CONTAINER_COUNT)
+            .try_collect()
+            .await?;
+        let request = RestoreTable { table, step: RestoreStep::Finish };
+        Ok(BackupSummary {
+            version: handle.call_leader(&request, self.get_call_deadline()).await?,
+            row_count: backup.containers.iter().map(|container| container.row_count).sum(),
+            byte_count: byte_counts.into_iter().sum(),
+        })
+    }
+
+    /// Returns the size of the file's blocks.
+    async fn restore_container(
+        &self,
+        snapshot: &Arc<TableSnapshot>,
+        backup: &Backup,
+        id: ContainerId,
+        path: PathBuf,
+    ) -> Result<u64> {
+        let (expected, name) = (&backup.containers[id.0 as usize], path.display().to_string());
+        let restore = async {
+            let source =
+                self.run_until_deadline(run_blocking(move || ExportedFile::open_verified(&path))).await?;
+            let (source, container) = (Arc::new(source), id);
+            let (exported, manifest) = (&source.exported, &source.exported.manifest);
+            if (exported.container, manifest.row_count) != (container, expected.row_count)
+                || manifest.hash.to_string() != expected.manifest_hash
+                || exported.schema != backup.schema
+            {
+                return Err(Error::corruption("the file belongs to another backup or container"));
+            }
+            self.append_to_container(snapshot, id, source.clone()).await?;
+            let mut attempt_count = 0;
+            loop {
+                let base = self.open_filled_container(snapshot.id, id).await?;
+                let blocks = base.manifest.blocks.iter().map(|block| block.id).collect();
+                attempt_count += 1;
+                match self
+                    .copy_layout(&base, &format!("restore-{attempt_count}"), blocks, source.clone())
+                    .await
+                {
+                    Err(error)
+                        if error.kind == ErrorKind::Conflict && attempt_count < MAX_LAYOUT_ATTEMPTS => {}
+                    result => {
+                        return result.map(|_| manifest.blocks.iter().map(|it| it.fingerprint.length).sum());
+                    }
+                }
+            }
+        };
+        restore.await.map_err(|error: Error| error.with_context(name))
+    }
+
+    async fn append_to_container(
+        &self,
+        snapshot: &Arc<TableSnapshot>,
+        id: ContainerId,
+        source: Arc<ExportedFile>,
+    ) -> Result<()> {
+        let base = self.open_container(snapshot, id, ContainerVersion(0)).await?;
+        let mut upload = self.open_container_append(snapshot, id, &format!("restore/{id}")).await?;
+        let write_blocks = move |_: &ContainerView, sink: &mut dyn BlockSink| {
+            let columns = StoredColumn::list_from_schema(&source.exported.schema);
+            let mut writer = BlockStreamWriter::new(columns, StreamOptions::default());
+            let mut send_blocks = |blocks: Vec<_>| {
+                blocks.into_iter().try_for_each(|block| sink.write_block(block, Vec::new()).map(drop))
+            };
+            for batch in read_rows_by_id(&source.get_view(), &RewriteOptions::default())? {
+                send_blocks(writer.write_batch(batch?.columns())?)?;
+            }
+            send_blocks(writer.flush_blocks()?)
+        };
+        self.run_until_deadline(upload_blocks(&mut upload, base, write_blocks)).await?;
+        match upload.commit(Vec::new()).await {
+            // Only this append can have sealed the container, so its retry has found an earlier attempt's commit.
+            Err(error) if error.kind == ErrorKind::Conflict => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    /// Opens the container's latest version, once its append is published.
+    async fn open_filled_container(&self, table: TableId, id: ContainerId) -> Result<ContainerSnapshot> {
+        let deadline = self.get_call_deadline();
+        while Instant::now() < deadline {
+            let snapshot = self.refresh_table_snapshot(table).await?;
+            match snapshot.get_container(id).map(|entry| entry.publication.version) {
+                Some(version) if version.0 > 0 => return self.open_container(&snapshot, id, version).await,
+                _ => tokio::time::sleep(PUBLICATION_POLL_INTERVAL).await,
+            }
+        }
+        Err(Error::unavailable(format!("timed out waiting for the publication of container {id}")))
+    }
+}

@@ -1,0 +1,71 @@
+//! The steps by which a restore gives a new table the container ids, and so the `_row_id`s, of its backup.
+//!
+//! Between them, a client appends each container's rows to it. A seal then adds no successor.
+
+use restow_types::{ContainerId, Error, Result};
+use serde::{Deserialize, Serialize};
+
+use super::TableState;
+
+const MAX_RESTORED_CONTAINERS: usize = 100_000;
+
+/// Both steps are idempotent.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Adds the table's containers, indexed by id.
+    AddContainers(Vec<RestoredContainer>),
+    /// Clears `is_restoring`.
+    Finish,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RestoredContainer {
+    pub stream: u32,
+    pub is_expired: bool,
+}
+
+impl TableState {
+    pub(super) fn apply_restore_step(&mut self, step: RestoreStep) -> Result<()> {
+        let stream_count = self.snapshot.options.write_streams;
+        match step {
+            RestoreStep::AddContainers(_) if !self.snapshot.options.is_restoring => {
+                return Err(Error::invalid_input(format!(
+                    "table {} is not being restored",
+                    self.snapshot.id
+                )));
+            }
+            RestoreStep::AddContainers(containers) if self.snapshot.containers.is_empty() => {
+                let placed_count = containers.iter().filter(|container| !container.is_expired).count();
+                if placed_count > MAX_RESTORED_CONTAINERS
+                    || containers.len() > ContainerId::MAX.0 as usize
+                    || containers.iter().any(|container| container.stream >= stream_count)
+                {
+                    return Err(Error::invalid_input(format!(
+                        "the backup has {placed_count} containers; it needs at most {MAX_RESTORED_CONTAINERS}, \
+                         each in one of its {stream_count} write streams"
+                    )));
+                }
+                self.snapshot.version.0 += 1;
+                for (container, id) in containers.into_iter().zip(0..) {
+                    self.add_container(container.stream, None);
+                    if container.is_expired {
+                        self.expire_container(ContainerId(id));
+                    }
+                }
+            }
+            RestoreStep::Finish if self.snapshot.options.is_restoring => {
+                let has_open_container = |stream: &u32| {
+                    let last = self.snapshot.containers.iter().rfind(|entry| entry.stream == *stream);
+                    last.is_some_and(|entry| !entry.publication.is_sealed)
+                };
+                if let Some(stream) = (0..stream_count).find(|stream| !has_open_container(stream)) {
+                    return Err(Error::invalid_input(format!("write stream {stream} has no open container")));
+                }
+                self.snapshot.version.0 += 1;
+                self.snapshot.options.is_restoring = false;
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+# Full disks, failed syncs and damage
+
+## Problem
+
+Reading the write path against "a clear refusal, nothing lost, writes resume" found these defects. None is a speed
+choice, so the options were weighed by argument and by fault tests.
+
+| Defect | Consequence |
+|---|---|
+| After a failed sync, the Raft log was reopened from the page cache and written further | The unwritten record stayed in the middle of the log. A later power loss would cut every record after it. |
+| raft-engine panics on a failed sync, and its destructor syncs again | A second panic during unwinding aborted the node. |
+| A failed sync disabled a container file | Writes needed a restart. |
+| A leader refused blocks for its own full disk | Appends failed although two replicas had room. |
+| A leader whose log had failed refused proposals, but handed over only if it had an unsynced entry | The two rules excluded each other, so a table log could keep a useless leader. |
+| A leader ignored refused pushes | Its entry could not commit, and blocked the `Collect` that would have made room. |
+| A failed free forgot its extents | The space leaked until a restart. |
+| An I/O error on a read was `Internal` | Clients did not try another replica. |
+| A flipped format version looked like another release's file | The replica never opened, and was not copied again. |
+
+## A failed sync
+
+| Option | Verdict |
+|---|---|
+| Exit, as PostgreSQL does | Rejected: reads stop, and the restarted process still sees the unwritten pages. |
+| Read the unsynced blocks back and write them again | Rejected: the pages may be evicted already, so discarding is needed anyway. |
+| Discard what is unsynced, and let the writers retry | Chosen. Uploads and fetches already retry. |
+
+The first idea was to punch holes in the discarded blocks, so that a restart could not read them from the cache. That
+is wrong when the sync of a root fails: the root may be on the disk, and it names those blocks as intact. They now stay
+allocated until a new generation is durable, and the file's cached pages are evicted instead.
+
+The unit test's disk behaves like Linux: a failed sync leaves its writes visible and never stores them. It fails each
+sync of a workload in turn, and compares the durable image with the open file after every step.
+
+## Handing over
+
+Handing over on every refusal makes leadership circle when all disks are full. Worse, a target whose log cannot be
+written deposes the leader and cannot be elected, and then reads stop. So a leader needs proof first. For blocks, it
+asks its peers' disks. For the Raft log, it appends an empty entry: if that commits without the leader, a majority can
+write. The earlier rule, one peer that has the entry, was too weak with two bad disks of three.
+
+## The reserve
+
+A threshold protects the log from the node's own blocks, but not from another program. A named ballast file would be
+copied with the data directory, and would still be there at a restart on a full disk. An unnamed one has neither
+problem; the cost is space that `du` does not show.
+
+On three real tmpfs of 96 MiB, appends of 3 MB were refused after 28, with 8.3 MiB free. `cat /dev/zero` then took the
+rest; each node freed its 4 MiB ballast, `ALTER TABLE ... SET (retention = '1s')` committed, and appends resumed 4 s later
+with a version retention of 2 s. With every byte taken again, queries still answered, and appends resumed about 1 s after
+the filler was deleted. The Raft log never saw `ENOSPC` there, because raft-engine allocates 2 MiB ahead; only the
+injected fault and a file size limit test that.
+
+## Finding damage
+
+A scan's error does not say which block failed, and scrubbing every container of a failed page could read terabytes.
+So the checksum check tells its `BlockSource`. On a node that queues the block for repair. On a client it reports to the
+node and switches replica, which also lets exports and reorganizations pass a damaged copy.
+
+The scrub evicts a block from the page cache before it reads it, or it would check memory, and again afterwards, or it
+would displace hot data. `O_DIRECT` would spare a hot block its one reload a week, but needs a second descriptor for each
+file and aligned buffers.
+
+A wrong guess in the tests: the "incompressible" test values do compress, so a fixed offset missed the data block, and a
+fixed capacity did not fill the disk. The tests now find the block by its bytes, and assert the refusal.
