@@ -102,4 +102,11 @@ fn record_status(status: &NodeStatus) {
     metric!(IntGaugeVec, "restow_replicas", "Replicas on this node").set(status.replicas.len() as i64);
     metric!(IntGaugeVec, "restow_leader_replicas", "Replicas that lead").set(leader_count as i64);
     metric!(IntGaugeVec, "restow_unhealthy_replicas", "Replicas with a problem").set(problem_count as i64);
+    let disk = &status.disk;
+    metric!(IntGaugeVec, "restow_disk_free_bytes", "Free space").set(disk.free_bytes as i64);
+    metric!(IntGaugeVec, "restow_disk_size_bytes", "Total space").set(disk.total_bytes as i64);
+    metric!(IntGaugeVec, "restow_disk_writable", "1 if the node stores new blocks")
+        .set(disk.write_refusal.is_none().into());
+    metric!(IntGaugeVec, "restow_damaged_replicas", "Replicas with an unrepaired block")
+        .set(disk.damage.len() as i64);
 }

@@ -1,4 +1,4 @@
-use restow_protocol::messages::{container, directory, node, query, table, token};
+use restow_protocol::messages::{container, directory, key_summary, node, query, table, token};
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
 use restow_types::{NodeId, TableId, deserialize, serialize};
@@ -71,7 +71,8 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Table(Reader);
         query::ReadManifest, query::ReadBlockRanges,
         table::ReadTable, table::ReadTableCut, table::FindTableVersion, table::ListPublications,
-        container::ReadHistory, container::GetReplicaStatus);
+        container::ReadHistory, container::GetReplicaStatus, container::ReportDamage,
+        table::RelayTableRead, key_summary::ExcludeContainers);
     let output = ScanOutput::Rows { projection: Vec::new(), top_k: None };
     let plan = ScanPlan { columns: Vec::new(), filter: None, output, use_pruning: true };
     let scan: query::ScanPage = decode_with_zero_padding(&serialize(&(TableId(0), plan)));
@@ -93,7 +94,7 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Node;
         container::PushBlock, container::FetchBlock, container::ReadAppendRecords, table::Publish,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::WatchAssignments,
-        token::WatchAccess);
+        token::WatchAccess, container::CheckDisk, container::FindGarbage, key_summary::ReadKeyFilters);
     let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(&callers, Level::Table(Admin), &creation).await;
     check_requests!(Level::Table(Admin); table::AlterTable, table::DropTable);
