@@ -63,7 +63,7 @@ pub struct ProcessCluster {
     processes: Vec<Option<Child>>,
     has_disk_faults: bool,
     command_extensions: HashMap<usize, CommandExtension>,
-    _directory_lock: File,
+    directory_lock: File,
     _temporary_directory: Option<TempDir>,
 }
 
@@ -95,7 +95,7 @@ impl ProcessCluster {
             processes: config.cluster.nodes.iter().map(|_| None).collect(),
             cluster: config.cluster,
             has_disk_faults: options.enable_disk_faults,
-            _directory_lock: directory_lock,
+            directory_lock,
             _temporary_directory: temporary_directory,
             command_extensions: HashMap::new(),
         })
@@ -311,6 +311,8 @@ impl ProcessCluster {
 impl Drop for ProcessCluster {
     fn drop(&mut self) {
         self.kill_all_nodes();
+        // Closing is not enough: a child that another thread is starting shares the descriptor until its exec.
+        let _ = self.directory_lock.unlock();
         if std::thread::panicking() {
             for (index, node) in self.cluster.nodes.iter().enumerate() {
                 eprintln!("--- the end of the log of {}\n{}", node.name, self.read_log_tail(index));
