@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rand_chacha::ChaCha8Rng;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -71,6 +72,15 @@ impl Harness {
         start..start + row_count
     }
 
+    pub fn lock_history(&self) -> MutexGuard<'_, History> {
+        self.history.lock()
+    }
+
+    /// Keeps this harness's queries apart from those of other harnesses with the same seed.
+    pub fn set_first_random_stream(&self, stream_id: u64) {
+        self.random_stream_count.store(stream_id, Ordering::SeqCst);
+    }
+
     /// Returns random numbers that no other part of the run uses.
     pub fn create_random_stream(&self) -> ChaCha8Rng {
         self.workload.create_random_stream(self.random_stream_count.fetch_add(1, Ordering::SeqCst))
@@ -97,8 +107,19 @@ impl Harness {
         row_indexes: Range<u64>,
         send_time: Instant,
     ) -> Result<Sample> {
-        let id = format!("rows-{}", row_indexes.start);
         let rows = self.workload.generator.generate_batch(row_indexes.clone());
+        self.append_batch(system, row_indexes, rows, send_time).await
+    }
+
+    /// Like [`Self::append_rows`], for `rows` that are already generated.
+    pub async fn append_batch(
+        &self,
+        system: &dyn System,
+        row_indexes: Range<u64>,
+        rows: RecordBatch,
+        send_time: Instant,
+    ) -> Result<Sample> {
+        let id = get_append_id(&row_indexes);
         let version = loop {
             match system.append_rows(&id, rows.clone()).await {
                 Ok(version) => break version,
@@ -110,7 +131,7 @@ impl Harness {
         };
         let latency = send_time.elapsed();
         self.acknowledged_version.fetch_max(version, Ordering::SeqCst);
-        self.history.lock().appends.push(AppendRecord { row_indexes, version });
+        self.history.lock().appends.push(AppendRecord::new(row_indexes, version));
         Ok(Sample { latency, ..Sample::default() })
     }
 
@@ -148,6 +169,10 @@ impl Harness {
         let verify = move || verify_history(&harness.workload.generator, &harness.history.lock());
         tokio::task::spawn_blocking(verify).await.map_err(Error::internal)
     }
+}
+
+pub fn get_append_id(row_indexes: &Range<u64>) -> String {
+    format!("rows-{}", row_indexes.start)
 }
 
 /// Runs `work`, and returns its output with the time that this process and the servers used meanwhile.

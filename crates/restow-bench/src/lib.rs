@@ -14,6 +14,7 @@ pub mod main_job;
 mod options;
 mod oracle;
 mod report;
+pub mod scale;
 mod systems;
 mod trial;
 mod worker;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{faults, herd, long_scan, main_job};
+use restow_bench::{faults, herd, long_scan, main_job, scale};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -27,6 +27,8 @@ enum Command {
     Herd(herd::Options),
     #[command(hide = true)]
     HerdClient(herd::ClientOptions),
+    /// Run the main job on a large cluster, as one of several load generators
+    Scale(Box<scale::Options>),
     /// Inject faults into a cluster under load, and check every request and reply against the promises
     Faults(faults::Options),
     /// Check a history that `faults` recorded
@@ -51,6 +53,11 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Herd(options) => {
             let report = herd::run_benchmark(options).await?;
             write_report(&report, report.options.json.as_deref())
+        }
+        Command::Scale(options) => {
+            let report = scale::run_benchmark(*options).await?;
+            write_report(&report, report.options.json.as_deref())?;
+            report.verification.check_answers()
         }
         Command::HerdClient(options) => herd::run_client(options).await,
         Command::Faults(options) => faults::run_faults(options).await?.print_and_check(),

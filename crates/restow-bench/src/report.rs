@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::harness::{Sample, Usage};
 use crate::systems::ReorganizationCost;
@@ -12,7 +12,7 @@ use crate::trial::{Pacing, Trial, TrialOutcome};
 use crate::workload::QueryKind;
 
 /// Operations of one kind. The means are over those that succeeded.
-#[derive(Clone, Debug, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Summary {
     pub count: usize,
     /// Refusals, errors and timeouts. Each counts as an infinite latency.
@@ -96,6 +96,12 @@ impl TrialReport {
         }
     }
 
+    /// Returns the name and the summary of each kind of operation that ran.
+    pub fn iter_operations(&self) -> impl Iterator<Item = (String, &Summary)> {
+        let kinds = self.kinds.iter().map(|(kind, summary)| (kind.to_string(), summary));
+        kinds.chain([("append".to_owned(), &self.appends)]).filter(|(_, summary)| summary.count > 0)
+    }
+
     /// Returns whether the interactive p99 is within `latency_limit` and every table scan finished.
     pub fn is_within_limit(&self, latency_limit: Duration) -> bool {
         self.interactive.count > 0
@@ -128,36 +134,34 @@ impl fmt::Display for ReorganizationCost {
     }
 }
 
-/// Formats a table with one line per kind of operation.
+/// Writes a table with one line per kind of operation.
+pub fn write_operations<'a>(
+    formatter: &mut fmt::Formatter<'_>,
+    operations: impl Iterator<Item = (String, &'a Summary)>,
+) -> fmt::Result {
+    writeln!(
+        formatter,
+        "  {:<12}{:>8}{:>8}{:>10}{:>10}{:>15}{:>14}{:>13}",
+        "operation", "count", "misses", "p50 ms", "p99 ms", "rows returned", "rows scanned", "bytes moved"
+    )?;
+    for (name, summary) in operations {
+        let Summary { count, miss_count, p50_ms, p99_ms, .. } = summary;
+        write!(formatter, "  {name:<12}{count:>8}{miss_count:>8}{p50_ms:>10.2}{p99_ms:>10.2}")?;
+        let Summary { mean_rows_returned, mean_rows_scanned, mean_bytes_received, .. } = summary;
+        if *mean_bytes_received > 0.0 {
+            write!(
+                formatter,
+                "{mean_rows_returned:>15.0}{mean_rows_scanned:>14.0}{mean_bytes_received:>13.0}"
+            )?;
+        }
+        writeln!(formatter)?;
+    }
+    Ok(())
+}
+
 impl fmt::Display for TrialReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        writeln!(
-            formatter,
-            "  {:<12}{:>8}{:>8}{:>10}{:>10}{:>15}{:>14}{:>13}",
-            "operation",
-            "count",
-            "misses",
-            "p50 ms",
-            "p99 ms",
-            "rows returned",
-            "rows scanned",
-            "bytes moved"
-        )?;
-        let kinds = self.kinds.iter().map(|(kind, summary)| (kind.to_string(), summary));
-        for (name, summary) in
-            kinds.chain([("append".to_owned(), &self.appends)]).filter(|row| row.1.count > 0)
-        {
-            let Summary { count, miss_count, p50_ms, p99_ms, .. } = summary;
-            write!(formatter, "  {name:<12}{count:>8}{miss_count:>8}{p50_ms:>10.2}{p99_ms:>10.2}")?;
-            let Summary { mean_rows_returned, mean_rows_scanned, mean_bytes_received, .. } = summary;
-            if *mean_bytes_received > 0.0 {
-                write!(
-                    formatter,
-                    "{mean_rows_returned:>15.0}{mean_rows_scanned:>14.0}{mean_bytes_received:>13.0}"
-                )?;
-            }
-            writeln!(formatter)?;
-        }
+        write_operations(formatter, self.iter_operations())?;
         let ReorganizationCost { commit_count, conflict_count, failure_count, .. } = self.reorganization;
         if commit_count + conflict_count + failure_count > 0 {
             writeln!(formatter, "  reorganizations: {}", self.reorganization)?;

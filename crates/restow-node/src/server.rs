@@ -156,6 +156,7 @@ impl StatusService {
         NodeStatus {
             pid: std::process::id(),
             uptime_seconds: self.start_time.elapsed().as_secs(),
+            cpu_time: cpu_time::ProcessTime::now().as_duration(),
             is_registered,
             replicas: directory.chain(self.replicas.list_replicas()).collect(),
             disk: self.disk.get_status(),

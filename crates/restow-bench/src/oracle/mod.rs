@@ -11,10 +11,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use restow_testkit::TelemetryGenerator;
 use restow_types::{Error, Result};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::digest::Digest;
-use crate::workload::Query;
+use crate::workload::{Query, Routing};
 use segment::{PartialAnswer, Segment};
 
 const SEGMENT_ROWS: u64 = 1 << 18;
@@ -26,6 +26,14 @@ pub struct AppendRecord {
     pub row_indexes: Range<u64>,
     /// The first table version that contains the rows.
     pub version: u64,
+    /// With [`History::routing`], each partition's rows were an append of their own, at this version.
+    pub partition_versions: Vec<u64>,
+}
+
+impl AppendRecord {
+    pub fn new(row_indexes: Range<u64>, version: u64) -> Self {
+        Self { row_indexes, version, partition_versions: Vec::new() }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,9 +53,10 @@ pub struct AnswerRecord {
 pub struct History {
     pub appends: Vec<AppendRecord>,
     pub answers: Vec<AnswerRecord>,
+    pub routing: Option<Routing>,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Verification {
     pub checked_count: usize,
     /// Answers that are not their version's rows (P2), or whose version is stale (P3).
@@ -74,7 +83,7 @@ pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Veri
     let expected_answers: Vec<Mutex<Vec<PartialAnswer>>> =
         history.answers.iter().map(create_candidates).map(Mutex::new).collect();
     divide_into_segments(&history.appends).par_iter().for_each(|appends| {
-        let segment = Segment::generate(generator, appends);
+        let segment = Segment::generate(generator, appends, history.routing.as_ref());
         let newest_version = appends.iter().map(|append| append.version).max().unwrap_or(0);
         for (answer, expected) in history.answers.iter().zip(&expected_answers) {
             let mut partial = None;
@@ -120,7 +129,7 @@ fn divide_into_segments(appends: &[AppendRecord]) -> Vec<Vec<AppendRecord>> {
             let segment_index = start / SEGMENT_ROWS;
             let end = append.row_indexes.end.min((segment_index + 1) * SEGMENT_ROWS);
             segments.resize_with(segments.len().max(segment_index as usize + 1), Vec::new);
-            segments[segment_index as usize].push(AppendRecord { row_indexes: start..end, ..*append });
+            segments[segment_index as usize].push(AppendRecord { row_indexes: start..end, ..append.clone() });
             start = end;
         }
     }

@@ -6,7 +6,7 @@ use restow_testkit::TelemetryGenerator;
 
 use super::AppendRecord;
 use crate::digest::{Digest, RowHash, convert_to_tenths};
-use crate::workload::{Query, Window};
+use crate::workload::{Query, Routing, Window};
 
 const STRIPS_PER_DEGREE: f64 = 8.0;
 
@@ -71,10 +71,18 @@ fn is_cold_chain_risk(row: &Row, tolerance_c: f64) -> bool {
 }
 
 impl Segment {
-    pub fn generate(generator: &TelemetryGenerator, appends: &[AppendRecord]) -> Self {
+    pub fn generate(
+        generator: &TelemetryGenerator,
+        appends: &[AppendRecord],
+        routing: Option<&Routing>,
+    ) -> Self {
         let (mut rows, mut lookup_entries, mut scan_entries) = (Vec::new(), Vec::new(), Vec::new());
-        for AppendRecord { row_indexes, version } in appends.iter().cloned() {
-            for reading in row_indexes.map(|index| generator.generate_reading(index)) {
+        for append in appends {
+            for reading in append.row_indexes.clone().map(|index| generator.generate_reading(index)) {
+                let partition =
+                    routing.map(|routing| routing.route_row(reading.position, reading.shipment_id));
+                let version =
+                    partition.map_or(append.version, |partition| append.partition_versions[partition]);
                 let (ts, shipment_id, carrier) = (reading.ts, reading.shipment_id, reading.carrier);
                 let hash = (RowHash::default().add_integer(Some(ts)).add_integer(Some(shipment_id)))
                     .add_float(reading.position.map(|position| position.0))

@@ -55,11 +55,9 @@ impl Fixture {
     }
 
     fn count_wrong_answers(&self, answers: Vec<AnswerRecord>) -> usize {
-        let appends = vec![
-            AppendRecord { row_indexes: LOADED_ROWS..TOTAL_ROWS, version: 7 },
-            AppendRecord { row_indexes: 0..LOADED_ROWS, version: 2 },
-        ];
-        verify_history(&self.generator, &History { appends, answers }).wrong_count
+        let appends =
+            vec![AppendRecord::new(LOADED_ROWS..TOTAL_ROWS, 7), AppendRecord::new(0..LOADED_ROWS, 2)];
+        verify_history(&self.generator, &History { appends, answers, routing: None }).wrong_count
     }
 }
 

@@ -39,18 +39,18 @@ impl RestowSystem {
         client
             .create_table(table, TableSchema::from_arrow(&TelemetryGenerator::get_schema())?, options)
             .await?;
-        let mut sql_options = SqlOptions::default();
-        sql_options.add_program(PROGRAM_NAME, PROGRAM_SOURCE.as_bytes())?;
         let node_process_ids = client.get_status().await.into_iter().map(|report| {
             let is_local = report.node.address.parse::<SocketAddr>().ok()?.ip().is_loopback();
             is_local.then_some(report.status.ok()?.pid)
         });
-        Ok(Self {
-            node_process_ids: node_process_ids.collect(),
-            client,
-            table: table.to_owned(),
-            sql_options,
-        })
+        Ok(Self { node_process_ids: node_process_ids.collect(), ..Self::open(client, table)? })
+    }
+
+    /// Drives a table that exists.
+    pub fn open(client: Client, table: &str) -> Result<Self> {
+        let mut sql_options = SqlOptions::default();
+        sql_options.add_program(PROGRAM_NAME, PROGRAM_SOURCE.as_bytes())?;
+        Ok(Self { node_process_ids: None, client, table: table.to_owned(), sql_options })
     }
 
     /// Returns a driver of the same table that fetches column chunks and filters them itself.

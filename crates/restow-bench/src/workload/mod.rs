@@ -2,6 +2,7 @@
 
 mod query;
 mod regions;
+mod routing;
 
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
@@ -12,6 +13,7 @@ use restow_types::{Error, Result};
 
 pub use query::{PROGRAM_NAME, PROGRAM_SOURCE, Query, QueryKind, Window};
 use regions::{MAX_JITTER, Region, choose_regions};
+pub use routing::{Routing, RoutingKind};
 
 /// The weights of [`QueryKind::INTERACTIVE`].
 pub const DEFAULT_MIX: [u32; 4] = [60, 20, 10, 10];

@@ -11,6 +11,7 @@ mod main_job;
 mod many_containers;
 mod random_operations;
 mod reorganize;
+mod scale;
 mod scan_failover;
 mod security;
 mod support;

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use std::time::Duration;
+
 use restow_types::{ContainerKey, GroupId};
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +29,7 @@ pub struct GetNodeStatus;
 pub struct NodeStatus {
     pub pid: u32,
     pub uptime_seconds: u64,
+    pub cpu_time: Duration,
     /// Whether the node has registered this boot and has read the replicas that were assigned to it before.
     pub is_registered: bool,
     pub replicas: Vec<ReplicaStatus>,

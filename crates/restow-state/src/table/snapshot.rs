@@ -144,9 +144,12 @@ impl TableSnapshot {
 
     /// Returns the open container of the stream that `routing_key` selects.
     pub fn route_append(&self, routing_key: &str) -> Option<&Arc<ContainerEntry>> {
-        let hash = ContentHash::compute(routing_key.as_bytes());
-        let stream =
-            u32::from_le_bytes(std::array::from_fn(|index| hash.0[index])) % self.options.write_streams;
+        // Hashing could put two distant regions in one stream, whose bounds would then span both.
+        let number = routing_key.parse().ok().filter(|stream| *stream < self.options.write_streams);
+        let stream = number.unwrap_or_else(|| {
+            let hash = ContentHash::compute(routing_key.as_bytes());
+            u32::from_le_bytes(std::array::from_fn(|index| hash.0[index])) % self.options.write_streams
+        });
         self.containers.iter().rev().find(|entry| entry.stream == stream)
     }
 

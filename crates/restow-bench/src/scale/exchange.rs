@@ -1,0 +1,102 @@
+//! Lets the load generators wait for each other and share values, through a table.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, StringArray};
+use futures::stream;
+use restow_client::{AppendOptions, Client, SqlOptions, TableOptions};
+use restow_types::{Error, Result, TableSchema, deserialize, serialize};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Options;
+use crate::systems::is_transient;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Longer than the generators can differ in loading the table or in checking their answers.
+const STEP_TIMEOUT: Duration = Duration::from_secs(1800);
+
+pub struct Exchange {
+    client: Client,
+    table: String,
+    run: String,
+    generator_index: usize,
+    generator_count: usize,
+}
+
+fn create_row(step: &str, value: &[u8]) -> Result<RecordBatch> {
+    let columns: [(_, ArrayRef); 2] = [
+        ("step", Arc::new(StringArray::from(vec![step]))),
+        ("value", Arc::new(BinaryArray::from(vec![value]))),
+    ];
+    Ok(RecordBatch::try_from_iter(columns)?)
+}
+
+/// Repeats `attempt` until it gives a value, through any failure that a fault can explain.
+async fn wait_for_value<T>(step: &str, attempt: impl AsyncFn() -> Result<Option<T>>) -> Result<T> {
+    let deadline = Instant::now() + STEP_TIMEOUT;
+    while Instant::now() < deadline {
+        match attempt().await {
+            Ok(Some(value)) => return Ok(value),
+            Err(error) if !is_transient(&error) => {
+                return Err(error.with_context(format_args!("step {step}")));
+            }
+            _ => tokio::time::sleep(POLL_INTERVAL).await,
+        }
+    }
+    Err(Error::unavailable(format!("not every generator reached step {step} within {STEP_TIMEOUT:?}")))
+}
+
+impl Exchange {
+    pub async fn open(client: Client, options: &Options) -> Result<Self> {
+        let table = format!("{}_exchange", options.table);
+        let schema = TableSchema::from_arrow(&create_row("", &[])?.schema())?;
+        client.create_table_if_missing(&table, schema, TableOptions::default()).await?;
+        let (generator_index, generator_count) = (options.generator_index, options.generators);
+        Ok(Self { client, table, run: options.run.clone(), generator_index, generator_count })
+    }
+
+    /// Waits until every generator has reached `step` of this run, and returns their values in any order.
+    pub async fn gather<T: Serialize + DeserializeOwned>(&self, step: &str, value: &T) -> Result<Vec<T>> {
+        let step = format!("{}/{step}", self.run);
+        let row = create_row(&step, &serialize(value))?;
+        let options = AppendOptions::with_id(format!("{step}/{}", self.generator_index));
+        let append = async || {
+            self.client.append(&self.table, stream::iter([Ok(row.clone())]), &options).await.map(Some)
+        };
+        wait_for_value(&step, append).await?;
+        let filter = format!("step = {}", quote_string(&step));
+        let count_values = async || {
+            let batches = self.select_rows("step", &filter).await?;
+            Ok((batches.iter().map(RecordBatch::num_rows).sum::<usize>() >= self.generator_count)
+                .then_some(()))
+        };
+        wait_for_value(&step, count_values).await?;
+        self.read_values(&filter).await
+    }
+
+    /// Returns the values of every run's steps that end in `suffix`.
+    pub async fn read_earlier_values<T: DeserializeOwned>(&self, suffix: &str) -> Result<Vec<T>> {
+        self.read_values(&format!("ends_with(step, {})", quote_string(suffix))).await
+    }
+
+    async fn read_values<T: DeserializeOwned>(&self, filter: &str) -> Result<Vec<T>> {
+        let batches =
+            wait_for_value(filter, async || self.select_rows("value", filter).await.map(Some)).await?;
+        batches
+            .iter()
+            .flat_map(|batch| batch.column(0).as_binary::<i32>().iter().flatten())
+            .map(deserialize)
+            .collect()
+    }
+
+    async fn select_rows(&self, column: &str, filter: &str) -> Result<Vec<RecordBatch>> {
+        let query = format!("SELECT {column} FROM \"{}\" WHERE {filter}", self.table.replace('"', "\"\""));
+        self.client.sql(&query, &SqlOptions::default()).await?.collect_batches().await
+    }
+}
+
+fn quote_string(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}

@@ -1,0 +1,100 @@
+//! The command line of `restow-bench scale`. Every generator takes the same one, but for `--generator-index`.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::RangedU64ValueParser;
+use clap::value_parser;
+use serde::Serialize;
+
+use crate::options::{parse_duration, parse_rate, serialize_duration};
+use crate::workload::{DEFAULT_MIX, DEFAULT_REGION_ROWS, RoutingKind};
+
+#[derive(Clone, Debug, clap::Parser, Serialize)]
+pub struct Options {
+    /// The cluster file
+    #[arg(long, value_name = "FILE", help_heading = "Generators")]
+    pub cluster: PathBuf,
+    /// The number of load generators
+    #[arg(long, value_name = "N", help_heading = "Generators", default_value_t = 1)]
+    pub generators: usize,
+    /// Which of them this is, from 0
+    #[arg(long, value_name = "N", help_heading = "Generators", default_value_t = 0)]
+    pub generator_index: usize,
+    /// Names this run. A later run on the same table needs another name, and does not load it again
+    #[arg(long, value_name = "NAME", help_heading = "Generators", default_value = "first")]
+    pub run: String,
+
+    /// The table, which is left in the cluster beside NAME_exchange
+    #[arg(long, value_name = "NAME", help_heading = "Data", default_value = "telemetry")]
+    pub table: String,
+    /// The number of rows to load
+    #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 1_130_000_000, value_parser = value_parser!(u64).range(1..))]
+    pub rows: u64,
+    /// The number of days that they span
+    #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 45)]
+    pub days: u64,
+    /// The seed of the rows
+    #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 1)]
+    pub seed: u64,
+    /// The row count that seals a container
+    #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 250_000, value_parser = value_parser!(u64).range(1..=1 << 30))]
+    pub container_rows: u64,
+    /// How producers divide the rows among the write streams
+    #[arg(long, value_enum, help_heading = "Data", default_value_t = RoutingKind::Region)]
+    pub routing: RoutingKind,
+    /// The number of write streams. With 1, rows are not routed
+    #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 16, value_parser = RangedU64ValueParser::<usize>::new().range(1..=1024))]
+    pub partitions: usize,
+
+    /// The number of clients of all generators, each with its own connections and caches
+    #[arg(long, value_name = "N", help_heading = "Load", default_value_t = 600)]
+    pub clients: usize,
+    /// Keep the clients from reorganizing the table
+    #[arg(long, help_heading = "Load")]
+    pub no_organize: bool,
+    /// The weights of region, lookup, aggregate and program queries
+    #[arg(long, value_name = "W,W,W,W", help_heading = "Load", value_delimiter = ',', default_values_t = DEFAULT_MIX)]
+    pub mix: Vec<u32>,
+    /// The approximate result size of a region query
+    #[arg(long, value_name = "N", help_heading = "Load", default_value_t = DEFAULT_REGION_ROWS)]
+    pub region_rows: u64,
+    /// Batches per second. Each is one append per partition
+    #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 4.0, value_parser = parse_rate)]
+    pub append_rate: f64,
+    /// The rows per batch. The defaults give 23 MB/s of Arrow input
+    #[arg(long, value_name = "N", help_heading = "Load", default_value_t = 66_000, value_parser = value_parser!(u64).range(1..))]
+    pub append_rows: u64,
+    /// Whole-table scans per second
+    #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 0.0, value_parser = parse_rate)]
+    pub scan_rate: f64,
+
+    /// Run one closed-loop trial with each of these numbers of concurrent queries, over all generators
+    #[arg(long, value_name = "N,...", help_heading = "Measurement", value_delimiter = ',')]
+    pub concurrency: Vec<usize>,
+    /// Then run one open-loop trial at each of these rates, over all generators
+    #[arg(long, value_name = "RATE,...", help_heading = "Measurement", value_delimiter = ',', value_parser = parse_rate)]
+    pub rate: Vec<f64>,
+    /// The length of each trial
+    #[arg(long, value_name = "DURATION", help_heading = "Measurement", default_value = "20s", value_parser = parse_duration)]
+    #[serde(serialize_with = "serialize_duration")]
+    pub duration: Duration,
+    /// When an interactive query is cancelled and counted as a miss
+    #[arg(long, value_name = "DURATION", help_heading = "Measurement", default_value = "10s", value_parser = parse_duration)]
+    #[serde(serialize_with = "serialize_duration")]
+    pub query_timeout: Duration,
+    /// Also write the report to this file as JSON
+    #[arg(long, value_name = "FILE", help_heading = "Measurement")]
+    pub json: Option<PathBuf>,
+}
+
+impl Options {
+    /// Returns the indexes below `count` that belong to this generator.
+    pub(super) fn iter_own_indexes(&self, count: usize) -> impl Iterator<Item = usize> {
+        (self.generator_index..count).step_by(self.generators)
+    }
+
+    pub(super) fn get_share(&self, count: usize) -> usize {
+        self.iter_own_indexes(count).count()
+    }
+}
