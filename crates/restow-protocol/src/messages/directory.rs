@@ -120,7 +120,8 @@ impl Request for ReleaseTable {
     }
 }
 
-/// How much a node has read of two append-only lists: its assigned groups, and the dropped tables.
+/// How much a node has read of three append-only lists: its assigned groups, the dropped tables and the
+/// released containers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentCursor {
     pub group_count: usize,
