@@ -57,6 +57,9 @@ A scan's error does not say which block failed, and scrubbing every container of
 So the checksum check tells its `BlockSource`. On a node that queues the block for repair. On a client it reports to the
 node and switches replica, which also lets exports and reorganizations pass a damaged copy.
 
+The fault harness found one more reader: a leader verifies a reorganization against its own copy, and returned
+`Corruption` to a client that had read an intact one. It now answers `Unavailable`, and the retry finds the block repaired.
+
 The scrub evicts a block from the page cache before it reads it, or it would check memory, and again afterwards, or it
 would displace hot data. `O_DIRECT` would spare a hot block its one reload a week, but needs a second descriptor for each
 file and aligned buffers.

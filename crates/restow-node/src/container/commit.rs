@@ -178,7 +178,15 @@ impl Leadership {
             let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
             verify_reorganization(&view, &removed_blocks, &added_blocks)
         };
-        self.replica.shared.workers.run_in_background(verify).await
+        let suspect_blocks = &self.replica.storage.suspect_blocks;
+        let report_count = suspect_blocks.get_report_count();
+        self.replica.shared.workers.run_in_background(verify).await.map_err(|error| match error.kind {
+            // This replica's copy is damaged and is being replaced, so the client's next attempt can succeed.
+            ErrorKind::Corruption if suspect_blocks.get_report_count() != report_count => {
+                error.with_kind(ErrorKind::Unavailable)
+            }
+            _ => error,
+        })
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,12 +28,18 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 pub(super) struct SuspectBlocks {
     blocks: Mutex<BTreeSet<BlockId>>,
     has_blocks: Notify,
+    report_count: AtomicU64,
 }
 
 impl SuspectBlocks {
     pub fn add_block(&self, id: BlockId) {
         self.blocks.lock().insert(id);
+        self.report_count.fetch_add(1, Ordering::Relaxed);
         self.has_blocks.notify_one();
+    }
+
+    pub fn get_report_count(&self) -> u64 {
+        self.report_count.load(Ordering::Relaxed)
     }
 }
 

@@ -94,10 +94,11 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Node;
         container::PushBlock, container::FetchBlock, container::ReadAppendRecords, table::Publish,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::WatchAssignments,
-        token::WatchAccess, container::CheckDisk, container::FindGarbage, key_summary::ReadKeyFilters);
+        token::WatchAccess, directory::ReleaseContainer, container::CheckDisk,
+        container::FindGarbage, key_summary::ReadKeyFilters);
     let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(&callers, Level::Table(Admin), &creation).await;
-    check_requests!(Level::Table(Admin); table::AlterTable, table::DropTable);
+    check_requests!(Level::Table(Admin); table::AlterTable, table::RestoreTable, table::DropTable);
 }
 
 #[tokio::test]

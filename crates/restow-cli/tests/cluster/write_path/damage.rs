@@ -97,6 +97,19 @@ async fn every_kind_of_read_succeeds_on_another_replica_and_repairs_the_damaged_
 }
 
 #[tokio::test]
+async fn reorganization_commits_although_the_leader_verifies_it_against_a_damaged_block() {
+    let fixture = start_fixture(None).await;
+    // In one round of three, the client reads the leader's copy, which is then repaired before the verification.
+    for _ in 0..5 {
+        let leader = fixture.find_leader().await;
+        flip_byte(&fixture.get_file_path(leader), find_block_offset(&fixture, leader));
+        run_restow_json(&fixture.cluster, &["index", TABLE, "--column", "value"]).await;
+        verify_table(&fixture).await;
+        run_restow_json(&fixture.cluster, &["index", TABLE, "--column", "value", "--drop"]).await;
+    }
+}
+
+#[tokio::test]
 async fn block_that_is_damaged_on_every_replica_is_reported_and_never_served() {
     let fixture = start_fixture(None).await;
     ALL_NODES
