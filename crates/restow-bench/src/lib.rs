@@ -15,6 +15,7 @@ mod options;
 mod oracle;
 mod report;
 pub mod scale;
+mod storage;
 mod systems;
 mod trial;
 mod worker;

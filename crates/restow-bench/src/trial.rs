@@ -84,13 +84,14 @@ impl Trial {
                 };
                 Ok((queries, start.elapsed().max(self.duration)))
             };
-            let ((mut queries, query_period), appends, table_scans, reorganization) = tokio::try_join!(
+            let ((mut queries, query_period), appends, table_scans, mut reorganization) = tokio::try_join!(
                 run_interactive_queries,
                 self.run_appends(start),
                 self.run_table_scans(start),
                 self.run_reorganizations(start)
             )?;
             queries.extend(table_scans);
+            reorganization += self.system.take_background_cost();
             Ok(TrialOutcome { queries, query_period, appends, reorganization })
         };
         let (outcome, usage) = measure_usage(&*self.system, work).await?;

@@ -37,13 +37,14 @@ pub struct Report {
     is_json: bool,
     version: TableVersion,
     items: Vec<Item>,
+    json_fields: Vec<(&'static str, Value)>,
 }
 
 impl Report {
     /// Uses a random id if `--id` is absent.
     pub fn new(id: Option<String>, is_json: bool) -> Self {
         let id = id.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        Self { id, is_json, version: TableVersion(0), items: Vec::new() }
+        Self { id, is_json, version: TableVersion(0), items: Vec::new(), json_fields: Vec::new() }
     }
 
     pub fn get_id(&self) -> &str {
@@ -53,6 +54,10 @@ impl Report {
     /// Records the table version that the command read, which is reported if no item commits.
     pub fn set_base_version(&mut self, version: TableVersion) {
         self.version = version;
+    }
+
+    pub fn add_json_field(&mut self, name: &'static str, value: Value) {
+        self.json_fields.push((name, value));
     }
 
     pub fn add_item(&mut self, item: Item) {
@@ -97,13 +102,14 @@ impl Report {
             });
             add_error_field(fields, item.outcome.as_ref().err())
         });
-        let fields = json!({
+        let mut fields = json!({
             "id": self.id,
             "version": committed_version.unwrap_or(self.version),
             "row_count": self.items.iter().map(|item| item.row_count).sum::<u64>(),
             "bytes_written": self.items.iter().map(|item| item.bytes_written).sum::<u64>(),
             "items": items.collect::<Vec<_>>(),
         });
+        self.json_fields.iter().for_each(|(name, value)| fields[name] = value.clone());
         add_error_field(fields, error)
     }
 

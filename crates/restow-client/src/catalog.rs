@@ -189,7 +189,7 @@ impl Client {
         }
     }
 
-    fn cache_table(&self, location: TableLocation) -> Arc<TableHandle> {
+    pub(crate) fn cache_table(&self, location: TableLocation) -> Arc<TableHandle> {
         let name = location.name.to_ascii_lowercase();
         let mut tables_by_id = self.shared.tables_by_id.write();
         let handle = tables_by_id

@@ -9,10 +9,31 @@ use parking_lot::RwLock;
 use restow_protocol::{ClusterFile, ConnectionPool, Credentials, NodeEntry, Request, TableHandle};
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
+use crate::OrganizeOptions;
+use crate::organize::BackgroundOrganizer;
 use crate::scan::ScanResources;
 
 /// Without a deadline, one call to a leader is retried for this long.
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug)]
+pub struct ClientOptions {
+    /// Reorganizes the tables that the client queries, in the background, if its token has the organizer right.
+    /// It is on by default. `None` turns it off; the client's queries still count toward others' decisions.
+    pub organize: Option<OrganizeOptions>,
+}
+
+impl ClientOptions {
+    pub fn without_organizing() -> Self {
+        Self { organize: None }
+    }
+}
+
+impl Default for ClientOptions {
+    fn default() -> Self {
+        Self { organize: Some(OrganizeOptions::default()) }
+    }
+}
 
 /// A handle to one cluster. Clones share connections and caches.
 #[derive(Clone)]
@@ -29,6 +50,7 @@ pub(crate) struct SharedState {
     pub tables_by_name: RwLock<HashMap<String, Arc<TableHandle>>>,
     pub tables_by_id: RwLock<HashMap<TableId, Arc<TableHandle>>>,
     pub scan_resources: ScanResources,
+    pub organizer: Option<BackgroundOrganizer>,
 }
 
 impl Client {
@@ -37,8 +59,22 @@ impl Client {
         Ok(Self::new(ClusterFile::read(cluster_file.as_ref())?))
     }
 
+    /// Like [`Self::connect`], with other options than the default.
+    pub async fn connect_with_options(
+        cluster_file: impl AsRef<Path>,
+        options: ClientOptions,
+    ) -> Result<Self> {
+        Ok(Self::with_options(ClusterFile::read(cluster_file.as_ref())?, options))
+    }
+
     /// Must be called within a tokio runtime.
     pub fn new(cluster: ClusterFile) -> Self {
+        Self::with_options(cluster, ClientOptions::default())
+    }
+
+    /// Must be called within a tokio runtime.
+    pub fn with_options(cluster: ClusterFile, options: ClientOptions) -> Self {
+        let organizer = options.organize.map(|options| BackgroundOrganizer::new(cluster.clone(), options));
         let directory_replicas = cluster.get_directory_replicas();
         let shared = SharedState {
             pool: Arc::new(ConnectionPool::new(Credentials::for_client(&cluster), &cluster.nodes)),
@@ -47,6 +83,7 @@ impl Client {
             tables_by_name: RwLock::default(),
             tables_by_id: RwLock::default(),
             scan_resources: ScanResources::default(),
+            organizer,
         };
         Self { shared: Arc::new(shared), deadline: None }
     }

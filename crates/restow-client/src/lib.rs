@@ -3,6 +3,7 @@
 mod append;
 mod catalog;
 mod client;
+mod organize;
 mod reorganize;
 mod replicas;
 mod scan;
@@ -12,7 +13,10 @@ mod tokens;
 mod upload;
 
 pub use append::AppendOptions;
-pub use client::Client;
+pub use client::{Client, ClientOptions};
+pub use organize::{
+    AdvisorOptions, MeasuredGain, OrganizeOptions, OrganizeReport, OrganizeStep, OrganizeTotals, Policy,
+};
 pub use reorganize::{
     BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,
     ReorganizeOptions, ReorganizeReport, get_container_path,

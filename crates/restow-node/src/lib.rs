@@ -16,6 +16,7 @@ mod server;
 mod table_log;
 mod tokens;
 mod version_relay;
+mod workload;
 
 pub use node::{Node, check_leadership, convert_consensus_error};
 pub use server::{NodeOptions, run_node};

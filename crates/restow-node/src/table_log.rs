@@ -12,6 +12,7 @@ use restow_protocol::messages::table::{
     AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishResponse, PublishedVersion,
     ReadTable, ReadTableCut, RestoreTable, TableUpdate, UpdateWitness,
 };
+use restow_protocol::messages::workload::SetTableLayout;
 use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::TableEntry;
 use restow_state::table::{TableCommand, TableCut, TableState};
@@ -65,6 +66,7 @@ impl TableLogService {
         router.register(self, Self::update_witness);
         router.register(self, Self::alter_table);
         router.register(self, Self::restore_table);
+        router.register(self, Self::set_table_layout);
         router.register(self, Self::drop_table);
     }
 
@@ -173,6 +175,14 @@ impl TableLogService {
 
     async fn restore_table(self: Arc<Self>, request: RestoreTable) -> Result<TableVersion, HandlerError> {
         self.propose(request.table, TableCommand::Restore(request.step)).await
+    }
+
+    async fn set_table_layout(
+        self: Arc<Self>,
+        request: SetTableLayout,
+    ) -> Result<TableVersion, HandlerError> {
+        request.layout.check_size()?;
+        self.propose(request.table, TableCommand::SetLayout(request.layout)).await
     }
 
     async fn drop_table(self: Arc<Self>, DropTable { table }: DropTable) -> Result<(), HandlerError> {

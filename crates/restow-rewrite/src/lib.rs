@@ -4,6 +4,7 @@
 //! reads through a [`BlockStore`] and writes to a [`BlockSink`]. The node that receives the result calls
 //! [`verify_reorganization`]. Everything here is synchronous.
 
+pub mod cuts;
 mod execute;
 mod plan;
 mod tree;
@@ -12,9 +13,12 @@ mod verify;
 use restow_format::{BlockStore, CoveredBlock, DataBlockReader};
 use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 
-pub use execute::{BlockSink, RewriteOptions, convert_zone, list_rewritten_columns, read_rows_by_id};
+pub use execute::{
+    BlockSink, RewriteOptions, convert_zone, list_rewritten_columns, read_cut_column, read_rows_by_id,
+};
 pub use plan::{
-    BlockFilter, MergePolicy, Plan, Reorganization, RowOrder, plan_copy, plan_merge, plan_reorganization,
+    BlockFilter, LayoutChange, MergePolicy, Plan, Reorganization, RowOrder, plan_copy, plan_layout_change,
+    plan_layout_upkeep, plan_merge, plan_reorganization,
 };
 pub use tree::{QuadTree, read_quad_trees};
 pub use verify::{

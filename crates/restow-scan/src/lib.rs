@@ -21,6 +21,7 @@ mod output;
 mod page;
 mod plan;
 mod predicate;
+mod query_shape;
 mod scanner;
 mod zone;
 mod zone_pruning;

@@ -104,6 +104,8 @@ pub struct Page {
     /// For each target, where to resume, or `None` if it is finished.
     pub cursors: Vec<Option<ScanCursor>>,
     pub statistics: ScanStatistics,
+    /// The rows scanned and the rows matched in each target that the page reached. Those are the first ones.
+    pub target_row_counts: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

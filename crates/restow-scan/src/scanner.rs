@@ -55,15 +55,21 @@ impl CompiledScan {
         let mut page =
             PageState { output, statistics: ScanStatistics::default(), options, start_time: Instant::now() };
         let mut cursors: Vec<_> = targets.iter().map(|target| Some(target.cursor)).collect();
+        let mut target_row_counts = Vec::with_capacity(targets.len());
         for (target, cursor) in targets.iter().zip(&mut cursors) {
+            let ScanStatistics { rows_scanned, rows_matched, .. } = page.statistics;
             *cursor = self.scan_target(target, cache, &mut page)?;
+            target_row_counts.push((
+                page.statistics.rows_scanned - rows_scanned,
+                page.statistics.rows_matched - rows_matched,
+            ));
             if cursor.is_some() || page.is_full() {
                 break;
             }
         }
         let batches =
             if page.statistics.rows_matched > 0 { page.output.into_page_batches()? } else { Vec::new() };
-        Ok(Page { batches, cursors, statistics: page.statistics })
+        Ok(Page { batches, cursors, statistics: page.statistics, target_row_counts })
     }
 
     fn scan_target(

@@ -11,6 +11,7 @@ mod schema;
 mod statistics;
 mod value;
 mod witness;
+mod workload;
 
 pub use block::{
     BlockContent, BlockDescriptor, BlockFingerprint, ContentHash, DataBlockInfo, IndexBlockInfo,
@@ -29,3 +30,7 @@ pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, Table
 pub use statistics::{ColumnStatistics, Statistics};
 pub use value::{Value, get_f32_order_key, get_f64_order_key};
 pub use witness::{LogPosition, WitnessRecord, get_epoch, get_next_epoch_term};
+pub use workload::{
+    CutLayout, MAX_CUT_COLUMNS, MAX_LAYOUT_BYTES, QuerySample, QueryShape, RangeTest, TableLayout,
+    WeightedPredicate,
+};

@@ -88,7 +88,10 @@ impl Load {
         Worker {
             load: self.clone(),
             name: name.to_owned(),
-            client: Client::new(self.cluster_file.clone()),
+            client: Client::with_options(
+                self.cluster_file.clone(),
+                restow_client::ClientOptions::without_organizing(),
+            ),
             random,
         }
     }

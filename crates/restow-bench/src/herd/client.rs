@@ -56,7 +56,11 @@ struct HerdClient {
 
 pub async fn run_client(options: ClientOptions) -> Result<()> {
     let mut client = HerdClient {
-        client: Client::connect(&options.cluster_file).await?,
+        client: Client::connect_with_options(
+            &options.cluster_file,
+            restow_client::ClientOptions::without_organizing(),
+        )
+        .await?,
         bypass_reservations: options.no_reservation,
         base_version: None,
     };

@@ -6,6 +6,7 @@ mod report;
 mod search;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use restow_client::{Client, TableOptions};
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
@@ -14,7 +15,8 @@ use restow_types::Result;
 use crate::harness::{Harness, measure_usage};
 use crate::options::get_value_name;
 use crate::report::TrialReport;
-use crate::systems::{PeerSystem, RestowSystem, System};
+use crate::storage::StorageUsage;
+use crate::systems::{PeerSystem, ReorganizationCost, RestowSystem, System};
 use crate::trial::{BackgroundLoad, Pacing, Trial};
 use crate::workload::Workload;
 use crate::{get_core_count, print_progress};
@@ -27,6 +29,8 @@ const MIN_DEFAULT_CONTAINER_ROWS: u64 = 250_000;
 /// A tenth of the rows per second and core that the fastest peer measured so far scans.
 const TABLE_SCAN_ROWS_PER_CORE_SECOND: f64 = 23e6;
 const MAX_DEFAULT_TABLE_SCAN_RATE: f64 = 10.0;
+/// The length of one point of the learning curve.
+const LEARNING_STEP: Duration = Duration::from_secs(2);
 const ANALYSTS_PER_CORE: usize = 4;
 /// The search starts at this share of the saturated rate.
 const FIRST_RATE_FRACTION: f64 = 0.8;
@@ -49,14 +53,19 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
 
     let (client, _local_cluster) = connect_to_cluster(&options).await?;
     let table_options = TableOptions { container_rows, ..TableOptions::default() };
-    let system = RestowSystem::create(client, &options.table, table_options).await?;
-    measure_system(Options { container_rows: Some(container_rows), ..options }, harness, Arc::new(system))
-        .await
+    let system = RestowSystem::create(client.clone(), &options.table, table_options).await?;
+    let options = Options { container_rows: Some(container_rows), ..options };
+    let mut report = measure_system(options, harness, Arc::new(system)).await?;
+    report.storage = Some(StorageUsage::read(&client, &report.options.table).await?);
+    Ok(report)
 }
 
 async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<ProcessCluster>)> {
     if let Some(cluster_file) = &options.cluster {
-        return Ok((Client::connect(cluster_file).await?, None));
+        return Ok((
+            Client::connect_with_options(cluster_file, options.create_client_options()).await?,
+            None,
+        ));
     }
     let binary = crate::find_restow_binary(options.restow_binary.clone())?;
     let cluster_options = ClusterOptions {
@@ -65,7 +74,7 @@ async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<Process
         ..ClusterOptions::default()
     };
     let cluster = ProcessCluster::start(binary, cluster_options).await?;
-    Ok((cluster.create_client(), Some(cluster)))
+    Ok((cluster.create_client_with(options.create_client_options()), Some(cluster)))
 }
 
 async fn measure_system(options: Options, harness: Arc<Harness>, system: Arc<dyn System>) -> Result<Report> {
@@ -90,15 +99,31 @@ async fn measure_system(options: Options, harness: Arc<Harness>, system: Arc<dyn
         reorganization_rate: if options.layout == Layout::Manual { options.reorganize_rate } else { 0.0 },
         ..appends
     };
-    let run_trial = async |name: &str, pacing, background| -> Result<TrialReport> {
+    let run_trial_for = async |duration, name: &str, pacing, background| -> Result<TrialReport> {
         let (harness, system) = (harness.clone(), system.clone());
-        let Options { duration, latency_limit, query_timeout, .. } = options;
+        let Options { latency_limit, query_timeout, .. } = options;
         let report = Trial { harness, system, duration, pacing, background, latency_limit, query_timeout }
             .run()
             .await?;
         print_progress(format_args!("{name}: {}", report::describe_trial(&report)));
         Ok(report)
     };
+
+    let run_trial = async |name: &str, pacing, background| {
+        run_trial_for(options.duration, name, pacing, background).await
+    };
+
+    let mut learning = Vec::new();
+    if options.create_client_options().organize.is_some() {
+        let (start, pacing) = (Instant::now(), Pacing::Closed { concurrency: core_count });
+        while start.elapsed() < options.learning_duration {
+            learning
+                .push(run_trial_for(LEARNING_STEP.min(options.duration), "learning", pacing, appends).await?);
+        }
+        let mut cost = ReorganizationCost::default();
+        learning.iter().for_each(|trial| cost += trial.reorganization);
+        print_progress(format_args!("the client's background work so far: {cost}"));
+    }
 
     let closed_loop =
         Pacing::Closed { concurrency: options.concurrency.unwrap_or(ANALYSTS_PER_CORE * core_count) };
@@ -127,6 +152,8 @@ async fn measure_system(options: Options, harness: Arc<Harness>, system: Arc<dyn
         background,
         load,
         layout,
+        learning,
+        storage: None,
         queries_alone,
         appends_alone,
         saturated,

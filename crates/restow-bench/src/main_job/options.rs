@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::value_parser;
+use restow_client::{ClientOptions, OrganizeOptions, Policy};
 use serde::Serialize;
 
 use crate::options::{parse_duration, parse_rate, serialize_duration};
@@ -18,6 +19,10 @@ pub enum Layout {
     None,
     /// A quad-tree on the coordinates and a covering index on shipment_id, kept up to date during the run
     Manual,
+    /// Whatever the benchmark's client makes of its own queries, in the background
+    Auto,
+    /// Like auto, with the quad-tree policy
+    AutoQuadTree,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
@@ -67,6 +72,13 @@ pub struct Options {
     /// How the table is organized
     #[arg(long, value_enum, help_heading = "Data", default_value_t = Layout::Manual)]
     pub layout: Layout,
+    /// With an auto layout, how long queries and appends run before the first trial
+    #[arg(long, value_name = "DURATION", help_heading = "Data", default_value = "60s", value_parser = parse_duration)]
+    #[serde(serialize_with = "serialize_duration")]
+    pub learning_duration: Duration,
+    /// With an auto layout, the reorganizations at once [default: that of a client, a quarter of the cores]
+    #[arg(long, value_name = "N", help_heading = "Data")]
+    pub organize_jobs: Option<usize>,
 
     /// The weights of region, lookup, aggregate and program queries
     #[arg(long, value_name = "W,W,W,W", help_heading = "Load", value_delimiter = ',', default_values_t = DEFAULT_MIX)]
@@ -111,4 +123,17 @@ pub struct Options {
     /// Also write the report to this file as JSON
     #[arg(long, value_name = "FILE", help_heading = "Measurement")]
     pub json: Option<PathBuf>,
+}
+
+impl Options {
+    pub(super) fn create_client_options(&self) -> ClientOptions {
+        let mut organize = OrganizeOptions::default();
+        organize.job_count = self.organize_jobs.unwrap_or(organize.job_count);
+        organize.advisor.policy = match self.layout {
+            Layout::None | Layout::Manual => return ClientOptions::without_organizing(),
+            Layout::Auto => Policy::Cuts,
+            Layout::AutoQuadTree => Policy::QuadTree,
+        };
+        ClientOptions { organize: Some(organize) }
+    }
 }

@@ -9,6 +9,7 @@ use super::Options;
 use crate::harness::Usage;
 use crate::oracle::Verification;
 use crate::report::{TrialReport, format_optional};
+use crate::storage::StorageUsage;
 use crate::systems::ReorganizationCost;
 use crate::trial::{BackgroundLoad, Pacing};
 
@@ -23,6 +24,10 @@ pub struct Report {
     pub background: BackgroundLoad,
     pub load: Usage,
     pub layout: Option<LayoutReport>,
+    /// With an auto layout, the consecutive periods before the first trial: one analyst per core, and appends.
+    pub learning: Vec<TrialReport>,
+    /// At the end of the run.
+    pub storage: Option<StorageUsage>,
     /// Closed loop, with no background work. This gives the CPU time of a query.
     pub queries_alone: TrialReport,
     pub appends_alone: TrialReport,
@@ -115,8 +120,14 @@ impl fmt::Display for Report {
         writeln!(formatter, "Load: {}", self.load)?;
         match &self.layout {
             Some(LayoutReport { cost, usage }) => writeln!(formatter, "Layout: {usage}; {cost}")?,
-            None => writeln!(formatter, "Layout: arrival order")?,
+            None if self.learning.is_empty() => writeln!(formatter, "Layout: arrival order")?,
+            None => writeln!(
+                formatter,
+                "Layout: self-organized, from {:?} of queries",
+                options.learning_duration
+            )?,
         }
+        self.storage.iter().try_for_each(|storage| writeln!(formatter, "Storage at the end: {storage}"))?;
         write_trial(formatter, "Queries alone", &self.queries_alone)?;
         write!(formatter, "\nAppends alone\n{}", self.appends_alone)?;
         write_trial(formatter, "Saturated", &self.saturated)?;

@@ -58,6 +58,11 @@ pub trait System: Send + Sync {
     /// Brings newly appended rows into that layout.
     async fn maintain_layout(&self) -> Result<ReorganizationCost>;
 
+    /// Returns what the system has reorganized by itself since the last call.
+    fn take_background_cost(&self) -> ReorganizationCost {
+        ReorganizationCost::default()
+    }
+
     /// Returns the whole answer. The caller drops the future at its timeout.
     async fn run_query(&self, query: &Query) -> Result<Answer>;
 

@@ -1,12 +1,16 @@
 //! Drives Restow through its Rust client.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use futures::stream;
-use restow_client::{AppendOptions, Client, Operation, ReorganizeOptions, SqlOptions, TableOptions};
+use parking_lot::Mutex;
+use restow_client::{
+    AppendOptions, Client, Operation, OrganizeTotals, ReorganizeOptions, SqlOptions, TableOptions,
+};
 use restow_format::quad_tree::BoundingBox;
 use restow_testkit::TelemetryGenerator;
 use restow_types::{Error, ErrorKind, Result, TableSchema};
@@ -31,6 +35,7 @@ pub struct RestowSystem {
     sql_options: SqlOptions,
     /// `None` unless every node runs on this machine.
     node_process_ids: Option<Vec<u32>>,
+    reported_totals: Arc<Mutex<OrganizeTotals>>,
 }
 
 impl RestowSystem {
@@ -50,7 +55,13 @@ impl RestowSystem {
     pub fn open(client: Client, table: &str) -> Result<Self> {
         let mut sql_options = SqlOptions::default();
         sql_options.add_program(PROGRAM_NAME, PROGRAM_SOURCE.as_bytes())?;
-        Ok(Self { node_process_ids: None, client, table: table.to_owned(), sql_options })
+        Ok(Self {
+            node_process_ids: None,
+            client,
+            table: table.to_owned(),
+            sql_options,
+            reported_totals: Arc::default(),
+        })
     }
 
     /// Returns a driver of the same table that fetches column chunks and filters them itself.
@@ -112,6 +123,18 @@ impl System for RestowSystem {
         cost +=
             self.run_reorganization(Operation::AddIndex { column: "shipment_id".into(), included }).await?;
         Ok(cost)
+    }
+
+    fn take_background_cost(&self) -> ReorganizationCost {
+        let totals = self.client.get_organize_totals();
+        let reported = std::mem::replace(&mut *self.reported_totals.lock(), totals);
+        ReorganizationCost {
+            commit_count: totals.commit_count - reported.commit_count,
+            conflict_count: totals.conflict_count - reported.conflict_count,
+            failure_count: totals.failure_count - reported.failure_count,
+            rows_rewritten: totals.rows_rewritten - reported.rows_rewritten,
+            bytes_written: totals.bytes_written - reported.bytes_written,
+        }
     }
 
     async fn run_query(&self, query: &Query) -> Result<Answer> {

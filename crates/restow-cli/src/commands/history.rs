@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_client::{Client, PublishedVersion};
+use restow_client::{Client, MeasuredGain, PublishedVersion};
 use restow_state::container::CommitSummary;
 use restow_types::{ContainerId, ContainerVersion, Result, TableVersion};
 use serde::Serialize;
@@ -48,6 +48,9 @@ struct CommitDetails {
     removed_block_count: usize,
     author: String,
     description: String,
+    /// For an organizer's commit, while nodes remember queries from both before and after it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    measured_gain: Option<MeasuredGain>,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -67,10 +70,30 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             show(|details| details.row_count.to_string()),
             show(|details| details.byte_count.to_string()),
             show(|details| format!("+{} -{}", details.added_block_count, details.removed_block_count)),
+            show(|details| details.author.replace(char::is_control, " ")),
+            show(|details| details.measured_gain.map(describe_gain).unwrap_or_default()),
             show(|details| details.description.replace(char::is_control, " ")),
         ]
     });
-    print_table(["VERSION", "CONTAINER", "TIME", "KIND", "ROWS", "BYTES", "BLOCKS", "DESCRIPTION"], rows)
+    print_table(
+        [
+            "VERSION",
+            "CONTAINER",
+            "TIME",
+            "KIND",
+            "ROWS",
+            "BYTES",
+            "BLOCKS",
+            "AUTHOR",
+            "ROWS PER QUERY",
+            "DESCRIPTION",
+        ],
+        rows,
+    )
+}
+
+fn describe_gain(gain: MeasuredGain) -> String {
+    format!("{:.0} -> {:.0}", gain.rows_scanned_before, gain.rows_scanned_after)
 }
 
 async fn read_history(client: &Client, arguments: &Arguments) -> Result<(TableVersion, Vec<HistoryEntry>)> {
@@ -79,13 +102,16 @@ async fn read_history(client: &Client, arguments: &Arguments) -> Result<(TableVe
     // This snapshot is read after the list, so it includes every listed version.
     let snapshot = client.refresh_table_snapshot(table).await?;
     let containers: BTreeSet<_> = publications.iter().map(|publication| publication.container).collect();
-    let histories =
-        stream::iter(containers).map(|container| client.get_container_history(&snapshot, container));
-    let summaries: Vec<CommitSummary> =
+    let histories = stream::iter(containers).map(async |container| {
+        let summaries = client.get_container_history(&snapshot, container).await?;
+        let gains = client.measure_gains(&snapshot, &summaries).await;
+        Result::<_>::Ok(Vec::from_iter(summaries.into_iter().zip(gains)))
+    });
+    let summaries: Vec<(CommitSummary, Option<MeasuredGain>)> =
         histories.buffer_unordered(CONCURRENT_CONTAINER_COUNT).try_concat().await?;
     let mut summaries: BTreeMap<_, _> = summaries
         .into_iter()
-        .map(|summary| ((summary.receipt.container, summary.receipt.version), summary))
+        .map(|entry| ((entry.0.receipt.container, entry.0.receipt.version), entry))
         .collect();
 
     let mut entries = Vec::new();
@@ -98,7 +124,7 @@ async fn read_history(client: &Client, arguments: &Arguments) -> Result<(TableVe
     Ok((snapshot.version, entries))
 }
 
-fn describe_commit(summary: CommitSummary) -> CommitDetails {
+fn describe_commit((summary, measured_gain): (CommitSummary, Option<MeasuredGain>)) -> CommitDetails {
     let time = UNIX_EPOCH + Duration::from_millis(summary.annotation.unix_time_ms);
     CommitDetails {
         kind: if summary.is_append { "append" } else { "reorganization" },
@@ -109,5 +135,6 @@ fn describe_commit(summary: CommitSummary) -> CommitDetails {
         removed_block_count: summary.removed_block_count,
         author: summary.annotation.author,
         description: summary.annotation.description,
+        measured_gain,
     }
 }

@@ -9,6 +9,7 @@ mod generate;
 mod history;
 mod inspect;
 mod node;
+mod organize;
 mod reorganize;
 mod sql;
 mod status;
@@ -43,6 +44,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Check a table's checksums and indexes on every replica, and replace damaged blocks
     Verify(verify::Arguments),
+    /// Reorganize a table for the queries that its nodes have recorded
+    Organize(organize::Arguments),
     #[command(flatten)]
     Reorganize(reorganize::Command),
     /// Write each container of a table to a file
@@ -70,6 +73,7 @@ impl Command {
             Self::Sql(arguments) => sql::run(arguments).await,
             Self::Status(arguments) => status::run(arguments).await,
             Self::Verify(arguments) => verify::run(arguments).await,
+            Self::Organize(arguments) => organize::run(arguments).await,
             Self::Reorganize(command) => reorganize::run(command).await,
             Self::Export(arguments) => transfer::run_export(arguments).await,
             Self::Backup(arguments) => backup::run_backup(arguments).await,

@@ -9,6 +9,7 @@ mod lifecycle;
 mod long_scan;
 mod main_job;
 mod many_containers;
+mod organize;
 mod random_operations;
 mod reorganize;
 mod scale;

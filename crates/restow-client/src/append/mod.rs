@@ -10,7 +10,7 @@ use arrow::datatypes::SchemaRef;
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use restow_format::{EncodedBlock, StoredColumn};
-use restow_types::{Error, Result, TableVersion};
+use restow_types::{Error, Result, TableLayout, TableVersion};
 
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
 use self::segments::{Segment, SegmentBuilder};
@@ -105,8 +105,9 @@ impl Client {
 fn encode_segment(
     segment: Segment,
     columns: Vec<StoredColumn>,
+    layout: Arc<TableLayout>,
 ) -> impl Future<Output = Result<Vec<EncodedBlock>>> {
-    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(columns));
+    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(columns, layout.cuts.as_ref()));
     async { task.await.map_err(Error::internal)? }
 }
 
@@ -126,8 +127,10 @@ impl<'a> AppendInput<'a> {
     /// Returns the blocks of each segment, in input order.
     fn encode_blocks(self) -> BoxStream<'a, Result<Vec<EncodedBlock>>> {
         let columns = StoredColumn::list_from_schema(&self.snapshot.schema);
+        let layout = self.snapshot.layout.clone();
         let segments = futures::stream::try_unfold(self, Self::read_segment);
-        let encodings = segments.map_ok(move |segment| encode_segment(segment, columns.clone()));
+        let encodings =
+            segments.map_ok(move |segment| encode_segment(segment, columns.clone(), layout.clone()));
         encodings.try_buffered(*ENCODING_THREAD_COUNT).boxed()
     }
 

@@ -1,8 +1,12 @@
 //! Cuts the rows of an append into segments, which are encoded in parallel.
 
-use arrow::array::{Array, ArrayRef};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
+use arrow::compute::{concat, take_arrays};
 use restow_format::{BlockStreamWriter, DEFAULT_ZONE_ROWS, EncodedBlock, StoredColumn, StreamOptions};
-use restow_types::Result;
+use restow_rewrite::cuts::{CutPoints, MIN_LAID_OUT_ROWS};
+use restow_types::{CutLayout, Result};
 
 /// Typical rows of this Arrow size encode to one block near the target block size.
 const SEGMENT_BYTES: usize = 32 << 20;
@@ -18,20 +22,40 @@ pub(super) struct Segment {
 }
 
 impl Segment {
-    pub fn encode_blocks(self, columns: Vec<StoredColumn>) -> Result<Vec<EncodedBlock>> {
-        // A segment bounds its blocks; the default size would often leave a tiny second block.
-        let options = StreamOptions {
-            block_bytes: SEGMENT_BYTES / 2,
-            block_rows: usize::MAX,
-            ..StreamOptions::default()
-        };
-        let mut writer = BlockStreamWriter::new(columns, options);
-        let mut blocks = Vec::new();
-        for arrays in self.batches {
-            blocks.extend(writer.write_batch(&arrays)?);
+    /// Orders the rows by `cuts` if there are enough. Their row ids follow the input order either way.
+    pub fn encode_blocks(
+        self,
+        columns: Vec<StoredColumn>,
+        cuts: Option<&CutLayout>,
+    ) -> Result<Vec<EncodedBlock>> {
+        if let Some(cuts) = cuts.filter(|_| self.row_count >= MIN_LAID_OUT_ROWS as usize) {
+            let blocks = self.encode_in_cut_order(&columns, cuts)?;
+            // The stored offsets of an appended block must be a permutation of its own positions.
+            if blocks.len() == 1 {
+                return Ok(blocks);
+            }
         }
-        blocks.extend(writer.flush_blocks()?);
-        Ok(blocks)
+        encode_batches(columns, DEFAULT_ZONE_ROWS, self.batches.into_iter().map(Ok))
+    }
+
+    fn encode_in_cut_order(&self, columns: &[StoredColumn], cuts: &CutLayout) -> Result<Vec<EncodedBlock>> {
+        let concatenate_column = |index| {
+            concat(&self.batches.iter().map(|arrays| &arrays[index] as &dyn Array).collect::<Vec<_>>())
+        };
+        let mut arrays: Vec<ArrayRef> =
+            vec![Arc::new(Int64Array::from_iter_values(0..self.row_count as i64))];
+        for index in 0..columns.len() {
+            arrays.push(concatenate_column(index)?);
+        }
+        let zone_rows = cuts.zone_rows as usize;
+        let mut points = CutPoints::new(cuts, |column| Ok(arrays[column.0 as usize].clone()))?;
+        points.cut_points(cuts, zone_rows, self.row_count);
+        let mut rows = points.list_rows();
+        let zones = rows.chunks_mut(zone_rows).map(|rows| {
+            rows.sort_unstable();
+            Ok(take_arrays(&arrays, &UInt32Array::from(rows.to_vec()), None)?)
+        });
+        encode_batches([&[StoredColumn::for_row_offsets()], columns].concat(), zone_rows, zones)
     }
 
     fn add_batch(&mut self, arrays: Vec<ArrayRef>) -> Result<()> {
@@ -42,6 +66,22 @@ impl Segment {
         self.batches.push(arrays);
         Ok(())
     }
+}
+
+fn encode_batches(
+    columns: Vec<StoredColumn>,
+    zone_rows: usize,
+    batches: impl Iterator<Item = Result<Vec<ArrayRef>>>,
+) -> Result<Vec<EncodedBlock>> {
+    // A segment bounds its blocks; the default size would often leave a tiny second block.
+    let options = StreamOptions { zone_rows, block_bytes: SEGMENT_BYTES * 3 / 4, block_rows: usize::MAX };
+    let mut writer = BlockStreamWriter::new(columns, options);
+    let mut blocks = Vec::new();
+    for arrays in batches {
+        blocks.extend(writer.write_batch(&arrays?)?);
+    }
+    blocks.extend(writer.flush_blocks()?);
+    Ok(blocks)
 }
 
 #[derive(Default)]

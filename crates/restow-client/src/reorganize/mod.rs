@@ -93,6 +93,9 @@ impl Client {
         options.rewrite.validate_limits()?;
         let (snapshot, base_versions) = self.read_base_versions(table, options.base_version).await?;
         let reorganization = operation.resolve_columns(&snapshot.schema)?;
+        if let (Reorganization::DropIndex(definition), None) = (&reorganization, &options.predicate) {
+            self.forget_index(&snapshot, definition).await?;
+        }
         let task = Arc::new(TableTask {
             id: options.id.clone().unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
             description: options
@@ -201,7 +204,9 @@ impl Client {
     }
 }
 
-async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(Error::internal)?
 }
 

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::compute::{concat, sort_to_indices, take_arrays};
-use restow_types::{IndexDefinition, Result, TableSchema};
+use arrow::datatypes::Int64Type;
+use restow_types::{ColumnId, IndexDefinition, Result, TableSchema};
 
 use super::entries::{DistinctKeys, EntryLayout};
 use super::{CoveredBlock, IndexHeader, normalize_index_definition};
@@ -84,7 +85,16 @@ fn encode_entries(layout: &EntryLayout, columns: Vec<ArrayRef>) -> Result<Option
         StreamOptions { zone_rows: INDEX_ZONE_ROWS, block_bytes: MAX_INDEX_BYTES, block_rows: usize::MAX };
     let mut writer = BlockStreamWriter::for_index(layout.kind, layout.columns.clone(), header, options);
     let mut blocks = Vec::new();
-    for rows in sort_entries(&distinct)?.chunks(INDEX_ZONE_ROWS) {
+    let mut order = sort_entries(&distinct)?;
+    if let Some(position) = layout.columns.iter().position(|column| column.id == ColumnId::ROW_ID) {
+        // A key's rows compress best in arrival order, which a reorganization of their source may have lost.
+        let row_offsets = columns[position].as_primitive::<Int64Type>().values();
+        let get_key = |row: &u32| distinct.key_indices[*row as usize];
+        for rows in order.chunk_by_mut(|left, right| get_key(left) == get_key(right)) {
+            rows.sort_unstable_by_key(|row| row_offsets[*row as usize]);
+        }
+    }
+    for rows in order.chunks(INDEX_ZONE_ROWS) {
         if !blocks.is_empty() {
             return Ok(None);
         }
@@ -94,8 +104,7 @@ fn encode_entries(layout: &EntryLayout, columns: Vec<ArrayRef>) -> Result<Option
     Ok(blocks.pop().filter(|_| blocks.is_empty()))
 }
 
-/// Returns the rows in key order. This counting sort is stable, so the entries of a key keep their source
-/// order, in which the other columns compress best.
+/// Returns the rows in key order. This counting sort is stable, so the entries of a key keep their source order.
 fn sort_entries(distinct: &DistinctKeys) -> Result<Vec<u32>> {
     let mut next_positions = vec![0u32; distinct.keys.len()];
     distinct.key_indices.iter().for_each(|key| next_positions[*key as usize] += 1);

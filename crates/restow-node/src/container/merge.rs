@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use restow_format::EncodedBlock;
 use restow_protocol::messages::container::{CommitUpload, OpenUpload, UploadPurpose, WriteBlock};
-use restow_rewrite::{BlockSink, ContainerView, MergePolicy, RewriteOptions, plan_merge};
+use restow_rewrite::{BlockSink, ContainerView, MergePolicy, RewriteOptions, plan_layout_upkeep, plan_merge};
 use restow_state::container::CommitId;
-use restow_types::{BlockId, ContainerVersion, Error, ErrorKind, Manifest, Result, TableSchema};
+use restow_types::{BlockId, ContainerVersion, Error, ErrorKind, Manifest, Result, TableLayout, TableSchema};
 use tokio::runtime::Handle;
 
 use super::ContainerReplica;
@@ -34,6 +34,16 @@ impl ContainerReplica {
     /// Records that a client may be planning a reorganization, which a merge now could make conflict.
     pub fn postpone_merge(&self) {
         *self.merge_timing.last_planning_time.lock() = Some(Instant::now());
+    }
+
+    /// Only an open container reads the table's log for it, so that a restart does not cause thousands of reads.
+    async fn find_learned_layout(&self) -> Option<Arc<TableLayout>> {
+        let table = self.shared.node.get_table(self.key.table).ok()?;
+        if !self.storage.state.read().is_sealed() {
+            _ = self.read_schema().await;
+        }
+        let layout = table.get_cached_snapshot()?.layout.clone();
+        (layout.cuts.is_some() || !layout.indexes.is_empty()).then_some(layout)
     }
 
     async fn wait_for_planners(&self, deadline: Instant) {
@@ -83,6 +93,7 @@ impl Leadership {
     /// Returns whether it committed a merge.
     async fn merge_once(self: &Arc<Self>, postponement_deadline: Instant) -> Result<bool> {
         let (replica, workers) = (self.replica.clone(), &self.replica.shared.workers);
+        let layout = replica.find_learned_layout().await;
         let permit = workers.merge_permit.acquire().await.map_err(Error::internal)?;
         let mut manifest = Manifest::clone(&*replica.get_latest_manifest()?);
         {
@@ -96,7 +107,11 @@ impl Leadership {
         let inputs = Arc::new(MergeInputs { schema, manifest, replica });
 
         let planner_inputs = inputs.clone();
-        let create_plan = move || plan_merge(&planner_inputs.get_view(), MergePolicy::Background);
+        let container = self.replica.key.container;
+        let create_plan = move || match layout {
+            Some(layout) => plan_layout_upkeep(&planner_inputs.get_view(), container, &layout),
+            None => plan_merge(&planner_inputs.get_view(), MergePolicy::Background),
+        };
         let Some(plan) = workers.run_in_background(create_plan).await? else { return Ok(false) };
         let (key, removed_blocks) = (self.replica.key, plan.get_removed_blocks());
         let request = OpenUpload {
@@ -108,7 +123,10 @@ impl Leadership {
                 base_version: inputs.manifest.version,
                 reserved_blocks: plan.get_touched_blocks(),
             },
-            description: format!("merge {} small blocks", removed_blocks.len()),
+            description: match removed_blocks.len() {
+                0 => "index new blocks by the learned layout".to_owned(),
+                block_count => format!("merge {block_count} small blocks"),
+            },
         };
         let OpenOutcome::Opened(upload) = self.open_upload(request, Author::Merge)? else { return Ok(false) };
         let _guard = UploadGuard { leadership: self, upload };

@@ -18,6 +18,7 @@ use restow_scan::{CompiledScan, PageOptions, ScanCache};
 use restow_types::{ContainerKey, Error, Manifest, Result, TableId};
 
 use crate::container::{ContainerReplica, ContainerService};
+use crate::workload::WorkloadService;
 use scheduler::Scheduler;
 
 const BLOCK_CACHE_BYTES: u64 = 1 << 30;
@@ -30,6 +31,7 @@ type OpenVersion = (Arc<ContainerReplica>, Arc<Manifest>);
 pub struct QueryService {
     containers: Arc<ContainerService>,
     cache: ScanCache,
+    workload: Arc<WorkloadService>,
     scans: Scheduler,
     /// Separate from `scans`, so that reorganizations and local filtering go on while filters pile up.
     raw_reads: Scheduler,
@@ -40,6 +42,7 @@ impl QueryService {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Arc::new(Self {
             containers,
+            workload: Arc::default(),
             cache: ScanCache::new(Arc::new(BlockCache::new(BLOCK_CACHE_BYTES))),
             // With two threads, a page that waits for the disk or for a slow program does not stop a small node.
             scans: Scheduler::new("scan", core_count.max(2))?,
@@ -52,6 +55,7 @@ impl QueryService {
         router.register_with_payload(self, |service, request, _| service.handle_read_block_ranges(request));
         router.register(self, Self::handle_read_manifest);
         router.register(self, Self::handle_read_key_filters);
+        self.workload.register_handlers(router);
     }
 
     async fn handle_scan_page(self: Arc<Self>, request: ScanPage) -> Result<(ScanPageResponse, Bytes)> {
@@ -81,6 +85,7 @@ impl QueryService {
             }
         }
         let page = scan.scan_page(&targets, &self.cache, &limit_page_options(&request.options))?;
+        self.workload.record_page(request.table, &scan, &targets, &page);
         let mut cursors = page.cursors.into_iter();
         let outcomes = versions.iter().map(|version| match version {
             Ok(_) => cursors.next().ok_or_else(|| Error::internal("the page has too few cursors")),

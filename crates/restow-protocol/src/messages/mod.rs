@@ -7,3 +7,4 @@ pub mod node;
 pub mod query;
 pub mod table;
 pub mod token;
+pub mod workload;

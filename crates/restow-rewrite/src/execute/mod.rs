@@ -1,5 +1,6 @@
 //! Carries out a plan: reads the inputs, orders their rows, and writes data and index blocks.
 
+mod cut_rows;
 mod input;
 mod leaves;
 mod order;
@@ -15,6 +16,7 @@ use restow_types::{BlockId, Error, Result};
 
 use crate::plan::{Layout, LeafRule, Rewrite};
 use crate::{ContainerView, Plan};
+pub use cut_rows::read_cut_column;
 use input::InputRows;
 pub use input::{convert_zone, list_rewritten_columns};
 pub use order::read_rows_by_id;
@@ -105,6 +107,7 @@ fn execute_rewrite(
                 .for_each_batch(|zone| output.write_rows(zone.columns()).and_then(|()| output.end_zone()))?;
         }
         Layout::Sorted(order) => order::write_sorted_rows(&input, order, options, output)?,
+        Layout::Cuts(layout) => cut_rows::write_cut_rows(&input, layout, options, output)?,
         Layout::NewTree { x, y } => {
             let grid = root::derive_grid(&input, *x, *y)?;
             leaves::write_leaves(&input, &grid, &LeafRule::Split, options, output)?;

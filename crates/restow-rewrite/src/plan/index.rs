@@ -81,6 +81,6 @@ pub(super) fn plan_removal(
     (!plan.removed_indexes.is_empty()).then_some(plan)
 }
 
-fn find_live_covered_blocks(manifest: &Manifest, index: &IndexBlockInfo) -> BTreeSet<BlockId> {
+pub(super) fn find_live_covered_blocks(manifest: &Manifest, index: &IndexBlockInfo) -> BTreeSet<BlockId> {
     index.covered_blocks.iter().copied().filter(|id| manifest.find_block(*id).is_some()).collect()
 }

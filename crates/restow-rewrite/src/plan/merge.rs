@@ -100,7 +100,7 @@ fn remove_compressible_blocks(
 }
 
 /// Keeps the longest list of smallest blocks that grows each of them by `MIN_BACKGROUND_GROWTH`.
-fn keep_similar_sizes(blocks: &mut Vec<Arc<BlockDescriptor>>, max_count: usize) {
+pub(super) fn keep_similar_sizes(blocks: &mut Vec<Arc<BlockDescriptor>>, max_count: usize) {
     blocks.sort_by_key(|block| get_row_count(block));
     blocks.truncate(max_count);
     let mut total_row_count: u64 = blocks.iter().map(|block| get_row_count(block)).sum();

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use restow_types::{
     Column, ColumnId, ColumnType, ContainerId, ContainerVersion, Error, LogPosition, NodeId, Result, TableId,
-    TableSchema, TableVersion, WitnessRecord,
+    TableLayout, TableSchema, TableVersion, WitnessRecord,
 };
 
 pub use container_list::ContainerList;
@@ -63,6 +63,8 @@ pub enum TableCommand {
         container: ContainerId,
     },
     Restore(RestoreStep),
+    /// Replaces the layout that new rows get.
+    SetLayout(TableLayout),
     Drop,
 }
 
@@ -107,6 +109,8 @@ impl TableState {
                 schema: schema.clone(),
                 schema_version: version,
                 containers: ContainerList::default(),
+                layout: Arc::default(),
+                layout_version: version,
             },
             is_dropped: false,
             publications: Vec::new(),
@@ -156,6 +160,12 @@ impl TableState {
                 _ = self.retention.unreleased_containers.remove(&container)
             }
             TableCommand::Restore(step) => self.apply_restore_step(step)?,
+            TableCommand::SetLayout(layout) => {
+                layout.validate(&self.snapshot.schema)?;
+                self.snapshot.version.0 += 1;
+                (self.snapshot.layout, self.snapshot.layout_version) =
+                    (Arc::new(layout), self.snapshot.version);
+            }
             TableCommand::Drop => self.is_dropped = true,
         }
         Ok(self.snapshot.version)

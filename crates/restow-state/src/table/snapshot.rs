@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use restow_types::{
     ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, NodeId, Result, Statistics, TableId,
-    TableSchema, TableVersion,
+    TableLayout, TableSchema, TableVersion,
 };
 
 use super::ContainerList;
@@ -92,6 +92,9 @@ pub struct TableSnapshot {
     pub schema: Arc<TableSchema>,
     /// The table version that last changed `schema`.
     pub schema_version: TableVersion,
+    /// The layout that new rows get, and the table version that last changed it.
+    pub layout: Arc<TableLayout>,
+    pub layout_version: TableVersion,
     pub containers: ContainerList,
 }
 
@@ -102,6 +105,7 @@ pub struct TableDelta {
     pub options: TableOptions,
     /// The changed schema, with the version that changed it.
     pub schema: Option<(TableVersion, Arc<TableSchema>)>,
+    pub layout: Option<(TableVersion, Arc<TableLayout>)>,
     /// The changed and the new entries, by id.
     pub containers: Vec<Arc<ContainerEntry>>,
 }
@@ -158,6 +162,7 @@ impl TableSnapshot {
         TableDelta {
             version: self.version,
             options: self.options,
+            layout: (self.layout_version > known_version).then(|| (self.layout_version, self.layout.clone())),
             schema: (self.schema_version > known_version).then(|| (self.schema_version, self.schema.clone())),
             containers: self.containers.iter_changed_after(known_version).cloned().collect(),
         }
@@ -171,6 +176,9 @@ impl TableSnapshot {
         (self.version, self.options) = (delta.version, delta.options);
         if let Some(schema) = delta.schema {
             (self.schema_version, self.schema) = schema;
+        }
+        if let Some(layout) = delta.layout {
+            (self.layout_version, self.layout) = layout;
         }
         delta.containers.into_iter().for_each(|entry| self.containers.insert(entry));
     }

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
-use restow_client::{Client, NodeReport};
+use restow_client::{Client, ClientOptions, NodeReport};
 use restow_protocol::messages::node::NodeStatus;
 use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
@@ -142,9 +142,13 @@ impl ProcessCluster {
         self.get_data_directory(index).with_extension("log")
     }
 
-    /// Returns a new client with its own connections and caches.
+    /// Returns a new client with its own connections and caches, which does not organize in the background.
     pub fn create_client(&self) -> Client {
-        Client::new(self.cluster.clone())
+        self.create_client_with(ClientOptions::without_organizing())
+    }
+
+    pub fn create_client_with(&self, options: ClientOptions) -> Client {
+        Client::with_options(self.cluster.clone(), options)
     }
 
     /// Returns a `restow` command that uses this cluster.

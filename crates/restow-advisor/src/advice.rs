@@ -1,0 +1,68 @@
+//! What the advisor concludes about one part of a container, and its explanation.
+
+use restow_rewrite::LayoutChange;
+use restow_types::{ColumnId, IndexDefinition, TableSchema};
+
+#[derive(Clone, Debug)]
+pub enum Advice {
+    Reorganize(Box<Recommendation>),
+    /// Holds the reason.
+    DoNothing(String),
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Recommendation {
+    pub change: LayoutChange,
+    /// Set by [`crate::Policy::QuadTree`]: the blocks go into a quad-tree on these columns, not into cuts.
+    pub quad_tree_columns: Option<(ColumnId, ColumnId)>,
+    pub row_count: u64,
+    /// The decayed number of queries that have read the blocks.
+    pub query_count: f64,
+    /// The mean rows that one of them scans in the blocks now, and the prediction for after the change.
+    pub rows_scanned: (f64, f64),
+    /// The CPU time that the change would have saved those queries.
+    pub saved_seconds: f64,
+    pub cost_seconds: f64,
+}
+
+impl Recommendation {
+    /// Says what is done, why, and at what cost.
+    pub fn describe(&self, schema: &TableSchema) -> String {
+        let list_names = |columns: &[ColumnId]| {
+            let names = columns.iter().filter_map(|id| Some(schema.get_column(*id)?.name.as_str()));
+            names.collect::<Vec<_>>().join(",")
+        };
+        let describe_index = |definition: &IndexDefinition| match definition {
+            IndexDefinition::Covering { key, included } => {
+                format!("index on {} including {}", list_names(&[*key]), list_names(included))
+            }
+            IndexDefinition::Secondary { key } => format!("index on {}", list_names(&[*key])),
+            IndexDefinition::QuadTree { x, y } => format!("quad-tree on {}", list_names(&[*x, *y])),
+        };
+        let order = match (self.quad_tree_columns, &self.change.cuts) {
+            (Some((x, y)), _) => Some(describe_index(&IndexDefinition::QuadTree { x, y })),
+            (None, Some(cuts)) => {
+                Some(format!("cut by {} into zones of {} rows", list_names(&cuts.columns), cuts.zone_rows))
+            }
+            (None, None) => None,
+        };
+        let drops = self
+            .change
+            .dropped_indexes
+            .iter()
+            .map(|definition| format!("drop {}", describe_index(definition)));
+        let steps: Vec<_> =
+            order.into_iter().chain(self.change.indexes.iter().map(describe_index)).chain(drops).collect();
+        let Self {
+            row_count, query_count, rows_scanned: (before, after), saved_seconds, cost_seconds, ..
+        } = self;
+        if *row_count == 0 {
+            return format!("{}: none of the last {query_count:.0} queries tested its key", steps.join(", "));
+        }
+        format!(
+            "{}: {query_count:.0} queries scan {before:.0} of {row_count} rows each, and would scan {after:.0}; that \
+             would have saved {saved_seconds:.3} CPU s, and costs {cost_seconds:.3}",
+            steps.join(", ")
+        )
+    }
+}

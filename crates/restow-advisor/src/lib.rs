@@ -1,0 +1,22 @@
+//! Turns the queries on a container into reorganizations. It has no I/O, clock or randomness of its own.
+//!
+//! A node feeds a [`WorkloadSummary`]. A client gives its samples to an [`Advisor`], which replays them on the
+//! current zone bounds (`replay`) and on candidate layouts of a sample of rows (`candidate`), prices both
+//! (`cost`), and recommends a change once the scan time that it would have saved exceeds its own cost.
+
+mod advice;
+mod advisor;
+mod candidate;
+mod cost;
+mod design;
+mod gain;
+mod index_size;
+mod indexes;
+mod replay;
+mod summary;
+mod workload;
+
+pub use advice::{Advice, Recommendation};
+pub use advisor::{Advisor, AdvisorOptions, Policy};
+pub use gain::{MeasuredGain, measure_gain};
+pub use summary::{PageRecord, WorkloadSummary};

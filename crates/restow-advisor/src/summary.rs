@@ -1,0 +1,250 @@
+//! The bounded, decaying record of one container's queries on one node.
+//!
+//! It is a weighted sample: each page is kept with some chance, and its weight is divided by that chance, so
+//! sums over the sample are unbiased. The chance grows with the rows that the page scanned and falls with its
+//! age. A new, expensive workload therefore shows within seconds, while an earlier one is remembered for hours
+//! and keeps its layout from being undone.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rand::Rng;
+use restow_types::{Manifest, QuerySample, QueryShape};
+
+const MAX_SAMPLE_COUNT: usize = 256;
+const THINNED_SAMPLE_COUNT: usize = 192;
+const HALF_LIFE: Duration = Duration::from_hours(1);
+/// A sample that has decayed below this weight is dropped.
+const MIN_WEIGHT: f64 = 0.01;
+/// Pages of up to about this age are equally important.
+const RECENT_SECONDS: f64 = 5.0;
+/// Even a page that scanned nothing matters, since another layout could make it scan everything.
+const BASE_ROWS: f64 = 4096.0;
+
+/// A container is first due for review once each row has been scanned in vain this often on this replica.
+const FIRST_REVIEW_SCAN_COUNT: u64 = 16;
+/// The advisor takes a large container in parts, so a larger one is due no later than one of this size.
+const MAX_REVIEW_ROWS: u64 = 2 << 20;
+/// Each review doubles the threshold of the next, up to this many times. Reviews then cost a few percent of the
+/// scan time that prompts them.
+const MAX_REVIEW_DOUBLINGS: u32 = 4;
+const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What one page did in one container.
+pub struct PageRecord<'a> {
+    pub manifest: &'a Manifest,
+    pub is_first_page: bool,
+    /// Whether any layout could let the query skip rows.
+    pub is_prunable: bool,
+    pub rows_scanned: u64,
+    pub rows_matched: u64,
+}
+
+pub struct WorkloadSummary {
+    /// The time to which the weights and ages of `samples` refer.
+    samples: Vec<(Instant, QuerySample)>,
+    /// The importance below which the last thinning dropped samples.
+    threshold: f64,
+    thinning_time: Instant,
+    row_count: u64,
+    /// The rows scanned in vain since the last review.
+    unreviewed_rows: u64,
+    review_count: u32,
+    review_time: Option<Instant>,
+}
+
+fn compute_importance(weight: f64, rows_scanned: u64, age: Duration) -> f64 {
+    weight * (rows_scanned as f64 + BASE_ROWS).sqrt() / (age.as_secs_f64() + RECENT_SECONDS)
+}
+
+impl WorkloadSummary {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            samples: Vec::new(),
+            threshold: 0.0,
+            thinning_time: now,
+            row_count: 0,
+            unreviewed_rows: 0,
+            review_count: 0,
+            review_time: None,
+        }
+    }
+
+    /// Calls `describe_query` only if the page is sampled.
+    pub fn record_page(
+        &mut self,
+        page: &PageRecord,
+        now: Instant,
+        random: &mut impl Rng,
+        describe_query: impl FnOnce() -> Arc<QueryShape>,
+    ) {
+        self.row_count = page.manifest.row_count;
+        if page.is_prunable {
+            self.unreviewed_rows += page.rows_scanned.saturating_sub(page.rows_matched);
+        }
+        // The threshold fades, in case the rate of queries has fallen.
+        let threshold =
+            self.threshold / (1.0 + now.duration_since(self.thinning_time).as_secs_f64() / RECENT_SECONDS);
+        let chance = (compute_importance(1.0, page.rows_scanned, Duration::ZERO) / threshold).min(1.0);
+        if random.random::<f64>() >= chance {
+            return;
+        }
+        let sample = QuerySample {
+            query: describe_query(),
+            weight: 1.0 / chance,
+            age: Duration::ZERO,
+            is_first_page: page.is_first_page,
+            version: page.manifest.version,
+            newest_block: page.manifest.blocks.last().map(|block| block.id).unwrap_or_default(),
+            rows_scanned: page.rows_scanned,
+            rows_matched: page.rows_matched,
+        };
+        self.samples.push((now, sample));
+        if self.samples.len() >= MAX_SAMPLE_COUNT {
+            self.thin_samples(now, random);
+        }
+    }
+
+    /// Returns the samples, oldest first, with their weights and ages at `now`.
+    pub fn list_samples(&self, now: Instant) -> Vec<QuerySample> {
+        let samples = self.samples.iter().map(|(time, sample)| {
+            let elapsed = now.duration_since(*time);
+            let weight = sample.weight * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
+            QuerySample { weight, age: sample.age + elapsed, ..sample.clone() }
+        });
+        samples.filter(|sample| sample.weight >= MIN_WEIGHT).collect()
+    }
+
+    /// Returns the time of the latest sampled page.
+    pub fn get_activity_time(&self) -> Instant {
+        self.samples.last().map_or(self.thinning_time, |(time, _)| *time)
+    }
+
+    /// Returns the rows scanned in vain since the last review, if they justify another.
+    pub fn find_due_rows(&self, now: Instant) -> Option<u64> {
+        let threshold = (FIRST_REVIEW_SCAN_COUNT * self.row_count.clamp(1, MAX_REVIEW_ROWS))
+            << self.review_count.min(MAX_REVIEW_DOUBLINGS);
+        (self.is_rested(now) && self.unreviewed_rows >= threshold).then_some(self.unreviewed_rows)
+    }
+
+    /// Records that one client reviews the container, so that no other is asked to.
+    pub fn start_review(&mut self, now: Instant) {
+        self.review_count = self.review_count.saturating_add(self.is_rested(now).into());
+        (self.unreviewed_rows, self.review_time) = (0, Some(now));
+    }
+
+    fn is_rested(&self, now: Instant) -> bool {
+        self.review_time.is_none_or(|time| now.duration_since(time) >= MIN_REVIEW_INTERVAL)
+    }
+
+    /// Keeps each sample with a chance in proportion to its importance. The draw is systematic, over samples
+    /// grouped by their tested columns, so each kind of query keeps its share almost exactly.
+    fn thin_samples(&mut self, now: Instant, random: &mut impl Rng) {
+        let mut samples = self.list_samples(now);
+        let list_columns =
+            |sample: &QuerySample| Vec::from_iter(sample.query.tests.iter().map(|test| test.column));
+        samples.sort_by_cached_key(list_columns);
+        let importances: Vec<_> = samples
+            .iter()
+            .map(|sample| compute_importance(sample.weight, sample.rows_scanned, sample.age))
+            .collect();
+        (self.threshold, self.thinning_time) = (find_threshold(importances.clone()), now);
+        self.samples.clear();
+        let mut position: f64 = random.random();
+        for (sample, importance) in samples.into_iter().zip(importances) {
+            let chance = (importance / self.threshold).min(1.0);
+            position += chance;
+            if position >= 1.0 {
+                position -= 1.0;
+                self.samples.push((now, QuerySample { weight: sample.weight / chance, ..sample }));
+            }
+        }
+        self.samples.sort_by_key(|(_, sample)| std::cmp::Reverse(sample.age));
+    }
+}
+
+/// Returns the threshold at which the chances `min(1, importance / threshold)` sum to `THINNED_SAMPLE_COUNT`.
+fn find_threshold(mut importances: Vec<f64>) -> f64 {
+    if importances.len() <= THINNED_SAMPLE_COUNT {
+        return 0.0;
+    }
+    importances.sort_by(f64::total_cmp);
+    let mut total: f64 = importances.iter().sum();
+    let mut slot_count = THINNED_SAMPLE_COUNT;
+    while let Some(largest) =
+        importances.pop_if(|largest| slot_count > 1 && *largest > total / slot_count as f64)
+    {
+        (total, slot_count) = (total - largest, slot_count - 1);
+    }
+    total / slot_count as f64
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use rand_chacha::ChaCha8Rng;
+    use restow_types::{ColumnId, RangeTest};
+
+    use super::*;
+
+    const ROW_COUNT: u64 = 1_000_000;
+
+    /// Records a query on `column` each millisecond, and returns the time after the last.
+    fn record_queries(
+        summary: &mut WorkloadSummary,
+        start: Instant,
+        count: u64,
+        column: u32,
+        rows: u64,
+    ) -> Instant {
+        let manifest = Manifest { row_count: ROW_COUNT, ..Manifest::default() };
+        let page = PageRecord {
+            manifest: &manifest,
+            is_first_page: true,
+            is_prunable: true,
+            rows_scanned: rows,
+            rows_matched: 0,
+        };
+        let tests = vec![RangeTest { column: ColumnId(column), ranges: Vec::new() }];
+        let query = Arc::new(QueryShape { tests, columns: Vec::new() });
+        let mut random = ChaCha8Rng::seed_from_u64(column.into());
+        for index in 0..count {
+            summary.record_page(&page, start + Duration::from_millis(index), &mut random, || query.clone());
+        }
+        start + Duration::from_millis(count)
+    }
+
+    fn count_queries(summary: &WorkloadSummary, now: Instant, column: u32) -> f64 {
+        let samples = summary.list_samples(now);
+        assert!(samples.len() < MAX_SAMPLE_COUNT);
+        let samples = samples.iter().filter(|sample| sample.query.tests[0].column == ColumnId(column));
+        samples.map(|sample| sample.weight).sum()
+    }
+
+    #[test]
+    fn a_bounded_sample_counts_both_a_long_workload_and_a_new_one_and_decays() {
+        let start = Instant::now();
+        let mut summary = WorkloadSummary::new(start);
+        let now = record_queries(&mut summary, start, 200_000, 1, 5000);
+        let now = record_queries(&mut summary, now, 1000, 2, ROW_COUNT);
+        let counts = [1, 2].map(|column| count_queries(&summary, now, column));
+        assert!((150e3..250e3).contains(&counts[0]) && (700.0..1300.0).contains(&counts[1]), "{counts:?}");
+        assert!((count_queries(&summary, now + HALF_LIFE, 1) / counts[0] - 0.5).abs() < 1e-6);
+        assert_eq!(summary.list_samples(now + 40 * HALF_LIFE), []);
+    }
+
+    #[test]
+    fn a_review_is_due_once_and_the_next_needs_twice_the_waste() {
+        let start = Instant::now();
+        let mut summary = WorkloadSummary::new(start);
+        for scan_count in [FIRST_REVIEW_SCAN_COUNT, 2 * FIRST_REVIEW_SCAN_COUNT] {
+            let now = start + MIN_REVIEW_INTERVAL * scan_count as u32;
+            record_queries(&mut summary, now, scan_count - 1, 1, ROW_COUNT);
+            assert_eq!(summary.find_due_rows(now), None);
+            record_queries(&mut summary, now, 1, 1, ROW_COUNT);
+            assert_eq!(summary.find_due_rows(now), Some(scan_count * ROW_COUNT));
+            summary.start_review(now);
+            assert_eq!(summary.find_due_rows(now), None);
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! `restow organize`: applies what the advisor recommends.
+
+use std::time::Duration;
+
+use restow_client::{Client, OrganizeOptions, OrganizeStep, Policy};
+use restow_testkit::run_until_signal;
+use restow_types::{ErrorKind, Result};
+use serde_json::{Value, json};
+
+use crate::options::ClientOptions;
+use crate::output::{print_diagnostic, print_line};
+use crate::report::{Item, Report};
+
+/// Whoever runs the command expects the queries to go on. With this, two or three queries that would each gain a
+/// whole scan justify a rewrite.
+const ONE_SHOT_RECURRENCE: f64 = 500.0;
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum PolicyName {
+    /// Cuts on any columns, chosen by the recorded predicates
+    Cuts,
+    /// A quad-tree on two numeric columns
+    QuadTree,
+}
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    table: String,
+    /// Keep organizing as queries arrive, until SIGINT, SIGTERM or --timeout
+    #[arg(long, conflicts_with_all = ["dry_run", "forget"])]
+    watch: bool,
+    /// Explain the plan, or why there is none, and change nothing
+    #[arg(long, conflicts_with = "forget")]
+    dry_run: bool,
+    /// Only discard the learned layout, so that new rows stay in arrival order
+    #[arg(long)]
+    forget: bool,
+    /// Expect the recorded queries to recur N times [default: 500, or 1 with --watch]
+    #[arg(long, value_name = "N")]
+    recurrence: Option<f64>,
+    /// The limit on the size of a container's indexes, relative to its data
+    #[arg(long, value_name = "SHARE", default_value_t = OrganizeOptions::default().advisor.max_index_share)]
+    max_index_share: f64,
+    /// How rows are ordered
+    #[arg(long, value_enum, default_value_t = PolicyName::Cuts)]
+    policy: PolicyName,
+    /// The most changes to evaluate or write at once
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    jobs: usize,
+    /// The limit on the mean upload rate, in MB/s [default: none, or 100 with --watch]
+    #[arg(long, value_name = "RATE")]
+    max_write_rate: Option<f64>,
+    /// Print one JSON object at the end
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+impl Arguments {
+    fn create_options(&self) -> OrganizeOptions {
+        let mut options =
+            OrganizeOptions { job_count: self.jobs, is_dry_run: self.dry_run, ..Default::default() };
+        if !self.watch {
+            (options.advisor.recurrence, options.max_write_rate) = (ONE_SHOT_RECURRENCE, 1e15);
+            options.advisor.merge_period = Duration::ZERO;
+        }
+        options.advisor.recurrence = self.recurrence.unwrap_or(options.advisor.recurrence);
+        options.max_write_rate = self.max_write_rate.map_or(options.max_write_rate, |rate| rate * 1e6);
+        options.advisor.max_index_share = self.max_index_share;
+        options.advisor.policy = match self.policy {
+            PolicyName::Cuts => Policy::Cuts,
+            PolicyName::QuadTree => Policy::QuadTree,
+        };
+        options
+    }
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    let mut report = Report::new(None, arguments.json);
+    let mut advice = Vec::new();
+    let result = organize_table(&arguments, &mut report, &mut advice).await;
+    report.add_json_field("advice", advice.into());
+    if arguments.dry_run && !arguments.json {
+        return result;
+    }
+    report.finish(result)
+}
+
+async fn organize_table(arguments: &Arguments, report: &mut Report, advice: &mut Vec<Value>) -> Result<()> {
+    let client = arguments.client.connect().await?;
+    if arguments.forget {
+        client.forget_layout(&arguments.table).await?;
+    }
+    report.set_base_version(client.get_table_snapshot(&arguments.table).await?.version);
+    if arguments.watch {
+        return watch_table(&client, arguments, report).await;
+    }
+    if arguments.forget {
+        return Ok(());
+    }
+    let steps = client.organize(&arguments.table, &arguments.create_options()).await?.steps;
+    if steps.is_empty() && !arguments.json {
+        print_line("no plan: the nodes have recorded no query on this table")?;
+    }
+    for step in steps {
+        let OrganizeStep { container, explanation, is_recommended, .. } = &step;
+        advice.push(
+            json!({ "container": container, "is_recommended": is_recommended, "explanation": explanation }),
+        );
+        if !arguments.json {
+            print_line(describe_step(&step))?;
+        }
+        add_outcome(report, step);
+    }
+    Ok(())
+}
+
+async fn watch_table(client: &Client, arguments: &Arguments, report: &mut Report) -> Result<()> {
+    let options = arguments.create_options();
+    let watch = client.watch_and_organize(&arguments.table, &options, |step| {
+        let Some(outcome) = &step.outcome else { return };
+        print_diagnostic(format_args!("{}", describe_step(&step)));
+        match &outcome.result {
+            Ok(_) => add_outcome(report, step),
+            Err(error) => print_diagnostic(format_args!("not committed ({:?}): {error}", error.kind)),
+        }
+    });
+    let watch_until_deadline = async {
+        match client.get_deadline() {
+            Some(deadline) => tokio::time::timeout_at(deadline.into(), watch).await.unwrap_or(Ok(())),
+            None => watch.await,
+        }
+    };
+    run_until_signal(watch_until_deadline).await?.unwrap_or(Ok(()))
+}
+
+fn describe_step(step: &OrganizeStep) -> String {
+    let prefix = if step.is_recommended { "" } else { "no change: " };
+    format!("container {}: {prefix}{}", step.container, step.explanation.replace(char::is_control, " "))
+}
+
+/// A conflict is no failure here, because whoever has the blocks is organizing them.
+fn add_outcome(report: &mut Report, step: OrganizeStep) {
+    let Some(outcome) = step.outcome else { return };
+    if let Some(error) = outcome.result.as_ref().err().filter(|error| error.kind == ErrorKind::Conflict) {
+        return print_diagnostic(format_args!(
+            "container {}: left to another client: {error}",
+            step.container
+        ));
+    }
+    report.add_item(Item {
+        name: format!("container {}", step.container),
+        id: report.get_id().to_owned(),
+        row_count: outcome.result.as_ref().map_or(0, |receipt| receipt.row_count),
+        bytes_written: outcome.bytes_written,
+        outcome: outcome.result.map(|receipt| receipt.version),
+    });
+}

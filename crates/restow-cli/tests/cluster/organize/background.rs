@@ -1,0 +1,58 @@
+//! Clients that organize while they query, and `restow organize --watch`.
+
+use std::process::Stdio;
+
+use futures::future::join_all;
+use restow_client::{ClientOptions, OrganizeOptions};
+use rustix::process::{Pid, Signal, kill_process};
+
+use super::fixture::{Fixture, Query};
+use crate::support::*;
+
+const ROW_COUNT: i64 = 100_000;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_default_options_organizes_what_it_queries() {
+    let fixture = Fixture::start(ROW_COUNT).await;
+    let client = fixture.cluster.create_client_with(ClientOptions::default());
+    wait_until("queries scan a fifth of the rows", async || {
+        fixture.run_queries(&client, Query::FirstBox, 50).await < ROW_COUNT as u64 / 5
+    })
+    .await;
+    wait_until("the client reports its commit", async || client.get_organize_totals().commit_count > 0).await;
+    assert_eq!(fixture.client.get_organize_totals().review_count, 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_many_organizing_clients_one_rewrites_and_none_wastes_a_byte() {
+    let fixture = Fixture::start(ROW_COUNT).await;
+    fixture.run_queries(&fixture.client, Query::FirstBox, 20).await;
+    let mut options = OrganizeOptions::default();
+    options.advisor.recurrence = 500.0;
+    let clients: Vec<_> = (0..12).map(|_| fixture.cluster.create_client()).collect();
+    let reports = join_all(clients.iter().map(|client| client.organize("t", &options))).await;
+    let mut totals = restow_client::OrganizeTotals::default();
+    reports.into_iter().flat_map(|report| report.unwrap().steps).for_each(|step| totals.add_step(&step));
+    assert_eq!((totals.commit_count, totals.failure_count, totals.bytes_wasted), (1, 0, 0), "{totals:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watch_organizes_for_other_clients_and_ends_on_a_signal() {
+    let fixture = Fixture::start(ROW_COUNT).await;
+    let mut command = fixture.cluster.create_command();
+    command
+        .args(["organize", "t", "--watch", "--recurrence", "10", "--json"])
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped());
+    let mut watcher = tokio::process::Command::from(command).kill_on_drop(true).spawn().unwrap();
+    wait_until("lookups scan a fifth of the rows", async || {
+        fixture.run_queries(&fixture.client, Query::Lookup, 50).await < ROW_COUNT as u64 / 5
+    })
+    .await;
+    let mut progress = tokio::io::BufReader::new(watcher.stderr.take().unwrap());
+    tokio::io::AsyncBufReadExt::read_line(&mut progress, &mut String::new()).await.unwrap();
+    kill_process(Pid::from_raw(watcher.id().unwrap() as i32).unwrap(), Signal::TERM).unwrap();
+    let output = watcher.wait_with_output().await.unwrap();
+    assert_exit_code(&output, 0);
+    assert!(parse_json(&output)["bytes_written"].as_u64().unwrap() > 0);
+}

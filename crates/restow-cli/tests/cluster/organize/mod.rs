@@ -1,0 +1,5 @@
+//! Self-organization: `restow organize`, background clients and the learned layout.
+
+mod background;
+mod command;
+mod fixture;

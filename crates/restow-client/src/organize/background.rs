@@ -1,0 +1,122 @@
+//! Organizes the tables that a long-lived client queries.
+//!
+//! The work runs on detached low-priority threads, with a runtime and connections of their own. So it is never
+//! queued in front of the client's queries, and neither the end of the process nor that of its runtime waits.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use restow_protocol::ClusterFile;
+use restow_protocol::messages::directory::TableLocation;
+use restow_types::{Result, TableId};
+use tokio::sync::mpsc;
+
+use super::review::Reviewer;
+use super::{OrganizeOptions, OrganizeTotals};
+use crate::{Client, ClientOptions};
+
+/// A thread then gets about a third of the CPU time of a normal thread that competes with it.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 5;
+/// A table is watched for this long after the client's last query on it.
+const WATCH_PERIOD: Duration = Duration::from_secs(60);
+const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct SharedState {
+    /// The time of the last query on each table that is being watched, or that may not be organized.
+    query_times: Mutex<HashMap<TableId, Instant>>,
+    totals: Mutex<OrganizeTotals>,
+}
+
+/// Starts its thread at the first query. Dropping it stops the thread, and abandons any upload.
+pub(crate) struct BackgroundOrganizer {
+    cluster: ClusterFile,
+    options: OrganizeOptions,
+    shared: Arc<SharedState>,
+    /// Holds at most one message for each table.
+    new_tables: OnceLock<mpsc::UnboundedSender<TableLocation>>,
+}
+
+impl BackgroundOrganizer {
+    pub fn new(cluster: ClusterFile, options: OrganizeOptions) -> Self {
+        Self { cluster, options, shared: Arc::default(), new_tables: OnceLock::new() }
+    }
+
+    fn start_thread(&self) -> mpsc::UnboundedSender<TableLocation> {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let (cluster, options, shared) = (self.cluster.clone(), self.options.clone(), self.shared.clone());
+        let run = move || {
+            // On Linux this changes only the calling thread, and the threads that it starts.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::process::nice(NICENESS);
+            let mut builder = tokio::runtime::Builder::new_current_thread();
+            if let Ok(runtime) = builder.enable_all().thread_name("organizer").build() {
+                _ = runtime.block_on(organize_tables(cluster, options, &shared, receiver));
+            }
+        };
+        // Without the thread, queries work as they do with organizing turned off.
+        _ = std::thread::Builder::new().name("organizer".to_owned()).spawn(run);
+        sender
+    }
+}
+
+async fn organize_tables(
+    cluster: ClusterFile,
+    options: OrganizeOptions,
+    shared: &SharedState,
+    mut new_tables: mpsc::UnboundedReceiver<TableLocation>,
+) -> Result<()> {
+    let reviewer =
+        Reviewer::new(Client::with_options(cluster, ClientOptions::without_organizing()), options)?;
+    let mut watches = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            location = new_tables.recv() => match location {
+                Some(location) => watches.push(watch_while_queried(&reviewer, shared, location)),
+                None => break,
+            },
+            Some(()) = watches.next() => {}
+        }
+    }
+    // A blocking job ends at its next block, and needs the runtime for its reads until then.
+    drop(watches);
+    while Arc::strong_count(&reviewer.client.shared) > 1 {
+        tokio::time::sleep(SHUTDOWN_POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn watch_while_queried(reviewer: &Reviewer, shared: &SharedState, location: TableLocation) {
+    let table = location.id;
+    reviewer.client.cache_table(location);
+    let is_active =
+        || shared.query_times.lock().get(&table).is_some_and(|time| time.elapsed() < WATCH_PERIOD);
+    // After an error, such as a missing right, the entry stays, so no later query starts another watch.
+    if reviewer.watch_table(table, is_active, |step| shared.totals.lock().add_step(&step)).await.is_ok() {
+        shared.query_times.lock().remove(&table);
+    }
+}
+
+impl Client {
+    /// Makes the background organizer watch `table` for a while.
+    pub(crate) fn note_query(&self, table: TableId) {
+        let Some(organizer) = &self.shared.organizer else { return };
+        let is_new = organizer.shared.query_times.lock().insert(table, Instant::now()).is_none();
+        if is_new && let Ok(handle) = self.get_table_handle(table) {
+            _ = organizer
+                .new_tables
+                .get_or_init(|| organizer.start_thread())
+                .send(handle.get_location().clone());
+        }
+    }
+
+    /// Returns what this client and its clones have done in the background.
+    pub fn get_organize_totals(&self) -> OrganizeTotals {
+        self.shared.organizer.as_ref().map(|organizer| *organizer.shared.totals.lock()).unwrap_or_default()
+    }
+}

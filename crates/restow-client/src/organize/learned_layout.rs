@@ -1,0 +1,68 @@
+//! Keeps the table's learned layout, which appenders and leaders give to new rows.
+
+use restow_advisor::Recommendation;
+use restow_protocol::messages::workload::SetTableLayout;
+use restow_types::{IndexDefinition, Result, TableLayout};
+
+use crate::{Client, ContainerSnapshot, TableSnapshot};
+
+/// A change of fewer rows than this, or than half its container, says too little to replace a layout.
+const MIN_REPRESENTATIVE_ROWS: u64 = 1 << 17;
+
+impl Client {
+    /// Adopts a committed change if it is the first, or if it concerns the newest rows of a write stream.
+    pub(super) async fn learn_layout(
+        &self,
+        base: &ContainerSnapshot,
+        recommendation: &Recommendation,
+    ) -> Result<()> {
+        let snapshot = self.refresh_table_snapshot(base.table.id).await?;
+        let change = &recommendation.change;
+        let later_entries = snapshot.containers.iter().skip(base.id.0 as usize + 1);
+        let stream = snapshot.get_container(base.id).map(|entry| entry.stream);
+        let is_newest = later_entries.filter(|entry| Some(entry.stream) == stream).count() <= 1;
+        let is_representative =
+            recommendation.row_count >= MIN_REPRESENTATIVE_ROWS.min(base.manifest.row_count / 2);
+        let replaces = is_newest && is_representative;
+
+        let mut layout = TableLayout::clone(&snapshot.layout);
+        layout.indexes.retain(|definition| !is_newest || !change.dropped_indexes.contains(definition));
+        if change.cuts.is_some()
+            && recommendation.quad_tree_columns.is_none()
+            && (replaces || layout.cuts.is_none())
+        {
+            layout.cuts.clone_from(&change.cuts);
+        }
+        if replaces || layout.indexes.is_empty() {
+            layout.indexes.clone_from(&change.indexes);
+        }
+        self.update_layout(&snapshot, layout).await
+    }
+
+    /// Keeps leaders from adding an index again that is dropped by hand.
+    pub(crate) async fn forget_index(
+        &self,
+        snapshot: &TableSnapshot,
+        definition: &IndexDefinition,
+    ) -> Result<()> {
+        let mut layout = TableLayout::clone(&snapshot.layout);
+        layout.indexes.retain(|other| *other != restow_format::normalize_index_definition(definition));
+        self.update_layout(snapshot, layout).await
+    }
+
+    /// Makes new rows of `table` stay in arrival order and without indexes, until a layout is learned again.
+    pub async fn forget_layout(&self, table: &str) -> Result<()> {
+        self.update_layout(&*self.get_table_snapshot(table).await?, TableLayout::default()).await
+    }
+
+    async fn update_layout(&self, snapshot: &TableSnapshot, mut layout: TableLayout) -> Result<()> {
+        if (&layout.cuts, &layout.indexes) == (&snapshot.layout.cuts, &snapshot.layout.indexes) {
+            return Ok(());
+        }
+        if let Some(entry) = snapshot.containers.iter().find(|entry| !entry.publication.is_sealed) {
+            layout.first_row = (entry.definition.id, entry.publication.statistics.row_count);
+        }
+        let request = SetTableLayout { table: snapshot.id, layout };
+        self.get_table_handle(snapshot.id)?.call_leader(&request, self.get_call_deadline()).await.map(drop)
+    }
+}

@@ -1,0 +1,207 @@
+//! Self-organization: applies what the advisor recommends, once, continuously or in the background.
+
+mod background;
+mod learned_layout;
+mod review;
+mod watch;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use restow_advisor::measure_gain;
+pub use restow_advisor::{AdvisorOptions, MeasuredGain, Policy};
+use restow_protocol::Request;
+use restow_protocol::messages::workload::{ListWorkloads, ReadWorkload};
+use restow_rewrite::RewriteOptions;
+use restow_state::container::CommitSummary;
+use restow_types::{
+    ContainerId, ContainerVersion, Error, ErrorKind, NodeId, QuerySample, Result, TableVersion,
+};
+
+pub(crate) use background::BackgroundOrganizer;
+use review::Reviewer;
+
+use crate::{Client, ContainerOutcome, TableSnapshot};
+
+/// A node that has not answered by then is left out. Its replicas have samples too.
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Starts the description of each commit of an organizer.
+const DESCRIPTION_PREFIX: &str = "organize: ";
+const MAX_BACKGROUND_JOBS: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct OrganizeOptions {
+    pub advisor: AdvisorOptions,
+    /// The most changes that are evaluated or written at once, each on one thread with its own memory budget.
+    pub job_count: usize,
+    /// After each commit, its job pauses until the mean upload rate is within this many bytes per second.
+    pub max_write_rate: f64,
+    pub rewrite: RewriteOptions,
+    /// Explains the advice, and changes nothing.
+    pub is_dry_run: bool,
+}
+
+impl Default for OrganizeOptions {
+    /// Uses a quarter of the cores, and waits for each change to pay off.
+    fn default() -> Self {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            advisor: AdvisorOptions::default(),
+            job_count: (core_count / 4).clamp(1, MAX_BACKGROUND_JOBS),
+            max_write_rate: 100e6,
+            rewrite: RewriteOptions::default(),
+            is_dry_run: false,
+        }
+    }
+}
+
+impl OrganizeOptions {
+    fn validate_limits(&self) -> Result<()> {
+        let AdvisorOptions { recurrence, max_index_share, .. } = self.advisor;
+        for (name, value, min) in [
+            ("job_count", self.job_count as f64, 1.0),
+            ("max_write_rate", self.max_write_rate, 1.0),
+            ("recurrence", recurrence, 0.0),
+            ("max_index_share", max_index_share, 0.0),
+        ] {
+            if !(min..=1e15).contains(&value) {
+                return Err(Error::invalid_input(format!("{name} is {value}; choose {min} to 1e15")));
+            }
+        }
+        self.rewrite.validate_limits()
+    }
+}
+
+/// What the advisor said about one part of a container, and what came of it.
+#[derive(Clone, Debug)]
+pub struct OrganizeStep {
+    pub container: ContainerId,
+    /// The change with its reason and cost, or why there is none.
+    pub explanation: String,
+    pub is_recommended: bool,
+    /// `None` if nothing was attempted. `Conflict` means that another client does the work.
+    pub outcome: Option<ContainerOutcome>,
+}
+
+#[derive(Clone, Debug)]
+pub struct OrganizeReport {
+    /// The table version that the call read.
+    pub table_version: TableVersion,
+    /// In container order. Containers without a recorded query are left out.
+    pub steps: Vec<OrganizeStep>,
+}
+
+/// The totals of a client's background reorganizations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OrganizeTotals {
+    /// The parts of containers that were evaluated.
+    pub review_count: u64,
+    pub commit_count: u64,
+    pub conflict_count: u64,
+    pub failure_count: u64,
+    pub rows_rewritten: u64,
+    pub bytes_written: u64,
+    /// The part of `bytes_written` that did not commit.
+    pub bytes_wasted: u64,
+}
+
+impl OrganizeTotals {
+    pub fn add_step(&mut self, step: &OrganizeStep) {
+        self.review_count += 1;
+        let Some(outcome) = &step.outcome else { return };
+        self.bytes_written += outcome.bytes_written;
+        match &outcome.result {
+            Ok(receipt) => {
+                self.commit_count += 1;
+                self.rows_rewritten += receipt.row_count;
+            }
+            Err(error) => {
+                self.bytes_wasted += outcome.bytes_written;
+                self.conflict_count += u64::from(error.kind == ErrorKind::Conflict);
+                self.failure_count += u64::from(error.kind != ErrorKind::Conflict);
+            }
+        }
+    }
+}
+
+impl Client {
+    /// Applies what the advisor recommends for each container of `table`, until nothing more pays off.
+    pub async fn organize(&self, table: &str, options: &OrganizeOptions) -> Result<OrganizeReport> {
+        let reviewer = Reviewer::new(self.clone(), options.clone())?;
+        let snapshot = self.get_table_snapshot(table).await?;
+        let nodes: BTreeSet<_> =
+            snapshot.containers.iter().flat_map(|entry| entry.replicas.clone()).collect();
+        let lists = self.call_available_nodes(nodes, &ListWorkloads { table: snapshot.id }).await?;
+        let containers: BTreeSet<_> = lists.into_iter().flatten().collect();
+        let reviews =
+            stream::iter(containers).map(|container| reviewer.review_container(snapshot.id, container));
+        let steps = reviews.buffered(2 * options.job_count).concat().await;
+        Ok(OrganizeReport { table_version: snapshot.version, steps })
+    }
+
+    /// Returns the gain of each commit in one container's `history`: the queries since the organizers' previous
+    /// commit, against those until their next. A gain is `None` for another kind of commit, if nodes no longer
+    /// remember such queries, and for a token without the organizer right.
+    pub async fn measure_gains(
+        &self,
+        snapshot: &TableSnapshot,
+        history: &[CommitSummary],
+    ) -> Vec<Option<MeasuredGain>> {
+        let organized =
+            history.iter().filter(|commit| commit.annotation.description.starts_with(DESCRIPTION_PREFIX));
+        let versions: Vec<_> = organized.map(|commit| commit.receipt.version).collect();
+        let samples = match history.first().filter(|_| !versions.is_empty()) {
+            Some(commit) => {
+                self.collect_samples(snapshot, commit.receipt.container, false).await.unwrap_or_default()
+            }
+            None => Vec::new(),
+        };
+        let measure_commit = |commit: &CommitSummary| {
+            let version = commit.receipt.version;
+            let position = versions.binary_search(&version).ok()?;
+            let previous = versions[..position].last().copied().unwrap_or_default();
+            let next = versions.get(position + 1).copied().unwrap_or(ContainerVersion(u64::MAX));
+            measure_gain(&samples, previous..version, version..next)
+        };
+        history.iter().map(measure_commit).collect()
+    }
+
+    async fn collect_samples(
+        &self,
+        snapshot: &TableSnapshot,
+        container: ContainerId,
+        starts_review: bool,
+    ) -> Result<Vec<QuerySample>> {
+        let replicas =
+            snapshot.get_container(container).map(|entry| entry.replicas.clone()).unwrap_or_default();
+        let request = ReadWorkload { key: snapshot.get_container_key(container), starts_review };
+        Ok(self.call_available_nodes(replicas, &request).await?.concat())
+    }
+
+    /// Returns the responses of the nodes that answer. Fails only if none does.
+    async fn call_available_nodes<R: Request>(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        request: &R,
+    ) -> Result<Vec<R::Response>> {
+        let calls = join_all(nodes.into_iter().map(|node| self.call_with_node_timeout(node, request)));
+        let (mut responses, mut first_error) = (Vec::new(), None);
+        for result in self.run_until_deadline(async { Ok(calls.await) }).await? {
+            match result {
+                Ok(response) => responses.push(response),
+                Err(error) => first_error = first_error.or(Some(error)),
+            }
+        }
+        first_error.filter(|_| responses.is_empty()).map_or(Ok(responses), Err)
+    }
+
+    async fn call_with_node_timeout<R: Request>(&self, node: NodeId, request: &R) -> Result<R::Response> {
+        let result = tokio::time::timeout(NODE_TIMEOUT, self.get_pool().call(node, request)).await;
+        let name = || self.get_pool().get_node_name(node);
+        Ok(result.map_err(|_| {
+            Error::unavailable(format!("node {} did not answer within {NODE_TIMEOUT:?}", name()))
+        })??)
+    }
+}

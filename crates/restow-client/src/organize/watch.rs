@@ -1,0 +1,132 @@
+//! Reviews containers as their nodes offer them.
+//!
+//! An idle client asks one node twice a second, whatever the number of nodes and containers, and a node offers a
+//! container to one client at a time. So the cost of looking for work follows the number of clients, and the
+//! cost of reviews follows the scan time that is wasted.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use restow_protocol::messages::workload::ClaimReview;
+use restow_types::{ContainerId, ErrorKind, NodeId, Result, TableId};
+
+use super::review::Reviewer;
+use super::{OrganizeOptions, OrganizeStep};
+use crate::Client;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Most queries read new rows, so every other poll goes to a replica of one of this many newest containers.
+const NEWEST_CONTAINER_COUNT: usize = 8;
+
+impl Client {
+    /// Organizes `table` continuously, and passes each step to `report_step`. Returns only with an error that
+    /// waiting cannot cure, such as a missing right or a dropped table.
+    pub async fn watch_and_organize(
+        &self,
+        table: &str,
+        options: &OrganizeOptions,
+        report_step: impl FnMut(OrganizeStep),
+    ) -> Result<()> {
+        let reviewer = Reviewer::new(self.clone(), options.clone())?;
+        let table = self.get_table_snapshot(table).await?.id;
+        reviewer.watch_table(table, || true, report_step).await
+    }
+}
+
+impl Reviewer {
+    /// Returns once `is_active` is false and no review is running.
+    pub async fn watch_table(
+        &self,
+        table: TableId,
+        is_active: impl Fn() -> bool,
+        mut report_step: impl FnMut(OrganizeStep),
+    ) -> Result<()> {
+        let mut finder = WorkFinder {
+            client: &self.client,
+            table,
+            poll_count: rand::random::<u32>() as usize,
+            last_source: None,
+        };
+        let (mut reviews, mut running) = (FuturesUnordered::new(), HashSet::new());
+        loop {
+            let may_start = is_active() && running.len() < self.options.job_count;
+            let claim = async {
+                if may_start { finder.claim_container().await } else { std::future::pending().await }
+            };
+            let mut claim = std::pin::pin!(claim);
+            // A claim is not cancelled by a review that ends, because the node would not offer it again.
+            let container = loop {
+                if !may_start && running.is_empty() {
+                    return Ok(());
+                }
+                tokio::select! {
+                    container = &mut claim => break container?,
+                    Some((container, steps)) = reviews.next() => {
+                        running.remove(&container);
+                        Vec::into_iter(steps).for_each(&mut report_step);
+                        if !may_start {
+                            break None;
+                        }
+                    }
+                }
+            };
+            if let Some(container) = container.filter(|container| running.insert(*container)) {
+                reviews.push(async move { (container, self.review_container(table, container).await) });
+            }
+        }
+    }
+}
+
+struct WorkFinder<'a> {
+    client: &'a Client,
+    table: TableId,
+    poll_count: usize,
+    /// The node that answered the last poll with a container.
+    last_source: Option<NodeId>,
+}
+
+impl WorkFinder<'_> {
+    async fn claim_container(&mut self) -> Result<Option<ContainerId>> {
+        match self.poll_node().await {
+            Err(error) if !matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => {
+                Ok(None)
+            }
+            result => result,
+        }
+    }
+
+    async fn poll_node(&mut self) -> Result<Option<ContainerId>> {
+        let node = match self.last_source.take() {
+            Some(node) => node,
+            None => {
+                tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+                let Some(node) = self.choose_node().await? else { return Ok(None) };
+                node
+            }
+        };
+        let container = self.client.call_with_node_timeout(node, &ClaimReview { table: self.table }).await?;
+        self.last_source = container.map(|_| node);
+        Ok(container)
+    }
+
+    async fn choose_node(&mut self) -> Result<Option<NodeId>> {
+        /// Placement changes slowly, so the table's log is read for only one poll in this many.
+        const POLLS_PER_REFRESH: usize = 16;
+        self.poll_count += 1;
+        let cached = self.client.get_table_handle(self.table)?.get_cached_snapshot();
+        let snapshot = match cached.filter(|_| !self.poll_count.is_multiple_of(POLLS_PER_REFRESH)) {
+            Some(snapshot) => snapshot,
+            None => self.client.refresh_table_snapshot(self.table).await?,
+        };
+        let skipped_count = if self.poll_count.is_multiple_of(2) {
+            snapshot.containers.len().saturating_sub(NEWEST_CONTAINER_COUNT)
+        } else {
+            0
+        };
+        let entry = snapshot.containers.iter().skip(skipped_count).choose(&mut rand::rng());
+        Ok(entry.and_then(|entry| entry.replicas.choose(&mut rand::rng()).copied()))
+    }
+}

@@ -1,0 +1,75 @@
+//! Requests for what nodes have recorded about queries, and for the layout that is learned from it.
+
+use restow_types::{ContainerId, ContainerKey, QuerySample, TableId, TableLayout, TableVersion};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Request, Right};
+
+/// Returns the container on this node that has wasted the most since its last review, if that justifies
+/// another. The node then offers it to nobody else until it has wasted enough again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ClaimReview {
+    pub table: TableId,
+}
+
+impl Request for ClaimReview {
+    const METHOD: &'static str = "workload.claim_review";
+    /// It submits no commit, and a lost claim only delays a review.
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<ContainerId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Organizer)
+    }
+}
+
+/// Lists the containers for which this node has recorded a query.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListWorkloads {
+    pub table: TableId,
+}
+
+impl Request for ListWorkloads {
+    const METHOD: &'static str = "workload.list";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<ContainerId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Organizer)
+    }
+}
+
+/// Returns this node's sample of the queries on a container. It holds the constants of all users' queries.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadWorkload {
+    pub key: ContainerKey,
+    /// Has the effect of a claim, for the replicas that the caller did not claim the container from.
+    pub starts_review: bool,
+}
+
+impl Request for ReadWorkload {
+    const METHOD: &'static str = "workload.read";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<QuerySample>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
+}
+
+/// Replaces the layout of a table's new rows. The leader of the table's log answers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetTableLayout {
+    pub table: TableId,
+    pub layout: TableLayout,
+}
+
+impl Request for SetTableLayout {
+    const METHOD: &'static str = "table.set_layout";
+    const IS_READ_ONLY: bool = false;
+    type Response = TableVersion;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Organizer)
+    }
+}

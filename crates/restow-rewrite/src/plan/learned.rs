@@ -1,0 +1,124 @@
+//! Plans that apply a learned layout: a change that the advisor recommends, and a leader's upkeep of new rows.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use restow_format::normalize_index_definition;
+use restow_types::{
+    BlockDescriptor, BlockId, ContainerId, CutLayout, DataBlockInfo, IndexDefinition, Result, TableLayout,
+};
+
+use super::index::{find_live_covered_blocks, plan_addition};
+use super::merge::{MergePolicy, find_merges, keep_similar_sizes};
+use super::{Layout, Plan, Rewrite, collect_ids, get_row_count};
+use crate::ContainerView;
+use crate::cuts::MIN_LAID_OUT_ROWS;
+
+/// Each merge of laid-out blocks rewrites their indexes too, so it waits for many, or for a full-sized output.
+const MIN_LAID_OUT_INPUT_COUNT: usize = 32;
+const FULL_MERGE_ROWS: u64 = 1 << 19;
+/// Keeps one step short, because its reservation refuses other steps.
+const MAX_INDEXED_BLOCK_COUNT: usize = 8;
+
+/// What to do with some data blocks of a container.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LayoutChange {
+    pub blocks: BTreeSet<BlockId>,
+    /// Rewrites the blocks together in this order.
+    pub cuts: Option<CutLayout>,
+    /// The indexes that the blocks should have. Without `cuts`, one plan adds only the first missing one.
+    pub indexes: Vec<IndexDefinition>,
+    /// The index blocks of these definitions are removed if they cover no other live block.
+    pub dropped_indexes: Vec<IndexDefinition>,
+}
+
+/// Returns `None` if the blocks are gone or need no change.
+pub fn plan_layout_change(view: &ContainerView, change: &LayoutChange) -> Option<Plan> {
+    let blocks: Vec<_> =
+        change.blocks.iter().filter_map(|id| view.manifest.find_block(*id).cloned()).collect();
+    let indexes: Vec<_> = change.indexes.iter().map(normalize_index_definition).collect();
+    if let Some(cuts) = &change.cuts {
+        let rewrite = Rewrite { inputs: blocks, layout: Layout::Cuts(cuts.clone()) };
+        return Some(Plan {
+            index_definitions: indexes,
+            ..Plan::from_rewrites(view.manifest, vec![rewrite])?
+        });
+    }
+    let addition = indexes.iter().find_map(|definition| plan_missing_index(view, definition, &blocks));
+    let mut plan = addition.unwrap_or_default();
+    for (block, index) in view.manifest.iter_index_blocks() {
+        let live_ids = find_live_covered_blocks(view.manifest, index);
+        if change.dropped_indexes.contains(&index.definition) && live_ids.is_subset(&change.blocks) {
+            plan.removed_indexes.push(block.id);
+            plan.touched_blocks.extend(live_ids);
+        }
+    }
+    (!plan.touched_blocks.is_empty()).then_some(plan)
+}
+
+fn plan_missing_index(
+    view: &ContainerView,
+    definition: &IndexDefinition,
+    blocks: &[Arc<BlockDescriptor>],
+) -> Option<Plan> {
+    let existing = view.manifest.iter_index_blocks().filter(|(_, index)| index.definition == *definition);
+    let covered_ids: BTreeSet<_> = existing.flat_map(|(_, index)| &index.covered_blocks).collect();
+    let uncovered: Vec<_> = blocks.iter().filter(|block| !covered_ids.contains(&block.id)).cloned().collect();
+    if uncovered.is_empty() { None } else { plan_addition(view.manifest, definition, uncovered) }
+}
+
+/// Plans a leader's next step for a container with new rows: a merge of small blocks into `layout`, or else the
+/// indexes of the appended blocks that are too large to merge soon.
+pub fn plan_layout_upkeep(
+    view: &ContainerView,
+    container: ContainerId,
+    layout: &TableLayout,
+) -> Result<Option<Plan>> {
+    let blocks = view.manifest.iter_data_blocks().map(|(block, _)| block.clone());
+    let (tiny_blocks, mut other_blocks): (Vec<_>, Vec<_>) =
+        blocks.partition(|block| get_row_count(block) < MIN_LAID_OUT_ROWS);
+    let mut rewrites = find_merges(view, MergePolicy::Background, tiny_blocks)?;
+    if rewrites.is_empty() {
+        rewrites = find_merges(view, MergePolicy::Background, other_blocks.clone())?;
+        rewrites.retain_mut(|rewrite| {
+            keep_similar_sizes(&mut rewrite.inputs, 2 * MIN_LAID_OUT_INPUT_COUNT);
+            rewrite.inputs.len() >= MIN_LAID_OUT_INPUT_COUNT || count_rows(rewrite) >= FULL_MERGE_ROWS
+        });
+    }
+    let mut is_laid_out = false;
+    for rewrite in &mut rewrites {
+        if matches!(rewrite.layout, Layout::InputOrder) && count_rows(rewrite) >= MIN_LAID_OUT_ROWS {
+            rewrite.layout = layout.cuts.clone().map_or(Layout::InputOrder, Layout::Cuts);
+            is_laid_out = true;
+        }
+    }
+    let indexes: Vec<_> = layout.indexes.iter().map(normalize_index_definition).collect();
+    if let Some(mut plan) = Plan::from_rewrites(view.manifest, rewrites) {
+        if is_laid_out && !indexes.is_empty() {
+            plan.index_definitions = indexes;
+        }
+        return Ok(Some(plan));
+    }
+
+    // A block with any index has been through an organizer or through this step, and keeps what it has.
+    let indexed_ids: BTreeSet<_> =
+        view.manifest.iter_index_blocks().flat_map(|(_, index)| &index.covered_blocks).collect();
+    let is_new_append = |data: &DataBlockInfo| {
+        data.row_offset_base == data.row_offsets.start
+            && (container, data.row_offset_base) >= layout.first_row
+    };
+    other_blocks
+        .retain(|block| block.as_data().is_some_and(is_new_append) && !indexed_ids.contains(&block.id));
+    other_blocks.truncate(MAX_INDEXED_BLOCK_COUNT);
+    let touched_blocks = collect_ids(&other_blocks);
+    Ok((!indexes.is_empty() && !other_blocks.is_empty()).then(|| Plan {
+        index_definitions: indexes,
+        indexed_blocks: other_blocks,
+        touched_blocks,
+        ..Plan::default()
+    }))
+}
+
+fn count_rows(rewrite: &Rewrite) -> u64 {
+    rewrite.inputs.iter().map(|block| get_row_count(block)).sum()
+}

@@ -1,0 +1,56 @@
+//! Describes a scan for the workload summary, in bounded space.
+
+use std::ops::Bound;
+
+use restow_format::{MAX_BOUND_BYTES, ValueRange};
+use restow_types::{ColumnId, QueryShape, RangeTest, Value};
+
+use crate::CompiledScan;
+use crate::predicate::{ColumnTest, Predicate};
+
+const MAX_TEST_COUNT: usize = 8;
+/// A test with more ranges is described by the one range that contains them all.
+const MAX_RANGE_COUNT: usize = 32;
+
+impl CompiledScan {
+    /// Returns false for a scan that ignores the layout.
+    pub fn uses_pruning(&self) -> bool {
+        self.use_pruning
+    }
+
+    pub fn describe_query(&self) -> QueryShape {
+        let tests = self.iter_prunable_tests().take(MAX_TEST_COUNT).map(describe_test).collect();
+        let mut columns = self.read_columns.clone();
+        columns.retain(|column| *column != ColumnId::ROW_ID);
+        columns.sort_unstable();
+        QueryShape { tests, columns }
+    }
+
+    /// Returns true if some layout would let this scan skip rows.
+    pub fn is_prunable(&self) -> bool {
+        self.use_pruning && self.iter_prunable_tests().next().is_some()
+    }
+
+    fn iter_prunable_tests(&self) -> impl Iterator<Item = &ColumnTest> {
+        let tests = self.predicates.iter().filter_map(Predicate::as_test);
+        tests.filter(|test| !test.matches_null && test.column != ColumnId::ROW_ID)
+    }
+}
+
+fn describe_test(test: &ColumnTest) -> RangeTest {
+    let copy_range =
+        |first: &ValueRange, last: &ValueRange| (truncate_bound(&first.0), truncate_bound(&last.1));
+    let ranges = match test.set.get_ranges() {
+        ranges @ [first, .., last] if ranges.len() > MAX_RANGE_COUNT => vec![copy_range(first, last)],
+        ranges => ranges.iter().map(|range| copy_range(range, range)).collect(),
+    };
+    RangeTest { column: test.column, ranges }
+}
+
+/// Zone bounds are truncated to the same length, so longer constants prune no better.
+fn truncate_bound(bound: &Bound<Value>) -> Bound<Value> {
+    bound.as_ref().map(|value| match value {
+        Value::Bytes(bytes) => Value::Bytes(bytes[..bytes.len().min(MAX_BOUND_BYTES)].to_vec()),
+        value => value.clone(),
+    })
+}

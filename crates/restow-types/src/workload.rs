@@ -1,0 +1,136 @@
+//! What nodes record about queries, and the layouts that are learned from those records.
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BlockId, ColumnId, ContainerId, ContainerVersion, Error, IndexDefinition, Result, TableSchema, Value,
+    serialize,
+};
+
+/// The limit of [`CutLayout::columns`].
+pub const MAX_CUT_COLUMNS: usize = 4;
+/// The limit of the serialized size of a [`TableLayout`], which every client of the table receives.
+pub const MAX_LAYOUT_BYTES: usize = 32 << 10;
+const MAX_LAYOUT_INDEXES: usize = 8;
+const CUT_ZONE_ROWS: std::ops::RangeInclusive<u32> = 1024..=4096;
+
+/// A test that one column is non-null and in one of `ranges`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RangeTest {
+    pub column: ColumnId,
+    pub ranges: Vec<(Bound<Value>, Bound<Value>)>,
+}
+
+impl RangeTest {
+    /// Returns true for an equality or an `IN` list.
+    pub fn is_equality(&self) -> bool {
+        self.ranges.iter().all(|(start, end)| matches!(start, Bound::Included(_)) && start == end)
+    }
+}
+
+/// The part of a scan that a layout can make faster.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueryShape {
+    /// Every matching row passes all of these. There is at most one for each column.
+    pub tests: Vec<RangeTest>,
+    /// The stored columns that the scan reads, sorted.
+    pub columns: Vec<ColumnId>,
+}
+
+/// One page of a scan of one container, which stands for `weight` such pages.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct QuerySample {
+    pub query: Arc<QueryShape>,
+    pub weight: f64,
+    pub age: Duration,
+    /// Each scan of a container has one first page, so these count the queries.
+    pub is_first_page: bool,
+    pub version: ContainerVersion,
+    /// The greatest block id of `version`. A block with a greater id was written after the query.
+    pub newest_block: BlockId,
+    pub rows_scanned: u64,
+    pub rows_matched: u64,
+}
+
+/// A recipe for ordering any rows of a table: cut them in two, again and again, wherever queries like
+/// `predicates` would skip the most rows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CutLayout {
+    pub columns: Vec<ColumnId>,
+    pub zone_rows: u32,
+    pub predicates: Vec<WeightedPredicate>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WeightedPredicate {
+    /// Relative to the other predicates.
+    pub weight: u32,
+    pub tests: Vec<RangeTest>,
+}
+
+/// The layout that new rows of a table get. No answer depends on it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TableLayout {
+    /// Leaders index the appends from this container and row offset on.
+    pub first_row: (ContainerId, u64),
+    pub cuts: Option<CutLayout>,
+    pub indexes: Vec<IndexDefinition>,
+}
+
+impl CutLayout {
+    pub fn validate(&self, schema: &TableSchema) -> Result<()> {
+        if !(1..=MAX_CUT_COLUMNS).contains(&self.columns.len()) || !CUT_ZONE_ROWS.contains(&self.zone_rows) {
+            return Err(Error::invalid_input(format!(
+                "the layout has {} columns and zone_rows {}; use 1 to {MAX_CUT_COLUMNS} columns, and zone_rows in \
+                 {CUT_ZONE_ROWS:?}",
+                self.columns.len(),
+                self.zone_rows
+            )));
+        }
+        check_columns(schema, &self.columns)
+    }
+}
+
+impl TableLayout {
+    pub fn check_size(&self) -> Result<()> {
+        let byte_count = serialize(self).len();
+        if byte_count > MAX_LAYOUT_BYTES || self.indexes.len() > MAX_LAYOUT_INDEXES {
+            return Err(Error::invalid_input(format!(
+                "the layout has {byte_count} bytes and {} indexes; the limits are {MAX_LAYOUT_BYTES} and \
+                 {MAX_LAYOUT_INDEXES}",
+                self.indexes.len()
+            )));
+        }
+        Ok(())
+    }
+
+    pub fn validate(&self, schema: &TableSchema) -> Result<()> {
+        self.check_size()?;
+        self.cuts.iter().try_for_each(|cuts| cuts.validate(schema))?;
+        self.indexes.iter().try_for_each(|definition| match definition {
+            IndexDefinition::Secondary { key } => check_columns(schema, &[*key]),
+            IndexDefinition::Covering { key, included } => {
+                check_columns(schema, &[&[*key], &included[..]].concat())
+            }
+            IndexDefinition::QuadTree { .. } => {
+                Err(Error::invalid_input("a layout takes only secondary and covering indexes"))
+            }
+        })
+    }
+}
+
+fn check_columns(schema: &TableSchema, columns: &[ColumnId]) -> Result<()> {
+    let is_invalid = |(position, id): &(usize, &ColumnId)| {
+        schema.get_column(**id).is_none() || columns[..*position].contains(id)
+    };
+    match columns.iter().enumerate().find(is_invalid) {
+        Some((_, id)) => Err(Error::invalid_input(format!(
+            "the layout names column id {id}, which is repeated or is not a stored column of the table"
+        ))),
+        None => Ok(()),
+    }
+}
