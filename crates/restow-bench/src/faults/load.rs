@@ -14,7 +14,7 @@ use restow_types::{Error, Result, TableSchema};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::{Options, appends, queries, reorganizations};
+use super::{Options, appends, catalog, queries, reorganizations};
 
 /// Longer than any single fault lasts.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -110,6 +110,11 @@ impl Load {
         create_workers("slow-scan", 2).for_each(|worker| _ = workers.spawn(queries::run_slow_scans(worker)));
         create_workers("reorganize", 2)
             .for_each(|worker| _ = workers.spawn(reorganizations::run_reorganizations(worker)));
+        create_workers("catalog", 1)
+            .for_each(|worker| _ = workers.spawn(catalog::run_catalog_changes(worker)));
+        // Enough that the table log's leader refers readers to relays.
+        create_workers("version", 40)
+            .for_each(|worker| _ = workers.spawn(queries::run_version_reads(worker)));
         workers
     }
 

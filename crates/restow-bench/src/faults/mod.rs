@@ -1,6 +1,7 @@
 //! Runs a load on a cluster while faults are injected, records every request and reply, and checks the record.
 
 mod appends;
+mod catalog;
 mod final_check;
 mod injection;
 mod load;
@@ -49,6 +50,9 @@ pub struct Options {
     /// Inject one fault at a time
     #[arg(long)]
     pub single_faults: bool,
+    /// Encrypt the traffic on loopback, as between machines
+    #[arg(long)]
+    pub tls: bool,
     /// The nodes' version retention. With --cluster, it must not exceed that cluster's
     #[arg(long, value_name = "DURATION", default_value = "4s", value_parser = humantime::parse_duration)]
     pub version_retention: Duration,
@@ -138,6 +142,7 @@ async fn start_cluster(options: &Options, directory: &Path) -> Result<FaultClust
         directory: Some(directory.join("cluster")),
         version_retention: Some(options.version_retention),
         enable_disk_faults: true,
+        tls_on_loopback: options.tls,
         scrub_interval: Some(SCRUB_INTERVAL),
         ..ClusterOptions::default()
     };

@@ -10,7 +10,8 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use restow_client::{SqlOptions, SqlResult};
 use restow_testkit::history::{
-    Answer, Filter, KEY_COUNT, NULL_CELL, Output, Query, Reply, Request, TOP_ROW_COUNT, hash_cells, hash_text,
+    Answer, Filter, KEY_COUNT, NULL_CELL, Output, Query, Reply, Request, Row, TOP_ROW_COUNT, hash_cells,
+    hash_text,
 };
 use restow_types::{Error, Result, TableVersion};
 
@@ -21,6 +22,7 @@ const FILTER_COUNT_PER_KIND: usize = 5;
 const MEAN_INTERACTIVE_INTERVAL_MS: u64 = 40;
 const MEAN_UNOPTIMIZED_INTERVAL_MS: u64 = 300;
 const MEAN_SLOW_SCAN_INTERVAL_MS: u64 = 1000;
+const MEAN_VERSION_READ_INTERVAL_MS: u64 = 400;
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(30);
 const PROGRAM: &str =
     r#"(module (func (export "filter") (param f64 f64) (result i32) (f64.gt (local.get 0) (local.get 1))))"#;
@@ -34,6 +36,7 @@ pub(super) fn generate_filters(random: &mut impl Rng) -> Vec<Filter> {
         let (x, y) = (random.random_range(-180..180), random.random_range(-90..90));
         filters.extend([
             Filter::Key(key),
+            Filter::Value(Row::generate(batch as u64 / 8, 0).value),
             Filter::KeyRange(key / 2, key / 2 + 5),
             Filter::BatchRange(batch, batch + 40),
             Filter::Region { x: (x, x + 20), y: (y, y + 10) },
@@ -48,6 +51,7 @@ fn format_sql(table: &str, query: &Query) -> String {
     let source = match query.filter {
         Filter::All => table.to_owned(),
         Filter::Key(key) => format!("{table} WHERE key = {key}"),
+        Filter::Value(value) => format!("{table} WHERE value = {value}"),
         Filter::KeyIsNull => format!("{table} WHERE key IS NULL"),
         Filter::KeyRange(min, max) => format!("{table} WHERE key BETWEEN {min} AND {max}"),
         Filter::BatchRange(min, max) => format!("{table} WHERE batch >= {min} AND batch <= {max}"),
@@ -166,6 +170,17 @@ pub(super) async fn run_interactive_queries(mut worker: Worker) {
         if worker.random.random_bool(0.02) {
             worker.client = worker.load.create_worker(&worker.name).client;
         }
+    }
+}
+
+pub(super) async fn run_version_reads(mut worker: Worker) {
+    while worker.wait_for_next_request(MEAN_VERSION_READ_INTERVAL_MS).await {
+        let call = async {
+            let table =
+                worker.client.with_timeout(REQUEST_TIMEOUT).get_table_snapshot(&worker.load.table).await?;
+            Ok(Reply::VersionRead { version: table.version.0 })
+        };
+        _ = worker.record_operation(Request::ReadVersion, call).await;
     }
 }
 

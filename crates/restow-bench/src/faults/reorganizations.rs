@@ -36,9 +36,10 @@ pub(super) async fn run_reorganizations(mut worker: Worker) {
 fn choose_reorganization(schema: &TableSchema, random: &mut impl Rng) -> Result<Reorganization> {
     let find_id = |name| schema.find_column(name).map(|column| column.id);
     let (x, y, key, value) = (find_id("x")?, find_id("y")?, find_id("key")?, find_id("value")?);
-    let index = match random.random_bool(0.5) {
-        true => IndexDefinition::Secondary { key },
-        false => IndexDefinition::Covering { key, included: vec![value] },
+    let index = match random.random_range(0..4) {
+        0 => IndexDefinition::Secondary { key },
+        1 | 2 => IndexDefinition::Secondary { key: value },
+        _ => IndexDefinition::Covering { key, included: vec![value] },
     };
     let (x_min, y_min) = (random.random_range(-180.0..120.0), random.random_range(-90.0..60.0));
     Ok(match random.random_range(0..12) {
@@ -90,9 +91,9 @@ impl Worker {
                 Ok::<_, Error>((base, plans))
             };
             planned = Some(tokio::task::spawn_blocking(plan_all).await.map_err(Error::internal)??);
-            Ok(Reply::Planned { version: table.version.0 })
+            Ok(Reply::VersionRead { version: table.version.0 })
         };
-        self.record_operation(Request::Plan, call).await.ok()?;
+        self.record_operation(Request::ReadVersion, call).await.ok()?;
         let (base, plans) = planned?;
         let rivals = plans
             .into_iter()

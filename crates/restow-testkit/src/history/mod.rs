@@ -67,8 +67,17 @@ pub enum Request {
     Query(Query),
     /// Counts the rows of each batch.
     CountBatches,
-    /// Reads the table version and one container's blocks.
-    Plan,
+    ReadVersion,
+    /// Creates the table or column `name`, which no other request creates, unless it exists.
+    Create {
+        name: String,
+    },
+    /// Drops the table `name` if it exists.
+    Drop {
+        name: String,
+    },
+    /// Lists the tables, and the columns of the table under test.
+    ListNames,
     Reorganize(Reorganization),
     /// Reorganizes blocks that the history does not name.
     Organize,
@@ -115,10 +124,13 @@ pub enum Reply {
         version: u64,
         row_counts: Vec<(u64, u64)>,
     },
-    Planned {
+    VersionRead {
         version: u64,
     },
-    Organized,
+    Listed {
+        names: Vec<String>,
+    },
+    Done,
     /// `container_versions` is indexed by container.
     Verified {
         version: u64,
@@ -143,9 +155,9 @@ impl Reply {
             Self::Committed(Receipt { version, .. })
             | Self::Answered { version, .. }
             | Self::Counted { version, .. }
-            | Self::Planned { version }
+            | Self::VersionRead { version }
             | Self::Verified { version, .. } => Some(*version),
-            Self::Organized => None,
+            Self::Listed { .. } | Self::Done => None,
         }
     }
 }

@@ -70,6 +70,7 @@ pub enum Filter {
     All,
     Key(i64),
     KeyIsNull,
+    Value(i64),
     KeyRange(i64, i64),
     BatchRange(i64, i64),
     Region {
@@ -89,6 +90,7 @@ impl Filter {
         match *self {
             Self::All => true,
             Self::Key(key) => row.key == Some(key),
+            Self::Value(value) => row.value == value,
             Self::KeyIsNull => row.key.is_none(),
             Self::KeyRange(min, max) => row.key.is_some_and(|key| (min..=max).contains(&key)),
             Self::BatchRange(min, max) => (min..=max).contains(&row.batch),

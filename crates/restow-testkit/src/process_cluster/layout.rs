@@ -64,6 +64,7 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
     config.version_retention = options.version_retention.unwrap_or(ClusterConfig::DEFAULT_VERSION_RETENTION);
     config.scrub_interval = options.scrub_interval.unwrap_or(config.scrub_interval);
     config.no_merge = options.no_merge;
+    config.cluster.tls.tls_on_loopback |= options.tls_on_loopback;
     write_private_json_file(&path, &config)?;
 
     let (binary, path) = (convert_path(binary)?, convert_path(&path)?);

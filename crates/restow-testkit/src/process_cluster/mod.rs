@@ -34,6 +34,7 @@ pub struct ClusterOptions {
     pub scrub_interval: Option<Duration>,
     /// Allows [`ProcessCluster::set_disk_fault`], at the cost of reading a file before each write and sync.
     pub enable_disk_faults: bool,
+    pub tls_on_loopback: bool,
 }
 
 impl Default for ClusterOptions {
@@ -46,6 +47,7 @@ impl Default for ClusterOptions {
             no_merge: false,
             scrub_interval: None,
             enable_disk_faults: false,
+            tls_on_loopback: false,
         }
     }
 }

@@ -3,6 +3,7 @@
 //! The receipts say which appends each table version holds, so the check needs no search over orders.
 
 mod answers;
+mod catalog;
 mod commits;
 mod reorganizations;
 #[cfg(test)]
@@ -31,6 +32,8 @@ pub enum ViolationKind {
     EarlyExpiry,
     /// I6: a retry got another receipt, two commits got the same one, or an id was accepted with other rows.
     InconsistentReceipt,
+    /// A listing lacks a table or column that was created, or has a table that was dropped.
+    WrongCatalog,
     /// An error kind that the request may not get.
     UnexpectedError,
     /// A replica was damaged, a node crashed, or the cluster did not recover.
@@ -91,6 +94,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     let commits = commits::check_commits(&operations, &mut verdict);
     answers::check_answers(&operations, &commits, &mut verdict);
     reorganizations::check_reorganizations(&operations, &commits, &mut verdict);
+    catalog::check_listings(&operations, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.time_us);
     verdict
 }
@@ -102,7 +106,9 @@ fn check_error(operation: &Operation, retention_us: u64, verdict: &mut Verdict) 
     let is_reorganization = matches!(request, Request::Reorganize(_) | Request::Organize);
     let is_permitted = match error.kind {
         ErrorKind::Unavailable | ErrorKind::Overloaded => true,
-        ErrorKind::OutcomeUnknown => is_append || is_reorganization,
+        ErrorKind::OutcomeUnknown => {
+            is_append || is_reorganization || matches!(request, Request::Create { .. } | Request::Drop { .. })
+        }
         ErrorKind::Conflict => is_reorganization,
         ErrorKind::InvalidInput => matches!(request, Request::ReuseId { .. }),
         ErrorKind::VersionExpired => !is_append,

@@ -180,6 +180,24 @@ fn concurrent_reorganizations_conflict_exactly_when_they_overlap() {
 }
 
 #[test]
+fn table_is_listed_from_its_creation_until_its_drop() {
+    let name = "table".to_owned();
+    let created = History::new().add_operation(Request::Create { name: name.clone() }, 1, Ok(Reply::Done));
+    let dropped = created.clone().add_operation(Request::Drop { name: name.clone() }, 1, Ok(Reply::Done));
+    for (history, names) in [(&created, vec![name.clone()]), (&dropped, vec![])] {
+        history
+            .clone()
+            .add_operation(Request::ListNames, 1, Ok(Reply::Listed { names }))
+            .assert_violations(&[]);
+    }
+    for (history, names) in [(created, vec![]), (dropped, vec![name])] {
+        history
+            .add_operation(Request::ListNames, 1, Ok(Reply::Listed { names }))
+            .assert_violations(&[WrongCatalog]);
+    }
+}
+
+#[test]
 fn query_may_fail_only_with_the_promised_errors() {
     for (kind, duration_us, expected) in [
         (ErrorKind::Overloaded, 1, &[][..]),
