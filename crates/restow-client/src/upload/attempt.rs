@@ -5,8 +5,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use restow_protocol::ConnectionPool;
-use restow_protocol::messages::container::{AbortUpload, RENEWAL_INTERVAL, RenewUpload, WriteBlock};
+use restow_protocol::messages::container::{
+    AbortUpload, GetLeaderTerm, RENEWAL_INTERVAL, RenewUpload, WriteBlock,
+};
 use restow_types::{BlockId, ContainerKey, Error, NodeId, Result, UploadId};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
@@ -17,6 +21,8 @@ use super::PendingBlock;
 const MAX_CONCURRENT_WRITES: usize = 6;
 /// An abort only frees the reservation early, so it is not worth a long wait.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// While a step waits for the leader, the other replicas are asked this often whether it has been replaced.
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Dropping it aborts the upload in the background.
 pub(super) struct Attempt {
@@ -92,6 +98,31 @@ impl Attempt {
                 if is_over_limit { self.writes.join_next().await } else { self.writes.try_join_next() };
             let Some(result) = write else { return Ok(()) };
             result.map_err(Error::internal)??;
+        }
+    }
+
+    /// Completes once another of `replicas` leads in a later term, in which this attempt cannot commit.
+    ///
+    /// The transport gives up on a silent leader only after 2 seconds, and never on one that is cut off from
+    /// its peers alone.
+    pub fn wait_for_new_leader(&self, replicas: &[NodeId]) -> impl Future<Output = Error> + use<> {
+        let (key, term) = (self.key, self.upload.term);
+        let create_check = |&node: &NodeId| {
+            let pool = self.pool.clone();
+            async move {
+                loop {
+                    tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
+                    if pool.call(node, &GetLeaderTerm { key }).await.is_ok_and(|new_term| new_term > term) {
+                        return Error::unavailable(format!("{key} has a new leader; retry"));
+                    }
+                }
+            }
+        };
+        let mut checks: FuturesUnordered<_> =
+            replicas.iter().filter(|node| **node != self.leader).map(create_check).collect();
+        async move {
+            let Some(error) = checks.next().await else { return std::future::pending().await };
+            error
         }
     }
 

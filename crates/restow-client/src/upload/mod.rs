@@ -277,6 +277,19 @@ impl Upload {
         if self.attempt.is_none() && self.published.is_none() {
             self.open_attempt().await?;
         }
+        let Some(attempt) = &self.attempt else { return Ok(()) };
+        let replicas =
+            self.snapshot.get_container(attempt.key.container).map_or(&[][..], |entry| &entry.replicas);
+        let new_leader = attempt.wait_for_new_leader(replicas);
+        tokio::select! {
+            biased;
+            result = self.continue_attempt(step) => result,
+            error = new_leader => Err(error),
+        }
+    }
+
+    /// Cancelling it while the commit is in flight leaves `may_be_submitted` set.
+    async fn continue_attempt(&mut self, step: &Step<'_>) -> Result<()> {
         let Some(attempt) = &mut self.attempt else { return Ok(()) };
         let original_upload = *self.original_upload.get_or_insert(attempt.upload);
         for block in &self.blocks[attempt.sent_block_count as usize..] {

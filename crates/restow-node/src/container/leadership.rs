@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use restow_consensus::{ConsensusError, GroupStatus};
 use restow_protocol::HandlerError;
+use restow_protocol::messages::container::GetLeaderTerm;
 use restow_state::container::ContainerCommand;
 use restow_types::{ContainerKey, Result, TableSchema, serialize};
 use tokio::sync::Notify;
@@ -78,6 +79,13 @@ impl ContainerService {
             .and_then(|result| result.ok()?.clone())
             .ok_or(HandlerError::NotLeader { leader: None })
     }
+}
+
+pub(super) async fn handle_get_leader_term(
+    service: Arc<ContainerService>,
+    request: GetLeaderTerm,
+) -> Result<u64, HandlerError> {
+    Ok(service.get_leadership(request.key).await?.term)
 }
 
 impl Leadership {

@@ -82,6 +82,7 @@ impl ContainerService {
         router.register(self, staging::handle_open_upload);
         router.register_with_payload(self, staging::handle_write_block);
         router.register(self, staging::handle_renew_upload);
+        router.register(self, leadership::handle_get_leader_term);
         router.register(self, staging::handle_abort_upload);
         router.register(self, commit::handle_commit_upload);
         router.register_with_payload(self, transfer::handle_push_block);

@@ -138,6 +138,23 @@ impl Request for RenewUpload {
     }
 }
 
+/// Returns the term in which this replica leads. A follower redirects, and starts an election if its leader is
+/// gone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetLeaderTerm {
+    pub key: ContainerKey,
+}
+
+impl Request for GetLeaderTerm {
+    const METHOD: &'static str = "container.get_leader_term";
+    const IS_READ_ONLY: bool = true;
+    type Response = u64;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
+}
+
 /// Ends an upload and releases its reservation, unless its commit has been submitted.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AbortUpload {

@@ -80,6 +80,7 @@ async fn each_request_needs_exactly_its_right() {
     check_request(&callers, Level::Table(Reader), &directory::FindTable { name: "SALES".to_owned() }).await;
     check_requests!(Level::Table(Organizer);
         container::WriteBlock, container::CommitUpload, container::RenewUpload, container::AbortUpload,
+        container::GetLeaderTerm,
         container::VerifyReplica);
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
