@@ -3,6 +3,7 @@
 mod append_command;
 mod catalog;
 mod cluster_command;
+mod collection_safety;
 mod failover;
 mod faults;
 mod lifecycle;
