@@ -31,6 +31,7 @@ COLUMN_TYPES = {
 # A null map is one more stream to read. No box contains this coordinate.
 SPATIAL_COLUMN_TYPES = COLUMN_TYPES | {"lat": "Float64 DEFAULT 999", "lon": "Float64 DEFAULT 999"}
 QUERY_SETTINGS = """max_threads = 1, use_query_condition_cache = 0, use_query_cache = 0, async_insert = 0,
+    use_uncompressed_cache = 1,
     output_format_arrow_compression_method = 'none', local_filesystem_read_method = 'pread'"""
 
 
@@ -72,7 +73,8 @@ class Database:
             "SET max_insert_threads = 8",
             f"""CREATE TABLE telemetry ({spatial_columns}, day Int32 MATERIALIZED {day},
                 strip Int32 MATERIALIZED {strip} {indexes}) ENGINE = MergeTree {order} {settings}""",
-            f"CREATE TABLE shipments ({lookup_columns}) ENGINE = MergeTree ORDER BY shipment_id {settings}",
+            f"CREATE TABLE shipments ({lookup_columns}) ENGINE = MergeTree ORDER BY shipment_id "
+            "SETTINGS index_granularity = 2048, min_compress_block_size = 16384, old_parts_lifetime = 1",
             f"INSERT INTO telemetry SELECT * FROM {source}",
             f"INSERT INTO shipments SELECT {COPIED_COLUMNS} FROM {source}",
             "OPTIMIZE TABLE telemetry FINAL",

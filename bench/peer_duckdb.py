@@ -29,7 +29,9 @@ USE_FILES = "SET search_path = 'spatial,copy'"
 class Tuning:
     spatial_group_rows: int = 8192
     copy_group_rows: int = 122_880
-    query_disabled_optimizers: str = ""
+    query_disabled_optimizers: str = (
+        "statistics_propagation,join_order,compressed_materialization,late_materialization,common_subplan"
+    )
 
 
 class Database:

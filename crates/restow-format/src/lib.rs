@@ -18,7 +18,7 @@ mod values;
 pub use cache::{BlockCache, CacheEntry};
 pub use container_file::{ContainerFile, StoredBlock};
 pub use data_block::*;
-pub use encoding::{Chunk, DictionaryChunk};
+pub use encoding::{Chunk, DictionaryChunk, collect_mapped, collect_zipped};
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,
     read_footer, read_sections,

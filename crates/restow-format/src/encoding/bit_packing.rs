@@ -8,8 +8,9 @@ use fastlanes::{BitPacking, FL_ORDER};
 use restow_types::Result;
 
 use super::cursor::Cursor;
+use super::unpacking::GroupBuffer;
 
-const GROUP_SIZE: usize = 1024;
+pub(super) const GROUP_SIZE: usize = 1024;
 
 const _: () = assert!(cfg!(target_endian = "little"), "lanes are stored in native byte order");
 
@@ -29,7 +30,7 @@ impl CodeGroup<'_> {
     }
 }
 
-trait Lane: BitPacking + ArrowNativeType + Into<u64> {
+pub(super) trait Lane: BitPacking + ArrowNativeType + Into<u64> {
     fn from_code(code: u64) -> Self;
 }
 
@@ -137,41 +138,18 @@ impl<'a> PackedCodes<'a> {
     }
 
     fn unpack_groups<L: Lane>(&self, visit_group: &mut dyn FnMut(&[L])) {
-        let mut codes = [L::default(); GROUP_SIZE];
+        let mut buffer = GroupBuffer::new();
         let group_bytes = get_packed_size(GROUP_SIZE, self.width);
-        let group_count = self.count / GROUP_SIZE;
-        if group_count > 0 {
-            // A chunk starts at any byte, and the kernel needs aligned lanes.
-            let mut aligned = [L::default(); GROUP_SIZE];
-            let aligned = &mut aligned[..L::LANES * self.width];
-            for group in 0..group_count {
-                let bytes = &self.bytes[group * group_bytes..][..size_of_val(aligned)];
-                // SAFETY: `bytes` has the size of `aligned`, and every bit pattern is a valid lane.
-                // `aligned` has `1024 * width / L::T` elements and `codes` has 1,024.
-                unsafe {
-                    aligned.as_mut_ptr().cast::<u8>().copy_from_nonoverlapping(bytes.as_ptr(), bytes.len());
-                    L::unchecked_unpack(self.width, aligned, &mut codes);
-                }
-                visit_group(&codes);
-            }
+        for (index, start) in (0..self.count).step_by(GROUP_SIZE).enumerate() {
+            let count = GROUP_SIZE.min(self.count - start);
+            visit_group(buffer.unpack_codes(&self.bytes[index * group_bytes..], self.width, count));
         }
-        let tail = &mut codes[..self.count % GROUP_SIZE];
-        if tail.is_empty() {
-            return;
-        }
-        if self.width > 0 {
-            let (bytes, mask) = (&self.bytes[group_count * group_bytes..], get_max_code(self.width));
-            for (index, code) in tail.iter_mut().enumerate() {
-                *code = L::from_code(read_bits(bytes, index * self.width, self.width) & mask);
-            }
-        }
-        visit_group(tail);
     }
 }
 
 /// Reads at least `width` bits from `bit_offset`.
 #[inline(always)]
-fn read_bits(bytes: &[u8], bit_offset: usize, width: usize) -> u64 {
+pub(super) fn read_bits(bytes: &[u8], bit_offset: usize, width: usize) -> u64 {
     let (offset, shift) = (bit_offset / 8, bit_offset % 8);
     let low = read_u64(bytes, offset);
     if width <= 56 {

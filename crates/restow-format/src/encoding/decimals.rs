@@ -7,8 +7,8 @@ use restow_types::Result;
 use super::Selection;
 use super::bitmask::Bitmask;
 use super::cursor::Cursor;
-use super::frame::collect_mapped;
 use super::integers::{Integers, write_integers};
+use super::vector_loops::collect_mapped;
 use crate::ValueSet;
 
 pub(super) fn write_decimals(output: &mut Vec<u8>, values: &[i128]) {

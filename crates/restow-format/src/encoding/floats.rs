@@ -7,8 +7,8 @@ use restow_types::Result;
 
 use super::bit_packing::get_bit_width;
 use super::cursor::{Cursor, write_unsigned};
-use super::frame::collect_mapped;
 use super::patches::{PATCH_INDEX_BYTES, PatchList};
+use super::vector_loops::collect_mapped;
 use crate::values::{Number, find_key_bounds};
 
 const SAMPLE_SIZE: usize = 192;

@@ -2,12 +2,12 @@
 
 use std::ops::RangeInclusive;
 
-use multiversion::multiversion;
 use restow_types::Result;
 
 use super::bit_packing::{CodeGroup, PackedCodes, get_bit_width, get_max_code, write_codes};
 use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, find_overlapping_ranges, set_matching_bits};
 use super::cursor::{Cursor, write_signed, write_unsigned};
+use super::vector_loops::{collect_mapped, extend_mapped};
 use crate::values::find_key_bounds;
 
 /// Values reduced to codes, ready to be written.
@@ -99,6 +99,27 @@ impl<'a> Frame<'a> {
         values
     }
 
+    /// Returns the values at `indexes`, which are sorted. It unpacks every code, but widens only these.
+    pub fn select_sorted(self, indexes: &[u32]) -> Vec<i64> {
+        let (mut selected, mut remaining, mut end) = (Vec::with_capacity(indexes.len()), indexes, 0);
+        self.codes.for_each_group(|group| {
+            let (start, indexes);
+            (start, end) = (end, end + group.get_count());
+            (indexes, remaining) =
+                remaining.split_at(remaining.partition_point(|index| (*index as usize) < end));
+            let positions = indexes.iter().map(|index| *index as usize - start);
+            match group {
+                CodeGroup::Narrow(codes) => {
+                    selected.extend(positions.map(|position| self.decode_code(codes[position].into())))
+                }
+                CodeGroup::Wide(codes) => {
+                    selected.extend(positions.map(|position| self.decode_code(codes[position])))
+                }
+            }
+        });
+        selected
+    }
+
     /// Marks the values whose key is in `ranges`, by comparing codes.
     ///
     /// `get_key` must be non-decreasing on `monotonic_domain`. Returns `None` if a code of this width could
@@ -166,21 +187,4 @@ fn find_first_code(max_code: u64, test: impl Fn(u64) -> bool) -> u64 {
         let candidate = code ^ (1 << bit);
         std::hint::select_unpredictable(test(candidate), candidate, code)
     })
-}
-
-/// Appends `convert(value)` for each of `input`, with the widest vectors of this CPU.
-#[multiversion(targets = "simd")]
-fn extend_mapped<S: Copy, T, F: Fn(S) -> T>(output: &mut Vec<T>, input: &[S], convert: F) {
-    output.reserve(input.len());
-    for (slot, value) in output.spare_capacity_mut().iter_mut().zip(input) {
-        slot.write(convert(*value));
-    }
-    // SAFETY: the loop initialized `input.len()` reserved elements.
-    unsafe { output.set_len(output.len() + input.len()) };
-}
-
-pub(crate) fn collect_mapped<S: Copy, T>(input: &[S], convert: impl Fn(S) -> T) -> Vec<T> {
-    let mut output = Vec::with_capacity(input.len());
-    extend_mapped(&mut output, input, convert);
-    output
 }

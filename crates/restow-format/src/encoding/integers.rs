@@ -1,41 +1,19 @@
 //! 64-bit integers, stored directly or as codes into a dictionary.
 
-use std::hash::Hash;
 use std::ops::RangeInclusive;
 
-use ahash::{HashMap, HashMapExt};
 use restow_types::Result;
 
 use super::Selection;
 use super::bit_packing::{get_bit_width, get_packed_size};
 use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, set_matching_bits};
 use super::cursor::{Cursor, write_unsigned};
-use super::frame::collect_mapped;
+use super::dictionary::build_dictionary;
 use super::sequence::{Sequence, SequencePlan};
+use super::vector_loops::collect_mapped;
 
 /// A dictionary adds a gather to every decode, so it must be smaller by this factor.
 const DICTIONARY_GAIN: f64 = 1.15;
-
-/// Returns the distinct values in order of first appearance and the code of each value, or `None` if there
-/// are more than `max_entries`.
-pub(super) fn build_dictionary<T: Copy + Eq + Hash>(
-    values: impl ExactSizeIterator<Item = T>,
-    max_entries: usize,
-) -> Option<(Vec<T>, Vec<i64>)> {
-    let mut entry_codes = HashMap::with_capacity(max_entries + 1);
-    let (mut entries, mut codes) = (Vec::new(), Vec::with_capacity(values.len()));
-    for value in values {
-        let code = *entry_codes.entry(value).or_insert_with(|| {
-            entries.push(value);
-            (entries.len() - 1) as u16
-        });
-        if entries.len() > max_entries {
-            return None;
-        }
-        codes.push(code.into());
-    }
-    Some((entries, codes))
-}
 
 pub(super) fn write_integers(output: &mut Vec<u8>, values: &[i64]) {
     let direct = SequencePlan::new(values);

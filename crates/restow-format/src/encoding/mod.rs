@@ -20,6 +20,7 @@ mod bitmask;
 mod chunk;
 mod cursor;
 mod decimals;
+mod dictionary;
 mod floats;
 mod frame;
 mod fsst;
@@ -30,13 +31,15 @@ mod scatter;
 mod sequence;
 mod string_list;
 mod strings;
+mod unpacking;
 mod validity;
+mod vector_loops;
 
 pub(crate) use bit_packing::read_u64;
 pub(crate) use bitmask::{Bitmask, filter_keys, find_overlapping_ranges};
 pub(crate) use chunk::ChunkEncoder;
 pub use chunk::{Chunk, DictionaryChunk};
-pub(crate) use frame::collect_mapped;
+pub use vector_loops::{collect_mapped, collect_zipped};
 
 /// The stored values to decode. Nulls are not stored, so these are not row indexes.
 #[derive(Clone, Copy)]

@@ -11,9 +11,9 @@ use super::Selection;
 use super::bitmask::{Bitmask, contains_key};
 use super::cursor::Cursor;
 use super::floats::{FloatMap, choose_float_map, with_decoder};
-use super::frame::collect_mapped;
 use super::integers::{Integers, write_integers};
 use super::patches::Patches;
+use super::vector_loops::collect_mapped;
 use crate::values::Number;
 
 pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T]) {

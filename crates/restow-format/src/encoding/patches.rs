@@ -45,9 +45,9 @@ impl<'a> Patches<'a> {
             return Ok(Self::default());
         }
         let indexes = cursor.read_bytes(count * PATCH_INDEX_BYTES)?.as_chunks().0;
-        let is_increasing = (indexes.iter().zip(&indexes[1..]))
-            .fold(true, |all, (left, right)| all & (u16::from_le_bytes(*left) < u16::from_le_bytes(*right)));
-        if !is_increasing || usize::from(u16::from_le_bytes(indexes[count - 1])) >= value_count {
+        if !is_strictly_increasing(indexes, u16::from_le_bytes)
+            || usize::from(u16::from_le_bytes(indexes[count - 1])) >= value_count
+        {
             return Err(report_malformed(format_args!(
                 "patch indexes must increase and be below {value_count}"
             )));
@@ -61,6 +61,14 @@ impl<'a> Patches<'a> {
         let Selection::Indexes(indexes) = selection else {
             return self.for_each_patch(|index, value| values[index] = convert(value));
         };
+        // Searching the longer list for each entry of the shorter one takes the fewest steps.
+        if self.indexes.len() < indexes.len() && is_strictly_increasing(indexes, |index| index) {
+            return self.for_each_patch(|index, value| {
+                if let Ok(position) = indexes.binary_search(&(index as u32)) {
+                    values[position] = convert(value);
+                }
+            });
+        }
         for (value, index) in values.iter_mut().zip(indexes) {
             if let Ok(patch) =
                 self.indexes.binary_search_by_key(index, |index| u16::from_le_bytes(*index).into())
@@ -76,4 +84,10 @@ impl<'a> Patches<'a> {
             apply_patch(u16::from_le_bytes(*index).into(), value);
         }
     }
+}
+
+/// Has no early exit, so that it vectorizes.
+fn is_strictly_increasing<T: Copy, K: Ord>(items: &[T], get_key: impl Fn(T) -> K) -> bool {
+    let pairs = items.iter().zip(items.get(1..).unwrap_or_default());
+    pairs.fold(true, |all, (left, right)| all & (get_key(*left) < get_key(*right)))
 }

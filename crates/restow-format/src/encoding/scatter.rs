@@ -2,39 +2,49 @@
 
 use multiversion::multiversion;
 
-/// Writes `values`, one per set bit of `words`, to those positions of `rows`. `T` is a number or a boolean.
-pub(super) fn scatter_values<T: Copy>(rows: &mut [[T; 64]], values: &[T], words: &[u64]) {
+/// Returns one element per bit of `words`: the next of `values` for a set bit, and else `filler`. `T` is a number
+/// or a boolean.
+pub(super) fn scatter_values<T: Copy>(values: &[T], words: &[u64], filler: T) -> Vec<T> {
     #[cfg(target_arch = "x86_64")]
     if size_of::<T>() <= 8 && is_x86_feature_detected!("avx512vbmi2") && is_x86_feature_detected!("popcnt") {
         // SAFETY: the CPU has the features; AVX-512 VBMI2 implies F and BW.
-        return unsafe { scatter_values_avx512(rows, values, words) };
+        return unsafe { scatter_values_avx512(values, words, filler) };
     }
-    scatter_values_portably(rows, values, words);
+    let mut rows = vec![[filler; 64]; words.len()];
+    scatter_values_portably(&mut rows, values, words);
+    rows.into_flattened()
 }
 
 #[cfg(target_arch = "x86_64")]
 #[target_feature(enable = "avx512vbmi2,popcnt")]
-fn scatter_values_avx512<T: Copy>(rows: &mut [[T; 64]], mut values: &[T], words: &[u64]) {
+fn scatter_values_avx512<T: Copy>(mut values: &[T], words: &[u64], filler: T) -> Vec<T> {
     use std::arch::x86_64::*;
     let lane_count = 64 / size_of::<T>();
-    for (rows, word) in rows.iter_mut().zip(words) {
-        for (index, rows) in rows.chunks_exact_mut(lane_count).enumerate() {
+    let mut rows = Vec::<[T; 64]>::with_capacity(words.len());
+    // SAFETY: the array has at least 64 bytes.
+    let fillers = unsafe { _mm512_loadu_si512([filler; 64].as_ptr().cast()) };
+    for (rows, word) in rows.spare_capacity_mut().iter_mut().zip(words) {
+        let mut source = values.as_ptr();
+        values = &values[word.count_ones() as usize..];
+        for index in 0..size_of::<T>() {
             let mask = word >> (index * lane_count) & u64::MAX >> (64 - lane_count);
-            let source;
-            (source, values) = values.split_at(mask.count_ones() as usize);
-            // SAFETY: `rows` has 64 bytes, and an expanding load reads one element of `source` per set bit.
+            // SAFETY: `rows` has `size_of::<T>()` vectors. An expanding load reads one element per set bit, and
+            // the slicing above checked that `source` has one for each set bit of `word`.
             unsafe {
-                let (old, source) = (_mm512_loadu_si512(rows.as_ptr().cast()), source.as_ptr());
-                let new = match size_of::<T>() {
-                    1 => _mm512_mask_expandloadu_epi8(old, mask, source.cast()),
-                    2 => _mm512_mask_expandloadu_epi16(old, mask as u32, source.cast()),
-                    4 => _mm512_mask_expandloadu_epi32(old, mask as u16, source.cast()),
-                    _ => _mm512_mask_expandloadu_epi64(old, mask as u8, source.cast()),
+                let vector = match size_of::<T>() {
+                    1 => _mm512_mask_expandloadu_epi8(fillers, mask, source.cast()),
+                    2 => _mm512_mask_expandloadu_epi16(fillers, mask as u32, source.cast()),
+                    4 => _mm512_mask_expandloadu_epi32(fillers, mask as u16, source.cast()),
+                    _ => _mm512_mask_expandloadu_epi64(fillers, mask as u8, source.cast()),
                 };
-                _mm512_storeu_si512(rows.as_mut_ptr().cast(), new);
+                _mm512_storeu_si512(rows.as_mut_ptr().cast::<__m512i>().add(index), vector);
+                source = source.add(mask.count_ones() as usize);
             }
         }
     }
+    // SAFETY: the loop initialized one array per word.
+    unsafe { rows.set_len(words.len()) };
+    rows.into_flattened()
 }
 
 #[multiversion(targets("x86_64+popcnt+bmi1+bmi2+avx2"))]
@@ -94,10 +104,9 @@ mod tests {
     fn portable_scatter_matches_the_selected_kernel() {
         let words = list_words();
         let values: Vec<u32> = (0..words.iter().map(|word| word.count_ones()).sum()).collect();
-        let mut rows = [(); 2].map(|()| vec![[u32::MAX; 64]; words.len()]);
-        scatter_values(&mut rows[0], &values, &words);
-        scatter_values_portably(&mut rows[1], &values, &words);
-        assert_eq!(rows[0], rows[1]);
-        assert!(rows[1].as_flattened().iter().filter(|row| **row != u32::MAX).eq(&values));
+        let mut rows = vec![[u32::MAX; 64]; words.len()];
+        scatter_values_portably(&mut rows, &values, &words);
+        assert_eq!(scatter_values(&values, &words, u32::MAX), rows.as_flattened());
+        assert!(rows.as_flattened().iter().filter(|row| **row != u32::MAX).eq(&values));
     }
 }

@@ -12,8 +12,9 @@ use super::Selection;
 use super::bit_packing::{get_bit_width, get_max_code, get_packed_size};
 use super::bitmask::{Bitmask, contains_key, filter_keys};
 use super::cursor::{Cursor, write_signed};
-use super::frame::{Frame, FramePlan, collect_mapped};
+use super::frame::{Frame, FramePlan};
 use super::patches::{PATCH_INDEX_BYTES, PatchList, Patches};
+use super::vector_loops::collect_mapped;
 
 const SAMPLE_SIZE: usize = 64;
 /// About the size of a frame's base, step and width.
@@ -22,8 +23,10 @@ const FRAME_HEADER_BYTES: usize = 8;
 const DELTA_GAIN: f64 = 1.25;
 /// Patches are applied one at a time, so they must be smaller by this factor.
 const PATCH_GAIN: f64 = 1.1;
-/// Reading one value costs about as much as decoding this many in bulk.
-const RANDOM_ACCESS_COST: usize = 16;
+/// Reading one value costs about as much as unpacking this many in bulk.
+const RANDOM_ACCESS_COST: usize = 48;
+/// Summing the deltas up to one more index costs about as much as the running sum of this many.
+const RANDOM_SUM_COST: usize = 16;
 
 /// The codes from `first` that fit in `width` bits. The others become patches.
 #[derive(Clone, Copy)]
@@ -175,11 +178,15 @@ impl<'a> Sequence<'a> {
     }
 
     fn select_integers(&self, indexes: &[u32]) -> Vec<i64> {
-        let is_sparse = indexes.len() * RANDOM_ACCESS_COST <= self.get_count();
+        let cost = if self.delta_origin.is_some() { RANDOM_SUM_COST } else { RANDOM_ACCESS_COST };
+        let is_sparse = indexes.len() * cost <= self.get_count();
         match self.delta_origin {
-            None if is_sparse => {
-                let mut values: Vec<_> =
-                    indexes.iter().map(|index| self.frame.get_value(*index as usize)).collect();
+            None if is_sparse || indexes.is_sorted() => {
+                let mut values = if is_sparse {
+                    indexes.iter().map(|index| self.frame.get_value(*index as usize)).collect()
+                } else {
+                    self.frame.select_sorted(indexes)
+                };
                 self.patches.apply_patches(&mut values, Selection::Indexes(indexes), identity);
                 values
             }

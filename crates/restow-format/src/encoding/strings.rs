@@ -10,12 +10,13 @@ use super::DictionaryChunk;
 use super::Selection;
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
-use super::frame::collect_mapped;
+use super::dictionary::build_dictionary;
 use super::fsst::FsstEncoder;
-use super::integers::{build_dictionary, filter_dictionary_codes};
+use super::integers::filter_dictionary_codes;
 use super::sequence::{Sequence, SequencePlan};
 use super::string_list::{DecodedStrings, StringList, write_string_list};
 use super::validity::Validity;
+use super::vector_loops::collect_mapped;
 use crate::ValueSet;
 
 pub(super) fn write_strings(output: &mut Vec<u8>, strings: &Vec<&[u8]>, fsst: &mut FsstEncoder) {

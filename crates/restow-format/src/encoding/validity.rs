@@ -84,8 +84,7 @@ impl Validity {
     /// Spreads one element per value to one per row.
     pub fn expand_values<T: Copy>(&self, values: Vec<T>, null_value: T) -> Vec<T> {
         let Some(mask) = &self.mask else { return values };
-        let mut rows = vec![null_value; mask.words.len() * 64];
-        scatter_values(rows.as_chunks_mut().0, &values, &mask.words);
+        let mut rows = scatter_values(&values, &mask.words, null_value);
         rows.truncate(self.row_count);
         rows
     }

@@ -15,6 +15,7 @@ use restow_sandbox::Argument;
 use restow_types::{Error, Result};
 
 use super::compile::{Node, Operation, Stage};
+use super::kernels::{compute_arithmetic, widen_numbers};
 use super::{ArithmeticOperator, NumericFunction};
 use crate::columns::DecodedRows;
 use crate::compare_arrays;
@@ -131,6 +132,9 @@ impl Node {
                 Arc::new(evaluate_like(input.as_string(), pattern, *ignore_case)?)
             }
             Operation::Arithmetic(operator) => {
+                if let Some(result) = compute_arithmetic(*operator, &operands[0], &operands[1]) {
+                    return Ok(result);
+                }
                 let kernel = match operator {
                     ArithmeticOperator::Add => numeric::add_wrapping,
                     ArithmeticOperator::Subtract => numeric::sub_wrapping,
@@ -144,6 +148,9 @@ impl Node {
                 apply_function(*function, input).map_err(Error::invalid_input)?
             }
             Operation::Cast => {
+                if let Some(result) = widen_numbers(input, &self.column_type.to_arrow()) {
+                    return Ok(result);
+                }
                 let options = CastOptions { safe: false, ..CastOptions::default() };
                 cast_with_options(input, &self.column_type.to_arrow(), &options)
                     .map_err(Error::invalid_input)?

@@ -1,0 +1,33 @@
+//! Loops that fill a vector with the widest instructions of this CPU. `collect` would use the baseline set.
+
+use multiversion::multiversion;
+
+/// Appends `convert(value)` for each of `input`.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+pub(super) fn extend_mapped<S: Copy, T, F: Fn(S) -> T>(output: &mut Vec<T>, input: &[S], convert: F) {
+    output.reserve(input.len());
+    for (slot, value) in output.spare_capacity_mut().iter_mut().zip(input) {
+        slot.write(convert(*value));
+    }
+    // SAFETY: the loop initialized `input.len()` reserved elements.
+    unsafe { output.set_len(output.len() + input.len()) };
+}
+
+pub fn collect_mapped<S: Copy, T>(input: &[S], convert: impl Fn(S) -> T) -> Vec<T> {
+    let mut output = Vec::with_capacity(input.len());
+    extend_mapped(&mut output, input, convert);
+    output
+}
+
+/// Returns `combine` of each pair, up to the end of the shorter input.
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+pub fn collect_zipped<T: Copy, F: Fn(T, T) -> T>(left: &[T], right: &[T], combine: F) -> Vec<T> {
+    let length = left.len().min(right.len());
+    let mut output = Vec::with_capacity(length);
+    for (slot, (left, right)) in output.spare_capacity_mut().iter_mut().zip(left.iter().zip(right)) {
+        slot.write(combine(*left, *right));
+    }
+    // SAFETY: the loop initialized `length` reserved elements.
+    unsafe { output.set_len(length) };
+    output
+}

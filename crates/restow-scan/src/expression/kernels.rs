@@ -1,0 +1,85 @@
+//! Arithmetic and widening casts with the widest vectors of this CPU.
+//!
+//! Arrow's kernels give the same results, but use only the baseline instruction set. Each function returns
+//! `None` for a case that it leaves to them.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray, Datum, PrimitiveArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{
+    DataType, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, UInt8Type, UInt16Type,
+    UInt32Type,
+};
+use restow_format::{collect_mapped, collect_zipped};
+
+use super::ArithmeticOperator;
+
+pub(super) fn compute_arithmetic(
+    operator: ArithmeticOperator,
+    left: &dyn Datum,
+    right: &dyn Datum,
+) -> Option<ArrayRef> {
+    match left.get().0.data_type() {
+        DataType::Float64 => apply_operator::<Float64Type>(operator, left, right),
+        DataType::Float32 => apply_operator::<Float32Type>(operator, left, right),
+        DataType::Int64 => apply_operator::<Int64Type>(operator, left, right),
+        DataType::Int32 => apply_operator::<Int32Type>(operator, left, right),
+        _ => None,
+    }
+}
+
+fn apply_operator<T: ArrowPrimitiveType>(
+    operator: ArithmeticOperator,
+    left: &dyn Datum,
+    right: &dyn Datum,
+) -> Option<ArrayRef> {
+    match operator {
+        ArithmeticOperator::Add => combine_operands::<T>(left, right, ArrowNativeTypeOp::add_wrapping),
+        ArithmeticOperator::Subtract => combine_operands::<T>(left, right, ArrowNativeTypeOp::sub_wrapping),
+        ArithmeticOperator::Multiply => combine_operands::<T>(left, right, ArrowNativeTypeOp::mul_wrapping),
+        ArithmeticOperator::Divide if T::DATA_TYPE.is_floating() => {
+            combine_operands::<T>(left, right, ArrowNativeTypeOp::div_wrapping)
+        }
+        ArithmeticOperator::Divide | ArithmeticOperator::Remainder => None,
+    }
+}
+
+/// `combine` also runs on the arbitrary values of null rows, so it must not fail.
+fn combine_operands<T: ArrowPrimitiveType>(
+    left: &dyn Datum,
+    right: &dyn Datum,
+    combine: impl Fn(T::Native, T::Native) -> T::Native,
+) -> Option<ArrayRef> {
+    let ((left, is_left_constant), (right, is_right_constant)) = (left.get(), right.get());
+    let (left, right) = (left.as_primitive_opt::<T>()?, right.as_primitive_opt::<T>()?);
+    let (values, nulls) = match (is_left_constant, is_right_constant) {
+        (true, false) => {
+            let constant = left.iter().next()??;
+            (collect_mapped(right.values(), move |value| combine(constant, value)), right.nulls().cloned())
+        }
+        (false, true) => {
+            let constant = right.iter().next()??;
+            (collect_mapped(left.values(), move |value| combine(value, constant)), left.nulls().cloned())
+        }
+        _ => (
+            collect_zipped(left.values(), right.values(), combine),
+            NullBuffer::union(left.nulls(), right.nulls()),
+        ),
+    };
+    Some(Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)))
+}
+
+pub(super) fn widen_numbers(input: &dyn Array, target: &DataType) -> Option<ArrayRef> {
+    macro_rules! try_casts {
+        ($target:ty: $($source:ty),+) => {
+            $(if *target == <$target>::DATA_TYPE && let Some(input) = input.as_primitive_opt::<$source>() {
+                let values = collect_mapped(input.values(), |value| value as <$target as ArrowPrimitiveType>::Native);
+                return Some(Arc::new(PrimitiveArray::<$target>::new(values.into(), input.nulls().cloned())));
+            })+
+        };
+    }
+    try_casts!(Float64Type: Float32Type, Int64Type, Int32Type, Int16Type, Int8Type, UInt32Type, UInt16Type, UInt8Type);
+    try_casts!(Int64Type: Int32Type, Int16Type, Int8Type, UInt32Type, UInt16Type, UInt8Type);
+    None
+}
