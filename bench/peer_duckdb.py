@@ -27,7 +27,7 @@ USE_FILES = "SET search_path = 'spatial,copy'"
 
 @dataclass
 class Tuning:
-    spatial_group_rows: int = 8192
+    spatial_group_rows: int = 4096
     copy_group_rows: int = 122_880
     query_disabled_optimizers: str = (
         "statistics_propagation,join_order,compressed_materialization,late_materialization,common_subplan"

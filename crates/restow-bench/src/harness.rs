@@ -43,6 +43,14 @@ pub struct Usage {
     pub server_cpu_seconds: Option<f64>,
 }
 
+impl Usage {
+    /// Each pair is the CPU time of the clients, and that of the servers.
+    pub fn new(seconds: f64, before: [Option<Duration>; 2], after: [Option<Duration>; 2]) -> Self {
+        let subtract = |index: usize| Some(after[index]?.checked_sub(before[index]?)?.as_secs_f64());
+        Self { seconds, client_cpu_seconds: subtract(0), server_cpu_seconds: subtract(1) }
+    }
+}
+
 pub struct Harness {
     pub workload: Workload,
     /// The rows that are appended or being appended.
@@ -180,16 +188,8 @@ pub async fn measure_usage<T>(
     system: &dyn System,
     work: impl Future<Output = Result<T>>,
 ) -> Result<(T, Usage)> {
-    let read_times = || (Instant::now(), read_cpu_time(std::process::id()), system.get_server_cpu_time());
-    let before = read_times();
+    let read_cpu_times = || [read_cpu_time(std::process::id()), system.get_server_cpu_time()];
+    let (start, cpu_times_before) = (Instant::now(), read_cpu_times());
     let output = work.await?;
-    let after = read_times();
-    let subtract =
-        |after: Option<Duration>, before: Option<Duration>| Some(after?.checked_sub(before?)?.as_secs_f64());
-    let usage = Usage {
-        seconds: (after.0 - before.0).as_secs_f64(),
-        client_cpu_seconds: subtract(after.1, before.1),
-        server_cpu_seconds: subtract(after.2, before.2),
-    };
-    Ok((output, usage))
+    Ok((output, Usage::new(start.elapsed().as_secs_f64(), cpu_times_before, read_cpu_times())))
 }

@@ -91,7 +91,7 @@ async fn measure_system(options: &Options, system: SystemName) -> Result<RunRepo
             command.arg(system.to_string()).arg(directory.path());
             command
         };
-        return Herd::start(options, create_command).await?.run_phases(system).await;
+        return Herd::start(options, Vec::new(), create_command).await?.run_phases(system).await;
     }
     // The peers compact nothing either, and a merge could join parts that are smaller than the default.
     let cluster_options = ClusterOptions {
@@ -108,5 +108,6 @@ async fn measure_system(options: &Options, system: SystemName) -> Result<RunRepo
         command.args((system == SystemName::RestowUnreserved).then_some("--no-reservation"));
         command
     };
-    Herd::start(options, create_command).await?.run_phases(system).await
+    let node_process_ids = cluster.get_nodes().iter().filter_map(|node| node.pid).collect();
+    Herd::start(options, node_process_ids, create_command).await?.run_phases(system).await
 }

@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use super::client::Response;
 use super::{Options, SystemName};
+use crate::harness::Usage;
 use crate::report::Summary;
 
 #[derive(Debug, Serialize)]
@@ -31,6 +32,7 @@ pub struct PhaseReport {
     pub commit_rate: f64,
     pub rewrites: RewriteCounts,
     pub appends: Summary,
+    pub usage: Usage,
 }
 
 #[derive(Debug, Serialize)]
@@ -68,13 +70,14 @@ impl fmt::Display for RunReport {
             let RewriteCounts { commit_count, refusal_count, bytes_written, bytes_wasted } = phase.rewrites;
             format!(
                 "{:<18}{name:<10}{:>7.1} commits/s, {commit_count} committed, {refusal_count} refused, {:.0} MB \
-                 written, {:.0} MB wasted; append p99 {:.0} ms, quiet {:.0} ms",
+                 written, {:.0} MB wasted; append p99 {:.0} ms, quiet {:.0} ms; {}",
                 self.system,
                 phase.commit_rate,
                 bytes_written as f64 / 1e6,
                 bytes_wasted as f64 / 1e6,
                 phase.appends.p99_ms,
-                self.quiet_appends.p99_ms
+                self.quiet_appends.p99_ms,
+phase.usage
             )
         });
         formatter.write_str(&lines.join("\n"))

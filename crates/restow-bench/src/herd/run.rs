@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use arrow::array::{Int32Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema};
@@ -17,8 +17,9 @@ use super::client::{Request, Response};
 use super::report::{PhaseReport, RewriteCounts, RunReport};
 use super::{Options, SystemName};
 use crate::digest::Digest;
-use crate::harness::Sample;
+use crate::harness::{Sample, Usage};
 use crate::report::Summary;
+use crate::systems::read_cpu_time;
 use crate::worker::{Connection, start_worker};
 use crate::workload::QueryKind;
 
@@ -28,7 +29,7 @@ const APPEND_ROWS: u64 = 500;
 const SORT_COLUMNS: [&str; 2] = ["shipment_id", "ts"];
 
 struct ClientProcess {
-    _process: Child,
+    process: Child,
     connection: Mutex<Connection>,
 }
 
@@ -49,15 +50,20 @@ pub(super) struct Herd<'a> {
     generator: TelemetryGenerator,
     rewriters: Vec<ClientProcess>,
     appenders: Vec<ClientProcess>,
+    node_process_ids: Vec<u32>,
     row_count: AtomicU64,
 }
 
 impl<'a> Herd<'a> {
     /// Starts the processes, and loads the parts.
-    pub async fn start(options: &'a Options, create_command: impl Fn() -> Command) -> Result<Self> {
+    pub async fn start(
+        options: &'a Options,
+        node_process_ids: Vec<u32>,
+        create_command: impl Fn() -> Command,
+    ) -> Result<Self> {
         let start_client = async |_| {
-            let (_process, mut connections) = start_worker(create_command(), 1).await?;
-            Ok::<_, Error>(ClientProcess { _process, connection: Mutex::new(connections.remove(0)) })
+            let (process, mut connections) = start_worker(create_command(), 1).await?;
+            Ok::<_, Error>(ClientProcess { process, connection: Mutex::new(connections.remove(0)) })
         };
         let row_count = options.clients as u64 * options.part_rows;
         let herd = Self {
@@ -65,6 +71,7 @@ impl<'a> Herd<'a> {
             generator: TelemetryGenerator::new(TelemetryOptions::for_period(options.seed, row_count, 1)),
             rewriters: try_join_all((0..options.clients as usize).map(&start_client)).await?,
             appenders: try_join_all((0..APPENDER_COUNT).map(&start_client)).await?,
+            node_process_ids,
             row_count: AtomicU64::new(row_count),
         };
         herd.appenders[0].call(Request::Create, &[herd.generate_rows(0, 0..1)?]).await?;
@@ -119,11 +126,19 @@ impl<'a> Herd<'a> {
         &self,
         rewrites: impl Future<Output = Result<Vec<Response>>>,
     ) -> Result<PhaseReport> {
-        let start = Instant::now();
+        let read_cpu_times = || -> [Option<Duration>; 2] {
+            let clients = self.rewriters.iter().chain(&self.appenders);
+            [
+                clients.map(|client| read_cpu_time(client.process.id()?)).sum(),
+                self.node_process_ids.iter().copied().map(read_cpu_time).sum(),
+            ]
+        };
+        let (start, cpu_times_before) = (Instant::now(), read_cpu_times());
         let time_rewrites = async { Ok((rewrites.await?, start.elapsed().as_secs_f64())) };
         let ((responses, seconds), appends) = tokio::try_join!(time_rewrites, self.run_appends())?;
+        let usage = Usage::new(seconds, cpu_times_before, read_cpu_times());
         let rewrites = RewriteCounts::new(&responses);
-        Ok(PhaseReport { commit_rate: rewrites.commit_count as f64 / seconds, rewrites, appends })
+        Ok(PhaseReport { commit_rate: rewrites.commit_count as f64 / seconds, rewrites, appends, usage })
     }
 
     /// In each round, every client reads one base version, and then all rewrite part 0 at once.

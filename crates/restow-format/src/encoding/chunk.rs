@@ -37,10 +37,7 @@ impl ChunkEncoder {
                 let values = array.as_primitive::<Decimal128Type>().values();
                 write_decimals(output, &select_non_null(values, array.nulls()));
             },
-            bytes => {
-                let strings = StringBuffers::new(array);
-                write_strings(output, &strings.iter_non_null().map(|range| &strings.bytes[range]).collect(), &mut self.fsst);
-            },
+            bytes => write_strings(output, &StringBuffers::new(array), &mut self.fsst),
         )
     }
 }

@@ -25,7 +25,8 @@ impl FramePlan {
         let span = max.wrapping_sub(base) as u64;
         let step = find_common_divisor(&codes, span);
         if step > 1 {
-            codes.iter_mut().for_each(|code| *code /= step);
+            let divisor = ExactDivisor::new(step);
+            codes = collect_mapped(&codes, move |code| divisor.divide(code));
         }
         Self { base, step, width: get_bit_width(span / step), codes }
     }
@@ -39,17 +40,41 @@ impl FramePlan {
 
 /// Timestamps often have a coarser resolution than their unit, which a common divisor removes.
 fn find_common_divisor(codes: &[u64], span: u64) -> u64 {
-    let mut divisor = span.max(1);
-    for &code in codes {
-        if divisor == 1 {
-            break;
-        }
+    let (mut divisor, mut codes) = (span.max(1), codes.iter());
+    while divisor > 1 {
+        let (exact, max_quotient) = (ExactDivisor::new(divisor), u64::MAX / divisor);
+        let Some(code) = codes.find(|code| exact.divide(**code) > max_quotient) else { break };
         let mut remainder = code % divisor;
         while remainder != 0 {
             (divisor, remainder) = (remainder, divisor % remainder);
         }
     }
     divisor
+}
+
+/// Divides with one multiplication, by the inverse of the divisor's odd part modulo 2^64.
+#[derive(Clone, Copy)]
+struct ExactDivisor {
+    inverse: u64,
+    shift: u32,
+}
+
+impl ExactDivisor {
+    /// `divisor` is at least 1.
+    fn new(divisor: u64) -> Self {
+        let shift = divisor.trailing_zeros();
+        let odd = divisor >> shift;
+        // An odd number is its own inverse in 3 bits, and each Newton step doubles the correct bits.
+        let inverse =
+            (0..5).fold(odd, |inverse, _| inverse.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(inverse))));
+        Self { inverse, shift }
+    }
+
+    /// Returns the quotient for a multiple of the divisor, and else a number above `u64::MAX / divisor`.
+    #[inline(always)]
+    fn divide(self, dividend: u64) -> u64 {
+        dividend.wrapping_mul(self.inverse).rotate_right(self.shift)
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -187,4 +212,17 @@ fn find_first_code(max_code: u64, test: impl Fn(u64) -> bool) -> u64 {
         let candidate = code ^ (1 << bit);
         std::hint::select_unpredictable(test(candidate), candidate, code)
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn step_is_the_greatest_common_divisor() {
+        for step in [1, 2, 3, 1000, 600_000_000, (1 << 58) + 1] {
+            let plan = FramePlan::new(&[0, 30, 20, 15, 0, 6].map(|code| code * step - 7));
+            assert_eq!((plan.base, plan.step, plan.codes), (-7, step as u64, vec![0, 30, 20, 15, 0, 6]));
+        }
+    }
 }

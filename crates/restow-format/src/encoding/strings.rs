@@ -18,9 +18,24 @@ use super::string_list::{DecodedStrings, StringList, write_string_list};
 use super::validity::Validity;
 use super::vector_loops::collect_mapped;
 use crate::ValueSet;
+use crate::values::{PrefixKey, StringBuffers};
 
-pub(super) fn write_strings(output: &mut Vec<u8>, strings: &Vec<&[u8]>, fsst: &mut FsstEncoder) {
-    match build_dictionary(strings.iter().copied(), strings.len() * 2 / 3) {
+pub(super) fn write_strings(output: &mut Vec<u8>, buffers: &StringBuffers, fsst: &mut FsstEncoder) {
+    let ranges: Vec<_> = buffers.iter_non_null().collect();
+    let strings = || ranges.iter().map(|range| &buffers.bytes[range.clone()]);
+    let max_entries = ranges.len() * 2 / 3;
+    let dictionary = if ranges.iter().all(|range| range.len() <= PrefixKey::MAX_EXACT_BYTES) {
+        // Hashing and comparing integers avoids a call and a branch on the length for each string.
+        let keys = ranges.iter().map(|range| PrefixKey::new(buffers.bytes, range.clone()));
+        build_dictionary(keys, max_entries).map(|(keys, codes)| {
+            let mut entries = vec![&[][..]; keys.len()];
+            codes.iter().zip(strings()).for_each(|(code, string)| entries[*code as usize] = string);
+            (entries, codes)
+        })
+    } else {
+        build_dictionary(strings(), max_entries)
+    };
+    match dictionary {
         Some((entries, codes)) => {
             write_unsigned(output, entries.len() as u64);
             SequencePlan::new(&codes).write_to(output);
@@ -28,7 +43,7 @@ pub(super) fn write_strings(output: &mut Vec<u8>, strings: &Vec<&[u8]>, fsst: &m
         }
         None => {
             write_unsigned(output, 0);
-            write_string_list(output, strings, fsst);
+            write_string_list(output, &strings().collect(), fsst);
         }
     }
 }

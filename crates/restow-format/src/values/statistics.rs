@@ -66,11 +66,11 @@ pub(crate) fn find_key_bounds<T: Copy, F: Fn(T) -> i64>(values: &[T], get_key: F
 
 /// The first 15 bytes of a string, zero-padded, then its length up to 16. Unequal keys order as their strings
 /// do, and equal keys mean equal strings unless both are longer than 15 bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct PrefixKey(u128);
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct PrefixKey(u128);
 
 impl PrefixKey {
-    const MAX_EXACT_BYTES: usize = 15;
+    pub const MAX_EXACT_BYTES: usize = 15;
 
     #[inline(always)]
     pub fn new(bytes: &[u8], range: Range<usize>) -> Self {

@@ -21,6 +21,9 @@ use super::RewriteOptions;
 /// The most temporary files that one merge reads.
 const MAX_MERGE_FILE_COUNT: usize = 64;
 
+/// Keys that tie in this many bytes are compared as byte strings.
+const MAX_INTEGER_KEY_BYTES: usize = 24;
+
 const MAX_SORTED_BATCH_BYTES: usize = 1 << 20;
 
 /// Orders like `bytes`, but mostly by one integer comparison.
@@ -227,15 +230,26 @@ fn compute_row_sizes(columns: &[ArrayRef], row_count: usize) -> UInt32Array {
     sizes.into()
 }
 
-/// Sorts plain integers made of the key's first 12 bytes and the index, then resolves the ties among them.
 fn sort_indices(keys: &BinaryArray) -> UInt32Array {
-    let create_entry = |index: usize| get_key_prefix(keys.value(index)) >> 32 << 32 | index as u128;
-    let mut entries: Vec<u128> = (0..keys.len()).map(create_entry).collect();
+    let mut entries: Vec<u128> = (0..keys.len() as u128).collect();
+    sort_entries(&mut entries, keys, 0);
+    UInt32Array::from_iter_values(entries.iter().map(|entry| *entry as u32))
+}
+
+/// Sorts plain integers made of 12 bytes of the key, from `offset`, and the index. Then resolves the ties.
+fn sort_entries(entries: &mut [u128], keys: &BinaryArray, offset: usize) {
+    let get_key = |entry: u128| keys.value(entry as u32 as usize);
+    if offset >= MAX_INTEGER_KEY_BYTES {
+        return entries.sort_by_key(|entry| get_key(*entry));
+    }
+    for entry in entries.iter_mut() {
+        let bytes = get_key(*entry).get(offset..).unwrap_or_default();
+        *entry = get_key_prefix(bytes) >> 32 << 32 | u128::from(*entry as u32);
+    }
     entries.sort_unstable();
     for ties in entries.chunk_by_mut(|left, right| left >> 32 == right >> 32).filter(|ties| ties.len() > 1) {
-        ties.sort_by_key(|entry| SortKey::new(keys.value(*entry as u32 as usize)));
+        sort_entries(ties, keys, offset + 12);
     }
-    UInt32Array::from_iter_values(entries.iter().map(|entry| *entry as u32))
 }
 
 struct MergeSource {
