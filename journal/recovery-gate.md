@@ -32,7 +32,7 @@ counterexample, which `witness_model.rs` keeps as a test:
 | Fence at one term above the survivors' | Unsafe: the dead peer can have won that term with a vote that the restarted replica forgot. |
 | Leave joint consensus without a publication | Unsafe: two replicas of the old membership can recover by themselves. |
 | Publish only the joint entry | Unsafe: a replica can hold that entry without having applied it. |
-| **Fence at a new epoch of terms, and publish an entry after the joint one** | Safe in all 326,494 states with two elections and one bad disk, 3.7 million with two bad disks, and 3.2 million with three elections |
+| **Fence at a new epoch of terms, and publish an entry after the joint one** | Safe in all 326,494 states with two elections and one bad disk, 3.7 million with two bad disks, 3.2 million with three elections, and 178 million with a membership change |
 
 The price is that "committed" no longer means "final": an entry that was never published can be lost, after the dead
 peer has applied it. Wiring the witness into the nodes meant finding everything that trusted an applied state:

@@ -12,6 +12,7 @@ use crate::{Client, ContainerEntry, PublishedVersion, SchemaChange, TableCut, Ta
 
 const MIN_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const REPLICA_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Client {
     /// Creates a table, and waits until its containers are placed. Fails with `InvalidInput` if it exists.
@@ -187,6 +188,19 @@ impl Client {
             // The name belongs to a table whose drop was interrupted. Repeating the drop releases it.
             handle.call_leader(&DropTable { table }, self.get_call_deadline()).await?;
         }
+    }
+
+    /// Returns the latest version of `table` that this client has read, for its lists of replicas.
+    ///
+    /// A replica that moves keeps every readable version, so it can continue a scan that started before the move.
+    pub(crate) fn get_cached_snapshot(&self, table: TableId) -> Option<Arc<TableSnapshot>> {
+        self.shared.tables_by_id.read().get(&table)?.get_cached_snapshot()
+    }
+
+    /// Starts a read of the table's version, for a scan that none of a container's known replicas has served.
+    pub(crate) fn refresh_replicas(&self, table: TableId) {
+        let client = self.with_timeout(REPLICA_REFRESH_TIMEOUT);
+        tokio::spawn(async move { client.refresh_table_snapshot(table).await });
     }
 
     pub(crate) fn cache_table(&self, location: TableLocation) -> Arc<TableHandle> {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use restow_protocol::{ClusterFile, ConnectionPool, Credentials, NodeEntry, Request, TableHandle};
-use restow_types::{Error, GroupId, NodeId, Result, TableId};
+use restow_protocol::{ClusterFile, ConnectionPool, Credentials, Request, TableHandle};
+use restow_types::{Error, Result, TableId};
 
 use crate::OrganizeOptions;
 use crate::organize::BackgroundOrganizer;
@@ -44,8 +44,6 @@ pub struct Client {
 
 pub(crate) struct SharedState {
     pub pool: Arc<ConnectionPool>,
-    pub nodes: Vec<NodeEntry>,
-    directory_replicas: Vec<NodeId>,
     /// By lowercase name. An entry is checked by each read of the table's log, which reports a drop.
     pub tables_by_name: RwLock<HashMap<String, Arc<TableHandle>>>,
     pub tables_by_id: RwLock<HashMap<TableId, Arc<TableHandle>>>,
@@ -75,11 +73,8 @@ impl Client {
     /// Must be called within a tokio runtime.
     pub fn with_options(cluster: ClusterFile, options: ClientOptions) -> Self {
         let organizer = options.organize.map(|options| BackgroundOrganizer::new(cluster.clone(), options));
-        let directory_replicas = cluster.get_directory_replicas();
         let shared = SharedState {
             pool: Arc::new(ConnectionPool::new(Credentials::for_client(&cluster), &cluster.nodes)),
-            nodes: cluster.nodes,
-            directory_replicas,
             tables_by_name: RwLock::default(),
             tables_by_id: RwLock::default(),
             scan_resources: ScanResources::default(),
@@ -117,7 +112,6 @@ impl Client {
     }
 
     pub(crate) async fn call_directory<R: Request>(&self, request: &R) -> Result<R::Response> {
-        let (replicas, deadline) = (&self.shared.directory_replicas, self.get_call_deadline());
-        Ok(self.shared.pool.call_leader(GroupId::Directory, replicas, request, deadline).await?.0)
+        self.shared.pool.call_directory(request, self.get_call_deadline()).await
     }
 }

@@ -1,5 +1,6 @@
 //! The Rust client of Restow. Start with [`Client::connect`].
 
+mod administration;
 mod append;
 mod catalog;
 mod client;
@@ -12,6 +13,7 @@ mod status;
 mod tokens;
 mod upload;
 
+pub use administration::RecoveryPlan;
 pub use append::AppendOptions;
 pub use client::{Client, ClientOptions};
 pub use organize::{
@@ -25,6 +27,7 @@ pub use restow_format::quad_tree::BoundingBox;
 pub use restow_protocol::messages::table::PublishedVersion;
 pub use restow_protocol::messages::token::TokenInfo;
 pub use restow_protocol::{ClusterFile, Permissions, Right, Token};
+pub use restow_state::directory::NodeState;
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
 pub use scan::{RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};

@@ -17,7 +17,9 @@ mod storage;
 
 pub use error::ConsensusError;
 pub use restow_types::{LogPosition, WitnessRecord};
-pub use runtime::{CheckpointStore, Consensus, ConsensusConfig, Group, GroupOptions, MessageSender, Witness};
+pub use runtime::{
+    CheckpointStore, Consensus, ConsensusConfig, Group, GroupHandle, GroupOptions, MessageSender, Witness,
+};
 pub use state_machine::{Checkpoint, StateMachine};
 pub use status::{GroupStatus, Membership, MuteReason, Role};
 

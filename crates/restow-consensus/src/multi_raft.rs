@@ -118,6 +118,10 @@ impl<M: StateMachine> MultiRaft<M> {
         self.change_replica(group_id, Replica::record_activity);
     }
 
+    pub fn set_peer_hints(&mut self, group_id: GroupId, peer_hints: Vec<NodeId>) {
+        self.change_replica(group_id, |replica| replica.set_peer_hints(peer_hints));
+    }
+
     pub fn notify_payload_arrived(&mut self, group_id: GroupId) {
         self.change_replica(group_id, Replica::retry_blocked_input);
     }

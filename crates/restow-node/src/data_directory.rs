@@ -14,12 +14,15 @@ const FORMAT_VERSION: u32 = 1;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
+pub const FOUNDER_MISMATCH_MESSAGE: &str = "the node ids or racks in --config differ from those that the cluster \
+    was created with; restore them, and mark each node that was added later with \"joined\": true";
+
 #[derive(Serialize, Deserialize)]
 struct Identity {
     format_version: u32,
     cluster_id: String,
     node_id: NodeId,
-    /// The rack of each node. The directory's first state derives from it, so it must never change.
+    /// The rack of each founder.
     racks: BTreeMap<NodeId, Option<String>>,
 }
 
@@ -27,6 +30,7 @@ pub struct DataDirectory {
     pub log_directory: PathBuf,
     pub container_directory: PathBuf,
     pub replica_record_directory: PathBuf,
+    pub topology_file: PathBuf,
     pub access_file: PathBuf,
     _lock: File,
 }
@@ -40,6 +44,7 @@ impl DataDirectory {
             log_directory: path.join("raft"),
             container_directory: path.join("containers"),
             replica_record_directory: path.join("replicas"),
+            topology_file: path.join("topology.json"),
             access_file: path.join("access.json"),
             _lock: lock_directory(path).map_err(describe)?,
         };
@@ -47,7 +52,7 @@ impl DataDirectory {
             format_version: FORMAT_VERSION,
             cluster_id: config.cluster_id.clone(),
             node_id,
-            racks: config.cluster.nodes.iter().map(|node| (node.id, node.rack.clone())).collect(),
+            racks: config.cluster.get_founder_racks(),
         };
         let identity_path = path.join("identity.json");
         if identity_path.exists() {
@@ -101,8 +106,7 @@ fn check_identity(found: &Identity, expected: &Identity) -> std::io::Result<()> 
     } else if found.node_id != expected.node_id {
         format!("it belongs to the node with id {}, not {}", found.node_id, expected.node_id)
     } else if found.racks != expected.racks {
-        "the node ids or racks in --config differ from those that the cluster was created with; restore them"
-            .to_owned()
+        FOUNDER_MISMATCH_MESSAGE.to_owned()
     } else {
         return Ok(());
     };

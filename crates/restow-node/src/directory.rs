@@ -1,28 +1,31 @@
 //! Serves the directory, on the nodes that hold a replica of it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use restow_consensus::{GroupOptions, GroupStatus};
+use futures::future::try_join_all;
+use parking_lot::RwLock;
+use restow_consensus::{GroupHandle, GroupOptions};
 use restow_protocol::messages::directory::{
-    Assignment, AssignmentPage, CreateTable, CreateTableResponse, FindTable, ListTables, PlaceContainers,
-    RegisterNode, ReleaseContainer, ReleaseTable, TableLocation, WatchAssignments,
+    Assignment, AssignmentCursor, AssignmentPage, CreateTable, CreateTableResponse, FindTable, ListTables,
+    PlaceContainers, RegisterNode, ReleaseContainer, ReleaseTable, TableLocation, WatchAssignments,
 };
-use restow_protocol::messages::node::Ping;
+use restow_protocol::messages::placement::{
+    ClusterDescription, DescribeCluster, GetPlacement, ResetPlacement, SetNodeState,
+};
 use restow_protocol::{Authenticated, HandlerError, NodeEntry, Router};
-use restow_state::directory::{DirectoryCommand, DirectoryState, NodeInfo, TableEntry};
+use restow_state::directory::{
+    ChangeStep, DirectoryCommand, DirectoryState, NodeInfo, Placement, TableEntry,
+};
 use restow_types::{ContainerKey, Error, GroupId, NodeId, Result};
-use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::Node;
+use crate::data_directory::FOUNDER_MISMATCH_MESSAGE;
+use crate::repair::{Coordinator, probe_nodes};
 use crate::replicated::{Replicated, ReplicatedState};
 
-/// A node that does not answer in this time gets a new replica only if too few others answer.
-const PING_TIMEOUT: Duration = Duration::from_millis(300);
-/// Enough to reconnect to a node that is back, without delaying every seal while a node is paused.
-const SUSPECTED_NODE_PING_TIMEOUT: Duration = Duration::from_millis(20);
 /// After an empty page, the node asks another replica, in case this one is partitioned.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PAGE_ASSIGNMENTS: usize = 64;
@@ -47,20 +50,33 @@ pub fn describe_node(entry: &NodeEntry) -> NodeInfo {
 
 pub struct DirectoryService {
     node: Arc<Node>,
-    pub(crate) replica: Replicated<DirectoryState>,
+    replica: RwLock<Option<Arc<Replicated<DirectoryState>>>>,
 }
 
 impl DirectoryService {
-    /// Returns `None` on a node that is not one of the directory's replicas.
-    pub async fn open(node: Arc<Node>) -> Result<Option<Arc<Self>>> {
-        let voters = node.config.cluster.get_directory_replicas();
-        if !voters.contains(&node.id) {
-            return Ok(None);
-        }
-        let initial_state = DirectoryState::new(node.config.cluster.nodes.iter().map(describe_node));
-        let options = GroupOptions::new(GroupId::Directory, voters);
-        let replica = Replicated::open(&node.consensus, options, initial_state).await?;
-        Ok(Some(Arc::new(Self { node, replica })))
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node, replica: RwLock::default() })
+    }
+
+    pub async fn open_replica(&self, options: GroupOptions) -> Result<GroupHandle> {
+        let initial_state = DirectoryState::new(self.node.config.cluster.iter_founders().map(describe_node));
+        let replica = Arc::new(Replicated::open(&self.node.consensus, options, initial_state).await?);
+        *self.replica.write() = Some(Arc::clone(&replica));
+        let group = replica.get_group();
+        tokio::spawn(Coordinator { node: Arc::clone(&self.node), directory: replica }.run());
+        Ok(group)
+    }
+
+    pub async fn remove_replica(&self) -> Result<()> {
+        self.replica.write().take();
+        self.node.consensus.remove_group(GroupId::Directory).await
+    }
+
+    pub(crate) fn get_replica(&self) -> Result<Arc<Replicated<DirectoryState>>> {
+        let replica = self.replica.read().clone();
+        replica.ok_or_else(|| {
+            Error::unavailable(format!("node {} has no replica of the directory", self.node.id))
+        })
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
@@ -73,17 +89,21 @@ impl DirectoryService {
         router.register(self, Self::release_container);
         router.register(self, Self::place_containers);
         router.register(self, Self::watch_assignments);
-    }
-
-    pub fn subscribe_to_status(&self) -> watch::Receiver<GroupStatus> {
-        self.replica.subscribe_to_status()
+        router.register(self, Self::get_placement);
+        router.register(self, Self::reset_placement);
+        router.register(self, Self::describe_cluster);
+        router.register(self, Self::set_node_state);
     }
 
     async fn register_node(self: Arc<Self>, request: RegisterNode) -> Result<usize, HandlerError> {
-        let RegisterNode { info, boot_nonce } = request;
+        let RegisterNode { info, boot_nonce, founder_hash } = request;
+        self.get_replica()?.check_leadership()?;
+        if founder_hash != self.node.config.cluster.hash_founders() {
+            return Err(Error::invalid_input(FOUNDER_MISMATCH_MESSAGE).into());
+        }
         let node = info.id;
-        self.replica.propose(&DirectoryCommand::RegisterNode { info, boot_nonce }).await?;
-        Ok(self.replica.read_applied(|state| state.get_node_groups(node).len()))
+        self.get_replica()?.propose(&DirectoryCommand::RegisterNode { info, boot_nonce }).await?;
+        Ok(self.get_replica()?.read_applied(|state| state.get_assignment_log(node).len()))
     }
 
     async fn create_table(
@@ -91,8 +111,8 @@ impl DirectoryService {
         request: CreateTable,
     ) -> Result<CreateTableResponse, HandlerError> {
         let CreateTable { name, schema, options, request_id } = request;
-        self.replica.check_leadership()?;
-        let unavailable_nodes = self.find_unavailable_nodes().await;
+        self.get_replica()?.check_leadership()?;
+        let unavailable_nodes = self.find_unavailable_nodes().await?;
         let command = DirectoryCommand::CreateTable {
             name: name.clone(),
             schema,
@@ -100,8 +120,8 @@ impl DirectoryService {
             request_id,
             unavailable_nodes,
         };
-        self.replica.propose(&command).await?;
-        let response = self.replica.read_applied(|state| {
+        self.get_replica()?.propose(&command).await?;
+        let response = self.get_replica()?.read_applied(|state| {
             let table = state.find_table(&name)?;
             Some(CreateTableResponse {
                 location: locate_table(state, table),
@@ -114,7 +134,7 @@ impl DirectoryService {
     }
 
     async fn find_table(self: Arc<Self>, request: FindTable) -> Result<Option<TableLocation>, HandlerError> {
-        self.replica
+        self.get_replica()?
             .read_linearizable(|state| Some(locate_table(state, state.find_table(&request.name)?)))
             .await
     }
@@ -124,7 +144,7 @@ impl DirectoryService {
         call: Authenticated<ListTables>,
     ) -> Result<Vec<TableLocation>, HandlerError> {
         let is_readable = |table: &&TableEntry| call.caller.permissions.get_right(&table.name).is_some();
-        self.replica
+        self.get_replica()?
             .read_linearizable(|state| {
                 state.iter_tables().filter(is_readable).map(|table| locate_table(state, table)).collect()
             })
@@ -132,72 +152,91 @@ impl DirectoryService {
     }
 
     async fn release_table(self: Arc<Self>, request: ReleaseTable) -> Result<(), HandlerError> {
-        self.replica.propose(&DirectoryCommand::DropTable { table: request.table }).await
+        self.get_replica()?.propose(&DirectoryCommand::DropTable { table: request.table }).await
     }
 
     async fn release_container(self: Arc<Self>, request: ReleaseContainer) -> Result<(), HandlerError> {
-        self.replica.propose(&DirectoryCommand::ReleaseContainer { key: request.key }).await
+        self.get_replica()?.propose(&DirectoryCommand::ReleaseContainer { key: request.key }).await
     }
 
     async fn place_containers(
         self: Arc<Self>,
         request: PlaceContainers,
-    ) -> Result<Vec<Vec<NodeId>>, HandlerError> {
-        self.replica.check_leadership()?;
-        let unavailable_nodes = self.find_unavailable_nodes().await;
+    ) -> Result<Vec<Placement>, HandlerError> {
+        self.get_replica()?.check_leadership()?;
+        let unavailable_nodes = self.find_unavailable_nodes().await?;
         let place_container = async |container| {
             let key = ContainerKey { table: request.table, container };
             let command =
                 DirectoryCommand::PlaceContainer { key, unavailable_nodes: unavailable_nodes.clone() };
-            self.replica.propose(&command).await?;
-            Ok(self.replica.read_applied(|state| get_replicas(state, GroupId::Container(key))))
+            self.get_replica()?.propose(&command).await?;
+            let placement = self
+                .get_replica()?
+                .read_applied(|state| state.get_placement(GroupId::Container(key)).cloned());
+            Ok(placement.ok_or_else(|| Error::invalid_input(format!("{key} has been dropped")))?)
         };
         try_join_all(request.containers.iter().copied().map(place_container)).await
     }
 
     async fn watch_assignments(self: Arc<Self>, request: WatchAssignments) -> Result<AssignmentPage> {
         let WatchAssignments { node, cursor } = request;
+        let replica = self.get_replica()?;
         let has_new_entries = |state: &DirectoryState| {
-            state.get_node_groups(node).len() > cursor.group_count
+            state.get_assignment_log(node).len() > cursor.group_count
                 || state.get_dropped_tables().len() > cursor.dropped_table_count
                 || state.get_released_containers().len() > cursor.released_container_count
+                || state.get_topology().version > cursor.topology_version
         };
-        timeout(WATCH_TIMEOUT, self.replica.wait_until(has_new_entries)).await.unwrap_or(Ok(()))?;
-        self.replica.read_applied(|state| {
-            let groups =
-                state.get_node_groups(node).iter().skip(cursor.group_count).take(MAX_PAGE_ASSIGNMENTS);
-            let assignments = groups.map(|group| describe_assignment(state, *group)).collect::<Option<_>>();
-            Ok(AssignmentPage {
-                assignments: assignments
-                    .ok_or_else(|| Error::internal("an assigned group has no table or placement"))?,
-                released_containers: (state.get_released_containers().get(cursor.released_container_count..))
-                    .unwrap_or_default()
-                    .to_vec(),
-                dropped_tables: state
-                    .get_dropped_tables()
-                    .iter()
-                    .skip(cursor.dropped_table_count)
-                    .copied()
-                    .collect(),
-            })
-        })
+        timeout(WATCH_TIMEOUT, replica.wait_until(has_new_entries)).await.unwrap_or(Ok(()))?;
+        Ok(replica.read_applied(|state| create_page(state, node, cursor)))
     }
 
-    async fn find_unavailable_nodes(&self) -> Vec<NodeId> {
-        let pool = &self.node.pool;
-        let probe_node = async |node: NodeId| {
-            let ping_timeout =
-                if pool.is_suspected(node) { SUSPECTED_NODE_PING_TIMEOUT } else { PING_TIMEOUT };
-            let is_available = matches!(timeout(ping_timeout, pool.call(node, &Ping)).await, Ok(Ok(())));
-            (!is_available).then_some(node)
+    async fn get_placement(
+        self: Arc<Self>,
+        request: GetPlacement,
+    ) -> Result<Option<Placement>, HandlerError> {
+        self.get_replica()?.read_linearizable(|state| state.get_placement(request.group).cloned()).await
+    }
+
+    async fn reset_placement(self: Arc<Self>, request: ResetPlacement) -> Result<bool, HandlerError> {
+        let ResetPlacement { group, placement_version: version, voter, survivors } = request;
+        let (replica, step) = (self.get_replica()?, ChangeStep::Reset { voter, survivors });
+        replica.propose(&DirectoryCommand::ChangePlacement { group, version, step }).await?;
+        Ok(replica.read_applied(|state| state.get_placement(group).is_none_or(|it| it.replicas == [voter])))
+    }
+
+    async fn describe_cluster(
+        self: Arc<Self>,
+        _: DescribeCluster,
+    ) -> Result<ClusterDescription, HandlerError> {
+        let describe = |state: &DirectoryState| {
+            let dead_nodes: BTreeSet<_> =
+                state.iter_nodes().filter(|node| node.is_dead).map(|node| node.info.id).collect();
+            let is_degraded =
+                |placement: &Placement| placement.replicas.iter().any(|node| dead_nodes.contains(node));
+            ClusterDescription {
+                nodes: state.iter_nodes().cloned().collect(),
+                changes: state.iter_changing_placements().map(|(group, it)| (group, it.clone())).collect(),
+                degraded_group_count: state.iter_placements().filter(|(_, it)| is_degraded(it)).count(),
+            }
         };
-        let nodes = self.node.config.cluster.nodes.iter().map(|entry| entry.id);
-        join_all(nodes.map(probe_node)).await.into_iter().flatten().collect()
+        self.get_replica()?.read_linearizable(describe).await
+    }
+
+    async fn set_node_state(self: Arc<Self>, request: SetNodeState) -> Result<(), HandlerError> {
+        let SetNodeState { node, state } = request;
+        self.get_replica()?.propose(&DirectoryCommand::SetNodeState { node, state }).await
+    }
+
+    /// These nodes get a new replica only if too few others can take it.
+    async fn find_unavailable_nodes(&self) -> Result<Vec<NodeId>> {
+        let health = probe_nodes(&self.node.pool, &self.get_replica()?.subscribe_to_state()).await;
+        Ok(health.unavailable.into_iter().chain(health.full).collect())
     }
 }
 
 fn get_replicas(state: &DirectoryState, group: GroupId) -> Vec<NodeId> {
-    state.get_placement(group).unwrap_or_default().iter().map(|replica| replica.node).collect()
+    state.get_placement(group).map(Placement::list_holders).unwrap_or_default()
 }
 
 fn locate_table(state: &DirectoryState, table: &TableEntry) -> TableLocation {
@@ -208,16 +247,33 @@ fn locate_table(state: &DirectoryState, table: &TableEntry) -> TableLocation {
     }
 }
 
+fn create_page(state: &DirectoryState, node: NodeId, cursor: AssignmentCursor) -> AssignmentPage {
+    let groups = state.get_assignment_log(node).get(cursor.group_count..).unwrap_or_default();
+    let groups = &groups[..groups.len().min(MAX_PAGE_ASSIGNMENTS)];
+    let dropped_tables = state.get_dropped_tables().get(cursor.dropped_table_count..).unwrap_or_default();
+    let released_containers =
+        state.get_released_containers().get(cursor.released_container_count..).unwrap_or_default();
+    AssignmentPage {
+        released_containers: released_containers.to_vec(),
+        assignments: groups.iter().filter_map(|group| describe_assignment(state, *group)).collect(),
+        dropped_tables: dropped_tables.to_vec(),
+        topology_delta: state.get_topology().get_delta(cursor.topology_version),
+        next_cursor: AssignmentCursor {
+            group_count: cursor.group_count + groups.len(),
+            dropped_table_count: cursor.dropped_table_count + dropped_tables.len(),
+            released_container_count: cursor.released_container_count + released_containers.len(),
+            topology_version: cursor.topology_version.max(state.get_topology().version),
+        },
+    }
+}
+
+/// Returns `None` for a group that was dropped or released.
 fn describe_assignment(state: &DirectoryState, group: GroupId) -> Option<Assignment> {
-    let (table, container) = match group {
-        GroupId::Directory => return None,
-        GroupId::Table(table) => (table, None),
-        GroupId::Container(key) => (key.table, Some(key.container)),
-    };
+    let table = group.get_table();
     Some(Assignment {
-        table: state.get_table(table)?.clone(),
-        table_log_replicas: get_replicas(state, GroupId::Table(table)),
-        container,
-        placement: state.get_placement(group)?.to_vec(),
+        group,
+        placement: state.get_placement(group)?.clone(),
+        table: table.and_then(|table| state.get_table(table)).cloned(),
+        table_log_replicas: table.map(|table| get_replicas(state, GroupId::Table(table))).unwrap_or_default(),
     })
 }

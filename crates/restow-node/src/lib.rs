@@ -10,6 +10,7 @@ mod key_summary;
 mod metrics;
 mod node;
 mod query;
+mod repair;
 mod replicas;
 mod replicated;
 mod server;

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use restow_consensus::{Consensus, ConsensusError, Group};
+use restow_consensus::{Consensus, ConsensusError, GroupHandle};
 use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, Request, TableHandle};
-use restow_types::{Error, GroupId, NodeId, Result, TableId};
+use restow_types::{Error, NodeId, Result, TableId};
 
 use crate::disk::Disk;
 
@@ -36,15 +36,13 @@ impl Node {
     }
 
     pub(crate) async fn call_directory<R: Request>(&self, request: &R) -> Result<R::Response> {
-        let (replicas, deadline) =
-            (self.config.cluster.get_directory_replicas(), Instant::now() + CALL_TIMEOUT);
-        Ok(self.pool.call_leader(GroupId::Directory, &replicas, request, deadline).await?.0)
+        self.pool.call_directory(request, Instant::now() + CALL_TIMEOUT).await
     }
 }
 
 /// Redirects the caller unless this replica leads. A caller that finds no leader keeps asking the followers,
 /// so waking the group here is what replaces the dead leader of an idle group.
-pub fn check_leadership<O: Send + 'static>(group: &Group<O>) -> Result<(), HandlerError> {
+pub fn check_leadership(group: &GroupHandle) -> Result<(), HandlerError> {
     let status = group.get_status();
     if status.role == restow_consensus::Role::Leader {
         return Ok(());

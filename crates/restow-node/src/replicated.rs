@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use restow_consensus::{Consensus, Group, GroupOptions, GroupStatus, LogPosition, StateMachine};
+use restow_consensus::{Consensus, Group, GroupHandle, GroupOptions, LogPosition, StateMachine};
 use restow_protocol::HandlerError;
 use restow_types::{Error, ErrorKind, Result, deserialize, serialize};
 use serde::Serialize;
@@ -66,15 +66,20 @@ impl<S: ReplicatedState> Replicated<S> {
 
     /// Waits until this replica leads and has applied every entry of earlier terms. Fails once it is removed.
     pub async fn wait_until_leader(&self) -> Result<()> {
-        self.subscribe_to_status()
+        self.group
+            .subscribe_to_status()
             .wait_for(|status| status.is_ready_leader)
             .await
             .map(drop)
             .map_err(report_removal)
     }
 
-    pub fn subscribe_to_status(&self) -> watch::Receiver<GroupStatus> {
-        self.group.subscribe_to_status()
+    pub fn subscribe_to_state(&self) -> watch::Receiver<S> {
+        self.state.clone()
+    }
+
+    pub fn get_group(&self) -> GroupHandle {
+        GroupHandle::clone(&self.group)
     }
 }
 

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use restow_consensus::{Consensus, ConsensusConfig, MessageSender};
 use restow_protocol::messages::node::{GetNodeStatus, NodeStatus, Ping};
 use restow_protocol::{Authenticator, ClusterConfig, ConnectionPool, Credentials, Router, ServerIdentity};
-use restow_types::{Error, GroupId, NodeId, Result};
+use restow_types::{Error, NodeId, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::block_in_place;
 
@@ -21,7 +21,8 @@ use crate::disk::Disk;
 use crate::http::HttpService;
 use crate::key_summary::KeySummaryService;
 use crate::query::QueryService;
-use crate::replicas::{ReplicaManager, describe_replica};
+use crate::repair::start_topology_service;
+use crate::replicas::ReplicaManager;
 use crate::table_log::TableLogService;
 use crate::tokens::{read_access_snapshot, synchronize_access};
 use crate::version_relay::VersionRelay;
@@ -91,10 +92,9 @@ async fn start_services(
     let consensus = node.consensus.clone();
     router.set_consensus_handler(move |sender, message| consensus.receive_message(sender, message));
 
-    let directory = DirectoryService::open(Arc::clone(&node)).await?;
-    if let Some(directory) = &directory {
-        directory.register_handlers(&mut router);
-    }
+    start_topology_service(&node, data_directory.topology_file.clone(), &mut router);
+    let directory = DirectoryService::new(Arc::clone(&node));
+    directory.register_handlers(&mut router);
     let table_logs = TableLogService::new(Arc::clone(&node));
     table_logs.register_handlers(&mut router);
     VersionRelay::new(Arc::clone(&node)).register_handlers(&mut router);
@@ -105,8 +105,9 @@ async fn start_services(
 
     let record_directory = data_directory.replica_record_directory.clone();
     let disk = Arc::clone(&node.disk);
-    let replicas = ReplicaManager::start(node, table_logs, containers, record_directory)?;
-    let status = Arc::new(StatusService { start_time: Instant::now(), directory, replicas, disk });
+    let replicas = ReplicaManager::start(node, directory, table_logs, containers, record_directory)?;
+    replicas.register_handlers(&mut router);
+    let status = Arc::new(StatusService { start_time: Instant::now(), replicas, disk });
     router.register(&status, async |status, _: GetNodeStatus| Result::<_>::Ok(status.get_status()));
     router.register(&status, async |_, _: Ping| Result::<()>::Ok(()));
     let http = Arc::new(HttpService { authenticator, get_status: Box::new(move || status.get_status()) });
@@ -140,7 +141,6 @@ impl MessageSender for PoolSender {
 
 struct StatusService {
     start_time: Instant,
-    directory: Option<Arc<DirectoryService>>,
     replicas: Arc<ReplicaManager>,
     disk: Arc<Disk>,
 }
@@ -149,16 +149,12 @@ impl StatusService {
     fn get_status(&self) -> NodeStatus {
         // Read before the replicas, so that the list of a registered node is complete.
         let is_registered = self.replicas.is_registered();
-        let directory = self
-            .directory
-            .iter()
-            .map(|directory| describe_replica(GroupId::Directory, &directory.subscribe_to_status().borrow()));
         NodeStatus {
             pid: std::process::id(),
             uptime_seconds: self.start_time.elapsed().as_secs(),
             cpu_time: cpu_time::ProcessTime::now().as_duration(),
             is_registered,
-            replicas: directory.chain(self.replicas.list_replicas()).collect(),
+            replicas: self.replicas.list_replicas(),
             disk: self.disk.get_status(),
         }
     }

@@ -6,18 +6,17 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::RwLock;
-use restow_consensus::{GroupOptions, GroupStatus};
+use restow_consensus::{GroupHandle, GroupOptions};
 use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
 use restow_protocol::messages::table::{
     AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishResponse, PublishedVersion,
-    ReadTable, ReadTableCut, RestoreTable, TableUpdate, UpdateWitness,
+    ReadTable, ReadTableCut, RestoreTable, RewindContainer, SetReplicas, TableUpdate, UpdateWitness,
 };
 use restow_protocol::messages::workload::SetTableLayout;
 use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::TableEntry;
 use restow_state::table::{TableCommand, TableCut, TableState};
 use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion, WitnessRecord};
-use tokio::sync::watch;
 
 use crate::Node;
 use crate::data_retention::apply_retention;
@@ -64,24 +63,22 @@ impl TableLogService {
         router.register(self, Self::list_publications);
         router.register(self, Self::publish);
         router.register(self, Self::update_witness);
+        router.register(self, Self::set_replicas);
+        router.register(self, Self::rewind_container);
         router.register(self, Self::alter_table);
         router.register(self, Self::restore_table);
         router.register(self, Self::set_table_layout);
         router.register(self, Self::drop_table);
     }
 
-    pub async fn open_replica(
-        &self,
-        table: &TableEntry,
-        options: GroupOptions,
-    ) -> Result<watch::Receiver<GroupStatus>> {
+    pub async fn open_replica(&self, table: &TableEntry, options: GroupOptions) -> Result<GroupHandle> {
         let initial_state = TableState::new(table.id, table.initial_schema.clone(), table.options);
         let log = Arc::new(TableLog::open(&self.node.consensus, options, initial_state).await?);
         self.logs.write().insert(table.id, Arc::clone(&log));
-        let status = log.subscribe_to_status();
+        let group = log.get_group();
         tokio::spawn(apply_retention(Arc::clone(&self.node), table.id, Arc::clone(&log)));
         tokio::spawn(run_leader_tasks(Arc::clone(&self.node), table.id, log));
-        Ok(status)
+        Ok(group)
     }
 
     pub async fn remove_replica(&self, table: TableId) -> Result<()> {
@@ -157,6 +154,22 @@ impl TableLogService {
     async fn update_witness(self: Arc<Self>, request: UpdateWitness) -> Result<WitnessRecord, HandlerError> {
         let UpdateWitness { table, container, update } = request;
         self.propose(table, TableCommand::Witness { container, update }).await?;
+        self.get_witness_record(table, container)
+    }
+
+    async fn set_replicas(self: Arc<Self>, request: SetReplicas) -> Result<(), HandlerError> {
+        let SetReplicas { table, container, replicas, placement_version } = request;
+        self.propose(table, TableCommand::SetReplicas { container, replicas, placement_version })
+            .await
+            .map(drop)
+    }
+
+    async fn rewind_container(
+        self: Arc<Self>,
+        request: RewindContainer,
+    ) -> Result<WitnessRecord, HandlerError> {
+        let RewindContainer { table, container, publication, fence_term } = request;
+        self.propose(table, TableCommand::Rewind { container, publication, fence_term }).await?;
         self.get_witness_record(table, container)
     }
 
@@ -291,8 +304,9 @@ async fn place_containers(node: &Node, table: TableId, log: &TableLog) -> Result
         return Ok(());
     }
     let placements = node.call_directory(&request).await?;
-    let proposals = request.containers.into_iter().zip(placements).map(async |(container, replicas)| {
-        log.propose(&TableCommand::SetReplicas { container, replicas }).await
+    let proposals = request.containers.into_iter().zip(placements).map(async |(container, placement)| {
+        let (replicas, placement_version) = (placement.replicas, placement.version);
+        log.propose(&TableCommand::SetReplicas { container, replicas, placement_version }).await
     });
     try_join_all(proposals).await.map(drop)
 }

@@ -39,15 +39,17 @@ impl DirectoryService {
         let creation_unix_time_ms =
             SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let entry = TokenEntry { user: user.clone(), permissions, verifier, creation_unix_time_ms };
-        self.replica.propose(&DirectoryCommand::ChangeTokens(TokenCommand::Create(entry))).await?;
-        let id = self.replica.read_applied(|state| state.get_tokens().find_token_id(&verifier));
+        self.get_replica()?.propose(&DirectoryCommand::ChangeTokens(TokenCommand::Create(entry))).await?;
+        let id = self.get_replica()?.read_applied(|state| state.get_tokens().find_token_id(&verifier));
         let id = id.ok_or_else(|| Error::invalid_input("the token was revoked while it was created"))?;
         tracing::info!(token = id.0, user, admin = &*call.caller.user, "created a token");
         Ok(id)
     }
 
     async fn revoke_token(self: Arc<Self>, call: Authenticated<RevokeToken>) -> Result<(), HandlerError> {
-        self.replica.propose(&DirectoryCommand::ChangeTokens(TokenCommand::Revoke(call.request.id))).await?;
+        self.get_replica()?
+            .propose(&DirectoryCommand::ChangeTokens(TokenCommand::Revoke(call.request.id)))
+            .await?;
         tracing::info!(token = call.request.id.0, admin = &*call.caller.user, "revoked a token");
         Ok(())
     }
@@ -59,7 +61,7 @@ impl DirectoryService {
             permissions: entry.permissions.clone(),
             creation_unix_time_ms: entry.creation_unix_time_ms,
         };
-        self.replica
+        self.get_replica()?
             .read_linearizable(|state| state.get_tokens().iter_tokens().map(describe_token).collect())
             .await
     }
@@ -73,9 +75,10 @@ impl DirectoryService {
                 table_names: tables.take(MAX_UPDATE_TABLE_NAMES).map(|table| table.name.clone()).collect(),
             }
         };
-        let has_changed = self.replica.wait_until(|state| !create_update(state).is_empty());
+        let replica = self.get_replica()?;
+        let has_changed = replica.wait_until(|state| !create_update(state).is_empty());
         tokio::time::timeout(WATCH_TIMEOUT, has_changed).await.unwrap_or(Ok(()))?;
-        Ok(self.replica.read_applied(create_update))
+        Ok(self.get_replica()?.read_applied(create_update))
     }
 }
 
@@ -107,7 +110,7 @@ pub(crate) async fn synchronize_access(node: Arc<Node>, authenticator: Arc<Authe
 
 async fn follow_directory(node: &Node, authenticator: &Authenticator, has_changed: &Notify) {
     for source_index in node.id.0 as usize.. {
-        let sources = node.config.cluster.get_directory_replicas();
+        let sources = node.pool.get_directory_replicas();
         let source = sources[source_index % sources.len()];
         let update = if node.pool.is_suspected(source) {
             None

@@ -1,13 +1,13 @@
 //! The files that tell clients and nodes where the nodes are and how to authenticate.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::fmt;
 use std::io::Write;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use restow_state::directory::get_replica_count;
-use restow_types::{Error, GroupId, NodeId, Result};
+use restow_types::{ContentHash, Error, NodeId, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct NodeEntry {
     pub address: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rack: Option<String>,
+    /// Marks a node that was added after the cluster was created. The others are its founders.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub joined: bool,
     /// `restow cluster up` records this and the following fields for operators. Clients ignore them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub data_dir: Option<PathBuf>,
@@ -89,13 +92,23 @@ impl ClusterFile {
         }
     }
 
-    /// Returns the replicas of the directory: the nodes with the lowest ids.
-    pub fn get_directory_replicas(&self) -> Vec<NodeId> {
-        let mut ids: Vec<_> = self.nodes.iter().map(|node| node.id).collect();
-        ids.sort_unstable();
-        ids.truncate(get_replica_count(GroupId::Directory, ids.len()));
-        ids
+    pub fn iter_founders(&self) -> impl Iterator<Item = &NodeEntry> {
+        self.nodes.iter().filter(|node| !node.joined)
     }
+
+    /// Returns the rack of each founder. The directory's first state derives from it, so it must never change.
+    pub fn get_founder_racks(&self) -> BTreeMap<NodeId, Option<String>> {
+        self.iter_founders().map(|node| (node.id, node.rack.clone())).collect()
+    }
+
+    pub fn hash_founders(&self) -> ContentHash {
+        ContentHash::compute(&restow_types::serialize(&self.get_founder_racks()))
+    }
+}
+
+/// Returns the id for a node that joins. `nodes` must include the removed ones, because ids are never reused.
+pub fn get_next_node_id(nodes: &[NodeEntry]) -> NodeId {
+    NodeId(nodes.iter().map(|node| node.id.0).max().unwrap_or(0).saturating_add(1))
 }
 
 /// `nodes.json`, the same on every node. Clients must not read it, because it holds `node_token` and `ca_key`.
@@ -114,6 +127,12 @@ pub struct ClusterConfig {
     /// Turns off the nodes' own merging of small blocks.
     #[serde(default)]
     pub no_merge: bool,
+    /// How long a node is silent before its replicas are rebuilt on other nodes.
+    #[serde(default = "get_default_repair_delay", with = "human_duration")]
+    pub repair_delay: Duration,
+    /// The rate at which one node copies blocks for replicas that it is rebuilding or taking over.
+    #[serde(default = "get_default_repair_rate")]
+    pub repair_megabytes_per_second: NonZeroU32,
     #[serde(default)]
     pub settings: NodeSettings,
     #[serde(flatten)]
@@ -122,6 +141,10 @@ pub struct ClusterConfig {
 
 impl ClusterConfig {
     pub const DEFAULT_VERSION_RETENTION: Duration = Duration::from_secs(30 * 60);
+    /// Longer than a reboot, which must not start the copy of a node's terabytes.
+    pub const DEFAULT_REPAIR_DELAY: Duration = Duration::from_secs(5 * 60);
+    /// A sixth of a 10 Gbit/s link.
+    pub const DEFAULT_REPAIR_RATE: NonZeroU32 = NonZeroU32::new(200).expect("the rate is not 0");
     pub const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(7 * 24 * 3600);
 
     /// Creates the configuration of a new cluster, with random secrets.
@@ -135,6 +158,8 @@ impl ClusterConfig {
             version_retention: Self::DEFAULT_VERSION_RETENTION,
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             no_merge: false,
+            repair_delay: Self::DEFAULT_REPAIR_DELAY,
+            repair_megabytes_per_second: Self::DEFAULT_REPAIR_RATE,
             cluster: ClusterFile { token: Token::generate(), tls, nodes },
         })
     }
@@ -152,6 +177,14 @@ fn get_default_version_retention() -> Duration {
 
 fn get_default_scrub_interval() -> Duration {
     ClusterConfig::DEFAULT_SCRUB_INTERVAL
+}
+
+fn get_default_repair_delay() -> Duration {
+    ClusterConfig::DEFAULT_REPAIR_DELAY
+}
+
+fn get_default_repair_rate() -> NonZeroU32 {
+    ClusterConfig::DEFAULT_REPAIR_RATE
 }
 
 /// Durations as text, such as `"30m"`.

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use restow_types::{Error, ErrorKind, GroupId, NodeId, Result};
+use tokio::sync::Notify;
 
 use crate::{CallError, ConnectionPool, Request};
 
@@ -18,6 +19,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl ConnectionPool {
     /// Sends `request` to the leader among `replicas`, and returns the response and the node that gave it.
+    /// If none of them serves it, the directory is asked whether the group has moved.
     ///
     /// `request` must be idempotent: it is sent again after a redirect, a lost connection, `Unavailable` or
     /// `OutcomeUnknown`, and two replicas can have it at once. Any other error of a handler is final. At
@@ -33,7 +35,18 @@ impl ConnectionPool {
         // The attempts that were sent and are not known to have been refused.
         let unresolved_count = AtomicUsize::new(0);
         let mut last_error = None;
-        let calls = self.retry_on_replicas(group, replicas, request, &unresolved_count, &mut last_error);
+        let failures = Notify::new();
+        let follow_moves = async {
+            failures.notified().await;
+            Box::pin(self.track_location(group)).await
+        };
+        let calls = async {
+            tokio::select! {
+                biased;
+                result = self.retry_on_replicas(group, replicas, request, &unresolved_count, &failures, &mut last_error) => result,
+                never = follow_moves => match never {},
+            }
+        };
         let result = tokio::time::timeout_at(deadline.into(), calls).await;
         let may_be_submitted = !R::IS_READ_ONLY && unresolved_count.into_inner() > 0;
         let error = match result {
@@ -57,16 +70,20 @@ impl ConnectionPool {
         Err(error)
     }
 
-    async fn retry_on_replicas<R: Request>(
+    /// Notifies `failures` when an attempt stalls, or as many have failed as there are replicas.
+    pub(crate) async fn retry_on_replicas<R: Request>(
         &self,
         group: GroupId,
         replicas: &[NodeId],
         request: &R,
         unresolved_count: &AtomicUsize,
+        failures: &Notify,
         last_error: &mut Option<Error>,
     ) -> Result<(R::Response, NodeId)> {
+        self.discover_nodes(replicas).await;
         let cached_leader = self.leader_hints.read().get(&group).copied();
-        let mut selector = ReplicaSelector { replicas, hint: cached_leader, next_index: 0, busy: Vec::new() };
+        let mut selector =
+            ReplicaSelector { group, replicas, hint: cached_leader, next_index: 0, busy: Vec::new() };
         let mut attempts = FuturesUnordered::new();
         let mut failure_count = 0;
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -78,10 +95,13 @@ impl ConnectionPool {
             let mut next_attempt_time = tokio::time::Instant::now() + HEDGE_DELAY;
             loop {
                 let (node, result) = tokio::select! {
-                    biased;
-                    Some(outcome) = attempts.next() => outcome,
-                    () = tokio::time::sleep_until(next_attempt_time) => break,
-                };
+                                   biased;
+                                   Some(outcome) = attempts.next() => outcome,
+                                   () = tokio::time::sleep_until(next_attempt_time) => {
+                failures.notify_one();
+                break;
+                }
+                               };
                 selector.busy.retain(|busy| *busy != node);
                 match result {
                     Ok(response) => {
@@ -93,6 +113,7 @@ impl ConnectionPool {
                     Err(CallError::Failed(error)) if !is_transient(&error) => return Err(error),
                     Err(error @ CallError::NotLeader { leader }) => {
                         selector.hint = leader.filter(|leader| *leader != node);
+                        self.discover_nodes(selector.hint.as_slice()).await;
                         last_error.get_or_insert_with(|| error.into());
                     }
                     Err(error) => *last_error = Some(error.into()),
@@ -133,6 +154,7 @@ fn is_transient(error: &Error) -> bool {
 }
 
 struct ReplicaSelector<'a> {
+    group: GroupId,
     replicas: &'a [NodeId],
     /// The presumed leader.
     hint: Option<NodeId>,
@@ -148,16 +170,17 @@ impl ReplicaSelector<'_> {
         let is_idle = |node: &NodeId| !self.busy.contains(node);
         let hint = self.hint.take().filter(|hint| is_idle(hint) && !pool.is_suspected(*hint));
         let node = hint.or_else(|| {
-            let replica_count = self.replicas.len();
+            let replicas = pool.resolve_replicas(self.group, self.replicas);
+            let replica_count = replicas.len();
             let mut indexes = (0..replica_count)
                 .map(|offset| (self.next_index + offset) % replica_count)
-                .filter(|index| is_idle(&self.replicas[*index]));
+                .filter(|index| is_idle(&replicas[*index]));
             let index = indexes
                 .clone()
-                .find(|index| !pool.is_suspected(self.replicas[*index]))
+                .find(|index| !pool.is_suspected(replicas[*index]))
                 .or_else(|| indexes.next())?;
             self.next_index = index + 1;
-            Some(self.replicas[index])
+            Some(replicas[index])
         })?;
         self.busy.push(node);
         Some(node)

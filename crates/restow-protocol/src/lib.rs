@@ -6,6 +6,7 @@
 
 mod checksummed_file;
 mod cluster_file;
+mod discovery;
 mod leader;
 pub mod messages;
 mod node_settings;
@@ -17,7 +18,9 @@ mod table_handle;
 mod transport;
 
 pub use checksummed_file::{read_checksummed_file, write_checksummed_file};
-pub use cluster_file::{ClusterConfig, ClusterFile, NodeEntry, read_json_file, write_private_json_file};
+pub use cluster_file::{
+    ClusterConfig, ClusterFile, NodeEntry, get_next_node_id, read_json_file, write_private_json_file,
+};
 pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;
 pub use request::{CallError, Channel, HandlerError, Request};

@@ -11,6 +11,7 @@ use restow_types::{Error, GroupId, NodeId};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
+use crate::discovery::Discovery;
 use crate::transport::Connection;
 use crate::{CallError, Channel, Credentials, NodeEntry, Request};
 
@@ -25,11 +26,12 @@ const CHANNEL_COUNT: usize = Channel::Bulk as usize + 1;
 pub struct ConnectionPool {
     credentials: Arc<Credentials>,
     runtime: Handle,
-    peers: HashMap<NodeId, Arc<Peer>>,
+    peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
+    pub(crate) discovery: Discovery,
     pub(crate) leader_hints: RwLock<HashMap<GroupId, NodeId>>,
 }
 
-struct Peer {
+pub(crate) struct Peer {
     entry: NodeEntry,
     /// Set when a connection fails, and cleared when one is established.
     is_suspected: AtomicBool,
@@ -40,21 +42,24 @@ struct Peer {
 /// The latest connection, with the task that runs it.
 type ConnectionSlot = Mutex<Option<(Arc<Connection>, AbortHandle)>>;
 
+impl Peer {
+    fn new(entry: NodeEntry) -> Arc<Self> {
+        Arc::new(Self { entry, is_suspected: AtomicBool::new(false), connections: Default::default() })
+    }
+
+    pub(crate) fn has_failed(&self) -> bool {
+        self.is_suspected.load(Ordering::Relaxed)
+    }
+}
+
 impl ConnectionPool {
     /// Must be called within a tokio runtime, on which the connections then run.
     pub fn new(credentials: Credentials, nodes: &[NodeEntry]) -> Self {
-        let create_peer = |entry: &NodeEntry| {
-            let peer = Peer {
-                entry: entry.clone(),
-                is_suspected: AtomicBool::new(false),
-                connections: Default::default(),
-            };
-            (entry.id, Arc::new(peer))
-        };
         Self {
             credentials: Arc::new(credentials),
             runtime: Handle::current(),
-            peers: nodes.iter().map(create_peer).collect(),
+            peers: RwLock::new(nodes.iter().map(|entry| (entry.id, Peer::new(entry.clone()))).collect()),
+            discovery: Discovery::new(nodes),
             leader_hints: RwLock::default(),
         }
     }
@@ -76,34 +81,43 @@ impl ConnectionPool {
     /// Queues a one-way message without blocking, from any thread. Returns `false` if it was dropped because
     /// the connection has failed or is congested. `true` does not promise delivery.
     pub fn send_consensus_message(&self, node: NodeId, message: Bytes) -> bool {
-        self.peers
-            .get(&node)
-            .is_some_and(|peer| self.get_connection(peer, Channel::Consensus).send_consensus_message(message))
+        self.find_peer(node).is_some_and(|peer| {
+            self.get_connection(&peer, Channel::Consensus).send_consensus_message(message)
+        })
     }
 
     /// Returns whether the last connection to `node` failed, in which case other replicas are the better
     /// choice. Asking about a suspected node probes it in the background, so the suspicion ends when it is back.
     pub fn is_suspected(&self, node: NodeId) -> bool {
-        let Some(peer) = self.peers.get(&node) else { return true };
-        if !peer.is_suspected.load(Ordering::Relaxed) {
+        let Some(peer) = self.find_peer(node) else { return true };
+        if !peer.has_failed() {
             return false;
         }
-        self.get_connection(peer, Channel::Small);
+        self.get_connection(&peer, Channel::Small);
         true
     }
 
-    /// Returns the name of `node` in the cluster file, or its id if it is not listed.
+    /// Returns the name of `node` or its id if it is unknown.
     pub fn get_node_name(&self, node: NodeId) -> String {
-        self.peers.get(&node).map_or_else(|| node.to_string(), |peer| peer.entry.name.clone())
+        self.find_peer(node).map_or_else(|| node.to_string(), |peer| peer.entry.name.clone())
+    }
+
+    pub(crate) fn find_peer(&self, node: NodeId) -> Option<Arc<Peer>> {
+        self.peers.read().get(&node).cloned()
+    }
+
+    /// Adds a node, or changes its address. Connections to the old address end when that process does.
+    pub(crate) fn set_peer(&self, entry: NodeEntry) {
+        if self.find_peer(entry.id).is_none_or(|peer| peer.entry != entry) {
+            self.peers.write().insert(entry.id, Peer::new(entry));
+        }
     }
 
     pub(crate) async fn connect(&self, node: NodeId, channel: Channel) -> Result<Arc<Connection>, CallError> {
-        let peer = self.peers.get(&node).ok_or_else(|| {
-            CallError::Unreachable(Error::unavailable(format!(
-                "the cluster file lists no node with id {node}"
-            )))
+        let peer = self.find_peer(node).ok_or_else(|| {
+            CallError::Unreachable(Error::unavailable(format!("no known node has id {node}")))
         })?;
-        let connection = self.get_connection(peer, channel);
+        let connection = self.get_connection(&peer, channel);
         connection.wait_until_established().await?;
         Ok(connection)
     }
@@ -132,7 +146,7 @@ async fn run_connection(connection: Arc<Connection>, peer: Arc<Peer>, credential
 
 impl Drop for ConnectionPool {
     fn drop(&mut self) {
-        for slot in self.peers.values().flat_map(|peer| &peer.connections) {
+        for slot in self.peers.get_mut().values().flat_map(|peer| &peer.connections) {
             if let Some((_, task)) = slot.lock().take() {
                 task.abort();
             }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
-use restow_state::table::TableSnapshot;
+use restow_state::table::{ContainerEntry, TableSnapshot};
 use restow_types::{Error, ErrorKind, GroupId, NodeId, Result, TableVersion};
 
 use crate::messages::directory::TableLocation;
@@ -108,8 +108,12 @@ impl TableHandle {
         let known_version = known.as_ref().map(|known| known.version);
         let snapshot = match (self.read_update(known_version, deadline).await?, known) {
             (None, _) => return Ok(None),
-            (Some(TableUpdate::Snapshot(snapshot)), _) => Arc::new(snapshot),
+            (Some(TableUpdate::Snapshot(snapshot)), _) => {
+                self.discover_replicas(snapshot.containers.iter()).await;
+                Arc::new(snapshot)
+            }
             (Some(TableUpdate::Delta(delta)), Some(mut snapshot)) => {
+                self.discover_replicas(delta.containers.iter()).await;
                 if delta.version > snapshot.version {
                     Arc::make_mut(&mut snapshot).apply_delta(delta);
                 }
@@ -121,6 +125,12 @@ impl TableHandle {
         };
         *self.cached_snapshot.lock() = Some(Arc::clone(&snapshot));
         Ok(Some(snapshot))
+    }
+
+    async fn discover_replicas(&self, entries: impl Iterator<Item = &Arc<ContainerEntry>>) {
+        let mut nodes = Vec::new();
+        entries.for_each(|entry| nodes.extend(&entry.replicas));
+        self.pool.discover_nodes(&nodes).await;
     }
 
     /// Asks the relay if there is one, and otherwise or after its failure the leader.

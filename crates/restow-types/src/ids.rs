@@ -93,6 +93,15 @@ pub enum GroupId {
     Container(ContainerKey),
 }
 
+impl GroupId {
+    pub fn get_table(self) -> Option<TableId> {
+        match self {
+            Self::Directory => None,
+            Self::Table(table) | Self::Container(ContainerKey { table, .. }) => Some(table),
+        }
+    }
+}
+
 impl fmt::Display for GroupId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

@@ -1,5 +1,6 @@
 //! `restow cluster up`: supervises node processes on loopback.
 
+use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,13 +15,17 @@ use crate::output::print_diagnostic;
 pub enum Command {
     /// Start node processes on loopback, and stop them on SIGINT or SIGTERM
     Up(Arguments),
+    #[command(flatten)]
+    Membership(super::membership::Command),
+    /// Rebuild groups that have lost a majority for good, after showing what that loses
+    Recover(super::recover::Arguments),
     /// Generate the configuration, secrets and certificate authority of a cluster on separate machines
     Init(super::cluster_init::Arguments),
 }
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The number of nodes
+    /// The number of nodes; more than an existing cluster has adds nodes to it
     #[arg(long, value_name = "N", default_value_t = 3)]
     nodes: usize,
     /// The directory of the cluster, which is created or reopened
@@ -35,6 +40,12 @@ pub struct Arguments {
     /// Turn off the nodes' own merging of small blocks
     #[arg(long)]
     no_merge: bool,
+    /// How long a node is silent before its replicas are rebuilt on other nodes [default: 5m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    repair_delay: Option<Duration>,
+    /// The megabytes per second that one node copies for repairs and moves [default: 200]
+    #[arg(long, value_name = "MB")]
+    repair_rate: Option<NonZeroU32>,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -42,13 +53,23 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn supervise_nodes(arguments: Arguments) -> Result<()> {
-    let Arguments { nodes: node_count, data_dir, base_port, version_retention, no_merge } = arguments;
+    let Arguments {
+        nodes: node_count,
+        data_dir,
+        base_port,
+        version_retention,
+        no_merge,
+        repair_delay,
+        repair_rate,
+    } = arguments;
     let options = ClusterOptions {
         node_count,
         directory: Some(data_dir),
         base_port,
         version_retention,
         no_merge,
+        repair_delay,
+        repair_rate,
         ..ClusterOptions::default()
     };
     let mut child_exits = signal(SignalKind::child()).map_err(Error::internal)?;
@@ -59,7 +80,7 @@ async fn supervise_nodes(arguments: Arguments) -> Result<()> {
         "{node_count} nodes are serving; the cluster file is {}",
         cluster_file.display()
     ));
-    for NodeReport { node, status } in cluster.create_client().get_status().await {
+    for NodeReport { node, status, .. } in cluster.create_client().get_status().await {
         if status.is_ok_and(|status| !status.is_ready()) {
             print_diagnostic(format_args!("{} is still recovering; `restow status` says why", node.name));
         }

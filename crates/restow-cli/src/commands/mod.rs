@@ -8,8 +8,10 @@ mod demo;
 mod generate;
 mod history;
 mod inspect;
+mod membership;
 mod node;
 mod organize;
+mod recover;
 mod reorganize;
 mod sql;
 mod status;
@@ -25,7 +27,7 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Write sample shipment telemetry
     Generate(generate::Arguments),
-    /// Run a local cluster, or configure one on separate machines
+    /// Run a local cluster; add, drain and remove nodes; force a recovery, or configure one on separate machines
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one storage node
@@ -66,6 +68,8 @@ impl Command {
             Self::Cluster(cluster::Command::Up(arguments)) => cluster::run(arguments).await,
             Self::Cluster(cluster::Command::Init(arguments)) => cluster_init::run(arguments),
             Self::Token(arguments) => token::run(arguments).await,
+            Self::Cluster(cluster::Command::Membership(command)) => membership::run(command).await,
+            Self::Cluster(cluster::Command::Recover(arguments)) => recover::run(arguments).await,
             Self::Node(arguments) => node::run(arguments).await,
             Self::Append(arguments) => append::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,

@@ -50,7 +50,7 @@ struct DiskSummary {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.client.connect().await?;
     let (reports, tables) = tokio::join!(client.get_status(), list_tables(&client));
-    let nodes: Vec<_> = reports.iter().map(summarize_node).collect();
+    let nodes: Vec<_> = reports.iter().filter(|report| !report.is_removed).map(summarize_node).collect();
     if arguments.json {
         let is_healthy =
             tables.is_ok() && nodes.iter().all(|node| node.state == "ready" && node.problems.is_empty());

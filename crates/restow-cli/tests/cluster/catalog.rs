@@ -82,7 +82,8 @@ async fn a_dropped_table_frees_its_name_and_its_files_even_on_a_node_that_was_do
     assert_eq!(client.drop_table(TABLE).await.unwrap_err().kind, ErrorKind::InvalidInput);
     cluster.restart_stopped_nodes().await.unwrap();
     let is_empty = |index, name| {
-        std::fs::read_dir(cluster.get_data_directory(index).join(name)).unwrap().next().is_none()
+        let mut entries = std::fs::read_dir(cluster.get_data_directory(index).join(name)).unwrap();
+        entries.all(|entry| entry.unwrap().file_name() == "directory.json")
     };
     let are_files_deleted =
         async || (0..3).all(|index| is_empty(index, "containers") && is_empty(index, "replicas"));

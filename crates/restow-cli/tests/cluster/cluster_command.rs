@@ -78,7 +78,7 @@ async fn a_cluster_reopens_on_its_ports_and_its_nodes_never_outlive_the_supervis
         })
         .await;
     }
-    let arguments = ["cluster", "up", "--nodes", "5", "--data-dir", "data"];
+    let arguments = ["cluster", "up", "--nodes", "2", "--data-dir", "data"];
     assert_failure(
         &run_command(std::process::Command::new(BINARY), directory.path(), &arguments).await,
         2,

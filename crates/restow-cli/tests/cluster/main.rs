@@ -13,6 +13,7 @@ mod many_containers;
 mod organize;
 mod random_operations;
 mod reorganize;
+mod repair;
 mod scale;
 mod scan_failover;
 mod security;

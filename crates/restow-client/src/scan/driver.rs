@@ -170,13 +170,19 @@ impl ScanDriver {
     fn queue_tasks(&mut self, tasks: Vec<ScanTask>, mut retry: RetryState) -> Result<()> {
         let PageReader { client, view, is_local, .. } = &*self.reader;
         let mut delay = Duration::ZERO;
-        if tasks.iter().any(|task| view.get_entry(task).replicas.iter().all(|node| retry.has_failed(*node))) {
+        let latest = client.get_cached_snapshot(view.get_snapshot().id);
+        let get_replicas = |task: &ScanTask| {
+            let entry = latest.as_ref().and_then(|latest| latest.get_container(task.manifest.container));
+            entry.map_or(&view.get_entry(task).replicas, |entry| &entry.replicas)
+        };
+        if tasks.iter().any(|task| get_replicas(task).iter().all(|node| retry.has_failed(*node))) {
             delay = retry.start_next_round(client)?;
+            client.refresh_replicas(view.get_snapshot().id);
         }
         let max_task_count = if *is_local { 1 } else { MAX_SCAN_TASKS };
         let mut requests: Vec<PageRequest> = Vec::new();
         for task in tasks {
-            let replicas = &view.get_entry(&task).replicas;
+            let replicas = get_replicas(&task);
             let candidates =
                 requests.iter().enumerate().filter(|(_, request)| replicas.contains(&request.node));
             let index = match candidates.min_by_key(|(_, request)| request.tasks.len()) {

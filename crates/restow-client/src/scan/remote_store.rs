@@ -61,8 +61,14 @@ impl Client {
         }
         let request =
             ReadManifest { table: snapshot.id, manifest: ManifestReference { container, version, hash } };
-        let (_, manifest, _) =
-            self.call_any_replica(get_replicas(snapshot, container), None, &request).await?;
+        let (_, manifest, _) = self
+            .call_any_replica(
+                snapshot.get_container_key(container),
+                get_replicas(snapshot, container),
+                None,
+                &request,
+            )
+            .await?;
         manifests.insert(manifest.hash, manifest.clone());
         Ok(manifest)
     }
@@ -121,7 +127,7 @@ impl BlockSource for RemoteBlock {
         };
         let preferred_node = *current_node.lock();
         let (node, (), mut payload) =
-            runtime.block_on(client.call_any_replica(replicas, preferred_node, &request))?;
+            runtime.block_on(client.call_any_replica(*key, replicas, preferred_node, &request))?;
         *current_node.lock() = Some(node);
         received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         if payload.len() as u64 != lengths.clone().sum::<u64>() {

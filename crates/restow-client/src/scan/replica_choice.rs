@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_protocol::Request;
 use restow_protocol::messages::node::Ping;
-use restow_types::{Error, ErrorKind, NodeId, Result};
+use restow_types::{ContainerKey, Error, ErrorKind, NodeId, Result};
 
 use crate::Client;
 
@@ -133,16 +133,23 @@ impl Client {
     }
 
     /// Calls replicas, starting with `preferred_node`, until one answers. Returns that node too.
+    /// A later version's list of replicas takes the place of `replicas`.
     pub(super) async fn call_any_replica<R: Request>(
         &self,
+        key: ContainerKey,
         replicas: &[NodeId],
         mut preferred_node: Option<NodeId>,
         request: &R,
     ) -> Result<(NodeId, R::Response, Bytes)> {
         let mut retry = RetryState::default();
         loop {
+            let latest = self.get_cached_snapshot(key.table);
+            let entry = latest.as_ref().and_then(|latest| latest.get_container(key.container));
+            let replicas = entry.map_or(replicas, |entry| &entry.replicas);
             let Some(node) = preferred_node.take().or_else(|| self.choose_replica(replicas, &retry)) else {
-                tokio::time::sleep(retry.start_next_round(self)?).await;
+                let backoff = retry.start_next_round(self)?;
+                self.refresh_replicas(key.table);
+                tokio::time::sleep(backoff).await;
                 continue;
             };
             match self.run_until_deadline(self.call_replica(node, request, &retry)).await {

@@ -172,6 +172,11 @@ impl<M: StateMachine> Replica<M> {
         Some(Evidence { prober: self.node_id, reports })
     }
 
+    pub fn set_peer_hints(&mut self, peer_hints: Vec<NodeId>) {
+        self.peer_hints = peer_hints.into_iter().collect();
+        self.send_recovery_probes();
+    }
+
     pub(super) fn send_recovery_probes(&mut self) {
         let Some(nonce) = self.gate.as_ref().filter(|gate| gate.is_probing).map(|gate| gate.nonce) else {
             return;
@@ -216,6 +221,10 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn advance_gate(&mut self) {
         let Some(evidence) = self.get_evidence() else { return };
         let Some(gate) = self.gate.as_ref().filter(|gate| gate.is_probing) else { return };
+        // A sole voter is its own quorum, so only the hints show that the group has grown since its disk was written.
+        if gate.reports.is_empty() && self.peer_hints.iter().any(|hint| *hint != self.node_id) {
+            return;
+        }
         let witness_floor = gate.witness_floor;
         let needs_witness = self.witness.is_some() && evidence.has_suspect_majority();
         if (evidence.is_sufficient() && !needs_witness) || (witness_floor.is_some() && evidence.is_quorum()) {

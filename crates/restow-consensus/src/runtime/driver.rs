@@ -50,6 +50,7 @@ pub enum Input {
     Request { key: ReplicaKey, request: Request, reply: oneshot::Sender<Outcome<AnyOutput>> },
     Wake(GroupId),
     PayloadArrived(GroupId),
+    PeerHints(GroupId, Vec<NodeId>),
     Open(Box<NewGroup>, oneshot::Sender<Result<(ReplicaKey, watch::Receiver<GroupStatus>)>>),
     Remove(GroupId, oneshot::Sender<Result<()>>),
     WritesCompleted { sequence: u64 },
@@ -168,6 +169,7 @@ impl Driver {
             }
             Input::Wake(group_id) => self.core.wake_group(group_id),
             Input::PayloadArrived(group_id) => self.core.notify_payload_arrived(group_id),
+            Input::PeerHints(group_id, peer_hints) => self.core.set_peer_hints(group_id, peer_hints),
             Input::Open(group, reply) => {
                 // If the caller has gone, no handle exists, and the replica would block every later opening.
                 if let Err(Ok((key, _))) = reply.send(self.open_group(*group)) {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
+use std::ops::Deref;
 use std::sync::mpsc::Sender;
 
 use bytes::Bytes;
@@ -14,32 +15,39 @@ use super::erased::AnyOutput;
 use crate::effects::{Outcome, Request};
 use crate::{ConsensusError, GroupStatus, LogPosition};
 
-/// One replica, whose state machine returns `O`. Dropping the handle does not close the replica.
+/// One replica, whose state machine returns `O`. It adds proposals to [`GroupHandle`].
+pub struct Group<O> {
+    handle: GroupHandle,
+    output: PhantomData<fn() -> O>,
+}
+
+/// One replica of any kind. Dropping the handle does not close the replica.
 ///
 /// Every request wakes an idle group and ends by itself within a few seconds.
-pub struct Group<O> {
+#[derive(Clone)]
+pub struct GroupHandle {
     key: ReplicaKey,
     inputs: Sender<Input>,
     status: watch::Receiver<GroupStatus>,
-    output: PhantomData<fn() -> O>,
 }
 
 impl<O> Clone for Group<O> {
     fn clone(&self) -> Self {
-        Self { key: self.key, inputs: self.inputs.clone(), status: self.status.clone(), output: PhantomData }
+        Self { handle: self.handle.clone(), output: PhantomData }
+    }
+}
+
+impl<O> Deref for Group<O> {
+    type Target = GroupHandle;
+
+    fn deref(&self) -> &GroupHandle {
+        &self.handle
     }
 }
 
 impl<O: Send + 'static> Group<O> {
     pub(super) fn new(key: ReplicaKey, inputs: Sender<Input>, status: watch::Receiver<GroupStatus>) -> Self {
-        Self { key, inputs, status, output: PhantomData }
-    }
-
-    async fn submit_request(&self, request: Request) -> Outcome<AnyOutput> {
-        let (reply, outcome) = oneshot::channel();
-        let input = Input::Request { key: self.key, request, reply };
-        self.inputs.send(input).map_err(|_| ConsensusError::NotSubmitted(create_shutdown_error()))?;
-        outcome.await.map_err(|_| ConsensusError::OutcomeUnknown(create_shutdown_error().message))?
+        Self { handle: GroupHandle { key, inputs, status }, output: PhantomData }
     }
 
     async fn submit_proposal(&self, command: Bytes, required_term: Option<u64>) -> Result<O, ConsensusError> {
@@ -56,6 +64,20 @@ impl<O: Send + 'static> Group<O> {
     /// Like `propose`, but fails with `NotLeader` unless the entry gets the term `term`.
     pub async fn propose_in_term(&self, term: u64, command: impl Into<Bytes>) -> Result<O, ConsensusError> {
         self.submit_proposal(command.into(), Some(term)).await
+    }
+}
+
+impl GroupHandle {
+    async fn submit_request(&self, request: Request) -> Outcome<AnyOutput> {
+        let (reply, outcome) = oneshot::channel();
+        let input = Input::Request { key: self.key, request, reply };
+        self.inputs.send(input).map_err(|_| ConsensusError::NotSubmitted(create_shutdown_error()))?;
+        outcome.await.map_err(|_| ConsensusError::OutcomeUnknown(create_shutdown_error().message))?
+    }
+
+    /// Replaces [`GroupOptions::peer_hints`](crate::GroupOptions::peer_hints).
+    pub fn set_peer_hints(&self, peer_hints: Vec<NodeId>) {
+        let _ = self.inputs.send(Input::PeerHints(self.key.group_id, peer_hints));
     }
 
     /// Waits until the local state machine has applied every command that committed before this call.

@@ -25,7 +25,7 @@ use tokio::sync::oneshot;
 
 use self::driver::{Driver, Input};
 use self::erased::erase_output;
-pub use self::group::Group;
+pub use self::group::{Group, GroupHandle};
 use self::log_store::LogStore;
 use self::workers::{CheckpointTask, LogTask};
 use crate::{Checkpoint, StateMachine};
@@ -82,7 +82,7 @@ pub struct GroupOptions {
     ///
     /// The first one starts the first election at once.
     pub initial_voters: Vec<NodeId>,
-    /// Other nodes that may hold replicas now. A replica that joins later, or lost its disk, probes them too.
+    /// The voters now, as far as the embedder knows. A replica that joins later, or lost its disk, probes them too.
     pub peer_hints: Vec<NodeId>,
     /// Skips the recovery gate. Set it only if this replica cannot have existed before: its placement was
     /// decided during this boot of this node. It is ignored if the group has stored state.

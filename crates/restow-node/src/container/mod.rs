@@ -29,12 +29,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use restow_consensus::{GroupOptions, GroupStatus};
+use restow_consensus::{GroupHandle, GroupOptions};
 use restow_format::ContainerFile;
 use restow_protocol::Router;
 use restow_state::container::ContainerDefinition;
 use restow_types::{ContainerKey, Error, ErrorKind, GroupId, Result};
-use tokio::sync::watch;
 
 use self::quotas::UploadQuotas;
 pub use self::replica::ContainerReplica;
@@ -45,6 +44,7 @@ use self::transfer::PushBudgets;
 use self::witness::TableLogWitness;
 use self::workers::{Workers, run_blocking};
 use crate::Node;
+use crate::repair::RepairThrottle;
 
 pub struct ContainerService {
     shared: Arc<SharedResources>,
@@ -59,11 +59,13 @@ struct SharedResources {
     upload_quotas: Arc<UploadQuotas>,
     workers: Workers,
     push_budgets: PushBudgets,
+    repair_throttle: RepairThrottle,
 }
 
 impl ContainerService {
     pub fn new(node: Arc<Node>) -> Result<Arc<Self>> {
         let shared = SharedResources {
+            repair_throttle: RepairThrottle::new(node.config.repair_megabytes_per_second),
             upload_quotas: UploadQuotas::new(&node.config.settings),
             node,
             workers: Workers::new()?,
@@ -120,7 +122,7 @@ impl ContainerService {
         key: ContainerKey,
         definition: ContainerDefinition,
         mut options: GroupOptions,
-    ) -> Result<watch::Receiver<GroupStatus>> {
+    ) -> Result<GroupHandle> {
         let file = self.open_file(key, &options).await?;
         let storage = Arc::new(ReplicaStorage::new(file, definition));
         options.checkpoint_store = Some(storage.clone());
@@ -128,12 +130,12 @@ impl ContainerService {
         let witness = Arc::new(TableLogWitness { table: node.get_table(key.table)?, key });
         let state_machine = ContainerStateMachine(storage.clone());
         let group = node.consensus.open_group_with_witness(options, witness, state_machine).await?;
-        let status = group.subscribe_to_status();
+        let handle = GroupHandle::clone(&group);
         self.replicas.write().insert(key, ContainerReplica::start(key, self.shared.clone(), storage, group));
-        Ok(status)
+        Ok(handle)
     }
 
-    /// Closes the replica of a dropped table, if it is open, and deletes its file and its Raft log.
+    /// Closes the replica, if it is open, and deletes its file and its Raft log.
     pub async fn remove_replica(&self, key: ContainerKey) -> Result<()> {
         self.replicas.write().remove(&key);
         self.shared.node.disk.update_status(|status| drop(status.damage.remove(&key)));
@@ -149,7 +151,7 @@ impl ContainerService {
     /// A replica whose file is missing or unreadable starts again as an empty one, which copies the container
     /// from its peers before it votes (invariant I11). An unreadable file is kept for the operator.
     async fn open_file(&self, key: ContainerKey, options: &GroupOptions) -> Result<ContainerFile> {
-        let has_peers = options.initial_voters.len() > 1;
+        let has_peers = options.peer_hints.iter().any(|peer| *peer != self.shared.node.id);
         let path = self.get_file_path(key);
         let disk = self.shared.node.disk.clone();
         let open_existing_file = move || {

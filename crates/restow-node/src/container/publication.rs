@@ -9,6 +9,7 @@ use restow_state::container::CommitReceipt;
 use restow_state::table::Publication;
 use restow_types::{ContainerVersion, Error, LogPosition, Result, TableVersion};
 
+use super::ContainerReplica;
 use super::leadership::{Leadership, get_call_deadline};
 
 /// The container versions that `table_version` was the first to include.
@@ -16,6 +17,12 @@ use super::leadership::{Leadership, get_call_deadline};
 pub(super) struct PublishedRange {
     versions: RangeInclusive<ContainerVersion>,
     table_version: TableVersion,
+}
+
+impl ContainerReplica {
+    pub fn get_applied_publication(&self) -> Publication {
+        self.storage.state.read().get_publication()
+    }
 }
 
 impl Leadership {

@@ -185,6 +185,10 @@ impl ContainerReplica {
             self.storage.missing_blocks.add_known_garbage([id]);
             return Ok(());
         };
+        // A replica that votes is not limited, because commits may be waiting for it.
+        if self.group.get_status().mute_reason.is_some() {
+            self.shared.repair_throttle.wait_for_budget(bytes.len()).await;
+        }
         self.store_block(id, bytes).await
     }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReplicaRecord {
     pub assignment: Assignment,
-    /// `None` for a table log, and for a container until it has been read from the table log.
+    /// Present for a container that this node holds.
     pub definition: Option<ContainerDefinition>,
 }
 
@@ -38,16 +38,9 @@ impl ReplicaRecord {
         Ok(records)
     }
 
-    pub fn get_group_id(&self) -> GroupId {
-        let table = self.assignment.table.id;
-        self.assignment
-            .container
-            .map_or(GroupId::Table(table), |container| GroupId::Container(ContainerKey { table, container }))
-    }
-
     pub async fn write(&self, directory: &Path) -> Result<()> {
         let (path, stored) = (
-            self.get_path(directory),
+            get_path(self.assignment.group, directory),
             ChecksummedRecord { checksum: self.compute_checksum(), record: self.clone() },
         );
         tokio::task::spawn_blocking(move || write_private_json_file(&path, &stored))
@@ -55,8 +48,8 @@ impl ReplicaRecord {
             .map_err(Error::internal)?
     }
 
-    pub async fn remove(&self, directory: &Path) -> Result<()> {
-        let path = self.get_path(directory);
+    pub async fn remove(group: GroupId, directory: &Path) -> Result<()> {
+        let path = get_path(group, directory);
         match tokio::fs::remove_file(&path).await {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
                 Err(Error::internal(format!("cannot delete {}: {error}", path.display())))
@@ -68,14 +61,16 @@ impl ReplicaRecord {
     fn compute_checksum(&self) -> String {
         ContentHash::compute(&serialize(self)).to_string()
     }
+}
 
-    fn get_path(&self, directory: &Path) -> PathBuf {
-        let table = self.assignment.table.id;
-        directory.join(match self.assignment.container {
-            Some(container) => format!("table-{table}-container-{container}.json"),
-            None => format!("table-{table}-log.json"),
-        })
-    }
+fn get_path(group: GroupId, directory: &Path) -> PathBuf {
+    directory.join(match group {
+        GroupId::Directory => "directory.json".to_owned(),
+        GroupId::Table(table) => format!("table-{table}-log.json"),
+        GroupId::Container(ContainerKey { table, container }) => {
+            format!("table-{table}-container-{container}.json")
+        }
+    })
 }
 
 /// A replica's first state derives from its record, so a flipped digit would fork it from its peers.

@@ -4,42 +4,44 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use restow_protocol::messages::directory::{
-    AssignmentCursor, AssignmentPage, RegisterNode, WatchAssignments,
+    Assignment, AssignmentCursor, AssignmentPage, RegisterNode, WatchAssignments,
 };
+use restow_state::directory::Placement;
+use restow_types::{ErrorKind, GroupId};
 
-use super::{MIN_RETRY_DELAY, ReplicaManager, ReplicaRecord};
+use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, ReplicaManager};
 use crate::directory::describe_node;
 
+/// After this many failures in a row, the directory may have moved.
+const FAILURES_PER_TOPOLOGY_REFRESH: usize = 20;
+
 impl ReplicaManager {
-    pub(super) async fn follow_directory(self: Arc<Self>) {
-        let assigned_group_count = self.register_node().await;
-        let sources = self.node.config.cluster.get_directory_replicas();
-        let mut source_index = self.node.id.0 as usize;
-        let mut cursor = AssignmentCursor::default();
+    pub(super) async fn follow_directory(self: Arc<Self>, has_directory_record: bool) {
+        if !has_directory_record {
+            self.create_directory_replica().await;
+        }
+        let assignment_count = self.register_node().await;
+        let pool = &self.node.pool;
+        let (mut source_index, mut failure_count) = (self.node.id.0 as usize, 0_usize);
+        let topology_version = pool.subscribe_to_topology().borrow().version;
+        let mut cursor = AssignmentCursor { topology_version, ..AssignmentCursor::default() };
         loop {
-            self.is_registered.store(cursor.group_count >= assigned_group_count, Ordering::Release);
+            self.is_registered.store(cursor.group_count >= assignment_count, Ordering::Release);
+            let sources = pool.get_directory_replicas();
             let source = sources[source_index % sources.len()];
-            if self.node.pool.is_suspected(source) {
-                source_index += 1;
-                tokio::time::sleep(MIN_RETRY_DELAY).await;
-                continue;
-            }
-            match self.node.pool.call(source, &WatchAssignments { node: self.node.id, cursor }).await {
-                Ok(page)
-                    if page.assignments.is_empty()
-                        && page.dropped_tables.is_empty()
-                        && page.released_containers.is_empty() =>
-                {
-                    source_index += 1
-                }
-                Ok(page) => {
-                    cursor.group_count += page.assignments.len();
-                    cursor.dropped_table_count += page.dropped_tables.len();
-                    cursor.released_container_count += page.released_containers.len();
+            let request = WatchAssignments { node: self.node.id, cursor };
+            let page = if pool.is_suspected(source) { None } else { pool.call(source, &request).await.ok() };
+            failure_count = if page.is_some() { 0 } else { failure_count + 1 };
+            match page {
+                Some(page) if page.next_cursor == cursor => source_index += 1,
+                Some(page) => {
+                    cursor = page.next_cursor;
                     self.apply_page(page);
                 }
-                Err(error) => {
-                    tracing::debug!("cannot read this node's assignments: {error:?}");
+                None if failure_count.is_multiple_of(FAILURES_PER_TOPOLOGY_REFRESH) => {
+                    pool.refresh_topology().await
+                }
+                None => {
                     source_index += 1;
                     tokio::time::sleep(MIN_RETRY_DELAY).await;
                 }
@@ -47,14 +49,33 @@ impl ReplicaManager {
         }
     }
 
-    /// Returns the number of groups that are assigned to this node.
+    /// Creates the directory of a new cluster, or an empty replica in place of one that was lost with its disk.
+    ///
+    /// The directory cannot assign that replica itself, because its recovery may need the replica's answer.
+    async fn create_directory_replica(self: &Arc<Self>) {
+        let mut placement =
+            Placement::for_founders(self.node.config.cluster.iter_founders().map(|node| node.id));
+        self.node.pool.refresh_topology().await;
+        placement.replicas = self.node.pool.get_directory_replicas();
+        let assignment =
+            Assignment { group: GroupId::Directory, table: None, table_log_replicas: Vec::new(), placement };
+        self.assign_replica(assignment, None);
+    }
+
+    /// Returns the length of this node's assignment log.
     async fn register_node(&self) -> usize {
-        let entry = self.node.config.cluster.nodes.iter().find(|entry| entry.id == self.node.id);
+        let cluster = &self.node.config.cluster;
+        let entry = cluster.nodes.iter().find(|entry| entry.id == self.node.id);
         let info = describe_node(entry.expect("the node's id comes from its configuration"));
-        let request = RegisterNode { info, boot_nonce: self.boot_nonce };
+        let request =
+            RegisterNode { info, boot_nonce: self.boot_nonce, founder_hash: cluster.hash_founders() };
         loop {
             match self.node.call_directory(&request).await {
-                Ok(group_count) => return group_count,
+                Ok(assignment_count) => return assignment_count,
+                Err(error) if error.kind == ErrorKind::InvalidInput => {
+                    tracing::error!("the directory refuses this node: {error}");
+                    tokio::time::sleep(MAX_RETRY_DELAY).await;
+                }
                 Err(error) => tracing::warn!("cannot register with the directory; retrying: {error}"),
             }
             tokio::time::sleep(MIN_RETRY_DELAY).await;
@@ -62,17 +83,13 @@ impl ReplicaManager {
     }
 
     fn apply_page(self: &Arc<Self>, page: AssignmentPage) {
-        for table in page.dropped_tables {
-            self.mark_dropped(table);
+        if let Some(delta) = page.topology_delta {
+            self.node.pool.apply_topology_delta(delta);
         }
-        for key in page.released_containers {
-            self.mark_released(key);
-        }
-        for assignment in page.assignments {
-            let record = ReplicaRecord { assignment, definition: None };
-            if !self.is_dropped(record.get_group_id()) {
-                self.add_replica(record, false);
-            }
+        self.mark_dropped(page.dropped_tables, page.released_containers);
+        for assignment in page.assignments.into_iter().filter(|assignment| !self.is_dropped(assignment.group))
+        {
+            self.assign_replica(assignment, None);
         }
     }
 }

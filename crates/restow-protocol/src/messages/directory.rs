@@ -1,8 +1,8 @@
 //! Requests to the directory. All but [`WatchAssignments`] go to its leader.
 
-use restow_state::directory::{NodeInfo, ReplicaPlacement, TableEntry};
+use restow_state::directory::{NodeInfo, Placement, TableEntry, Topology};
 use restow_state::table::TableOptions;
-use restow_types::{ContainerId, ContainerKey, NodeId, TableId, TableSchema};
+use restow_types::{ContainerId, ContainerKey, ContentHash, GroupId, NodeId, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
@@ -74,12 +74,14 @@ impl Request for ListTables {
 pub struct RegisterNode {
     pub info: NodeInfo,
     pub boot_nonce: u64,
+    /// [`ClusterFile::hash_founders`](crate::ClusterFile::hash_founders) of the node's configuration.
+    pub founder_hash: ContentHash,
 }
 
 impl Request for RegisterNode {
     const METHOD: &'static str = "directory.register_node";
     const IS_READ_ONLY: bool = false;
-    /// The number of groups assigned to the node so far.
+    /// The length of the node's assignment log.
     type Response = usize;
 
     fn get_required_access(&self) -> Access<'_> {
@@ -87,7 +89,7 @@ impl Request for RegisterNode {
     }
 }
 
-/// Chooses the replicas of containers that have none. Returns the replicas of each container, in order.
+/// Chooses the replicas of containers that have none. Returns the placement of each container, in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PlaceContainers {
     pub table: TableId,
@@ -97,7 +99,7 @@ pub struct PlaceContainers {
 impl Request for PlaceContainers {
     const METHOD: &'static str = "directory.place_containers";
     const IS_READ_ONLY: bool = false;
-    type Response = Vec<Vec<NodeId>>;
+    type Response = Vec<Placement>;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node
@@ -120,13 +122,14 @@ impl Request for ReleaseTable {
     }
 }
 
-/// How much a node has read of three append-only lists: its assigned groups, the dropped tables and the
-/// released containers.
+/// How much a node has read of the topology and of three append-only lists: its assignment log, the dropped tables
+/// and the released containers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentCursor {
     pub group_count: usize,
     pub dropped_table_count: usize,
     pub released_container_count: usize,
+    pub topology_version: u64,
 }
 
 /// Waits a few seconds for entries after `cursor`. Any replica answers, since a stale one only answers late.
@@ -136,21 +139,23 @@ pub struct WatchAssignments {
     pub cursor: AssignmentCursor,
 }
 
-/// A replica that a node must hold.
+/// The placement of a group that a node must hold, or has held.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Assignment {
-    pub table: TableEntry,
+    pub group: GroupId,
+    /// `None` for the directory.
+    pub table: Option<TableEntry>,
     pub table_log_replicas: Vec<NodeId>,
-    /// `None` for the table's log.
-    pub container: Option<ContainerId>,
-    pub placement: Vec<ReplicaPlacement>,
+    pub placement: Placement,
 }
 
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct AssignmentPage {
     pub assignments: Vec<Assignment>,
     pub dropped_tables: Vec<TableId>,
     pub released_containers: Vec<ContainerKey>,
+    pub topology_delta: Option<Topology>,
+    pub next_cursor: AssignmentCursor,
 }
 
 impl Request for WatchAssignments {

@@ -219,3 +219,41 @@ impl Request for DropTable {
         Access::Table(self.table, Right::Admin)
     }
 }
+
+/// See `TableCommand::SetReplicas`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetReplicas {
+    pub table: TableId,
+    pub container: ContainerId,
+    pub replicas: Vec<NodeId>,
+    pub placement_version: u64,
+}
+
+impl Request for SetReplicas {
+    const METHOD: &'static str = "table.set_replicas";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// See `TableCommand::Rewind`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RewindContainer {
+    pub table: TableId,
+    pub container: ContainerId,
+    pub publication: Publication,
+    pub fence_term: u64,
+}
+
+impl Request for RewindContainer {
+    const METHOD: &'static str = "table.rewind_container";
+    const IS_READ_ONLY: bool = false;
+    type Response = WitnessRecord;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}

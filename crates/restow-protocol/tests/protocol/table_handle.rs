@@ -45,7 +45,11 @@ async fn late_callers_share_the_next_read_and_never_the_one_in_flight() {
         wait_until(|| log.known_versions.lock().len() == 1).await;
         log.state
             .lock()
-            .apply(TableCommand::SetReplicas { container: ContainerId(0), replicas: vec![NodeId(1)] })
+            .apply(TableCommand::SetReplicas {
+                container: ContainerId(0),
+                replicas: vec![NodeId(1)],
+                placement_version: 0,
+            })
             .unwrap();
         let reads = join_all((0..20).map(|_| handle.read_snapshot(get_distant_deadline())));
         tokio::join!(biased; reads, async { log.permits.add_permits(100) }).0

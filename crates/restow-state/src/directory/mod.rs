@@ -1,39 +1,29 @@
 //! The directory: nodes, table names and the placement of groups.
 
+mod nodes;
 mod permissions;
 mod placement;
+mod planner;
 mod tokens;
+mod topology;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use restow_types::{ContainerKey, Error, GroupId, NodeId, Result, TableId, TableSchema};
+use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result, TableId, TableSchema};
 
+pub use nodes::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};
-pub use placement::{NodeLoad, ReplicaPlacement, get_replica_count};
+pub use placement::{ChangeStep, InitialReplica, Placement, ReplicaChange, get_replica_count};
+pub use planner::NodeHealth;
 pub use tokens::{ROOT_USER, TokenCommand, TokenDelta, TokenEntry, TokenList, TokenVerifier};
+pub use topology::{Topology, TopologyNode};
 
 use crate::table::TableOptions;
 
 const MAX_TABLE_NAME_BYTES: usize = 255;
 const MAX_TABLE_COUNT: usize = 10_000;
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct NodeInfo {
-    pub id: NodeId,
-    pub name: String,
-    pub address: String,
-    pub rack: Option<String>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct NodeEntry {
-    pub info: NodeInfo,
-    /// The random number of the node's latest registered start; `None` for a founder that has not registered.
-    pub boot_nonce: Option<u64>,
-    pub load: NodeLoad,
-}
 
 /// What every replica of a table log starts from. The current schema is in the table log.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,9 +40,23 @@ pub struct TableEntry {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DirectoryCommand {
     ChangeTokens(TokenCommand),
+    /// Records a start of a node. The first one of an unknown node joins it to the cluster.
     RegisterNode {
         info: NodeInfo,
         boot_nonce: u64,
+    },
+    SetNodeState {
+        node: NodeId,
+        state: NodeState,
+    },
+    SetNodeLiveness {
+        node: NodeId,
+        is_dead: bool,
+    },
+    ChangePlacement {
+        group: GroupId,
+        version: u64,
+        step: ChangeStep,
     },
     /// Creates a table and places its log. If the name is in use, it has no effect: the proposer finds the
     /// table by name and compares `request_id`.
@@ -86,9 +90,11 @@ pub struct DirectoryState {
     tables: Vec<TableEntry>,
     /// The tables that are not dropped, by lowercase name.
     table_ids: BTreeMap<String, TableId>,
-    placements: BTreeMap<GroupId, Vec<ReplicaPlacement>>,
-    /// This list and the next only grow, so a node reads them incrementally from any replica.
-    groups_by_node: BTreeMap<NodeId, Vec<GroupId>>,
+    placements: BTreeMap<GroupId, Placement>,
+    changing_groups: BTreeSet<GroupId>,
+    topology: Topology,
+    /// These lists and the next only grow, so a node reads them incrementally from any replica.
+    assignment_logs: BTreeMap<NodeId, Vec<GroupId>>,
     dropped_tables: Vec<TableId>,
     /// In order of release, and as a set.
     released_containers: (Vec<ContainerKey>, BTreeSet<ContainerKey>),
@@ -97,18 +103,20 @@ pub struct DirectoryState {
 impl DirectoryState {
     /// Creates the state of a cluster that was founded with `nodes`.
     pub fn new(nodes: impl IntoIterator<Item = NodeInfo>) -> Self {
-        let create_entry =
-            |info: NodeInfo| (info.id, NodeEntry { info, boot_nonce: None, load: NodeLoad::default() });
-        Self {
-            nodes: nodes.into_iter().map(create_entry).collect(),
+        let mut state = Self {
+            nodes: nodes.into_iter().map(|info| (info.id, NodeEntry::new(info))).collect(),
             tokens: TokenList::default(),
             tables: Vec::new(),
             table_ids: BTreeMap::new(),
             placements: BTreeMap::new(),
-            groups_by_node: BTreeMap::new(),
+            changing_groups: BTreeSet::new(),
+            topology: Topology::default(),
+            assignment_logs: BTreeMap::new(),
             dropped_tables: Vec::new(),
             released_containers: Default::default(),
-        }
+        };
+        state.set_placement(GroupId::Directory, Some(Placement::for_founders(state.nodes.keys().copied())));
+        state
     }
 
     /// Applies a committed log entry. Every command is idempotent, and the proposer reads its result from
@@ -116,9 +124,11 @@ impl DirectoryState {
     pub fn apply(&mut self, command: DirectoryCommand) -> Result<()> {
         match command {
             DirectoryCommand::ChangeTokens(command) => self.tokens.apply(command)?,
-            DirectoryCommand::RegisterNode { info, boot_nonce } => {
-                let load = self.nodes.get(&info.id).map(|node| node.load).unwrap_or_default();
-                self.nodes.insert(info.id, NodeEntry { info, boot_nonce: Some(boot_nonce), load });
+            DirectoryCommand::RegisterNode { info, boot_nonce } => self.register_node(info, boot_nonce)?,
+            DirectoryCommand::SetNodeState { node, state } => self.set_node_state(node, state)?,
+            DirectoryCommand::SetNodeLiveness { node, is_dead } => self.get_node_mut(node)?.is_dead = is_dead,
+            DirectoryCommand::ChangePlacement { group, version, step } => {
+                self.change_placement(group, version, step)?
             }
             DirectoryCommand::CreateTable { name, schema, options, request_id, unavailable_nodes } => {
                 validate_table_name(&name)?;
@@ -148,18 +158,14 @@ impl DirectoryState {
                 if self.get_table(key.table).is_none_or(|table| table.is_dropped) {
                     return Err(Error::invalid_input(format!("table {} does not exist", key.table)));
                 }
-                self.place_group(GroupId::Container(key), &unavailable_nodes);
+                if !self.released_containers.1.contains(&key) {
+                    self.place_group(GroupId::Container(key), &unavailable_nodes);
+                }
             }
             DirectoryCommand::ReleaseContainer { key } => {
                 if self.released_containers.1.insert(key) {
                     self.released_containers.0.push(key);
-                    let replicas = self.placements.get(&GroupId::Container(key)).into_iter().flatten();
-                    for (index, replica) in replicas.enumerate() {
-                        self.nodes.entry(replica.node).and_modify(|node| {
-                            node.load.replica_count -= 1;
-                            node.load.first_replica_count -= u32::from(index == 0);
-                        });
-                    }
+                    self.set_placement(GroupId::Container(key), None);
                 }
             }
             DirectoryCommand::DropTable { table } => {
@@ -167,14 +173,15 @@ impl DirectoryState {
                     entry.is_dropped = true;
                     self.dropped_tables.push(table);
                     self.table_ids.remove(&entry.name.to_ascii_lowercase());
+                    self.remove_placements(table);
                 }
             }
         }
         Ok(())
     }
 
-    pub fn iter_nodes(&self) -> impl Iterator<Item = &NodeEntry> {
-        self.nodes.values()
+    pub fn get_topology(&self) -> &Topology {
+        &self.topology
     }
 
     /// Iterates over the tables that are not dropped, by name.
@@ -196,20 +203,6 @@ impl DirectoryState {
         self.get_table(*self.table_ids.get(&name.to_ascii_lowercase())?)
     }
 
-    pub fn get_placement(&self, group: GroupId) -> Option<&[ReplicaPlacement]> {
-        self.placements.get(&group).map(Vec::as_slice)
-    }
-
-    /// Iterates over the placed table logs and containers.
-    pub fn iter_placements(&self) -> impl Iterator<Item = (GroupId, &[ReplicaPlacement])> {
-        self.placements.iter().map(|(group, replicas)| (*group, replicas.as_slice()))
-    }
-
-    /// Returns the groups that have a replica on `node`, in order of placement.
-    pub fn get_node_groups(&self, node: NodeId) -> &[GroupId] {
-        self.groups_by_node.get(&node).map_or(&[], Vec::as_slice)
-    }
-
     /// Returns the dropped tables, in order of their drop.
     pub fn get_dropped_tables(&self) -> &[TableId] {
         &self.dropped_tables
@@ -220,19 +213,12 @@ impl DirectoryState {
         &self.released_containers.0
     }
 
-    fn place_group(&mut self, group: GroupId, unavailable_nodes: &[NodeId]) {
-        if self.placements.contains_key(&group) {
-            return;
-        }
-        let replicas = placement::choose_replicas(group, &self.nodes, unavailable_nodes);
-        for (index, replica) in replicas.iter().enumerate() {
-            self.groups_by_node.entry(replica.node).or_default().push(group);
-            self.nodes.entry(replica.node).and_modify(|node| {
-                node.load.replica_count += 1;
-                node.load.first_replica_count += u32::from(index == 0);
-            });
-        }
-        self.placements.insert(group, replicas);
+    /// The nodes delete these replicas because the table is in `dropped_tables`.
+    fn remove_placements(&mut self, table: TableId) {
+        let get_group = |container| GroupId::Container(ContainerKey { table, container });
+        let containers = self.placements.range(get_group(ContainerId(0))..=get_group(ContainerId::MAX));
+        let groups: Vec<_> = containers.map(|(group, _)| *group).chain([GroupId::Table(table)]).collect();
+        groups.into_iter().for_each(|group| self.set_placement(group, None));
     }
 }
 

@@ -1,14 +1,13 @@
-//! Chooses the nodes of a new group.
+//! Where each group is, and the steps by which that changes.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
+use restow_types::{ContentHash, Error, GroupId, NodeId, Result, serialize};
 use serde::{Deserialize, Serialize};
 
-use restow_types::{GroupId, NodeId};
+use super::{DirectoryState, NodeEntry, NodeState};
 
-use super::NodeEntry;
-
-const CONTAINER_REPLICA_COUNT: usize = 3;
+pub(super) const CONTAINER_REPLICA_COUNT: usize = 3;
 const LOG_REPLICA_COUNT: usize = 5;
 
 /// Returns how many replicas `group` has in a cluster of `node_count` nodes.
@@ -20,49 +19,198 @@ pub fn get_replica_count(group: GroupId, node_count: usize) -> usize {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ReplicaPlacement {
+pub struct InitialReplica {
     pub node: NodeId,
     /// The node's boot nonce when the replica was placed. While the node still runs that boot, it cannot have
     /// lost a vote or an entry of the group, so it may create the replica without the recovery gate.
     pub boot_nonce: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct NodeLoad {
-    pub replica_count: u32,
-    /// The groups in which the node is the first replica, which leads at first.
-    pub first_replica_count: u32,
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReplicaChange {
+    pub target: Vec<NodeId>,
+    /// The group keeps the voters that it has, which may already be `target`.
+    pub is_cancelled: bool,
 }
 
-/// Prefers available nodes, then unused racks, then nodes with few replicas. The first replica is the
-/// available one that is first in the fewest groups.
-///
-/// An unavailable node is chosen only when too few are available, so that the group has its full size and
-/// the node catches up when it returns.
-pub(super) fn choose_replicas(
-    group: GroupId,
-    nodes: &BTreeMap<NodeId, NodeEntry>,
-    unavailable_nodes: &[NodeId],
-) -> Vec<ReplicaPlacement> {
-    let mut chosen: Vec<&NodeEntry> = Vec::new();
-    for _ in 0..get_replica_count(group, nodes.len()) {
-        let candidates =
-            nodes.values().filter(|node| chosen.iter().all(|other| other.info.id != node.info.id));
-        let best = candidates.min_by_key(|node| {
-            let rack_mates =
-                chosen.iter().filter(|other| node.info.rack.is_some() && other.info.rack == node.info.rack);
-            // Breaking ties by a hash spreads a node's groups over many peers, which share its repair.
-            let tie_breaker =
-                restow_types::ContentHash::compute(&restow_types::serialize(&(group, node.info.id)));
-            (
-                unavailable_nodes.contains(&node.info.id),
-                rack_mates.count(),
-                node.load.replica_count,
-                tie_breaker,
-            )
-        });
-        chosen.extend(best);
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Placement {
+    /// Increases when a change starts and when it ends.
+    pub version: u64,
+    /// The voters with which the group's Raft log begins.
+    pub initial_replicas: Vec<InitialReplica>,
+    /// The voters before `change`.
+    pub replicas: Vec<NodeId>,
+    pub change: Option<ReplicaChange>,
+}
+
+impl Placement {
+    pub fn new(initial_replicas: Vec<InitialReplica>) -> Self {
+        let replicas = initial_replicas.iter().map(|replica| replica.node).collect();
+        Self { version: 0, initial_replicas, replicas, change: None }
     }
-    chosen.sort_by_key(|node| (unavailable_nodes.contains(&node.info.id), node.load.first_replica_count));
-    chosen.iter().map(|node| ReplicaPlacement { node: node.info.id, boot_nonce: node.boot_nonce }).collect()
+
+    /// Returns the placement of the directory of a new cluster.
+    pub fn for_founders(founders: impl IntoIterator<Item = NodeId>) -> Self {
+        let founders: BTreeSet<_> = founders.into_iter().collect();
+        let replicas = founders.iter().take(get_replica_count(GroupId::Directory, founders.len()));
+        Self::new(replicas.map(|&node| InitialReplica { node, boot_nonce: None }).collect())
+    }
+
+    pub fn iter_added_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let target = self.change.iter().flat_map(|change| &change.target);
+        target.copied().filter(|node| !self.replicas.contains(node))
+    }
+
+    /// Returns the nodes that must hold a replica. The group has committed the removal of every other node.
+    pub fn list_holders(&self) -> Vec<NodeId> {
+        self.replicas.iter().copied().chain(self.iter_added_nodes()).collect()
+    }
+
+    pub(super) fn get_final_replicas(&self) -> &[NodeId] {
+        self.change
+            .as_ref()
+            .filter(|change| !change.is_cancelled)
+            .map_or(&self.replicas, |change| &change.target)
+    }
+}
+
+/// A step of a change of replicas. It has no effect unless the placement has the version that it names.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ChangeStep {
+    Start {
+        target: Vec<NodeId>,
+    },
+    Cancel,
+    /// The group has committed `replicas` as its only members.
+    Finish {
+        replicas: Vec<NodeId>,
+    },
+    /// A forced recovery has made `voter` the only voter. The other survivors become voters again.
+    Reset {
+        voter: NodeId,
+        survivors: Vec<NodeId>,
+    },
+}
+
+impl DirectoryState {
+    /// Returns `None` for a group that was dropped or released.
+    pub fn get_placement(&self, group: GroupId) -> Option<&Placement> {
+        self.placements.get(&group)
+    }
+
+    pub fn iter_placements(&self) -> impl Iterator<Item = (GroupId, &Placement)> {
+        self.placements.iter().map(|(group, placement)| (*group, placement))
+    }
+
+    /// Iterates over the placements that have a change.
+    pub fn iter_changing_placements(&self) -> impl Iterator<Item = (GroupId, &Placement)> {
+        self.changing_groups.iter().map(|group| (*group, &self.placements[group]))
+    }
+
+    /// Lists a group once for each version of its placement that includes `node` or has just ceased to.
+    pub fn get_assignment_log(&self, node: NodeId) -> &[GroupId] {
+        self.assignment_logs.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Prefers available nodes, then unused racks, then nodes with few replicas. The first replica is the
+    /// available one that is first in the fewest groups.
+    ///
+    /// An unavailable node is chosen only when too few are available, so that the group has its full size and
+    /// the node catches up when it returns.
+    pub(super) fn place_group(&mut self, group: GroupId, unavailable_nodes: &[NodeId]) {
+        if self.placements.contains_key(&group) {
+            return;
+        }
+        let is_unavailable = |node: &NodeEntry| node.is_dead || unavailable_nodes.contains(&node.info.id);
+        let compute_tie_breaker = create_tie_breaker(group);
+        let mut chosen: Vec<&NodeEntry> = Vec::new();
+        for _ in 0..get_replica_count(group, self.count_active_nodes()) {
+            let candidates = self.iter_nodes().filter(|node| {
+                node.state == NodeState::Active && chosen.iter().all(|other| other.info.id != node.info.id)
+            });
+            let best = candidates.min_by_key(|node| {
+                let load = node.load.get_group_count(group);
+                (is_unavailable(node), count_rack_mates(node, &chosen), load, compute_tie_breaker(node))
+            });
+            chosen.extend(best);
+        }
+        chosen.sort_by_key(|node| (is_unavailable(node), node.load.first_replica_count));
+        let replicas =
+            chosen.iter().map(|node| InitialReplica { node: node.info.id, boot_nonce: node.boot_nonce });
+        self.set_placement(group, Some(Placement::new(replicas.collect())));
+    }
+
+    pub(super) fn change_placement(&mut self, group: GroupId, version: u64, step: ChangeStep) -> Result<()> {
+        let Some(placement) = self.get_placement(group).filter(|placement| placement.version == version)
+        else {
+            return Ok(());
+        };
+        let mut placement = Placement { version: version + 1, ..placement.clone() };
+        let start_change = |target| Some(ReplicaChange { target, is_cancelled: false });
+        match (step, &mut placement.change) {
+            (ChangeStep::Start { target }, None) => placement.change = start_change(target),
+            (ChangeStep::Cancel, Some(change)) => (change.is_cancelled, placement.version) = (true, version),
+            (ChangeStep::Finish { replicas }, Some(_)) => {
+                (placement.replicas, placement.change) = (replicas, None)
+            }
+            (ChangeStep::Reset { voter, survivors }, _) => {
+                (placement.replicas, placement.change) = (vec![voter], start_change(survivors));
+            }
+            _ => return Ok(()),
+        }
+        let is_member = |id| self.nodes.get(id).is_some_and(|node| node.state != NodeState::Removed);
+        let holders = placement.list_holders();
+        if placement.get_final_replicas().is_empty() || !holders.iter().all(is_member) {
+            return Err(Error::invalid_input(format!("{holders:?} are not valid replicas of {group}")));
+        }
+        self.set_placement(group, Some(placement));
+        Ok(())
+    }
+
+    /// Keeps the loads, the assignment logs and the topology consistent with the placements.
+    pub(super) fn set_placement(&mut self, group: GroupId, placement: Option<Placement>) {
+        let previous = self.placements.remove(&group);
+        let mut holders = BTreeSet::new();
+        for (placement, count) in [(&previous, -1), (&placement, 1)] {
+            let Some(placement) = placement else { continue };
+            for (index, id) in placement.get_final_replicas().iter().enumerate() {
+                self.nodes.entry(*id).and_modify(|node| node.load.add_groups(group, index == 0, count));
+            }
+            for id in placement.list_holders() {
+                holders.insert(id);
+                self.nodes
+                    .entry(id)
+                    .and_modify(|node| node.replica_count = node.replica_count.saturating_add_signed(count));
+            }
+        }
+        self.changing_groups.remove(&group);
+        let Some(placement) = placement else { return };
+        if previous.is_none_or(|previous| previous.version != placement.version) {
+            holders.into_iter().for_each(|id| self.assignment_logs.entry(id).or_default().push(group));
+        }
+        if placement.change.is_some() {
+            self.changing_groups.insert(group);
+        }
+        if group == GroupId::Directory {
+            self.topology.set_directory_replicas(placement.list_holders());
+        }
+        self.placements.insert(group, placement);
+    }
+}
+
+pub(super) fn count_rack_mates(node: &NodeEntry, others: &[&NodeEntry]) -> usize {
+    let is_rack_mate =
+        |other: &&&NodeEntry| other.info.id != node.info.id && other.info.rack == node.info.rack;
+    if node.info.rack.is_some() { others.iter().filter(is_rack_mate).count() } else { 0 }
+}
+
+/// Breaking ties by a hash spreads a node's groups over many peers, which share its repair.
+pub(super) fn create_tie_breaker(group: GroupId) -> impl Fn(&NodeEntry) -> u64 {
+    let hash = ContentHash::compute(&serialize(&group));
+    let seed = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
+    move |node| {
+        let mix = |value: u64| (value ^ (value >> 32)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mix(mix(seed ^ u64::from(node.info.id.0)))
+    }
 }

@@ -43,9 +43,18 @@ pub enum TableCommand {
         container: ContainerId,
         update: WitnessUpdate,
     },
+    /// Copies a placement from the directory. One that is older than the recorded one has no effect.
     SetReplicas {
         container: ContainerId,
         replicas: Vec<NodeId>,
+        placement_version: u64,
+    },
+    /// Prepares the forced recovery of a container from a survivor that has `publication`: withdraws the later
+    /// versions. It has an effect only while the fence is `fence_term`, and starts the next epoch.
+    Rewind {
+        container: ContainerId,
+        publication: Publication,
+        fence_term: u64,
     },
     /// A repeated `request_id` has no effect, and returns the version of the first change.
     Alter {
@@ -90,6 +99,8 @@ pub struct TableState {
     publications: Vec<Vec<(TableVersion, ContainerPosition)>>,
     /// Indexed by container id. Clients never read these, so they are not part of the snapshot.
     witness_records: Vec<WitnessRecord>,
+    /// The directory's version of each container's replicas, indexed by container id.
+    placement_versions: Vec<u64>,
     /// Each schema with the version that introduced it, oldest first. The first is at version 0.
     schemas: Vec<(TableVersion, Arc<TableSchema>)>,
     /// The version that each schema change made, by request id.
@@ -115,6 +126,7 @@ impl TableState {
             is_dropped: false,
             publications: Vec::new(),
             witness_records: Vec::new(),
+            placement_versions: Vec::new(),
             schemas: vec![(version, schema)],
             schema_changes: BTreeMap::new(),
             retention: Retention::default(),
@@ -149,10 +161,16 @@ impl TableState {
                 }
                 self.witness_records[container.0 as usize] = record;
             }
-            TableCommand::SetReplicas { container, replicas } => {
-                if self.get_container(container)?.replicas != replicas {
+            TableCommand::SetReplicas { container, replicas, placement_version } => {
+                let has_changed = self.get_container(container)?.replicas != replicas;
+                let recorded_version = &mut self.placement_versions[container.0 as usize];
+                *recorded_version = placement_version.max(*recorded_version);
+                if has_changed && *recorded_version == placement_version {
                     self.change_container(container).replicas = replicas;
                 }
+            }
+            TableCommand::Rewind { container, publication, fence_term } => {
+                self.rewind_container(container, publication, fence_term)?;
             }
             TableCommand::Alter { change, request_id } => return self.alter_schema(change, request_id),
             TableCommand::AdvanceClock { start_ms, elapsed_ms } => self.advance_clock(start_ms, elapsed_ms),
@@ -215,7 +233,7 @@ impl TableState {
         self.publications.get(container.0 as usize).map_or(&[], Vec::as_slice)
     }
 
-    fn publish(&mut self, container: ContainerId, publication: Publication) -> Result<TableVersion> {
+    fn publish(&mut self, container: ContainerId, mut publication: Publication) -> Result<TableVersion> {
         let entry = self.get_container(container)?;
         if entry.expired_at.is_some() {
             return self.find_table_version(container, publication.version).ok_or_else(|| {
@@ -234,6 +252,8 @@ impl TableState {
                 .find_table_version(container, publication.version)
                 .unwrap_or(self.snapshot.version));
         }
+        // A seal that a forced recovery has lost already has its successor.
+        publication.is_sealed |= published.is_sealed;
         let is_new_seal = publication.is_sealed && !published.is_sealed;
         let position =
             ContainerPosition { version: publication.version, row_count: publication.statistics.row_count };
@@ -247,6 +267,33 @@ impl TableState {
             self.add_container(stream, Some(container));
         }
         Ok(self.snapshot.version)
+    }
+
+    fn rewind_container(
+        &mut self,
+        id: ContainerId,
+        mut publication: Publication,
+        fence_term: u64,
+    ) -> Result<()> {
+        let mut record = self.get_witness_record(id)?;
+        if record.fence_term != fence_term {
+            return Ok(());
+        }
+        record.fence_terms();
+        self.witness_records[id.0 as usize] = WitnessRecord { published: LogPosition::default(), ..record };
+        let published = &self.get_container(id)?.publication;
+        if publication.version <= published.version && publication.manifest_hash != published.manifest_hash {
+            publication.is_sealed |= published.is_sealed;
+            let position = ContainerPosition {
+                version: publication.version,
+                row_count: publication.statistics.row_count,
+            };
+            self.change_container(id).publication = publication;
+            // An earlier table version keeps the rows that survive.
+            let history = self.publications[id.0 as usize].iter_mut();
+            history.filter(|(_, old)| old.version >= position.version).for_each(|(_, old)| *old = position);
+        }
+        Ok(())
     }
 
     fn get_container(&self, id: ContainerId) -> Result<&Arc<ContainerEntry>> {
@@ -276,6 +323,7 @@ impl TableState {
         }));
         self.publications.push(Vec::new());
         self.witness_records.push(WitnessRecord::default());
+        self.placement_versions.push(0);
     }
 
     fn alter_schema(&mut self, change: SchemaChange, request_id: u128) -> Result<TableVersion> {

@@ -13,7 +13,7 @@ fn create_table(directory: &mut DirectoryState, name: &str, request_id: u128) {
 }
 
 /// Returns a directory with one table. Node `i` is in rack `i % 3`.
-fn create_directory(node_count: u32) -> DirectoryState {
+pub fn create_directory(node_count: u32) -> DirectoryState {
     let mut directory = DirectoryState::new((0..node_count).map(|index| NodeInfo {
         id: NodeId(index),
         name: index.to_string(),
@@ -24,7 +24,7 @@ fn create_directory(node_count: u32) -> DirectoryState {
     directory
 }
 
-fn place_container(
+pub fn place_container(
     directory: &mut DirectoryState,
     container: u32,
     unavailable_nodes: &[NodeId],
@@ -33,18 +33,18 @@ fn place_container(
     directory
         .apply(DirectoryCommand::PlaceContainer { key, unavailable_nodes: unavailable_nodes.to_vec() })
         .unwrap();
-    directory.get_placement(GroupId::Container(key)).unwrap().iter().map(|replica| replica.node).collect()
+    directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone()
 }
 
 #[test]
 fn replicas_are_balanced_and_on_distinct_racks() {
     let mut directory = create_directory(12);
-    assert_eq!(directory.get_placement(GroupId::Table(TableId(0))).unwrap().len(), 5);
+    assert_eq!(directory.get_placement(GroupId::Table(TableId(0))).unwrap().replicas.len(), 5);
     for container in 0..100 {
         let replicas = place_container(&mut directory, container, &[]);
         assert_eq!(replicas.iter().map(|node| node.0 % 3).collect::<BTreeSet<_>>().len(), 3);
     }
-    let counts: BTreeSet<_> = directory.iter_nodes().map(|node| node.load.replica_count).collect();
+    let counts: BTreeSet<_> = directory.iter_nodes().map(|node| node.load.container_count).collect();
     assert!(counts.last().unwrap() - counts.first().unwrap() <= 1, "{counts:?}");
 }
 

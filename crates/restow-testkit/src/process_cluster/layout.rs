@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 
-use restow_protocol::{ClusterConfig, NodeEntry, write_private_json_file};
+use restow_protocol::{ClusterConfig, NodeEntry, get_next_node_id, write_private_json_file};
 use restow_types::{Error, NodeId, Result};
 
 use super::ClusterOptions;
@@ -49,12 +49,23 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
         ClusterConfig::read(&path)?
     };
     let nodes = &mut config.cluster.nodes;
-    if nodes.len() != node_count {
+    if nodes.len() > node_count {
         return Err(Error::invalid_input(format!(
-            "--nodes is {node_count}, but {} holds a cluster of {1} nodes; pass --nodes {1}",
+            "--nodes is {node_count}, but {} holds a cluster of {1} nodes; pass --nodes {1}, or more to add nodes",
             directory.display(),
             nodes.len()
         )));
+    }
+    while nodes.len() < node_count {
+        let id = get_next_node_id(nodes);
+        let address = format!("{}:{}", Ipv4Addr::LOCALHOST, choose_unlisted_port(nodes)?);
+        nodes.push(NodeEntry {
+            id,
+            name: format!("node{id}"),
+            address,
+            joined: true,
+            ..NodeEntry::default()
+        });
     }
     if is_new || options.base_port.is_some() {
         for (node, port) in nodes.iter_mut().zip(choose_ports(options.base_port, node_count)?) {
@@ -65,6 +76,8 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
     config.scrub_interval = options.scrub_interval.unwrap_or(config.scrub_interval);
     config.no_merge = options.no_merge;
     config.cluster.tls.tls_on_loopback |= options.tls_on_loopback;
+    config.repair_delay = options.repair_delay.unwrap_or(ClusterConfig::DEFAULT_REPAIR_DELAY);
+    config.repair_megabytes_per_second = options.repair_rate.unwrap_or(ClusterConfig::DEFAULT_REPAIR_RATE);
     write_private_json_file(&path, &config)?;
 
     let (binary, path) = (convert_path(binary)?, convert_path(&path)?);
@@ -88,6 +101,16 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
 
 fn convert_path(path: &Path) -> Result<&str> {
     path.to_str().ok_or_else(|| Error::invalid_input(format!("the path {} is not UTF-8", path.display())))
+}
+
+/// The port of a stopped node is free too.
+fn choose_unlisted_port(nodes: &[NodeEntry]) -> Result<u16> {
+    loop {
+        let port = choose_ports(None, 1)?[0];
+        if nodes.iter().all(|node| !node.address.ends_with(&format!(":{port}"))) {
+            return Ok(port);
+        }
+    }
 }
 
 fn choose_ports(base_port: Option<u16>, count: usize) -> Result<Vec<u16>> {

@@ -5,6 +5,7 @@ mod layout;
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
@@ -31,6 +32,9 @@ pub struct ClusterOptions {
     pub base_port: Option<u16>,
     pub version_retention: Option<Duration>,
     pub no_merge: bool,
+    pub repair_delay: Option<Duration>,
+    /// Megabytes per second for each node.
+    pub repair_rate: Option<NonZeroU32>,
     pub scrub_interval: Option<Duration>,
     /// Allows [`ProcessCluster::set_disk_fault`], at the cost of reading a file before each write and sync.
     pub enable_disk_faults: bool,
@@ -45,6 +49,8 @@ impl Default for ClusterOptions {
             base_port: None,
             version_retention: None,
             no_merge: false,
+            repair_delay: None,
+            repair_rate: None,
             scrub_interval: None,
             enable_disk_faults: false,
             tls_on_loopback: false,
@@ -60,6 +66,7 @@ type CommandExtension = (Vec<String>, Vec<(String, String)>);
 pub struct ProcessCluster {
     binary: PathBuf,
     directory: PathBuf,
+    options: ClusterOptions,
     cluster: ClusterFile,
     /// `None` for a node that is known to have exited.
     processes: Vec<Option<Child>>,
@@ -95,6 +102,7 @@ impl ProcessCluster {
             binary,
             directory,
             processes: config.cluster.nodes.iter().map(|_| None).collect(),
+            options: options.clone(),
             cluster: config.cluster,
             has_disk_faults: options.enable_disk_faults,
             directory_lock,
@@ -225,6 +233,15 @@ impl ProcessCluster {
         Ok(())
     }
 
+    /// Configures one more node, and returns its index. It joins when it is started.
+    pub fn add_node(&mut self) -> Result<usize> {
+        self.options.node_count += 1;
+        let mut config = layout::prepare_config(&self.binary, &self.directory, &self.options)?;
+        self.cluster.nodes.extend(config.cluster.nodes.pop());
+        self.processes.push(None);
+        Ok(self.processes.len() - 1)
+    }
+
     /// Starts every node that is not running, waits until all are ready, and updates `cluster.json`.
     pub async fn restart_stopped_nodes(&mut self) -> Result<()> {
         for index in 0..self.processes.len() {
@@ -270,7 +287,7 @@ impl ProcessCluster {
                 return Ok(Ok(()));
             };
             if Instant::now() >= deadline {
-                let NodeReport { node, status } = report;
+                let NodeReport { node, status, .. } = report;
                 let message = format!("{} is not ready after {timeout:?}: {status:?}", node.name);
                 return Ok(Err(Error::unavailable(message)));
             }

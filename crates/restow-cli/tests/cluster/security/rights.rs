@@ -1,4 +1,4 @@
-use restow_protocol::messages::{container, directory, key_summary, node, query, table, token};
+use restow_protocol::messages::{container, directory, key_summary, node, placement, query, table, token};
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
 use restow_types::{NodeId, TableId, deserialize, serialize};
@@ -67,7 +67,8 @@ async fn each_request_needs_exactly_its_right() {
             $(check_request(&callers, $expected, &create_zeroed_request::<$request>()).await;)+
         };
     }
-    check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables);
+    check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables,
+        placement::GetTopology, placement::GetPlacement, placement::DescribeCluster);
     check_requests!(Level::Table(Reader);
         query::ReadManifest, query::ReadBlockRanges,
         table::ReadTable, table::ReadTableCut, table::FindTableVersion, table::ListPublications,
@@ -91,12 +92,14 @@ async fn each_request_needs_exactly_its_right() {
         reserved_blocks: Vec::new(),
     };
     check_request(&callers, Level::Table(Organizer), &container::OpenUpload { purpose, ..append }).await;
-    check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken);
+    check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken,
+        placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery);
     check_requests!(Level::Node;
         container::PushBlock, container::FetchBlock, container::ReadAppendRecords, table::Publish,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::WatchAssignments,
-        token::WatchAccess, directory::ReleaseContainer, container::CheckDisk,
-        container::FindGarbage, key_summary::ReadKeyFilters);
+        token::WatchAccess, directory::ReleaseContainer, container::CheckDisk, container::FindGarbage, key_summary::ReadKeyFilters,
+        table::UpdateWitness, table::SetReplicas, table::RewindContainer,
+        placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);
     let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(&callers, Level::Table(Admin), &creation).await;
     check_requests!(Level::Table(Admin); table::AlterTable, table::RestoreTable, table::DropTable);

@@ -1,0 +1,82 @@
+use super::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_leader_of_the_directory_is_replaced_in_every_group_without_a_request() {
+    let (mut cluster, client) = start_with_table(6, SHORT_REPAIR_DELAY).await;
+    let mut live: Vec<_> = (0..6).collect();
+    let dead = cluster.find_leader(GroupId::Directory).await.unwrap();
+    cluster.kill_node(dead);
+    live.retain(|index| *index != dead);
+    // A status request goes to no leader, so it wakes no group.
+    wait_until("five live nodes hold the directory", async || {
+        let statuses = client.get_status().await.into_iter().filter_map(|report| report.status.ok());
+        statuses
+            .flat_map(|status| status.replicas)
+            .filter(|replica| replica.group == GroupId::Directory)
+            .count()
+            == 5
+    })
+    .await;
+    wait_for_full_groups(&cluster, &client, &live).await;
+    assert_replicas_agree(&cluster).await;
+
+    // Each repair restores the tolerance of one more failure.
+    cluster.kill_node(live.remove(0));
+    append_batches(&client, 100..130).await;
+    assert_values(&cluster, 0..130).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_returning_node_deletes_moved_replicas_only_once_the_directory_says_so() {
+    let (mut cluster, client) = start_with_table(4, SHORT_REPAIR_DELAY).await;
+    cluster.kill_node(0);
+    let file_count = count_container_files(&cluster, 0);
+    assert!(file_count > 0);
+    run_restow_json(&cluster, &["cluster", "drain", "node1"]).await;
+    wait_for_full_groups(&cluster, &client, &[1, 2, 3]).await;
+    append_batches(&client, 100..120).await;
+
+    cluster.kill_all_nodes();
+    cluster.spawn_node(0).unwrap();
+    wait_until("the node has run alone for a while", async || {
+        client.get_status().await[0].status.as_ref().is_ok_and(|status| status.uptime_seconds >= 3)
+    })
+    .await;
+    assert_eq!(count_container_files(&cluster, 0), file_count);
+
+    cluster.restart_stopped_nodes().await.unwrap();
+    wait_until("the moved replicas are deleted", async || count_container_files(&cluster, 0) == 0).await;
+    assert_values(&cluster, 0..120).await;
+
+    run_restow_json(&cluster, &["cluster", "undrain", "node1"]).await;
+    wait_until("balancing has used the node", async || count_container_files(&cluster, 0) >= 3).await;
+    wait_for_full_groups(&cluster, &client, &[0, 1, 2, 3]).await;
+    assert_values(&cluster, 0..120).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_to_a_node_that_dies_is_cancelled_and_repeated_elsewhere() {
+    let options = ClusterOptions {
+        repair_delay: SHORT_REPAIR_DELAY,
+        repair_rate: 1.try_into().ok(),
+        no_merge: true,
+        ..ClusterOptions::default()
+    };
+    let mut cluster = start_cluster_with(options).await;
+    let client = cluster.create_client();
+    create_table(&client, u32::MAX.into()).await;
+    // About 3 MB in 12 blocks, so that the copy takes a few seconds.
+    for start in (0..2_400_000).step_by(200_000) {
+        append_values(&client, start..start + 200_000).await.unwrap();
+    }
+    let first_target = join_node(&mut cluster).await;
+    run_restow_json(&cluster, &["cluster", "drain", "node1", "--no-wait"]).await;
+    wait_until("the copy has started", async || count_container_files(&cluster, first_target) == 1).await;
+    cluster.kill_node(first_target);
+    let second_target = join_node(&mut cluster).await;
+
+    assert_eq!(run_restow_json(&cluster, &["cluster", "remove", "node4"]).await["state"], "removed");
+    assert_eq!(run_restow_json(&cluster, &["cluster", "remove", "node1"]).await["state"], "removed");
+    wait_for_full_groups(&cluster, &client, &[1, 2, second_target]).await;
+    assert_replicas_agree(&cluster).await;
+}

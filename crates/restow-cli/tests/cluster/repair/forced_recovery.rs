@@ -1,0 +1,80 @@
+use super::*;
+use crate::support::{assert_failure, run_restow};
+
+/// Waits until the node at `index` has applied every published version that it holds a replica of.
+async fn wait_for_replicas(cluster: &ProcessCluster, client: &Client, index: usize) {
+    let (snapshot, node) = (client.get_table_snapshot(TABLE).await.unwrap(), cluster.get_nodes()[index].id);
+    for entry in snapshot.containers.iter().filter(|entry| entry.replicas.contains(&node)) {
+        let key = snapshot.get_container_key(entry.definition.id);
+        wait_until("the replica has caught up", async || {
+            client
+                .get_replica_status(key, node)
+                .await
+                .is_ok_and(|status| status.version >= entry.publication.version)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_last_of_three_nodes_becomes_a_whole_cluster_again() {
+    let (mut cluster, client) = start_with_table(3, None).await;
+    wait_for_replicas(&cluster, &client, 2).await;
+    let recover = ["cluster", "recover", "--lost", "node1,node2"];
+    assert_failure(&run_restow(&cluster, &recover).await, 2, "answers, so it is not lost");
+    cluster.wipe_node(0).unwrap();
+    cluster.wipe_node(1).unwrap();
+    assert_failure(&run_restow(&cluster, &["cluster", "recover", "--lost", "node1"]).await, 6, "node2");
+
+    let preview = run_restow_json(&cluster, &recover).await;
+    assert_eq!((preview["groups"].as_array().unwrap().len(), &preview["is_applied"]), (8, &false.into()));
+    assert_failure(&run_restow(&cluster, &["status", "--timeout", "1s"]).await, 6, "");
+
+    run_restow_json(&cluster, &[&recover[..], &["--accept-data-loss"]].concat()).await;
+    cluster.spawn_node(2).unwrap();
+    let client = cluster.create_client();
+    assert_values(&cluster, 0..100).await;
+    append_values(&client, 100..110).await.unwrap();
+
+    cluster.restart_stopped_nodes().await.unwrap();
+    wait_for_full_groups(&cluster, &client, &[0, 1, 2]).await;
+    cluster.kill_node(2);
+    append_batches(&client, 110..140).await;
+    assert_values(&cluster, 0..140).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lagging_survivor_loses_exactly_the_commits_that_the_preview_names() {
+    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
+    let mut cluster = start_cluster_with(options).await;
+    let client = cluster.create_client();
+    create_table(&client, 60).await;
+    append_batches(&client, 0..30).await;
+    let replicas = client.get_table_snapshot(TABLE).await.unwrap().containers[0].replicas.clone();
+    let [first, second, survivor] = [0, 1, 2].map(|index| replicas[index].0 as usize - 1);
+    wait_for_replicas(&cluster, &client, survivor).await;
+    // Longer than the survivor takes to store a checkpoint, which makes it apply the commits after its restart.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.kill_node(survivor);
+    append_batches(&client, 30..50).await;
+    cluster.kill_node(first);
+    cluster.wipe_node(second).unwrap();
+    cluster.spawn_node(survivor).unwrap();
+    cluster.spawn_node(second).unwrap();
+
+    let lost = &cluster.get_nodes()[first].name;
+    let recover = ["cluster", "recover", "--lost", lost];
+    wait_until("only the container needs force", async || {
+        let output = run_restow(&cluster, &[&recover[..], &["--json"]].concat()).await;
+        output.status.success() && {
+            let groups = &crate::support::parse_json(&output)["groups"];
+            groups.as_array().unwrap().len() == 1 && groups[0]["max_lost_row_count"] == 20
+        }
+    })
+    .await;
+    run_restow_json(&cluster, &[&recover[..], &["--accept-data-loss"]].concat()).await;
+    assert_values(&cluster, 0..30).await;
+    append_batches(&client, 30..90).await;
+    assert_values(&cluster, 0..90).await;
+    wait_for_full_groups(&cluster, &client, &Vec::from_iter((0..5).filter(|index| *index != first))).await;
+}

@@ -1,0 +1,163 @@
+//! The task that owns one replica: it opens it, records each new placement, and deletes it.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use restow_consensus::{GroupHandle, GroupOptions};
+use restow_protocol::messages::directory::Assignment;
+use restow_state::container::ContainerDefinition;
+use restow_types::{ContainerKey, Error, GroupId, Result};
+use tokio::sync::{SetOnce, watch};
+
+use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, OpenReplica, ReplicaManager, ReplicaRecord};
+use crate::node::CALL_TIMEOUT;
+
+impl ReplicaManager {
+    pub(super) async fn run_replica(
+        self: Arc<Self>,
+        mut record: Option<ReplicaRecord>,
+        mut assignments: watch::Receiver<Assignment>,
+        replica: watch::Sender<Result<OpenReplica>>,
+        drop_signal: Arc<SetOnce<()>>,
+    ) {
+        let group = assignments.borrow().group;
+        let mut retry_delay = MIN_RETRY_DELAY;
+        while !drop_signal.initialized() {
+            let assignment = assignments.borrow_and_update().clone();
+            let is_holder = assignment.placement.list_holders().contains(&self.node.id);
+            let result = if is_holder {
+                self.hold_replica(assignment, &mut record, &replica).await
+            } else {
+                self.release_replica(assignment, &mut record, &replica).await
+            };
+            if let Err(error) = result {
+                tracing::warn!("cannot update the replica of {group}; retrying in {retry_delay:?}: {error}");
+                if replica.borrow().is_err() {
+                    let _ = replica.send_replace(Err(error));
+                }
+                tokio::time::sleep(retry_delay).await;
+                retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+            } else if is_holder {
+                tokio::select! {
+                    _ = assignments.changed() => {}
+                    _ = drop_signal.wait() => {}
+                }
+            } else {
+                let mut replicas = self.replicas.lock();
+                if assignments.has_changed().ok() != Some(true) {
+                    replicas.remove(&group);
+                    return;
+                }
+            }
+        }
+
+        // The wait starts when this process learns of the drop, so a restart only lengthens it (invariant I9).
+        let retention = self.node.config.version_retention;
+        tokio::time::sleep(retention.saturating_add(retention / 16)).await;
+        if let GroupId::Container(key) = group {
+            self.containers.mark_expired(key);
+        }
+        while let Err(error) = self.delete_replica(group).await {
+            tracing::warn!("cannot remove the replica of {group}; retrying in {MAX_RETRY_DELAY:?}: {error}");
+            tokio::time::sleep(MAX_RETRY_DELAY).await;
+        }
+        self.replicas.lock().remove(&group);
+        tracing::info!("removed the replica of {group}, which was dropped or has expired");
+    }
+
+    /// The record is written first and removed last, so every replica on disk has one.
+    async fn hold_replica(
+        &self,
+        assignment: Assignment,
+        record: &mut Option<ReplicaRecord>,
+        replica: &watch::Sender<Result<OpenReplica>>,
+    ) -> Result<()> {
+        let definition = match (record.as_ref().and_then(|record| record.definition), assignment.group) {
+            (None, GroupId::Container(key)) => Some(self.read_definition(key).await?),
+            (definition, _) => definition,
+        };
+        let record = self.update_record(record, ReplicaRecord { assignment, definition }).await?;
+        let placement = &record.assignment.placement;
+        let open_replica = replica.borrow().clone();
+        let (group, membership_lock) = match open_replica {
+            Ok(OpenReplica { group, membership_lock, .. }) => {
+                group.set_peer_hints(placement.replicas.clone());
+                (group, membership_lock)
+            }
+            Err(_) => (self.open_replica(record).await?, Arc::default()),
+        };
+        let _ = replica.send_replace(Ok(OpenReplica {
+            group,
+            placement_version: placement.version,
+            membership_lock,
+        }));
+        Ok(())
+    }
+
+    /// Records the placement first, so that a restart finishes the deletion and never opens a part of the replica.
+    async fn release_replica(
+        &self,
+        assignment: Assignment,
+        record: &mut Option<ReplicaRecord>,
+        replica: &watch::Sender<Result<OpenReplica>>,
+    ) -> Result<()> {
+        let Assignment { group, placement, .. } = assignment.clone();
+        self.update_record(record, ReplicaRecord { assignment, definition: None }).await?;
+        let was_open = replica.send_replace(Err(Error::unavailable("the replica has moved"))).is_ok();
+        self.delete_replica(group).await?;
+        if was_open {
+            tracing::info!(
+                "removed the replica of {group}, which has moved to nodes {:?}",
+                placement.replicas
+            );
+        }
+        Ok(())
+    }
+
+    async fn update_record<'a>(
+        &self,
+        record: &'a mut Option<ReplicaRecord>,
+        new_record: ReplicaRecord,
+    ) -> Result<&'a ReplicaRecord> {
+        let get_version = |record: &ReplicaRecord| record.assignment.placement.version;
+        if record.as_ref().map(get_version) != Some(get_version(&new_record)) {
+            new_record.write(&self.record_directory).await?;
+        }
+        Ok(record.insert(new_record))
+    }
+
+    async fn read_definition(&self, key: ContainerKey) -> Result<ContainerDefinition> {
+        let snapshot = self.node.get_table(key.table)?.read_snapshot(Instant::now() + CALL_TIMEOUT).await?;
+        let entry = snapshot.get_container(key.container);
+        Ok(entry.ok_or_else(|| Error::internal("the table log lacks the container"))?.definition)
+    }
+
+    async fn open_replica(&self, record: &ReplicaRecord) -> Result<GroupHandle> {
+        let Assignment { group, table, placement, .. } = &record.assignment;
+        let initial_replicas = &placement.initial_replicas;
+        let mut options =
+            GroupOptions::new(*group, initial_replicas.iter().map(|replica| replica.node).collect());
+        options.peer_hints = placement.replicas.clone();
+        options.is_trusted = placement.version == 0
+            && (initial_replicas.iter())
+                .any(|replica| replica.node == self.node.id && replica.boot_nonce == Some(self.boot_nonce));
+        match (*group, table, record.definition) {
+            (GroupId::Directory, ..) => self.directory.open_replica(options).await,
+            (GroupId::Table(_), Some(table), _) => self.table_logs.open_replica(table, options).await,
+            (GroupId::Container(key), _, Some(definition)) => {
+                self.containers.open_replica(key, definition, options).await
+            }
+            _ => Err(Error::internal(format!("the record of {group} is incomplete"))),
+        }
+    }
+
+    async fn delete_replica(&self, group: GroupId) -> Result<()> {
+        match group {
+            // Its record stays, so that a founder does not create the directory again.
+            GroupId::Directory => return self.directory.remove_replica().await,
+            GroupId::Table(table) => self.table_logs.remove_replica(table).await?,
+            GroupId::Container(key) => self.containers.remove_replica(key).await?,
+        }
+        ReplicaRecord::remove(group, &self.record_directory).await
+    }
+}

@@ -1,0 +1,201 @@
+//! Learns of nodes that the cluster file does not list, and of groups that have moved.
+//!
+//! Nothing here runs until a response names an unknown node or no known replica of a group answers.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::atomic::AtomicUsize;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use restow_state::directory::{NodeInfo, Placement, Topology};
+use restow_types::{GroupId, NodeId, Result};
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::messages::placement::{GetPlacement, GetTopology};
+use crate::{ConnectionPool, NodeEntry, Request};
+
+/// Several nodes are asked, because one can be cut off or have just started.
+const TOPOLOGY_SOURCE_COUNT: usize = 3;
+const TOPOLOGY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A new group has a leader within this time, so its first callers need no lookup.
+const LOOKUP_DELAY: Duration = Duration::from_millis(100);
+/// A process asks the directory for one group at most once in this time.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Discovery {
+    /// The cluster file's addresses take precedence, because they can differ from machine to machine.
+    listed_nodes: Vec<NodeEntry>,
+    topology: watch::Sender<Topology>,
+    /// The start of the latest refresh. It is locked during a refresh, so concurrent callers share the next one.
+    refresh_time: tokio::sync::Mutex<Option<Instant>>,
+    /// For each group that was looked up, when that was, and the replicas that the directory gave.
+    locations: Mutex<HashMap<GroupId, (Instant, Vec<NodeId>)>>,
+}
+
+impl Discovery {
+    pub fn new(nodes: &[NodeEntry]) -> Self {
+        let founders = nodes.iter().filter(|node| !node.joined).map(|node| node.id);
+        let topology = Topology {
+            directory_replicas: Placement::for_founders(founders).replicas,
+            ..Topology::default()
+        };
+        Self {
+            listed_nodes: nodes.to_vec(),
+            topology: watch::Sender::new(topology),
+            refresh_time: Default::default(),
+            locations: Mutex::default(),
+        }
+    }
+
+    fn is_listed(&self, id: NodeId) -> bool {
+        self.listed_nodes.iter().any(|node| node.id == id)
+    }
+}
+
+fn create_entry(info: &NodeInfo) -> NodeEntry {
+    let NodeInfo { id, name, address, rack } = info.clone();
+    NodeEntry { id, name, address, rack, joined: true, ..NodeEntry::default() }
+}
+
+impl ConnectionPool {
+    /// Returns the topology that this process knows. Its version is 0 until it has learned one.
+    pub fn subscribe_to_topology(&self) -> watch::Receiver<Topology> {
+        self.discovery.topology.subscribe()
+    }
+
+    pub fn apply_topology_delta(&self, delta: Topology) {
+        self.discovery.topology.send_if_modified(|topology| {
+            let is_newer = delta.version > topology.version;
+            for node in
+                delta.nodes.values().filter(|node| is_newer && !self.discovery.is_listed(node.info.id))
+            {
+                self.set_peer(create_entry(&node.info));
+            }
+            topology.apply_delta(delta);
+            is_newer
+        });
+    }
+
+    /// Lists the nodes of the cluster file in its order, then the other known nodes that are not removed.
+    pub fn list_nodes(&self) -> Vec<NodeEntry> {
+        let topology = self.discovery.topology.borrow();
+        let others = topology
+            .nodes
+            .values()
+            .filter(|node| !node.is_removed && !self.discovery.is_listed(node.info.id));
+        self.discovery
+            .listed_nodes
+            .iter()
+            .cloned()
+            .chain(others.map(|node| create_entry(&node.info)))
+            .collect()
+    }
+
+    pub fn is_removed(&self, node: NodeId) -> bool {
+        self.discovery.topology.borrow().nodes.get(&node).is_some_and(|node| node.is_removed)
+    }
+
+    pub fn get_directory_replicas(&self) -> Vec<NodeId> {
+        self.discovery.topology.borrow().directory_replicas.clone()
+    }
+
+    /// Calls the directory's leader; see [`Self::call_leader`].
+    pub async fn call_directory<R: Request>(&self, request: &R, deadline: Instant) -> Result<R::Response> {
+        Ok(self.call_leader(GroupId::Directory, &self.get_directory_replicas(), request, deadline).await?.0)
+    }
+
+    /// Asks a few nodes for their topology. It returns within about a second, whether or not any answers.
+    pub async fn refresh_topology(&self) {
+        self.refresh_topology_until(|| false).await;
+    }
+
+    /// Refreshes the topology if any of `nodes` is unknown.
+    pub async fn discover_nodes(&self, nodes: &[NodeId]) {
+        let are_known = || nodes.iter().all(|node| self.find_peer(*node).is_some());
+        if !are_known() {
+            Box::pin(self.refresh_topology_until(are_known)).await;
+        }
+    }
+
+    async fn refresh_topology_until(&self, is_sufficient: impl Fn() -> bool) {
+        let call_time = Instant::now();
+        let mut refresh_time = self.discovery.refresh_time.lock().await;
+        if is_sufficient() || refresh_time.is_some_and(|time| time > call_time) {
+            return;
+        }
+        *refresh_time = Some(Instant::now());
+        let mut sources: Vec<_> = self.list_nodes().iter().map(|node| node.id).collect();
+        sources.shuffle(&mut rand::rng());
+        sources.sort_by_cached_key(|node| self.find_peer(*node).is_none_or(|peer| peer.has_failed()));
+        let request = &GetTopology { known_version: self.discovery.topology.borrow().version };
+        let calls = futures::stream::iter(sources).map(|node| self.call(node, request));
+        let mut responses = calls.buffer_unordered(TOPOLOGY_SOURCE_COUNT);
+        let apply_responses = async {
+            let mut response_count = 0;
+            while response_count < TOPOLOGY_SOURCE_COUNT
+                && !is_sufficient()
+                && let Some(response) = responses.next().await
+            {
+                response_count += usize::from(response.is_ok());
+                if let Ok(Some(delta)) = response {
+                    self.apply_topology_delta(delta);
+                }
+            }
+        };
+        let _ = timeout(TOPOLOGY_TIMEOUT, apply_responses).await;
+    }
+
+    /// Adds the group's replicas that were looked up to `listed`. Either list can be the newer one.
+    pub(crate) fn resolve_replicas(&self, group: GroupId, listed: &[NodeId]) -> Vec<NodeId> {
+        let mut located = match group {
+            GroupId::Directory => self.get_directory_replicas(),
+            _ => self
+                .discovery
+                .locations
+                .lock()
+                .get(&group)
+                .map(|(_, nodes)| nodes.clone())
+                .unwrap_or_default(),
+        };
+        located.retain(|node| !listed.contains(node));
+        [listed, &located].concat()
+    }
+
+    /// Keeps looking up the replicas of `group`, for a call that none of the known ones has served.
+    pub(crate) async fn track_location(&self, group: GroupId) -> Infallible {
+        loop {
+            sleep(LOOKUP_DELAY).await;
+            if !self.claim_lookup(group) {
+                continue;
+            }
+            let look_up = async {
+                let (count, failures) = (AtomicUsize::new(0), Notify::new());
+                let request = GetPlacement { group };
+                let result = self
+                    .retry_on_replicas(GroupId::Directory, &[], &request, &count, &failures, &mut None)
+                    .await;
+                let holders = result.ok()?.0?.list_holders();
+                self.discover_nodes(&holders).await;
+                self.discovery.locations.lock().insert(group, (Instant::now(), holders))
+            };
+            if group == GroupId::Directory {
+                self.refresh_topology().await;
+            } else {
+                let _ = tokio::join!(timeout(LOOKUP_INTERVAL, look_up), self.refresh_topology());
+            }
+        }
+    }
+
+    fn claim_lookup(&self, group: GroupId) -> bool {
+        let mut locations = self.discovery.locations.lock();
+        let is_due = locations.get(&group).is_none_or(|(time, _)| time.elapsed() >= LOOKUP_INTERVAL);
+        if is_due {
+            locations.entry(group).or_insert_with(|| (Instant::now(), Vec::new())).0 = Instant::now();
+        }
+        is_due
+    }
+}

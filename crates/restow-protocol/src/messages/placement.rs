@@ -1,0 +1,203 @@
+//! Requests that find nodes and groups, move replicas, and force a recovery.
+
+use restow_state::directory::{NodeEntry, NodeState, Placement, Topology};
+use restow_state::table::ContainerPosition;
+use restow_types::{GroupId, LogPosition, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Request};
+
+/// Asks any node for the changes that it knows after `known_version`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetTopology {
+    pub known_version: u64,
+}
+
+impl Request for GetTopology {
+    const METHOD: &'static str = "node.get_topology";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<Topology>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
+}
+
+/// A linearizable read of the directory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetPlacement {
+    pub group: GroupId,
+}
+
+impl Request for GetPlacement {
+    const METHOD: &'static str = "directory.get_placement";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<Placement>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
+}
+
+/// A linearizable read of the directory.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DescribeCluster;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ClusterDescription {
+    pub nodes: Vec<NodeEntry>,
+    /// The groups whose replicas are changing.
+    pub changes: Vec<(GroupId, Placement)>,
+    /// The number of groups with a replica on a dead node.
+    pub degraded_group_count: usize,
+}
+
+impl Request for DescribeCluster {
+    const METHOD: &'static str = "directory.describe_cluster";
+    const IS_READ_ONLY: bool = true;
+    type Response = ClusterDescription;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetNodeState {
+    pub node: NodeId,
+    pub state: NodeState,
+}
+
+impl Request for SetNodeState {
+    const METHOD: &'static str = "directory.set_node_state";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+/// The directory's liveness probe.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbeNode;
+
+impl Request for ProbeNode {
+    const METHOD: &'static str = "node.probe";
+    const IS_READ_ONLY: bool = true;
+    /// Whether the node has the disk space for another replica.
+    type Response = bool;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MembershipStep {
+    AddLearners,
+    /// Makes the target the voters or, if the change is cancelled, removes the learners.
+    Complete,
+}
+
+/// Asks a group's leader for one step of the change that the directory holds at `placement_version`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangeMembership {
+    pub group: GroupId,
+    pub placement_version: u64,
+    pub step: MembershipStep,
+}
+
+impl Request for ChangeMembership {
+    const METHOD: &'static str = "replica.change_membership";
+    const IS_READ_ONLY: bool = false;
+    /// The voters after the step.
+    type Response = Vec<NodeId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Succeeds if, within a few seconds, the node's replica has every commit and its blocks.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WaitForCatchUp {
+    pub group: GroupId,
+    /// The node must have recorded this version, so that no earlier one can make it delete the replica.
+    pub placement_version: u64,
+}
+
+impl Request for WaitForCatchUp {
+    const METHOD: &'static str = "replica.wait_for_catch_up";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Lists the node's replicas that cannot recover without `lost_nodes`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PreviewRecovery {
+    pub lost_nodes: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SurvivingReplica {
+    pub group: GroupId,
+    pub voters: Vec<NodeId>,
+    /// The last log entry that a recovery from this replica keeps.
+    pub last_position: LogPosition,
+    /// What the replica of a container has applied.
+    pub container: Option<ContainerPosition>,
+}
+
+impl Request for PreviewRecovery {
+    const METHOD: &'static str = "replica.preview_recovery";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<SurvivingReplica>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+/// Makes the node's replica the group's only voter, and has the directory rebuild the others from it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ForceRecovery {
+    pub group: GroupId,
+    pub expected_last_position: LogPosition,
+    /// The other nodes that keep their replicas.
+    pub other_survivors: Vec<NodeId>,
+}
+
+impl Request for ForceRecovery {
+    const METHOD: &'static str = "replica.force_recovery";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+/// Tells the directory about a forced recovery.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ResetPlacement {
+    pub group: GroupId,
+    pub placement_version: u64,
+    pub voter: NodeId,
+    pub survivors: Vec<NodeId>,
+}
+
+impl Request for ResetPlacement {
+    const METHOD: &'static str = "directory.reset_placement";
+    const IS_READ_ONLY: bool = false;
+    /// `false` if another change may have taken that version.
+    type Response = bool;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}

@@ -1,0 +1,61 @@
+//! What a process needs to reach every node and the directory. It spreads as deltas.
+
+use std::collections::BTreeMap;
+
+use restow_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::NodeInfo;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TopologyNode {
+    pub info: NodeInfo,
+    pub is_removed: bool,
+    /// The topology version that last changed this entry.
+    changed_at: u64,
+}
+
+/// A whole topology, or the changes after some version. A restart of a node does not change it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Topology {
+    pub version: u64,
+    /// Includes a replica that is being added.
+    pub directory_replicas: Vec<NodeId>,
+    /// The nodes that have registered.
+    pub nodes: BTreeMap<NodeId, TopologyNode>,
+}
+
+impl Topology {
+    /// Returns the changes after `known_version`, if there are any.
+    pub fn get_delta(&self, known_version: u64) -> Option<Self> {
+        let changed_nodes = self.nodes.iter().filter(|(_, node)| node.changed_at > known_version);
+        (self.version > known_version).then(|| Self {
+            version: self.version,
+            directory_replicas: self.directory_replicas.clone(),
+            nodes: changed_nodes.map(|(id, node)| (*id, node.clone())).collect(),
+        })
+    }
+
+    /// Applies a delta that was requested for this version or an earlier one. An older delta has no effect.
+    pub fn apply_delta(&mut self, delta: Self) {
+        if delta.version > self.version {
+            (self.version, self.directory_replicas) = (delta.version, delta.directory_replicas);
+            self.nodes.extend(delta.nodes);
+        }
+    }
+
+    pub(super) fn set_node(&mut self, info: &NodeInfo, is_removed: bool) {
+        if self.nodes.get(&info.id).is_none_or(|node| (&node.info, node.is_removed) != (info, is_removed)) {
+            self.version += 1;
+            self.nodes
+                .insert(info.id, TopologyNode { info: info.clone(), is_removed, changed_at: self.version });
+        }
+    }
+
+    pub(super) fn set_directory_replicas(&mut self, replicas: Vec<NodeId>) {
+        if self.directory_replicas != replicas {
+            self.version += 1;
+            self.directory_replicas = replicas;
+        }
+    }
+}
