@@ -122,3 +122,4 @@ replicas each, took 0.5 s until every replica could vote. Idle, each used 0.6 to
 Restow keeps its promises against a hostile client, and a client with the nodes' secret could forge consensus messages
 or publish a version. So nodes have their own token, and each request type says whether it needs it. The handshake is
 a keyed hash of the server's nonce, so a client that dials a port reused by another program does not leak its token.
+Per-user tokens and TLS came later; see security.md.

@@ -47,13 +47,18 @@ impl fmt::Debug for AuthorityKey {
 }
 
 impl AuthorityKey {
-    /// Generates an ECDSA P-256 authority, and returns its key and its settings for callers.
+    /// Generates an authority, and returns its key and its settings for callers.
     pub fn generate() -> Result<(Self, TlsSettings)> {
-        let key = KeyPair::generate().map_err(Error::internal)?;
+        let key = generate_key_pair().map_err(Error::internal)?;
         let certificate = create_authority_parameters().self_signed(&key).map_err(Error::internal)?;
         let settings = TlsSettings { ca_certificate: Some(certificate.pem()), tls_on_loopback: false };
         Ok((Self(key.serialize_pem()), settings))
     }
+}
+
+/// rcgen's default is P-384, which ring computes without assembly; see journal/security.md.
+fn generate_key_pair() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 fn create_authority_parameters() -> CertificateParams {
@@ -69,7 +74,7 @@ fn get_server_name(node: NodeId) -> String {
     format!("node-{node}.restow.invalid")
 }
 
-/// AES-128-GCM comes first because it is the fastest suite on processors with AES instructions.
+/// The fastest algorithms come first. The defaults begin with AES-256 and P-384.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with only a C compiler")]
 fn create_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
@@ -77,7 +82,8 @@ fn create_provider() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn is_tls_required(local: SocketAddr, peer: SocketAddr, tls_on_loopback: bool) -> bool {
@@ -155,7 +161,7 @@ impl ServerTls {
             parameters.distinguished_name.push(DnType::CommonName, get_server_name(node));
             parameters.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth];
             parameters.use_authority_key_identifier_extension = true;
-            let node_key = KeyPair::generate()?;
+            let node_key = generate_key_pair()?;
             let certificate = parameters
                 .signed_by(&node_key, &Issuer::new(create_authority_parameters(), authority_key))?;
             let builder = ServerConfig::builder_with_provider(create_provider())
