@@ -1,4 +1,6 @@
-use restow_protocol::messages::{container, directory, key_summary, node, placement, query, table, token};
+use restow_protocol::messages::{
+    container, directory, key_summary, node, placement, query, table, token, workload,
+};
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
 use restow_types::{NodeId, TableId, deserialize, serialize};
@@ -82,7 +84,8 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Table(Organizer);
         container::WriteBlock, container::CommitUpload, container::RenewUpload, container::AbortUpload,
         container::GetLeaderTerm,
-        container::VerifyReplica);
+        container::VerifyReplica, workload::ClaimReview, workload::ListWorkloads, workload::ReadWorkload,
+        workload::SetTableLayout);
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
     check_request(&callers, Level::Table(Writer), &append).await;
