@@ -74,9 +74,22 @@ The seeded random queries matched on their first run. Model-written queries aime
 One attempt failed: skipping the optional sort that DataFusion requests for `array_agg(... ORDER BY ...)`, so that other
 aggregates keep the row order. Its final plan check treats the optional order as required.
 
+## Five wrong answers that were first only documented
+
+| Symptom | Options | Fix |
+|---|---|---|
+| Integer `+`, `-`, `*` and negation wrapped | DataFusion's physical operator has a `fail_on_overflow` flag, but constant folding builds its own operators without it | After coercion each becomes a call of the scan's checked kernel, which pushdown turns back into arithmetic |
+| With checked arithmetic, `a - b <> 0 AND 1 / (a - b) > 0` would divide by zero, since both operands can now fail | Left-to-right order would let the optimizer's order of conjuncts decide | Overflow has its own stage, before division |
+| An ordered range with both a failing row and too many matches either failed or was retried shorter, by arrival order | | Both shorten the range |
+| `string_agg` and `stddev` saw the order of another aggregate's `ORDER BY` | Appending the position to their `ORDER BY` gives conflicting requirements | A wrapper reports the order as merely beneficial, so no input is sorted. `array_agg` and `string_agg` already sort themselves; `nth_value` and `any_value` read from an ordered `array_agg`. |
+| Floats in lists and structs compared by bits | | Canonicalization recurses, covers the list functions, and runs on constants before folding |
+| A program in `ON` ran below the join | Overriding the filter pushdown rule misses equi-join extraction | Before optimization, calls move from inner joins to the filter above them. In an outer join they are guarded by the rest of `ON`. |
+| A decimal with a float failed on NaN | | The decimal becomes a `DOUBLE` wherever DataFusion unifies types |
+
+Checked calls exposed an older crash. `x * 1` used to be simplified away, which had hidden that four merged
+projections of 240 operators each overflow the stack when DataFusion names the result (at about 700 levels). A filter
+that keeps every row now separates projections whose depths add up to more than 256.
+
 ## Remaining gaps
 
-- Beside an aggregate with its own `ORDER BY`, functions such as `string_agg` and `stddev` see that order. It is the
-  same in every layout, but it is not the order of `_row_id`.
-- Floats inside lists and structs are not canonicalized.
 - An ordered scan of a reclustered container reads its row ids once per range.

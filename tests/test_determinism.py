@@ -28,6 +28,11 @@ QUERIES = [
     "SELECT u8, array_agg(id ORDER BY f32[, id]) FROM {t} GROUP BY u8 ORDER BY u8",
     "SELECT array_agg(id ORDER BY u8[, id]), array_agg(id [ORDER BY id]),"
     " string_agg(label, ',' ORDER BY flag[, id]) FROM {t}",
+    "SELECT u8, string_agg(label, ',' [ORDER BY id]), array_agg(id ORDER BY lat DESC[, id]),"
+    " string_agg(label, ';' ORDER BY f32[, id]), string_agg(label, '' ORDER BY i16 DESC[, id]),"
+    " any_value(id [ORDER BY id]), any_value(i32 ORDER BY lon[, id]) FROM {t} GROUP BY u8 ORDER BY u8",
+    "SELECT string_agg(label, ',' [ORDER BY id]), array_agg(DISTINCT i8 ORDER BY i8 DESC),"
+    " percentile_cont(0.25) WITHIN GROUP (ORDER BY lat DESC) FROM {t}",
     "SELECT u8, any_value(id [ORDER BY id]) FROM {t} GROUP BY u8 ORDER BY u8",
     "SELECT stddev(lat), var_pop(lon), corr(lat, lon), median(lat), median(f64) FROM {t}",
     "SELECT sum(lat), avg(lon), sum(DISTINCT lat), count(DISTINCT f64), count(DISTINCT f32) FROM {t}",
@@ -80,6 +85,15 @@ def test_first_and_last_values_follow_row_id_order(cluster, layouts, oracle):
         expected = oracle.sql(f"SELECT first({total_order}), last({total_order}) {tail.format('sample')}")
         query = f"SELECT first_value({argument}), last_value({argument}) {tail.format(layouts[-1])}"
         assert_same_values(cluster.run_query(query), expected.to_arrow_table(), query)
+
+
+@pytest.mark.parametrize("grouping", ["", "GROUP BY u8 ORDER BY u8"])
+def test_a_sorted_aggregate_does_not_change_the_bits_of_another(cluster, layouts, grouping):
+    query = f"SELECT stddev(lat), corr(lat, lon), nth_value(id, 3){{}} FROM {layouts[-1]} {grouping}"
+    sorted_aggregates = ", array_agg(id ORDER BY lon), nth_value(id, 2 ORDER BY lon)"
+    result = cluster.run_query(query.format(sorted_aggregates))
+    assert_same_bits(result.select([0, 1, 2]), cluster.run_query(query.format("")), query)
+    assert result.column(4).to_pylist() == [ids[1] for ids in result.column(3).to_pylist()]
 
 
 def test_distinct_values_are_aggregated_in_a_fixed_order(cluster, layouts):

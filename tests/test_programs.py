@@ -61,6 +61,13 @@ def test_a_program_in_a_filter_runs_on_the_nodes(cluster, layouts):
         "SELECT count(*) FROM {t} WHERE (p(i16) OR gcd(i16, 0) = 0) AND i16 % 5 = 0",
         "SELECT count(*) FROM {t} WHERE (p(i16) AND gcd(i16, 0) > 0) OR id < 0",
         "SELECT count(*) FROM {t} a JOIN {t} b ON a.i16 = b.id WHERE p(a.i16) AND b.id > 0",
+        "SELECT count(*) FROM {t} a JOIN {t} b ON p(a.i16) AND a.i16 = b.id AND b.id > 0",
+        "SELECT count(*) FROM {t} a JOIN {t} b ON p(a.i16) AND a.i16 = b.id WHERE a.i16 + b.id > 0",
+        "SELECT count(*) FROM {t} a JOIN {t} b ON p(a.i16) = b.flag AND a.i16 = b.id + 1",
+        "SELECT count(*) FROM {t} a JOIN {t} b ON a.id = b.id AND p(a.i16) JOIN {t} c ON b.i16 = c.id + 1",
+        "SELECT count(*), count(b.id) FROM {t} a LEFT JOIN {t} b ON p(b.i16) AND a.id + 1 = b.i16",
+        "SELECT count(*), count(a.id) FROM {t} a FULL JOIN {t} b ON p(b.i16) AND a.id + 1 = b.i16",
+        "SELECT count(*) FROM {t} a LEFT JOIN {t} b ON a.id = b.id AND p(b.i16) WHERE a.i16 + b.i16 > 0",
     ],
 )
 def test_a_trap_counts_only_on_a_row_that_passes_the_other_predicates(
@@ -70,7 +77,7 @@ def test_a_trap_counts_only_on_a_row_that_passes_the_other_predicates(
     oracle.execute("CREATE MACRO p(x) AS 12 % nullif(x, 0) = 0")
     expected = oracle.sql(query.replace("gcd(i16, 0)", "abs(i16::BIGINT)").format(t="sample")).fetchall()[0]
     for layout in layouts:
-        assert cluster.fetch_column(query.format(t=layout), *program) == list(expected)
+        assert tuple(cluster.run_query(query.format(t=layout), *program).to_pylist()[0].values()) == expected
     assert "zero" in cluster.get_refusal(f"SELECT count(*) FROM {layouts[0]} WHERE p(i16)", *program)
 
 

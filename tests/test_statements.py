@@ -85,6 +85,7 @@ def test_long_statements_within_the_limits_run(cluster, layouts):
         (f"SELECT id{' + id' * 250} FROM {layouts[0]} WHERE id = 1", 251),
         (chain_queries("id + id - id", 100), 2),
         (chain_queries("id" + " * 1" * 120 + " % 7" * 120, 4), 2),
+        (chain_queries("id" + " % 7" * 240, 4), 2),
         (f"SELECT {windows} FROM {layouts[0]} WHERE id = 1 LIMIT 1", 64),
         (f"SELECT count(*) FROM (SELECT 1{' UNION ALL SELECT 1' * 250})", 251),
     ]:

@@ -29,6 +29,7 @@ mod zone_pruning;
 pub use aggregate::Accumulator;
 pub use cache::ScanCache;
 pub use compiled::CompiledScan;
+pub use expression::evaluate::compute_arithmetic;
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction,
 };

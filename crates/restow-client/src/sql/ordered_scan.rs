@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::SortOptions;
 use futures::{StreamExt, TryStreamExt, stream};
 use restow_scan::{ComparisonOperator, Expression, ScanOutput};
-use restow_types::{Column, ColumnId, Result, Value};
+use restow_types::{Column, ColumnId, ErrorKind, Result, Value};
 
 use super::result::BatchStream;
 use super::scan::{Scan, create_first_row_id_aggregate, find_or_append};
@@ -63,7 +63,15 @@ impl RangeReader {
             scan.filters.extend(bounds.into_iter().filter_map(|(operator, row_id)| {
                 Some(Expression::compare_column(&Column::for_row_id(), operator, Value::Int(row_id?)))
             }));
-            let Some(batches) = collect_within(scan.execute()?, max_row_count).await? else {
+            let batches = match collect_within(scan.execute()?, max_row_count).await {
+                // Whether a failing row or the row limit is reached first depends on the layout, so both
+                // have the same effect.
+                Err(error) if error.kind == ErrorKind::InvalidInput && self.range_length > max_row_count => {
+                    None
+                }
+                result => result?,
+            };
+            let Some(batches) = batches else {
                 self.range_length = (self.range_length / RANGE_GROWTH_FACTOR).max(1);
                 continue;
             };

@@ -33,6 +33,8 @@ pub(crate) struct Node {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
     Infallible,
+    /// Fails only on integer overflow. It precedes division, so that `a - b <> 0` can guard `1 / (a - b)`.
+    Overflowing,
     Fallible,
     Program,
 }
@@ -254,8 +256,11 @@ impl<'a> Compiler<'a> {
             Expression::Literal { value: Some(Value::Int(..-1 | 1..) | Value::UInt(1..)), .. }
         );
         let is_division = matches!(operator, ArithmeticOperator::Divide | ArithmeticOperator::Remainder);
-        let can_fail = is_division && data_type.is_integer() && !has_safe_divisor;
-        let stage = if can_fail { Stage::Fallible } else { Stage::Infallible };
+        let stage = match (data_type.is_integer(), is_division) {
+            (true, false) => Stage::Overflowing,
+            (true, true) if !has_safe_divisor => Stage::Fallible,
+            _ => Stage::Infallible,
+        };
         Ok(Node::new(Operation::Arithmetic(operator), operands, column_type, stage))
     }
 
@@ -267,7 +272,7 @@ impl<'a> Compiler<'a> {
             _ if data_type.is_floating() => Stage::Infallible,
             NumericFunction::Abs if data_type.is_unsigned_integer() => return Ok(input),
             NumericFunction::Abs if data_type.is_signed_integer() => Stage::Fallible,
-            NumericFunction::Negate if data_type.is_signed_integer() => Stage::Infallible,
+            NumericFunction::Negate if data_type.is_signed_integer() => Stage::Overflowing,
             _ => return Err(describe_operand_error(format_args!("{function:?}"), &column_type)),
         };
         Ok(Node::new(Operation::Function(function), vec![input], column_type, stage))

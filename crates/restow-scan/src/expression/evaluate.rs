@@ -15,7 +15,7 @@ use restow_sandbox::Argument;
 use restow_types::{Error, Result};
 
 use super::compile::{Node, Operation, Stage};
-use super::kernels::{compute_arithmetic, widen_numbers};
+use super::kernels::{compute_infallible_arithmetic, widen_numbers};
 use super::{ArithmeticOperator, NumericFunction};
 use crate::columns::DecodedRows;
 use crate::compare_arrays;
@@ -131,19 +131,7 @@ impl Node {
             Operation::Like { pattern, ignore_case } => {
                 Arc::new(evaluate_like(input.as_string(), pattern, *ignore_case)?)
             }
-            Operation::Arithmetic(operator) => {
-                if let Some(result) = compute_arithmetic(*operator, &operands[0], &operands[1]) {
-                    return Ok(result);
-                }
-                let kernel = match operator {
-                    ArithmeticOperator::Add => numeric::add_wrapping,
-                    ArithmeticOperator::Subtract => numeric::sub_wrapping,
-                    ArithmeticOperator::Multiply => numeric::mul_wrapping,
-                    ArithmeticOperator::Divide => numeric::div,
-                    ArithmeticOperator::Remainder => numeric::rem,
-                };
-                kernel(&operands[0], &operands[1]).map_err(Error::invalid_input)?
-            }
+            Operation::Arithmetic(operator) => compute_arithmetic(*operator, &operands[0], &operands[1])?,
             Operation::Function(function) => {
                 apply_function(*function, input).map_err(Error::invalid_input)?
             }
@@ -171,6 +159,32 @@ impl Node {
             }
         })
     }
+}
+
+/// Computes `left operator right` on operands of one type. Integer overflow and division by zero are errors.
+pub fn compute_arithmetic(
+    operator: ArithmeticOperator,
+    left: &dyn Datum,
+    right: &dyn Datum,
+) -> Result<ArrayRef> {
+    if let Some(result) = compute_infallible_arithmetic(operator, left, right) {
+        return Ok(result);
+    }
+    let kernel = match operator {
+        ArithmeticOperator::Add => numeric::add,
+        ArithmeticOperator::Subtract => numeric::sub,
+        ArithmeticOperator::Multiply => numeric::mul,
+        ArithmeticOperator::Divide => numeric::div,
+        ArithmeticOperator::Remainder => numeric::rem,
+    };
+    kernel(left, right).map_err(|error| match error {
+        ArrowError::ArithmeticOverflow(cause) => Error::invalid_input(format!(
+            "{} overflow in {}; cast an operand to DECIMAL(38, 0) or DOUBLE",
+            left.get().0.data_type(),
+            cause.trim_start_matches("Overflow happened on: ")
+        )),
+        error => Error::invalid_input(error),
+    })
 }
 
 /// Returns the rows for which every one of `conjuncts`, which are sorted by stage, is true.
@@ -217,7 +231,7 @@ fn apply_function(function: NumericFunction, input: &ArrayRef) -> Result<ArrayRe
         };
     }
     Ok(match (function, input.data_type()) {
-        (NumericFunction::Negate, _) => numeric::neg_wrapping(input)?,
+        (NumericFunction::Negate, _) => numeric::neg(input)?,
         (NumericFunction::Abs, DataType::Int8) => compute_abs!(Int8Type),
         (NumericFunction::Abs, DataType::Int16) => compute_abs!(Int16Type),
         (NumericFunction::Abs, DataType::Int32) => compute_abs!(Int32Type),

@@ -15,7 +15,7 @@ use restow_format::{collect_mapped, collect_zipped};
 
 use super::ArithmeticOperator;
 
-pub(super) fn compute_arithmetic(
+pub(super) fn compute_infallible_arithmetic(
     operator: ArithmeticOperator,
     left: &dyn Datum,
     right: &dyn Datum,
@@ -23,10 +23,18 @@ pub(super) fn compute_arithmetic(
     match left.get().0.data_type() {
         DataType::Float64 => apply_operator::<Float64Type>(operator, left, right),
         DataType::Float32 => apply_operator::<Float32Type>(operator, left, right),
-        DataType::Int64 => apply_operator::<Int64Type>(operator, left, right),
-        DataType::Int32 => apply_operator::<Int32Type>(operator, left, right),
+        DataType::Int64 if fits_32_bits(left) && fits_32_bits(right) => {
+            apply_operator::<Int64Type>(operator, left, right)
+        }
         _ => None,
     }
+}
+
+/// No sum, difference or product of two such values overflows 64 bits.
+fn fits_32_bits(operand: &dyn Datum) -> bool {
+    let combine_high_bits = |bits: u64, value: &i64| bits | (*value as u64).wrapping_add(1 << 31);
+    let array = operand.get().0.as_primitive_opt::<Int64Type>();
+    array.is_some_and(|array| array.values().iter().fold(0, combine_high_bits) >> 32 == 0)
 }
 
 fn apply_operator<T: ArrowPrimitiveType>(

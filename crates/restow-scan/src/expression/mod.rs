@@ -52,8 +52,7 @@ pub enum Expression {
         pattern: String,
         ignore_case: bool,
     },
-    /// Arithmetic on integers or floats. Integer addition, subtraction and multiplication wrap; integer
-    /// division and remainder fail on a zero divisor.
+    /// Arithmetic on integers or floats. On integers it fails on overflow and on a zero divisor.
     Arithmetic {
         operator: ArithmeticOperator,
         left: Box<Self>,
@@ -118,7 +117,7 @@ pub enum ArithmeticOperator {
 /// A function whose result has the type of its argument.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum NumericFunction {
-    /// For signed integers, where it wraps, and for floats.
+    /// For signed integers and floats. It fails on the least value of an integer type.
     Negate,
     /// For integers and floats. It fails on the least value of a signed integer type.
     Abs,

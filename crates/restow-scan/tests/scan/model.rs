@@ -77,11 +77,11 @@ fn list_operands(expression: &Expression) -> Vec<&Expression> {
     }
 }
 
-/// Returns 0 if `expression` cannot fail, 2 if it calls a program, and else 1.
+/// Returns 0 if `expression` cannot fail, 1 if it can only overflow, 3 if it calls a program, and else 2.
 fn get_stage(expression: &Expression, schema: &TableSchema) -> u8 {
     let range = get_integer_range(&infer_type(expression, schema));
     let can_fail = match (expression, range) {
-        (Expression::Program { .. }, _) => return 2,
+        (Expression::Program { .. }, _) => return 3,
         (
             Expression::Arithmetic {
                 operator: ArithmeticOperator::Divide | ArithmeticOperator::Remainder,
@@ -98,7 +98,19 @@ fn get_stage(expression: &Expression, schema: &TableSchema) -> u8 {
         }
         _ => false,
     };
-    list_operands(expression).iter().map(|operand| get_stage(operand, schema)).fold(can_fail.into(), u8::max)
+    let can_overflow = range.is_some()
+        && matches!(
+            expression,
+            Expression::Function { function: NumericFunction::Negate, .. }
+                | Expression::Arithmetic {
+                    operator: ArithmeticOperator::Add
+                        | ArithmeticOperator::Subtract
+                        | ArithmeticOperator::Multiply,
+                    ..
+                }
+        );
+    let own_stage = if can_fail { 2 } else { can_overflow.into() };
+    list_operands(expression).iter().map(|operand| get_stage(operand, schema)).fold(own_stage, u8::max)
 }
 
 fn flatten_operands(expression: &Expression, is_conjunction: bool) -> Vec<&Expression> {
@@ -140,7 +152,7 @@ impl ModelRow<'_> {
         is_deciding: impl Fn(&Option<Value>) -> bool,
     ) -> Result<Row, Failure> {
         let mut values = Vec::new();
-        for stage in 0..3 {
+        for stage in 0..4 {
             for operand in
                 operands.iter().filter(|operand| get_stage(operand, &self.container.schema) == stage)
             {
@@ -224,9 +236,9 @@ fn apply_operation(expression: &Expression, operands: &[Value], column_type: &Co
         (Expression::Arithmetic { operator, .. }, [left, right]) => {
             let (left, right) = (convert_to_integer(left), convert_to_integer(right));
             match operator {
-                Add => create_integer(left + right, column_type),
-                Subtract => create_integer(left - right, column_type),
-                Multiply => create_integer(left.wrapping_mul(right), column_type),
+                Add => create_checked_integer(left + right, column_type)?,
+                Subtract => create_checked_integer(left - right, column_type)?,
+                Multiply => create_checked_integer(left.checked_mul(right).ok_or(Failure)?, column_type)?,
                 Divide => create_checked_integer(left.checked_div(right).ok_or(Failure)?, column_type)?,
                 Remainder => create_integer(left.checked_rem(right).ok_or(Failure)?, column_type),
             }
@@ -235,7 +247,7 @@ fn apply_operation(expression: &Expression, operands: &[Value], column_type: &Co
             Value::Float([-value, value.abs(), value.floor(), value.ceil()][*function as usize])
         }
         (Expression::Function { function: Negate, .. }, [value]) => {
-            create_integer(-convert_to_integer(value), column_type)
+            create_checked_integer(-convert_to_integer(value), column_type)?
         }
         (Expression::Function { function: Abs, .. }, [value]) => {
             create_checked_integer(convert_to_integer(value).abs(), column_type)?

@@ -40,7 +40,7 @@ fn coerce_operand(operand: &Expr, own_type: &DataType, other_type: &DataType) ->
     }
 }
 
-/// Arithmetic on two of these would wrap around in their own type.
+/// Arithmetic on two of these could overflow their own type.
 fn is_narrow_integer(data_type: &DataType) -> bool {
     data_type.is_integer() && !matches!(data_type, DataType::Int64 | DataType::UInt64)
 }

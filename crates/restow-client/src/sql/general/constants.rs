@@ -19,6 +19,8 @@ use restow_types::{ColumnType, Value};
 
 use super::arithmetic::coerce_arithmetic;
 use super::expression::{COMPARISON_OPERATORS, convert_comparison_operator, rewrite_expressions};
+use super::floats::canonicalize_operands;
+use super::overflow::check_overflow;
 use crate::sql::constant::{Constant, NANOSECONDS_PER_DAY, get_interval_nanoseconds};
 
 struct Binder {
@@ -44,6 +46,28 @@ pub(super) fn bind_constants(plan: LogicalPlan, context: &dyn OptimizerConfig) -
             })
         })
     })
+}
+
+/// Replaces the operations that DataFusion's constant folding would get wrong. `expr` has been coerced.
+pub(super) fn prepare_for_folding(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    expr.transform_up(|expr| {
+        check_overflow(expr, schema)?.transform_data(|expr| {
+            if expr.any_column_refs() {
+                Ok(Transformed::no(expr))
+            } else {
+                canonicalize_operands(expr, schema)
+            }
+        })
+    })
+}
+
+/// Coerces `expr` and folds its constants.
+pub(super) fn simplify_expression(
+    simplifier: &ExprSimplifier,
+    expr: Expr,
+    schema: &DFSchema,
+) -> Result<Expr> {
+    simplifier.simplify(prepare_for_folding(simplifier.coerce(expr, schema)?, schema)?.data)
 }
 
 impl Binder {
@@ -112,15 +136,6 @@ impl Binder {
             }
             (false, true) => self.compare_with_constant(left, &left_type, operator, right),
             (true, false) => self.compare_with_constant(right, &right_type, operator.swap_operands(), left),
-            (true, true) if left_type.is_floating() && right_type.is_floating() => {
-                let canonicalize = |side| {
-                    create_literal(
-                        self.evaluate_constant(side)?.find_equal_value(&ColumnType::Float64)??,
-                        &ColumnType::Float64,
-                    )
-                };
-                create_comparison(canonicalize(left)?, operator, canonicalize(right)?)
-            }
             _ if left_type.is_floating() && right_type.is_decimal()
                 || left_type.is_decimal() && right_type.is_floating() =>
             {
@@ -180,8 +195,7 @@ impl Binder {
 
     fn evaluate_scalar(&self, expr: &Expr) -> Option<ScalarValue> {
         let constant = Some(expr).filter(|expr| is_constant(expr))?.clone();
-        let coerced = self.simplifier.coerce(constant, &DFSchema::empty()).ok()?;
-        self.simplifier.simplify(coerced).ok()?.as_literal().cloned()
+        simplify_expression(&self.simplifier, constant, &DFSchema::empty()).ok()?.as_literal().cloned()
     }
 
     /// Returns `constant` in the type of `subject`, if a value of that type equals it.

@@ -13,6 +13,7 @@ use restow_scan::{
 };
 use restow_types::{ColumnId, ColumnType, Value};
 
+use super::overflow::find_checked_operator;
 use super::programs::is_program_call;
 use crate::sql::SqlOptions;
 use crate::sql::constant::get_interval_nanoseconds;
@@ -52,8 +53,18 @@ pub(super) fn rewrite_expressions(
     plan: LogicalPlan,
     rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
 ) -> Result<LogicalPlan> {
+    rewrite_nodes(plan, |node| Ok(Transformed::no(node)), rewrite)
+}
+
+/// Like [`rewrite_expressions`], and first applies `prepare_node` to each node.
+pub(super) fn rewrite_nodes(
+    plan: LogicalPlan,
+    prepare_node: impl Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+    rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<LogicalPlan> {
     let mut is_changed = false;
     let rewrite_node = |node: LogicalPlan| {
+        let Transformed { data: node, transformed: is_prepared, .. } = prepare_node(node)?;
         let schema = merge_schema(&node.inputs());
         let names = NamePreserver::new(&node);
         let rewritten = node.map_expressions(|expr| {
@@ -65,8 +76,8 @@ pub(super) fn rewrite_expressions(
                 rewritten
             })
         })?;
-        is_changed |= rewritten.transformed;
-        if is_changed { rewritten.map_data(LogicalPlan::recompute_schema) } else { Ok(rewritten) }
+        is_changed |= is_prepared || rewritten.transformed;
+        if is_changed { rewritten.data.recompute_schema().map(Transformed::yes) } else { Ok(rewritten) }
     };
     Ok(plan.transform_up_with_subqueries(rewrite_node)?.data)
 }
@@ -181,6 +192,13 @@ impl ExpressionConverter<'_> {
                 let arguments =
                     call.args.iter().map(|argument| Some(*convert(argument)?)).collect::<Option<_>>()?;
                 Expression::Program { program_index, arguments }
+            }
+            Expr::ScalarFunction(call) if let Some(operator) = find_checked_operator(call) => {
+                Expression::Arithmetic {
+                    operator,
+                    left: convert(&call.args[0])?,
+                    right: convert(&call.args[1])?,
+                }
             }
             Expr::ScalarFunction(call) => self.convert_function(call, &self.get_column_type(expr)?, depth)?,
             _ => return None,

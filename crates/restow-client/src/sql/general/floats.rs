@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use arrow::array::{ArrayData, ArrayRef, make_array};
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -19,7 +20,29 @@ use super::aggregates::create_exact_aggregate;
 use super::expression::{convert_comparison_operator, rewrite_expressions};
 use crate::sql::scan::parse_aggregate_function;
 
-const COMPARING_FUNCTIONS: [&str; 2] = ["greatest", "least"];
+const COMPARING_FUNCTIONS: [&str; 21] = [
+    "array_distinct",
+    "array_except",
+    "array_has",
+    "array_has_all",
+    "array_has_any",
+    "array_intersect",
+    "array_max",
+    "array_min",
+    "array_position",
+    "array_positions",
+    "array_remove",
+    "array_remove_all",
+    "array_remove_n",
+    "array_replace",
+    "array_replace_all",
+    "array_replace_n",
+    "array_sort",
+    "array_union",
+    "greatest",
+    "least",
+    "map_extract",
+];
 const SORTING_AGGREGATES: [&str; 3] = ["approx_distinct", "median", "percentile_cont"];
 
 static CANONICAL: LazyLock<Arc<ScalarUDF>> =
@@ -36,13 +59,16 @@ struct Canonicalizer<'a> {
 
 pub(super) fn apply_float_order(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = rewrite_expressions(plan, |expr, schema| {
-        expr.transform_up(|mut expr| {
-            let mut canonicalizer = Canonicalizer { schema, is_changed: false };
-            canonicalizer.rewrite_operands(&mut expr)?;
-            Ok(Transformed::new_transformed(expr, canonicalizer.is_changed))
-        })
+        expr.transform_up(|expr| canonicalize_operands(expr, schema))
     })?;
     Ok(plan.transform_up_with_subqueries(|node| rewrite_keys(node).map(Transformed::yes))?.data)
+}
+
+/// Canonicalizes the direct operands of `expr` if it compares them.
+pub(super) fn canonicalize_operands(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let mut canonicalizer = Canonicalizer { schema, is_changed: false };
+    canonicalizer.rewrite_operands(&mut expr)?;
+    Ok(Transformed::new_transformed(expr, canonicalizer.is_changed))
 }
 
 /// Canonicalizes the keys of a sort, a grouping or a join.
@@ -147,10 +173,12 @@ impl Canonicalizer<'_> {
         match parse_aggregate_function(function.name()) {
             // DataFusion's own implementations skip NaN in some groupings and keep it in others.
             Some(extreme @ (AggregateFunction::Min | AggregateFunction::Max)) => {
-                if arguments.first().is_some_and(|argument| self.is_float(argument)) {
-                    *function = create_exact_aggregate(extreme);
-                    self.is_changed = true;
+                let Some(argument) = arguments.first() else { return Ok(()) };
+                if !argument.get_type(self.schema).is_ok_and(|data_type| data_type.is_floating()) {
+                    return self.canonicalize_all(arguments);
                 }
+                *function = create_exact_aggregate(extreme);
+                self.is_changed = true;
                 Ok(())
             }
             _ if is_distinct || SORTING_AGGREGATES.contains(&function.name()) => {
@@ -160,13 +188,9 @@ impl Canonicalizer<'_> {
         }
     }
 
-    fn is_float(&self, expr: &Expr) -> bool {
-        expr.get_type(self.schema).is_ok_and(|data_type| data_type.is_floating())
-    }
-
     fn canonicalize_all<'e>(&mut self, operands: impl IntoIterator<Item = &'e mut Expr>) -> Result<()> {
         for operand in operands {
-            if self.is_float(operand) {
+            if operand.get_type(self.schema).is_ok_and(|data_type| contains_float(&data_type)) {
                 *operand = match std::mem::take(operand) {
                     Expr::Literal(value, _) => lit(canonicalize_scalar(&value)?),
                     other => CANONICAL.call(vec![other]),
@@ -178,8 +202,34 @@ impl Canonicalizer<'_> {
     }
 }
 
+fn contains_float(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::FixedSizeList(item, _)
+        | DataType::ListView(item)
+        | DataType::LargeListView(item)
+        | DataType::Map(item, _) => contains_float(item.data_type()),
+        DataType::Struct(fields) => fields.iter().any(|field| contains_float(field.data_type())),
+        DataType::Dictionary(_, values) => contains_float(values),
+        _ => data_type.is_floating(),
+    }
+}
+
+/// Also canonicalizes the floats inside lists, structs and maps.
+fn canonicalize_array(array: &ArrayRef) -> Result<ArrayRef> {
+    if array.data_type().is_floating() || !contains_float(array.data_type()) {
+        return Ok(canonicalize_floats(array));
+    }
+    let data = array.to_data();
+    let canonicalize_child =
+        |child: &ArrayData| Ok(canonicalize_array(&make_array(child.clone()))?.to_data());
+    let children = data.child_data().iter().map(canonicalize_child).collect::<Result<_>>()?;
+    Ok(make_array(data.into_builder().child_data(children).build()?))
+}
+
 fn canonicalize_scalar(value: &ScalarValue) -> Result<ScalarValue> {
-    ScalarValue::try_from_array(&canonicalize_floats(&value.to_array()?), 0)
+    ScalarValue::try_from_array(&canonicalize_array(&value.to_array()?)?, 0)
 }
 
 impl ScalarUDFImpl for Canonical {
@@ -201,7 +251,7 @@ impl ScalarUDFImpl for Canonical {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         Ok(match &call.args[0] {
-            ColumnarValue::Array(array) => ColumnarValue::Array(canonicalize_floats(array)),
+            ColumnarValue::Array(array) => ColumnarValue::Array(canonicalize_array(array)?),
             ColumnarValue::Scalar(value) => ColumnarValue::Scalar(canonicalize_scalar(value)?),
         })
     }

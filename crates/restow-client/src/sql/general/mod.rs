@@ -1,7 +1,8 @@
 //! Plans any query with DataFusion.
 //!
 //! The stages, in order: [`names`] resolves the syntax tree, [`constants`] binds constants to column types,
-//! DataFusion analyzes and optimizes, [`pushdown`] moves work into scans, [`row_order`] makes the order of
+//! DataFusion analyzes, [`overflow`] checks integer arithmetic, DataFusion optimizes,
+//! [`pushdown`] moves work into scans, [`row_order`] makes the order of
 //! rows independent of the layout where it can show, [`floats`] applies the float order of invariant I7, and
 //! [`physical`] keeps execution on one partition with stable sorts.
 
@@ -11,10 +12,13 @@ mod arithmetic;
 mod constants;
 mod expression;
 mod floats;
+mod join_programs;
 mod long_numbers;
+mod mixed_numbers;
 mod names;
 mod optimizer;
 mod ordinal;
+mod overflow;
 mod physical;
 mod predicate;
 mod programs;
@@ -24,6 +28,7 @@ mod row_order;
 mod scan_exec;
 mod session;
 mod shape;
+mod sorted_aggregate;
 mod wildcards;
 
 use std::collections::HashMap;
@@ -90,8 +95,11 @@ fn create_logical_plan(
 ) -> datafusion::common::Result<LogicalPlan> {
     let plan = SqlToRel::new(catalog).sql_statement_to_plan(Statement::Query(Box::new(query)))?;
     shape::check_plan_depth(&plan).map_err(wrap_error)?;
+    let plan = mixed_numbers::convert_mixed_numbers(plan)?;
     let plan = constants::bind_constants(plan, state)?;
     let plan = SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})?;
+    let plan = expression::rewrite_expressions(plan, constants::prepare_for_folding)?;
+    let plan = join_programs::defer_join_programs(plan, state)?;
     let plan = SESSION.optimizer().optimize(plan, state, |_, _| {})?;
     let plan = pushdown::push_into_scans(plan)?;
     let plan = programs::defer_program_calls(plan)?;

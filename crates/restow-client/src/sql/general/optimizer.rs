@@ -6,15 +6,18 @@ use chrono::{DateTime, Utc};
 use datafusion::common::Result;
 use datafusion::common::alias::AliasGenerator;
 use datafusion::common::config::ConfigOptions;
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::execution::FunctionRegistry;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, lit};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
+use super::ordinal::ORDINAL;
 use super::programs::{contains_program_call, split_filter};
 use super::session::SESSION;
 
 const MAX_SUBSTITUTED_NODES: usize = 1024;
+/// Naming an expression overflows a 2 MiB stack at about 700 levels. A filter and a projection can add up.
+const MAX_MERGED_DEPTH: usize = 256;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 
@@ -76,7 +79,39 @@ fn is_too_large_to_substitute(plan: &LogicalPlan) -> bool {
         Ok(node_count > MAX_SUBSTITUTED_NODES)
     };
     matches!(*filter.input, LogicalPlan::Projection(_))
-        && filter.predicate.exists(exceeds_limit).unwrap_or(true)
+        && (measure_depth(&filter.predicate) > MAX_MERGED_DEPTH
+            || filter.predicate.exists(exceeds_limit).unwrap_or(true))
+}
+
+/// Puts a filter that keeps every row between projections that would otherwise merge into an expression deep
+/// enough to overflow the stack. Returns the depth that the top projections can reach by merging.
+pub(super) fn separate_deep_projections(plan: LogicalPlan) -> Result<(LogicalPlan, usize)> {
+    let plan =
+        plan.map_subqueries(|subquery| Ok(Transformed::yes(separate_deep_projections(subquery)?.0)))?.data;
+    let own_depth = match &plan {
+        LogicalPlan::Projection(node) => node.expr.iter().map(measure_depth).max().unwrap_or(0),
+        _ => 0,
+    };
+    let mut input_depth = 0;
+    let plan = plan.map_children(|input| {
+        let (input, depth) = separate_deep_projections(input)?;
+        if own_depth > 0 && depth > 0 && own_depth + depth > MAX_MERGED_DEPTH {
+            let barrier = Filter::try_new(ORDINAL.call(Vec::new()).gt_eq(lit(0i64)), Arc::new(input))?;
+            return Ok(Transformed::yes(LogicalPlan::Filter(barrier)));
+        }
+        input_depth = input_depth.max(depth);
+        Ok(Transformed::yes(input))
+    })?;
+    Ok((plan.data, own_depth + input_depth))
+}
+
+fn measure_depth(expr: &Expr) -> usize {
+    let mut depth = 0;
+    let _ = expr.apply_children(|operand| {
+        depth = depth.max(measure_depth(operand) + usize::from(!matches!(expr, Expr::Alias(_))));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    depth
 }
 
 impl OptimizerRule for OverriddenRule {

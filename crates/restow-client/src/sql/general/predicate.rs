@@ -10,7 +10,7 @@ use datafusion::sql::sqlparser::ast::{self, Statement};
 use restow_scan::Expression;
 use restow_types::{Error, Result, TableSchema};
 
-use super::constants::{bind_constants, create_simplifier};
+use super::constants::{bind_constants, create_simplifier, simplify_expression};
 use super::expression::ExpressionConverter;
 use super::optimizer::OptimizerState;
 use super::provider::convert_schema;
@@ -48,7 +48,7 @@ fn convert_conjuncts(
     let context = OptimizerState::new(chrono::Utc::now());
     let plan = bind_constants(LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(input))?), &context)?;
     let simplifier = create_simplifier(&context, schema.clone());
-    let simplify = |predicate| simplifier.simplify(simplifier.coerce(predicate, &schema)?);
+    let simplify = |predicate| simplify_expression(&simplifier, predicate, &schema);
     let predicates: Vec<Expr> = plan.expressions().into_iter().map(simplify).collect::<Result<_, _>>()?;
     let converter =
         ExpressionConverter { schema: &schema, columns: &columns, options: &SqlOptions::default() };

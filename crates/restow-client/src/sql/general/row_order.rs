@@ -9,7 +9,6 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::functions_aggregate::expr_fn::min;
-use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Sort, SortExpr};
 use restow_scan::ScanOutput;
@@ -17,6 +16,7 @@ use restow_scan::ScanOutput;
 use super::ordinal::{ORDINAL, create_ordinal_name};
 use super::provider::ScanProvider;
 use super::pushdown::find_input_column;
+use super::sorted_aggregate::create_sorted_aggregate;
 
 const ORDER_INSENSITIVE_AGGREGATES: [&str; 12] = [
     "approx_distinct",
@@ -32,8 +32,6 @@ const ORDER_INSENSITIVE_AGGREGATES: [&str; 12] = [
     "min",
     "sum",
 ];
-/// These accept an `ORDER BY` that differs from that of another aggregate.
-const SELF_SORTING_AGGREGATES: [&str; 3] = ["array_agg", "first_value", "last_value"];
 
 /// With `is_order_needed`, the result's order and batch boundaries do not depend on the layout.
 pub(super) fn enforce_row_order(plan: LogicalPlan, is_order_needed: bool) -> Result<LogicalPlan> {
@@ -74,19 +72,6 @@ fn is_order_sensitive(expr: &Expr) -> bool {
     }
 }
 
-/// Returns whether `expr` is an aggregate that sorts rows, as opposed to distinct values or a percentile's.
-fn has_sort_keys(expr: &Expr) -> bool {
-    match expr {
-        Expr::Alias(alias) => has_sort_keys(&alias.expr),
-        Expr::AggregateFunction(call) => {
-            !call.params.order_by.is_empty()
-                && !call.params.distinct
-                && !call.func.supports_within_group_clause()
-        }
-        _ => false,
-    }
-}
-
 /// Returns false if `columns` include every group key of `plan`, so that no two rows are equal in them.
 fn can_tie(plan: &LogicalPlan, columns: Vec<&Column>) -> bool {
     let key_count = match plan {
@@ -114,18 +99,15 @@ fn can_tie(plan: &LogicalPlan, columns: Vec<&Column>) -> bool {
 fn order_aggregation(node: &Aggregate, is_order_needed: bool) -> Result<LogicalPlan> {
     let name = create_ordinal_name(0);
     let ordinal = Expr::Column(Column::from_name(&name));
-    // The input is sorted for one aggregate, so the others must restore its order.
-    let is_input_sorted = node.aggr_expr.iter().any(has_sort_keys);
-    let can_sort_itself = |call: &AggregateFunction| {
-        !call.params.distinct && SELF_SORTING_AGGREGATES.contains(&call.func.name())
-    };
     let break_ties = |expr: &Expr| {
         let name = NamePreserver::new_for_projection().save(expr);
         match expr.clone().unalias() {
-            Expr::AggregateFunction(mut call)
-                if has_sort_keys(expr) || is_input_sorted && can_sort_itself(&call) =>
-            {
-                call.params.order_by.push(ordinal.clone().sort(true, false));
+            Expr::AggregateFunction(mut call) if !call.params.order_by.is_empty() => {
+                // Distinct values and a percentile's values have no ties that could show.
+                if !call.params.distinct && !call.func.supports_within_group_clause() {
+                    call.params.order_by.push(ordinal.clone().sort(true, false));
+                }
+                call.func = create_sorted_aggregate(call.func);
                 name.restore(Expr::AggregateFunction(call))
             }
             _ => expr.clone(),
