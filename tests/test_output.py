@@ -29,6 +29,19 @@ def test_text_formats(cluster):
     assert "| n |" in render_query("table", empty_query)
 
 
+def test_csv_text_cannot_start_a_formula_unless_exact_text_is_requested(cluster):
+    texts = ["=1+1", "@SUM(A1)", "-2+3", "\t+cmd", "-5", "a=b"]
+    query = f"""SELECT unnest([{", ".join(f"'{text}'" for text in texts)}]) AS "=x", -1.5 AS n"""
+
+    def render_rows(*options) -> list[list[str]]:
+        output = cluster.run_command("sql", query, "--format", "csv", *options).stdout.decode()
+        return list(csv.reader(io.StringIO(output)))
+
+    assert render_rows("--exact-text") == [["=x", "n"], *[[text, "-1.5"] for text in texts]]
+    escaped = ["'" + text for text in texts[:4]] + texts[4:]
+    assert render_rows() == [["'=x", "n"], *[[text, "-1.5"] for text in escaped]]
+
+
 def test_parquet_output_keeps_types_and_bits(cluster, layouts, sample_rows, tmp_path):
     path = tmp_path / "rows.parquet"
     cluster.run_command("sql", f"SELECT * EXCLUDE (ts_s) FROM {layouts[-1]} ORDER BY id", "--output", path)

@@ -1,10 +1,11 @@
 //! The `restow` command.
 
 mod commands;
-mod input;
 mod options;
 mod output;
+mod progress;
 mod report;
+mod text_options;
 
 use std::process::ExitCode;
 

@@ -1,19 +1,22 @@
 //! `restow append`: one atomic append per file.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
-use indicatif::{ProgressBar, ProgressStyle};
-use restow_client::{AppendOptions, Client, Receipt, TableOptions};
-use restow_types::{Error, ErrorKind, Result, TableSchema, TableVersion};
+use restow_client::{AppendOptions, Client, Receipt, TableOptions, TableSnapshot};
+use restow_input::InputFile;
+use restow_types::{Error, ErrorKind, Result, TableSchema};
 
-use crate::input::InputFile;
 use crate::options::ClientOptions;
+use crate::output::print_diagnostic;
+use crate::progress::Progress;
 use crate::report::{Item, Report};
+use crate::text_options::TextArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     table: String,
-    /// Parquet files, Arrow IPC files or Arrow IPC streams
+    /// Parquet, Arrow IPC, CSV, TSV or JSON Lines files; /dev/stdin reads a pipe
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Makes a retry safe. The first file has the id ID/0, the second ID/1, and so on [default: random]
@@ -36,6 +39,8 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     client: ClientOptions,
+    #[command(flatten)]
+    text: TextArguments,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -48,13 +53,13 @@ async fn append_files(arguments: &Arguments, report: &mut Report) -> Result<()> 
     let client = arguments.client.connect().await?;
     // A pipe can be read only once, so the file that gave the schema stays open for its append.
     let mut first_input = None;
-    let table_version = resolve_table(&client, arguments, &mut first_input).await;
-    report.set_base_version(table_version.clone().unwrap_or_default());
+    let table = resolve_table(&client, arguments, &mut first_input).await;
+    report.set_base_version(table.as_ref().map(|table| table.version).unwrap_or_default());
     for (index, path) in arguments.files.iter().enumerate() {
         let id = format!("{}/{index}", report.get_id());
         let options = AppendOptions { id: id.clone(), routing_key: arguments.routing_key.clone() };
-        let receipt = match &table_version {
-            Ok(_) => append_file(&client, &arguments.table, path, first_input.take(), &options).await,
+        let receipt = match &table {
+            Ok(table) => append_file(&client, arguments, table, path, first_input.take(), &options).await,
             Err(error) => Err(error.clone()),
         };
         report.add_item(Item {
@@ -68,12 +73,12 @@ async fn append_files(arguments: &Arguments, report: &mut Report) -> Result<()> 
     Ok(())
 }
 
-/// Returns the current version of the table, after creating it if `--create` asks for that.
+/// Returns the table, after creating it if `--create` asks for that.
 async fn resolve_table(
     client: &Client,
     arguments: &Arguments,
     first_input: &mut Option<InputFile>,
-) -> Result<TableVersion> {
+) -> Result<Arc<TableSnapshot>> {
     let options = TableOptions {
         write_streams: arguments.write_streams,
         container_rows: arguments.container_rows,
@@ -81,54 +86,53 @@ async fn resolve_table(
     };
     options.validate()?;
     if !arguments.create {
-        return Ok(client.get_table_snapshot(&arguments.table).await?.version);
+        return client.get_table_snapshot(&arguments.table).await;
     }
     if let Some(snapshot) = client.find_table_snapshot(&arguments.table).await? {
-        return Ok(snapshot.version);
+        return Ok(snapshot);
     }
-    let input = first_input.insert(open_input(client, &arguments.files[0]).await?);
+    let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None).await?);
     let schema = TableSchema::from_arrow(input.get_schema())?;
     match client.create_table_if_missing(&arguments.table, schema, options).await {
         // Whether or not the table now exists, no file has been submitted.
         Err(error) if error.kind == ErrorKind::OutcomeUnknown => Err(error.with_kind(ErrorKind::Unavailable)),
-        result => Ok(result?.version),
+        result => result,
     }
 }
 
-async fn open_input(client: &Client, path: &Path) -> Result<InputFile> {
-    let path = path.to_owned();
-    let task = tokio::task::spawn_blocking(move || InputFile::open(&path));
-    client.run_until_deadline(async { task.await.map_err(Error::internal)? }).await
+async fn open_input(
+    client: &Client,
+    arguments: &Arguments,
+    path: &Path,
+    schema: Option<Arc<TableSchema>>,
+) -> Result<InputFile> {
+    let progress = Progress::start_spinner(format!("{}: inspecting", path.display()));
+    let (owned_path, options) = (path.to_owned(), arguments.text.to_options());
+    let task = tokio::task::spawn_blocking(move || InputFile::open(&owned_path, schema.as_deref(), &options));
+    let input = client.run_until_deadline(async { task.await.map_err(Error::internal)? }).await?;
+    drop(progress);
+    input
+        .get_notes()
+        .iter()
+        .for_each(|note| print_diagnostic(format_args!("note: {}: {note}", path.display())));
+    Ok(input)
 }
 
 async fn append_file(
     client: &Client,
-    table: &str,
+    arguments: &Arguments,
+    table: &TableSnapshot,
     path: &Path,
     open_file: Option<InputFile>,
     options: &AppendOptions,
 ) -> Result<Receipt> {
     let input = match open_file {
         Some(input) => input,
-        None => open_input(client, path).await?,
+        None => open_input(client, arguments, path, Some(table.schema.clone())).await?,
     };
-    let progress = create_progress_bar(path, input.get_row_count())?;
-    let reader_progress = progress.clone();
-    let batches = input
-        .inspect(move |batch| reader_progress.inc(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64)));
-    let receipt = client.append_reader(table, batches, options).await;
-    progress.finish_and_clear();
-    receipt
-}
-
-/// The bar is drawn only if stderr is a terminal.
-fn create_progress_bar(path: &Path, row_count: Option<u64>) -> Result<ProgressBar> {
-    let (progress, template) = match row_count {
-        Some(row_count) => {
-            (ProgressBar::new(row_count), "{msg} {wide_bar} {human_pos}/{human_len} rows, {eta} left")
-        }
-        None => (ProgressBar::no_length(), "{msg} {human_pos} rows"),
-    };
-    let style = ProgressStyle::with_template(template).map_err(Error::internal)?;
-    Ok(progress.with_style(style).with_message(path.display().to_string()))
+    let progress = Progress::start_bar(path.display().to_string(), "rows", input.get_row_count());
+    let bar = progress.clone();
+    let batches =
+        input.inspect(move |batch| bar.inc(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64)));
+    client.append_reader(&arguments.table, batches, options).await
 }

@@ -10,6 +10,7 @@ use restow_types::{Error, Result};
 
 use super::sql::destination::{Destination, Writer};
 use super::sql::format::Format;
+use crate::progress::Progress;
 
 const BATCH_ROWS: u64 = 8192;
 /// The batches that are generated in parallel before they are written.
@@ -67,6 +68,8 @@ fn write_rows(arguments: &Arguments, format: Format, writer: Writer) -> Result<(
     let first_row = arguments.first_row.unwrap_or(0);
     let end_row = first_row + arguments.rows;
     let mut encoder = format.create_encoder(&TelemetryGenerator::get_schema(), writer)?;
+    let progress =
+        arguments.output.as_ref().map(|_| Progress::start_bar("generating", "rows", Some(arguments.rows)));
     for group_start in (first_row..end_row).step_by(GROUP_ROWS as usize) {
         let starts: Vec<_> =
             (group_start..end_row.min(group_start + GROUP_ROWS)).step_by(BATCH_ROWS as usize).collect();
@@ -75,6 +78,7 @@ fn write_rows(arguments: &Arguments, format: Format, writer: Writer) -> Result<(
             .map(|start| generator.generate_batch(start..end_row.min(start + BATCH_ROWS)))
             .collect();
         batches.into_iter().try_for_each(|batch| encoder.write_batch(batch))?;
+        progress.iter().for_each(|progress| progress.inc(GROUP_ROWS));
     }
     encoder.finish()
 }

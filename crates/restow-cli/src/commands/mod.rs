@@ -4,6 +4,7 @@ mod append;
 mod backup;
 mod cluster;
 mod cluster_init;
+mod completions;
 mod demo;
 mod generate;
 mod history;
@@ -11,6 +12,7 @@ mod inspect;
 mod membership;
 mod node;
 mod organize;
+mod program;
 mod recover;
 mod reorganize;
 mod sql;
@@ -40,8 +42,13 @@ pub enum Command {
     History(history::Arguments),
     /// Show the containers, blocks and indexes of a table or of a container file
     Inspect(inspect::Arguments),
-    /// Run one SQL statement
+    /// Run one SQL statement, or an interactive prompt
     Sql(sql::Arguments),
+    /// Work with filter programs
+    #[command(subcommand)]
+    Program(program::Command),
+    /// Print the completion script for a shell
+    Completions(completions::Arguments),
     /// Show the health of each node
     Status(status::Arguments),
     /// Check a table's checksums and indexes on every replica, and replace damaged blocks
@@ -75,6 +82,8 @@ impl Command {
             Self::History(arguments) => history::run(arguments).await,
             Self::Inspect(arguments) => inspect::run(arguments).await,
             Self::Sql(arguments) => sql::run(arguments).await,
+            Self::Program(program::Command::Check(arguments)) => program::run(&arguments),
+            Self::Completions(arguments) => completions::run(&arguments),
             Self::Status(arguments) => status::run(arguments).await,
             Self::Verify(arguments) => verify::run(arguments).await,
             Self::Organize(arguments) => organize::run(arguments).await,

@@ -6,6 +6,7 @@ use restow_client::{BoundingBox, ContainerOutcome, Operation, ReorganizeOptions}
 use restow_types::{Result, TableVersion};
 
 use crate::options::ClientOptions;
+use crate::progress::Progress;
 use crate::report::{Item, Report};
 
 #[derive(clap::Subcommand)]
@@ -117,8 +118,10 @@ pub async fn run(command: Command) -> Result<()> {
         options.rewrite.temporary_directory = directory;
     }
 
-    let result =
-        async { arguments.client.connect().await?.reorganize(&arguments.table, &operation, &options).await };
+    let result = async {
+        let _progress = Progress::start_spinner(format!("reorganizing {}", arguments.table));
+        arguments.client.connect().await?.reorganize(&arguments.table, &operation, &options).await
+    };
     let outcome = match result.await {
         Ok(outcome) => outcome,
         Err(error) => return Report::new(arguments.id, arguments.json).finish(Err(error)),

@@ -7,6 +7,7 @@ use restow_types::{ContainerId, Error, Result};
 
 use crate::options::ClientOptions;
 use crate::output::print_diagnostic;
+use crate::progress::Progress;
 use crate::report::{Item, Report};
 
 #[derive(clap::Args)]
@@ -62,7 +63,8 @@ async fn export_containers(arguments: &ExportArguments, report: &mut Report) -> 
         Some(id) => vec![ContainerId(id)],
         None => filled_entries.map(|entry| entry.definition.id).collect(),
     };
-    for container in containers {
+    let progress = Progress::start_bar("exporting", "containers", Some(containers.len() as u64));
+    for container in progress.wrap_iter(containers.into_iter()) {
         let path = get_container_path(&arguments.directory, container);
         let result = client.export_container(&table, container, path.clone()).await;
         let entry = table.get_container(container).filter(|_| result.is_ok());
@@ -90,7 +92,8 @@ async fn import_files(arguments: &ImportArguments, report: &mut Report) -> Resul
         .create_table_if_missing(&arguments.table, (*first.schema).clone(), first.table_options)
         .await?;
     report.set_base_version(table.version);
-    for (position, path) in arguments.files.iter().enumerate() {
+    let progress = Progress::start_bar("importing", "files", Some(arguments.files.len() as u64));
+    for (position, path) in progress.wrap_iter(arguments.files.iter().enumerate()) {
         let id = format!("{}/{position}", report.get_id());
         report.add_item(import_file(&client, &arguments.table, path, id).await);
     }

@@ -9,6 +9,7 @@ use serde_json::json;
 
 use crate::options::ClientOptions;
 use crate::output::{print_json, print_line, print_table};
+use crate::progress::Progress;
 use crate::report::add_error_field;
 
 const MAX_CONCURRENT_CONTAINERS: usize = 4;
@@ -68,11 +69,13 @@ async fn verify_table(client: &Client, table: &str) -> Result<(TableVersion, Vec
     let snapshot = client.get_table_snapshot(table).await?;
     // An empty container has nothing to check, and its replicas may not exist yet.
     let containers = snapshot.containers.iter().filter(|entry| entry.publication.version.0 > 0);
+    let progress = Progress::start_bar("verifying", "containers", Some(containers.clone().count() as u64));
     let verify_container = async |container| (container, client.verify_container(&snapshot, container).await);
     let ids = futures::stream::iter(containers.map(|entry| entry.definition.id));
     let mut results = ids.map(&verify_container).buffered(MAX_CONCURRENT_CONTAINERS);
     let mut reports = Vec::new();
     while let Some((container, replicas)) = results.next().await {
+        progress.inc(1);
         for (node, result) in replicas? {
             let (verification, failure) = match result {
                 Ok(verification) => (verification, None),

@@ -146,6 +146,9 @@ fn describe_expression(scan: &Scan, expression: &Expression) -> String {
         Expression::TimeBucket { input, width, origin } => {
             format!("time_bucket({}, width {width}, origin {origin})", describe(input))
         }
+        Expression::InRegion { lon, lat, region } => {
+            format!("({}, {}) IN {region}", describe(lon), describe(lat))
+        }
         Expression::Program { program_index, arguments } => {
             let program = scan.table.query.options.programs.get(*program_index as usize);
             let name = program.map_or("program", |(name, _)| name);

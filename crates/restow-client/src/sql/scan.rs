@@ -122,7 +122,9 @@ impl References {
         match expression {
             Expression::Column(id) => self.columns.push(*id),
             Expression::Literal { .. } => {}
-            Expression::Compare { left, right, .. } | Expression::Arithmetic { left, right, .. } => {
+            Expression::Compare { left, right, .. }
+            | Expression::Arithmetic { left, right, .. }
+            | Expression::InRegion { lon: left, lat: right, .. } => {
                 self.add_expressions([&**left, &**right]);
             }
             Expression::And(operands) | Expression::Or(operands) => self.add_expressions(operands),

@@ -13,6 +13,7 @@ use restow_types::{ColumnType, Error, Result, Value};
 use super::evaluate::evaluate_like;
 use super::{ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction};
 use crate::columns::{Slot, SlotTable};
+use crate::{MAX_VERTEX_COUNT, Region};
 
 /// The limits apply to a whole plan.
 const MAX_NODE_COUNT: usize = 4096;
@@ -64,6 +65,7 @@ pub(crate) enum Operation {
         width: i64,
         origin: i64,
     },
+    InRegion(Region),
     /// `filter` is compiled on first use, so a client that pushes the scan down never compiles it.
     Program {
         program: Arc<Program>,
@@ -100,12 +102,21 @@ pub(crate) struct Compiler<'a> {
     node_count: usize,
     list_value_count: usize,
     pattern_bytes: usize,
+    vertex_count: usize,
     depth: usize,
 }
 
 impl<'a> Compiler<'a> {
     pub fn new(slots: SlotTable<'a>, programs: &'a [Arc<Program>]) -> Self {
-        Self { slots, programs, node_count: 0, list_value_count: 0, pattern_bytes: 0, depth: 0 }
+        Self {
+            slots,
+            programs,
+            node_count: 0,
+            list_value_count: 0,
+            pattern_bytes: 0,
+            vertex_count: 0,
+            depth: 0,
+        }
     }
 
     pub fn compile_expression(&mut self, expression: &Expression) -> Result<Node> {
@@ -192,6 +203,15 @@ impl<'a> Compiler<'a> {
                 }
                 let bucket = Operation::TimeBucket { width: *width, origin: origin.rem_euclid(*width) };
                 Node::new(bucket, vec![input], column_type, Stage::Infallible)
+            }
+            Expression::InRegion { lon, lat, region } => {
+                self.vertex_count += region.get_vertex_count();
+                check_limit("polygon vertices", self.vertex_count, MAX_VERTEX_COUNT)?;
+                let operands = vec![self.compile_expression(lon)?, self.compile_expression(lat)?];
+                for Node { column_type, .. } in &operands {
+                    check_operand(*column_type == ColumnType::Float64, "a region test", column_type)?;
+                }
+                Node::new_boolean(Operation::InRegion(region.clone()), operands)
             }
             Expression::Program { program_index, arguments } => {
                 self.compile_call(*program_index, arguments)?

@@ -53,6 +53,13 @@ impl Node {
             Operation::Literal(array) => return Ok(Operand { array: array.clone(), is_constant: true }),
             Operation::And => Arc::new(self.evaluate_connective(false, rows, selection)?),
             Operation::Or => Arc::new(self.evaluate_connective(true, rows, selection)?),
+            Operation::InRegion(region) => {
+                let evaluate_coordinate = |index: usize| self.operands[index].evaluate_rows(rows, selection);
+                Arc::new(region.test_points(
+                    evaluate_coordinate(0)?.as_primitive(),
+                    evaluate_coordinate(1)?.as_primitive(),
+                )?)
+            }
             Operation::Program { program, filter } => {
                 if selection.is_some_and(|selection| selection.count_set_bits() == 0) {
                     return Ok(Operand { array: new_null_array(&DataType::Boolean, 1), is_constant: true });
@@ -154,6 +161,7 @@ impl Node {
             | Operation::Literal(_)
             | Operation::And
             | Operation::Or
+            | Operation::InRegion(_)
             | Operation::Program { .. } => {
                 return Err(Error::internal("the operation has no kernel"));
             }

@@ -9,6 +9,8 @@ use std::cell::Cell;
 use restow_types::{Column, ColumnId, ColumnType, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Region;
+
 /// The greatest nesting depth of an expression.
 pub const MAX_EXPRESSION_DEPTH: usize = 64;
 
@@ -73,6 +75,12 @@ pub enum Expression {
         input: Box<Self>,
         width: i64,
         origin: i64,
+    },
+    /// Tests a longitude and a latitude, both `Float64`. It prunes nothing by itself.
+    InRegion {
+        lon: Box<Self>,
+        lat: Box<Self>,
+        region: Region,
     },
     /// Calls the filter program at `program_index` in the list given to [`crate::CompiledScan::new`].
     /// The result is null if an argument is null.

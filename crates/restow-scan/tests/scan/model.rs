@@ -68,7 +68,9 @@ fn list_operands(expression: &Expression) -> Vec<&Expression> {
     use Expression::*;
     match expression {
         Column(_) | Literal { .. } => Vec::new(),
-        Compare { left, right, .. } | Arithmetic { left, right, .. } => vec![left, right],
+        Compare { left, right, .. }
+        | Arithmetic { left, right, .. }
+        | InRegion { lon: left, lat: right, .. } => vec![left, right],
         And(operands) | Or(operands) | Program { arguments: operands, .. } => operands.iter().collect(),
         Not(input) | IsNull(input) | InList { input, .. } | StartsWith { input, .. } | Like { input, .. } => {
             vec![input]

@@ -4,10 +4,8 @@ use std::error::Error as StandardError;
 use std::io::Write;
 use std::path::Path;
 
-use arrow::array::{ArrayRef, RecordBatch};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, SchemaRef};
-use arrow::error::ArrowError;
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::StreamWriter;
 use arrow::util::display::FormatOptions;
 use arrow::util::pretty::pretty_format_batches_with_options;
@@ -16,6 +14,7 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use restow_types::{Error, Result};
 
+use super::csv::prepare_batch;
 use super::destination::Writer;
 use super::json::{JsonWriter, create_json_writer};
 
@@ -31,6 +30,9 @@ pub enum Format {
     Table,
     /// With a header line
     Csv,
+    /// CSV that does not escape spreadsheet formulas
+    #[value(skip)]
+    ExactCsv,
     /// An array with one object per row
     Json,
     /// The Arrow IPC stream format
@@ -41,7 +43,7 @@ pub enum Format {
 
 pub enum Encoder {
     Table { writer: Writer, pending: Vec<RecordBatch> },
-    Csv(Box<arrow::csv::Writer<Writer>>),
+    Csv { csv: Box<arrow::csv::Writer<Writer>>, escapes_formulas: bool },
     Json(JsonWriter),
     Arrow(Box<StreamWriter<Writer>>),
     Parquet(Box<ArrowWriter<Writer>>),
@@ -61,10 +63,11 @@ impl Format {
         let header = Some(RecordBatch::new_empty(schema.clone())).filter(|batch| batch.num_columns() > 0);
         Ok(match self {
             Self::Table => Encoder::Table { writer, pending: Vec::from_iter(header) },
-            Self::Csv => {
-                let mut csv = Box::new(arrow::csv::Writer::new(writer));
-                header.map_or(Ok(()), |header| csv.write(&flatten_columns(&header)?))?;
-                Encoder::Csv(csv)
+            Self::Csv | Self::ExactCsv => {
+                let csv = Box::new(arrow::csv::Writer::new(writer));
+                let mut encoder = Encoder::Csv { csv, escapes_formulas: matches!(self, Self::Csv) };
+                header.map_or(Ok(()), |header| encoder.encode_batch(header))?;
+                encoder
             }
             Self::Json => Encoder::Json(create_json_writer(writer)),
             Self::Arrow => Encoder::Arrow(Box::new(StreamWriter::try_new(writer, schema)?)),
@@ -99,7 +102,7 @@ impl Encoder {
                     write_table(writer, &std::mem::take(pending))?;
                 }
             }
-            Self::Csv(csv) => csv.write(&flatten_columns(&batch)?)?,
+            Self::Csv { csv, escapes_formulas } => csv.write(&prepare_batch(&batch, *escapes_formulas)?)?,
             Self::Json(json) => json.write(&batch)?,
             Self::Arrow(stream) => stream.write(&batch)?,
             Self::Parquet(file) => file.write(&batch)?,
@@ -111,7 +114,7 @@ impl Encoder {
         let mut writer = match self {
             Self::Table { mut writer, pending } => write_table(&mut writer, &pending).map(|()| writer)?,
             // It flushes after every batch.
-            Self::Csv(_) => return Ok(()),
+            Self::Csv { .. } => return Ok(()),
             Self::Json(mut json) => {
                 json.finish()?;
                 let mut writer = json.into_inner();
@@ -133,16 +136,6 @@ fn write_table(writer: &mut Writer, batches: &[RecordBatch]) -> EncodeResult<()>
         )?;
     }
     Ok(())
-}
-
-/// Turns lists and structs, which CSV lacks, into text.
-fn flatten_columns(batch: &RecordBatch) -> Result<RecordBatch, ArrowError> {
-    let mut columns: Vec<(&String, ArrayRef)> = Vec::new();
-    for (field, column) in batch.schema_ref().fields().iter().zip(batch.columns()) {
-        let is_nested = field.data_type().is_nested();
-        columns.push((field.name(), if is_nested { cast(column, &DataType::Utf8)? } else { column.clone() }));
-    }
-    RecordBatch::try_from_iter(columns)
 }
 
 /// The causes are the user's to fix: a full disk, or a type that the format lacks.

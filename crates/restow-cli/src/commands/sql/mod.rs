@@ -1,30 +1,47 @@
-//! `restow sql`: runs one statement and writes its result.
+//! `restow sql`: runs one statement and writes its result, or starts the prompt.
 
+mod csv;
 pub(super) mod destination;
 pub(super) mod format;
 mod json;
+mod prompt;
 
 use std::fs;
+use std::io::{self, IsTerminal, Read};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use futures::TryStreamExt;
+use indicatif::ProgressBar;
 use restow_client::{Client, SqlOptions, SqlResult};
 use restow_types::{Error, Result, TableVersion};
+use tokio::task::JoinSet;
 
 use self::destination::Destination;
 use self::format::Format;
 use crate::options::ClientOptions;
+use crate::progress::Progress;
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// More than a statement may have, so that a longer one is refused instead of truncated.
+const MAX_STDIN_BYTES: u64 = 2 << 20;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A SELECT, EXPLAIN [ANALYZE], CREATE TABLE, ALTER TABLE, DROP TABLE, SHOW TABLES or DESCRIBE statement
+    /// [default: a prompt on a terminal, and otherwise stdin]
     #[arg(allow_hyphen_values = true)]
-    query: String,
+    query: Option<String>,
     #[command(flatten)]
     client: ClientOptions,
     /// The format of the result [default: by the extension of --output, or else table]
     #[arg(long, value_enum)]
     format: Option<Format>,
+    /// In CSV, write text exactly, without the apostrophe that keeps =, +, - and @ from starting a formula
+    #[arg(long)]
+    exact_text: bool,
     /// Write the result to FILE, which is created only if the statement succeeds
     #[arg(long, value_name = "FILE")]
     output: Option<PathBuf>,
@@ -53,30 +70,76 @@ fn parse_program_argument(argument: &str) -> Result<(String, PathBuf), &'static 
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let client = arguments.client.connect().await?;
+    let arguments = Arc::new(arguments);
+    let statement = match &arguments.query {
+        Some(query) => query.clone(),
+        None if io::stdin().is_terminal() => {
+            return prompt::run_prompt(&Client::connect(&arguments.client.cluster).await?, arguments).await;
+        }
+        None => io::read_to_string(io::stdin().take(MAX_STDIN_BYTES)).map_err(|error| {
+            Error::invalid_input(format!("cannot read the statement from stdin: {error}"))
+        })?,
+    };
+    execute_statement(&arguments.client.connect().await?, &arguments, statement).await.map(drop)
+}
+
+/// Returns the number of rows. Dropping the future cancels the statement.
+async fn execute_statement(client: &Client, arguments: &Arc<Arguments>, statement: String) -> Result<u64> {
     let (destination, writer) = Destination::open(arguments.output.as_deref())?;
+    let progress = Progress::start_bar("scanned", "rows", None);
     // In its own task, a computation that does not yield cannot delay the timeout.
-    let task = tokio::spawn({
-        let client = client.clone();
-        async move { run_statement(&client, &arguments, writer).await }
+    let mut tasks = JoinSet::new();
+    tasks.spawn({
+        let (client, arguments, bar) = (client.clone(), arguments.clone(), progress.clone());
+        async move {
+            let mut result = client.sql(&statement, &create_options(&arguments)?).await?;
+            write_result(&mut result, &arguments, writer, &bar).await?;
+            arguments.stats.as_deref().map_or(Ok(()), |path| write_statistics(&result, path))?;
+            Ok(result.get_statistics().rows_returned)
+        }
     });
-    match client.run_until_deadline(async { task.await.map_err(Error::internal)? }).await {
-        Ok(()) => destination.commit(),
+    let outcome = async { tasks.join_next().await.expect("a task was spawned").map_err(Error::internal)? };
+    match client.run_until_deadline(outcome).await {
+        Ok(row_count) => destination.commit().map(|()| row_count),
         // The reader of the pipe has all the rows that it needs.
-        Err(_) if destination.is_pipe_closed() => Ok(()),
+        Err(_) if destination.is_pipe_closed() => Ok(0),
         Err(error) => Err(error),
     }
 }
 
-async fn run_statement(client: &Client, arguments: &Arguments, writer: destination::Writer) -> Result<()> {
-    let mut result = client.sql(&arguments.query, &create_options(arguments)?).await?;
-    let format = arguments.format.or_else(|| Format::from_path(arguments.output.as_deref()?));
-    let mut encoder = format.unwrap_or(Format::Table).create_encoder(result.get_schema(), writer)?;
-    while let Some(batch) = result.try_next().await? {
-        encoder.write_batch(batch)?;
+async fn write_result(
+    result: &mut SqlResult,
+    arguments: &Arguments,
+    writer: destination::Writer,
+    bar: &ProgressBar,
+) -> Result<()> {
+    let format = match arguments.format.or_else(|| Format::from_path(arguments.output.as_deref()?)) {
+        Some(Format::Csv) if arguments.exact_text => Format::ExactCsv,
+        format => format.unwrap_or(Format::Table),
+    };
+    // The bar must not be drawn between rows, which a pipe may pass on to the same terminal.
+    let mut next_batch = read_batch(result, bar).await?;
+    if arguments.output.is_none() {
+        bar.finish_and_clear();
     }
-    encoder.finish()?;
-    arguments.stats.as_deref().map_or(Ok(()), |path| write_statistics(&result, path))
+    let mut encoder = format.create_encoder(result.get_schema(), writer)?;
+    while let Some(batch) = next_batch.take() {
+        encoder.write_batch(batch)?;
+        // Lets a cancellation take effect even if the next batch is ready.
+        tokio::task::yield_now().await;
+        next_batch = read_batch(result, bar).await?;
+    }
+    encoder.finish()
+}
+
+async fn read_batch(result: &mut SqlResult, bar: &ProgressBar) -> Result<Option<RecordBatch>> {
+    loop {
+        let batch = tokio::time::timeout(PROGRESS_INTERVAL, result.try_next()).await;
+        bar.set_position(result.get_statistics().rows_scanned);
+        if let Ok(batch) = batch {
+            return batch;
+        }
+    }
 }
 
 fn create_options(arguments: &Arguments) -> Result<SqlOptions> {

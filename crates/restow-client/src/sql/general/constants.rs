@@ -20,6 +20,7 @@ use restow_types::{ColumnType, Value};
 use super::arithmetic::coerce_arithmetic;
 use super::expression::{COMPARISON_OPERATORS, convert_comparison_operator, rewrite_expressions};
 use super::floats::canonicalize_operands;
+use super::geography::expand_geography_call;
 use super::overflow::check_overflow;
 use crate::sql::constant::{Constant, NANOSECONDS_PER_DAY, get_interval_nanoseconds};
 
@@ -39,10 +40,16 @@ pub(super) fn create_simplifier(context: &dyn OptimizerConfig, schema: DFSchemaR
 pub(super) fn bind_constants(plan: LogicalPlan, context: &dyn OptimizerConfig) -> Result<LogicalPlan> {
     let binder = Binder { simplifier: create_simplifier(context, DFSchema::empty().into()) };
     rewrite_expressions(plan, |expr, schema| {
-        expr.transform_up(|expr| {
-            Ok(match binder.bind_expression(&expr, schema) {
-                Some(bound) => Transformed::yes(bound),
-                None => Transformed::no(expr),
+        let replace =
+            |expr, replacement: Option<Expr>| replacement.map_or(Transformed::no(expr), Transformed::yes);
+        let expanded = expr.transform_up(|expr| {
+            let expansion = expand_geography_call(&expr, |argument| binder.evaluate_scalar(argument))?;
+            Ok(replace(expr, expansion))
+        })?;
+        expanded.transform_data(|expr| {
+            expr.transform_up(|expr| {
+                let bound = binder.bind_expression(&expr, schema);
+                Ok(replace(expr, bound))
             })
         })
     })

@@ -13,6 +13,7 @@ use restow_scan::{
 };
 use restow_types::{ColumnId, ColumnType, Value};
 
+use super::geography::find_region;
 use super::overflow::find_checked_operator;
 use super::programs::is_program_call;
 use crate::sql::SqlOptions;
@@ -200,6 +201,11 @@ impl ExpressionConverter<'_> {
                     right: convert(&call.args[1])?,
                 }
             }
+            Expr::ScalarFunction(call) if let Some(region) = find_region(call) => Expression::InRegion {
+                lon: convert(&call.args[0])?,
+                lat: convert(&call.args[1])?,
+                region: region.clone(),
+            },
             Expr::ScalarFunction(call) => self.convert_function(call, &self.get_column_type(expr)?, depth)?,
             _ => return None,
         })

@@ -17,6 +17,7 @@ use restow_sandbox::Program;
 use restow_scan::AggregateFunction;
 
 use super::aggregates::create_exact_aggregate;
+use super::geography::create_geography_functions;
 use super::optimizer::create_optimizer_rules;
 use super::physical::create_physical_rules;
 use super::programs::create_program_function;
@@ -40,6 +41,7 @@ fn create_session() -> SessionState {
     let scalar_functions = SessionStateDefaults::default_scalar_functions()
         .into_iter()
         .map(|function| function.inner().with_updated_config(options).map_or(function, Arc::new))
+        .chain(create_geography_functions())
         .collect();
     // A later function replaces an earlier one of the same name.
     let mut aggregate_functions = SessionStateDefaults::default_aggregate_functions();

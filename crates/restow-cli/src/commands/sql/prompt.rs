@@ -1,0 +1,148 @@
+//! The interactive prompt: line editing, history, statements of several lines, and cancellation with Ctrl-C.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use restow_client::Client;
+use restow_types::{Error, Result};
+use rustyline::error::ReadlineError;
+use rustyline::history::FileHistory;
+use rustyline::validate::{ValidationContext, ValidationResult, Validator};
+use rustyline::{Config, Editor};
+
+use super::{Arguments, execute_statement};
+use crate::output::print_diagnostic;
+
+const MAX_HISTORY_ENTRIES: usize = 1000;
+const EXIT_COMMANDS: [&str; 3] = ["\\q", "exit", "quit"];
+const HELP_COMMANDS: [&str; 2] = ["\\?", "help"];
+const HELP: &str = "End a statement with a semicolon. SHOW TABLES; lists the tables and DESCRIBE name; their columns.\n\
+                    Ctrl-C cancels a query, Ctrl-R searches the history, and Ctrl-D exits.";
+
+/// Makes Enter continue the input until its last statement is terminated.
+struct StatementValidator;
+
+pub async fn run_prompt(client: &Client, arguments: Arc<Arguments>) -> Result<()> {
+    let config = Config::builder().max_history_size(MAX_HISTORY_ENTRIES).map_err(Error::internal)?.build();
+    let mut editor = Editor::<_, FileHistory>::with_config(config).map_err(Error::internal)?;
+    editor.set_helper(Some(StatementValidator));
+    // The prompt works without a history file.
+    let history_path = prepare_history_path();
+    let _ = history_path.as_ref().map(|path| editor.load_history(path));
+    print_diagnostic(HELP);
+    loop {
+        let input = match tokio::task::block_in_place(|| editor.readline("restow> ")) {
+            Ok(input) if is_command(&input, &EXIT_COMMANDS) => return Ok(()),
+            Ok(input) => input,
+            Err(ReadlineError::Interrupted) => continue,
+            Err(ReadlineError::Eof) => return Ok(()),
+            Err(error) => return Err(Error::internal(format!("cannot read from the terminal: {error}"))),
+        };
+        if is_command(&input, &HELP_COMMANDS) {
+            print_diagnostic(HELP);
+            continue;
+        }
+        let _ = editor.add_history_entry(input.as_str());
+        let _ = history_path.as_ref().map(|path| editor.append_history(path));
+        for statement in split_statements(&input).unwrap_or_default() {
+            if !run_interruptibly(client, &arguments, statement).await {
+                break;
+            }
+        }
+    }
+}
+
+/// Prints the outcome, and returns whether the statement succeeded.
+async fn run_interruptibly(client: &Client, arguments: &Arc<Arguments>, statement: &str) -> bool {
+    let started_at = Instant::now();
+    let client =
+        arguments.client.timeout.map_or_else(|| client.clone(), |timeout| client.with_timeout(timeout));
+    let outcome = tokio::select! {
+        biased;
+        _ = tokio::signal::ctrl_c() => None,
+        result = execute_statement(&client, arguments, statement.to_owned()) => Some(result),
+    };
+    match &outcome {
+        Some(Ok(row_count)) => {
+            let unit = if *row_count == 1 { "row" } else { "rows" };
+            print_diagnostic(format_args!("{row_count} {unit} in {:.1?}", started_at.elapsed()))
+        }
+        Some(Err(error)) => print_diagnostic(format_args!("error ({:?}): {error}", error.kind)),
+        None => print_diagnostic("cancelled"),
+    }
+    matches!(outcome, Some(Ok(_)))
+}
+
+fn prepare_history_path() -> Option<PathBuf> {
+    let state_directory =
+        std::env::var_os("XDG_STATE_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    let directory =
+        state_directory.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("restow");
+    std::fs::create_dir_all(&directory).ok().map(|()| directory.join("history"))
+}
+
+fn is_command(input: &str, commands: &[&str]) -> bool {
+    commands.iter().any(|command| command.eq_ignore_ascii_case(input.trim().trim_end_matches(';')))
+}
+
+/// Splits at the semicolons outside quotes and comments. Returns `None` if the last statement lacks one.
+fn split_statements(input: &str) -> Option<Vec<&str>> {
+    let (mut statements, mut start, mut offset, mut has_content) = (Vec::new(), 0, 0, false);
+    while let rest @ [first, ..] = &input.as_bytes()[offset..] {
+        let skip_past = |opening_length: usize, closing: &str| {
+            Some(opening_length + input[offset + opening_length..].find(closing)? + closing.len())
+        };
+        let (length, is_content) = match rest {
+            [b'-', b'-', ..] => (skip_past(2, "\n").unwrap_or(rest.len()), false),
+            [b'/', b'*', ..] => (skip_past(2, "*/")?, false),
+            [b'\'', ..] => (skip_past(1, "'")?, true),
+            [b'"', ..] => (skip_past(1, "\"")?, true),
+            [b';', ..] => {
+                statements.extend(std::mem::take(&mut has_content).then(|| &input[start..offset]));
+                start = offset + 1;
+                (1, false)
+            }
+            _ => (1, !first.is_ascii_whitespace()),
+        };
+        has_content |= is_content;
+        offset += length;
+    }
+    (!has_content).then_some(statements)
+}
+
+impl Validator for StatementValidator {
+    fn validate(&self, context: &mut ValidationContext) -> rustyline::Result<ValidationResult> {
+        let input = context.input();
+        let is_complete = is_command(input, &EXIT_COMMANDS)
+            || is_command(input, &HELP_COMMANDS)
+            || split_statements(input).is_some();
+        Ok(if is_complete { ValidationResult::Valid(None) } else { ValidationResult::Incomplete })
+    }
+}
+
+impl rustyline::completion::Completer for StatementValidator {
+    type Candidate = String;
+}
+
+impl rustyline::hint::Hinter for StatementValidator {
+    type Hint = String;
+}
+
+impl rustyline::highlight::Highlighter for StatementValidator {}
+
+impl rustyline::Helper for StatementValidator {}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn semicolons_in_quotes_and_comments_do_not_end_a_statement() {
+        let statements = split_statements("SELECT ';é''' AS \"a;\"; /* ; */ ; SELECT 2; -- it's ;");
+        assert_eq!(statements.unwrap(), ["SELECT ';é''' AS \"a;\"", " SELECT 2"]);
+        for incomplete in ["SELECT 1", "SELECT ';", "SELECT 1 -- ;", "SELECT 1; SELECT /* ;"] {
+            assert_eq!(split_statements(incomplete), None, "{incomplete}");
+        }
+    }
+}

@@ -1,0 +1,229 @@
+//! `within_box`, `within_radius` and `within_polygon`.
+//!
+//! Each call is replaced by comparisons of the coordinates with constants, which prune and which the advisor
+//! sees, and an exact test that runs on the nodes.
+
+use std::f64::consts::FRAC_PI_2;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue, internal_err, plan_datafusion_err, plan_err};
+use datafusion::logical_expr::expr::ScalarFunction;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, lit,
+};
+use restow_scan::{EARTH_RADIUS_M, Point, Region};
+
+use super::polygon::parse_polygon;
+use super::wrap_error;
+
+const FUNCTIONS: [(&str, &[&str]); 3] = [
+    ("within_box", &["lon", "lat", "west", "south", "east", "north"]),
+    ("within_radius", &["lon", "lat", "center_lon", "center_lat", "radius_m"]),
+    ("within_polygon", &["lon", "lat", "wkt"]),
+];
+/// Covers rounding in the bounds of a circle and in wrapped longitudes. It is about 10 cm.
+const MARGIN_DEGREES: f64 = 1e-6;
+
+/// A function that only exists until [`expand_geography_call`] replaces its calls.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct GeographyFunction {
+    name: &'static str,
+    parameters: &'static [&'static str],
+    signature: Signature,
+}
+
+#[derive(Debug, PartialEq)]
+struct RegionTest {
+    region: Region,
+    signature: Signature,
+}
+
+/// `west > east` wraps around the antimeridian.
+struct Bounds {
+    west: f64,
+    south: f64,
+    east: f64,
+    north: f64,
+}
+
+pub(super) fn create_geography_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    FUNCTIONS.into_iter().map(|(name, parameters)| {
+        Arc::new(
+            GeographyFunction { name, parameters, signature: Signature::variadic_any(Volatility::Immutable) }
+                .into(),
+        )
+    })
+}
+
+/// Returns the region of a call that [`expand_geography_call`] created.
+pub(super) fn find_region(call: &ScalarFunction) -> Option<&Region> {
+    call.func.inner().downcast_ref::<RegionTest>().map(|test| &test.region)
+}
+
+/// Returns `None` unless `expr` calls a geography function. `evaluate` returns the value of a constant.
+pub(super) fn expand_geography_call(
+    expr: &Expr,
+    evaluate: impl Fn(&Expr) -> Option<ScalarValue>,
+) -> Result<Option<Expr>> {
+    let Expr::ScalarFunction(call) = expr else { return Ok(None) };
+    let Some(function) = call.func.inner().downcast_ref::<GeographyFunction>() else { return Ok(None) };
+    function.check_argument_count(call.args.len())?;
+    let (name, lon, lat) = (function.name, &call.args[0], &call.args[1]);
+    let get_number = |index: usize, min: f64, max: f64| {
+        let value = evaluate(&call.args[index]).filter(|value| value.data_type().is_numeric());
+        match value.and_then(|value| value.cast_to(&DataType::Float64).ok()) {
+            Some(ScalarValue::Float64(Some(value))) if (min..=max).contains(&value) => Ok(value),
+            _ => plan_err!(
+                "{name}: {} is {}; pass a constant from {min} to {max}, and longitudes before latitudes",
+                function.parameters[index],
+                call.args[index].human_display()
+            ),
+        }
+    };
+    let get_point = |index| {
+        Ok::<_, datafusion::common::DataFusionError>(Point {
+            lon: get_number(index, -180.0, 180.0)?,
+            lat: get_number(index + 1, -90.0, 90.0)?,
+        })
+    };
+    let region = match name {
+        "within_box" => {
+            let (corner, east) = (get_point(2)?, get_number(4, -180.0, 180.0)?);
+            let bounds =
+                Bounds { west: corner.lon, south: corner.lat, east, north: get_number(5, corner.lat, 90.0)? };
+            return Ok(Some(bounds.create_predicate(lon, lat)));
+        }
+        "within_radius" => {
+            Region::Circle { center: get_point(2)?, radius_m: get_number(4, 0.0, f64::INFINITY)? }
+        }
+        _ => {
+            let value = evaluate(&call.args[2]);
+            let text = value
+                .as_ref()
+                .and_then(|value| value.try_as_str()?)
+                .ok_or("it is not a constant string".to_owned());
+            let rings = text
+                .and_then(parse_polygon)
+                .map_err(|cause| plan_datafusion_err!("{name}: wkt is invalid: {cause}"))?;
+            Region::Polygon { rings }
+        }
+    };
+    let ranges = Bounds::for_region(&region).create_predicate(lon, lat);
+    let test = ScalarUDF::from(RegionTest { region, signature: Signature::any(2, Volatility::Immutable) });
+    Ok(Some(ranges.and(test.call([lon, lat].map(|value| cast(value.clone(), DataType::Float64)).to_vec()))))
+}
+
+impl Bounds {
+    fn for_region(region: &Region) -> Self {
+        let bounds = match region {
+            Region::Circle { center, radius_m } => {
+                let angle = radius_m / EARTH_RADIUS_M + MARGIN_DEGREES.to_radians();
+                let half_width = if angle + center.lat.abs().to_radians() < FRAC_PI_2 {
+                    (angle.sin() / center.lat.to_radians().cos()).min(1.0).asin().to_degrees()
+                } else {
+                    180.0
+                };
+                let (south, north) = (center.lat - angle.to_degrees(), center.lat + angle.to_degrees());
+                Self { west: center.lon - half_width, south, east: center.lon + half_width, north }
+            }
+            Region::Polygon { rings } => {
+                let empty = Self { west: f64::MAX, south: f64::MAX, east: f64::MIN, north: f64::MIN };
+                rings.iter().flatten().fold(empty, |bounds, vertex| Self {
+                    west: bounds.west.min(vertex.lon),
+                    south: bounds.south.min(vertex.lat),
+                    east: bounds.east.max(vertex.lon),
+                    north: bounds.north.max(vertex.lat),
+                })
+            }
+        };
+        let (west, east) = (bounds.west - MARGIN_DEGREES, bounds.east + MARGIN_DEGREES);
+        let wrap = |lon: f64| if lon.abs() <= 180.0 { lon } else { (lon + 180.0).rem_euclid(360.0) - 180.0 };
+        let (west, east) = if east - west < 360.0 { (wrap(west), wrap(east)) } else { (-180.0, 180.0) };
+        Self { west, south: bounds.south.max(-90.0), east, north: bounds.north.min(90.0) }
+    }
+
+    /// The longitudes 180 and -180 are one meridian.
+    fn create_predicate(&self, lon: &Expr, lat: &Expr) -> Expr {
+        let create_range = |value: &Expr, low: f64, high: f64| value.clone().between(lit(low), lit(high));
+        let (west, east) = match (self.west, self.east) {
+            (-180.0, east) if east < 180.0 => (180.0, east),
+            (west, 180.0) if west > -180.0 => (west, -180.0),
+            edges => edges,
+        };
+        let longitudes = if west <= east {
+            create_range(lon, west, east)
+        } else {
+            create_range(lon, west, 180.0).or(create_range(lon, -180.0, east))
+        };
+        longitudes.and(create_range(lat, self.south, self.north))
+    }
+}
+
+impl GeographyFunction {
+    fn check_argument_count(&self, count: usize) -> Result<()> {
+        if count != self.parameters.len() {
+            return plan_err!(
+                "{}({}) was called with {count} arguments",
+                self.name,
+                self.parameters.join(", ")
+            );
+        }
+        Ok(())
+    }
+}
+
+impl ScalarUDFImpl for GeographyFunction {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.check_argument_count(types.len())?;
+        match types[..2].iter().find(|data_type| !data_type.is_numeric() && !data_type.is_null()) {
+            Some(data_type) => {
+                plan_err!("{}: a coordinate has type {data_type}; cast it to DOUBLE", self.name)
+            }
+            None => Ok(DataType::Boolean),
+        }
+    }
+
+    fn invoke_with_args(&self, _call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        internal_err!("a call of {} was not expanded", self.name)
+    }
+}
+
+/// No coordinate of a region is NaN.
+impl Eq for RegionTest {}
+
+impl Hash for RegionTest {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.region.get_vertex_count().hash(state);
+    }
+}
+
+impl ScalarUDFImpl for RegionTest {
+    fn name(&self) -> &str {
+        "in_region"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _types: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Boolean)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (lon, lat) = (call.args[0].to_array(call.number_rows)?, call.args[1].to_array(call.number_rows)?);
+        let verdicts = self.region.test_points(lon.as_primitive(), lat.as_primitive()).map_err(wrap_error)?;
+        Ok(ColumnarValue::Array(Arc::new(verdicts)))
+    }
+}

@@ -1,0 +1,121 @@
+//! Chooses the column types of a new table, such that every value of the file survives.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, TimeUnit};
+use restow_types::{Error, Result, TableSchema};
+
+use super::profile::{ColumnProfile, Kind, KindSummary, NumberSummary, Profile};
+use crate::{DecimalMark, TextOptions};
+
+const TYPED_KINDS: [(Kind, &str); 3] =
+    [(Kind::Number, "numbers"), (Kind::Date, "dates"), (Kind::Boolean, "booleans")];
+
+/// Appends to `notes` why a column that mostly holds numbers, dates or booleans is text.
+pub(super) fn infer_schema(
+    profile: &Profile,
+    options: &TextOptions,
+    notes: &mut Vec<String>,
+) -> Result<TableSchema> {
+    let is_named = |column: &ColumnProfile, name: &String| column.name.eq_ignore_ascii_case(name);
+    let columns = || profile.columns.iter().filter(|column| !column.name.is_empty());
+    if let Some(name) =
+        options.text_columns.iter().find(|name| !columns().any(|column| is_named(column, name)))
+    {
+        return Err(Error::invalid_input(format!("--text-column {name:?} is not a column of the file")));
+    }
+    let is_text = |column: &ColumnProfile| options.text_columns.iter().any(|name| is_named(column, name));
+    check_second_header(columns().filter(|column| !is_text(column)))?;
+    let mut fields = Vec::new();
+    for column in columns() {
+        let data_type = if is_text(column) { DataType::Utf8 } else { column.infer_type(options, notes)? };
+        fields.push(Field::new(&column.name, data_type, true));
+    }
+    TableSchema::from_arrow(&Schema::new(fields))
+}
+
+/// A row of units would otherwise turn every column into text.
+fn check_second_header<'a>(columns: impl Iterator<Item = &'a ColumnProfile>) -> Result<()> {
+    let has_one_label = |column: &&ColumnProfile| {
+        let label = column.get_kind(Kind::Text);
+        let follows_label =
+            |kind: Kind| column.get_kind(kind).count > 1 && column.get_kind(kind).line > label.line;
+        label.count == 1 && TYPED_KINDS.iter().any(|(kind, _)| follows_label(*kind))
+    };
+    let labelled: Vec<_> = columns.filter(has_one_label).collect();
+    match labelled[..] {
+        [first, second, ..] if first.get_kind(Kind::Text).line == second.get_kind(Kind::Text).line => {
+            let KindSummary { line, example, .. } = first.get_kind(Kind::Text);
+            Err(Error::invalid_input(format!(
+                "line {line}, column {:?}: the row has labels such as {example:?} where later rows have values; \
+                 remove it if it holds units, pass --header-line {line} if it holds the column names, or pass \
+                 --text-column for each such column",
+                first.name
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
+impl ColumnProfile {
+    fn get_kind(&self, kind: Kind) -> &KindSummary {
+        &self.kinds[kind as usize]
+    }
+
+    fn infer_type(&self, options: &TextOptions, notes: &mut Vec<String>) -> Result<DataType> {
+        let value_count: u64 = self.kinds.iter().map(|summary| summary.count).sum();
+        let marker = self.get_kind(Kind::MissingMarker);
+        let is_majority = |kind: Kind| self.get_kind(kind).count * 2 > value_count - marker.count;
+        let Some((kind, kind_name)) = TYPED_KINDS.into_iter().find(|(kind, _)| is_majority(*kind)) else {
+            if value_count == 0 {
+                notes.push(format!("column {:?} is text because it has no values", self.name));
+            }
+            return Ok(DataType::Utf8);
+        };
+        let is_outlier = |(index, summary): &(usize, &KindSummary)| {
+            summary.count > 0 && ![kind as usize, Kind::MissingMarker as usize].contains(index)
+        };
+        if let Some((_, outlier)) =
+            self.kinds.iter().enumerate().filter(is_outlier).min_by_key(|(_, summary)| summary.line)
+        {
+            notes.push(format!(
+                "column {:?} is text although most of its values are {kind_name}, because line {} has {:?}",
+                self.name, outlier.line, outlier.example
+            ));
+            return Ok(DataType::Utf8);
+        }
+        if marker.count > 0 {
+            return Err(Error::invalid_input(format!(
+                "line {}, column {1:?}: found {2:?} among {kind_name}; pass --null-value {2:?} to read it as null, \
+                 or --text-column {1:?} to store the column as text",
+                marker.line, self.name, marker.example
+            )));
+        }
+        Ok(match kind {
+            Kind::Number => {
+                self.numbers[self.decimal_mark.unwrap_or(DecimalMark::Point) as usize].infer_type()
+            }
+            Kind::Date if self.has_time => {
+                let unit = if self.has_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
+                DataType::Timestamp(
+                    unit,
+                    (self.has_offset || options.time_zone.is_some()).then(|| "UTC".into()),
+                )
+            }
+            Kind::Date => DataType::Date32,
+            _ => DataType::Boolean,
+        })
+    }
+}
+
+impl NumberSummary {
+    fn infer_type(&self) -> DataType {
+        let digit_count = self.integer_digit_count + self.fraction_digit_count;
+        match (self.has_point || self.needs_float, self.exceeds_integer, self.exceeds_float) {
+            (false, false, _) => DataType::Int64,
+            (true, _, false) => DataType::Float64,
+            (true, _, true) if !self.needs_float && digit_count <= DECIMAL128_MAX_PRECISION.into() => {
+                DataType::Decimal128(DECIMAL128_MAX_PRECISION, self.fraction_digit_count as i8)
+            }
+            _ => DataType::Utf8,
+        }
+    }
+}

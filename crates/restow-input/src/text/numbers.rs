@@ -1,0 +1,146 @@
+//! Parses numbers as people and spreadsheets write them.
+
+use std::borrow::Cow;
+
+use crate::DecimalMark;
+
+/// Separators of thousands, besides the point or comma that is not the decimal mark.
+const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+/// Every whole number of this many digits is a `DOUBLE`.
+const EXACT_FLOAT_DIGITS: usize = 15;
+
+/// A finite number, in the syntax of Rust's parsers.
+pub(super) struct Number<'a> {
+    pub text: Cow<'a, str>,
+    /// The ends of the digits before and after the point, in `text`.
+    integer_end: usize,
+    fraction_end: usize,
+}
+
+impl<'a> Number<'a> {
+    /// Returns `None` unless `text` is a number with this decimal mark, and with groups of three digits if any.
+    pub fn parse(text: &'a str, mark: DecimalMark) -> Option<Self> {
+        let plain =
+            Self::parse_plain(text.into()).filter(|number| mark == DecimalMark::Point || !number.has_point());
+        plain.or_else(|| Self::parse_plain(remove_formatting(text, mark)?.into()))
+    }
+
+    /// Accepts only digits with an optional sign, point and exponent.
+    pub fn parse_plain(text: Cow<'a, str>) -> Option<Self> {
+        let bytes = text.as_bytes();
+        let skip_digits =
+            |start: usize| start + bytes[start..].iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let skip_sign = |start: usize| start + usize::from(matches!(bytes.get(start), Some(b'+' | b'-')));
+        let start = skip_sign(0);
+        let integer_end = skip_digits(start);
+        let fraction_end =
+            if bytes.get(integer_end) == Some(&b'.') { skip_digits(integer_end + 1) } else { integer_end };
+        let has_digits = integer_end > start || fraction_end > integer_end + 1;
+        let is_complete = match bytes.get(fraction_end) {
+            None => true,
+            Some(b'e' | b'E') => text[fraction_end + 1..].parse::<i16>().is_ok(),
+            Some(_) => false,
+        };
+        (has_digits && is_complete).then_some(Self { text, integer_end, fraction_end })
+    }
+
+    pub fn get_integer_digits(&self) -> &str {
+        &self.text[usize::from(matches!(self.text.as_bytes()[0], b'+' | b'-'))..self.integer_end]
+    }
+
+    pub fn get_fraction_digits(&self) -> &str {
+        self.text.get(self.integer_end + 1..self.fraction_end).unwrap_or("")
+    }
+
+    pub fn get_exponent(&self) -> Option<i32> {
+        self.text.get(self.fraction_end + 1..)?.parse().ok()
+    }
+
+    pub fn has_point(&self) -> bool {
+        self.fraction_end > self.integer_end
+    }
+
+    pub fn has_leading_zero(&self) -> bool {
+        matches!(self.get_integer_digits().as_bytes(), [b'0', _, ..])
+    }
+
+    /// Returns the number times 10 to the power `scale`, if that is whole and fits.
+    pub fn scale_exactly(&self, scale: i32) -> Option<i128> {
+        let (integer, fraction) =
+            (self.get_integer_digits(), self.get_fraction_digits().trim_end_matches('0'));
+        let shift = scale + self.get_exponent().unwrap_or(0) - i32::try_from(fraction.len()).ok()?;
+        let add_digit = |sum: i128, digit: u8| sum.checked_mul(10)?.checked_add(i128::from(digit - b'0'));
+        let digits = integer.bytes().chain(fraction.bytes()).try_fold(0, add_digit)?;
+        let magnitude = match 10i128.checked_pow(shift.unsigned_abs()) {
+            _ if digits == 0 => 0,
+            Some(factor) if shift >= 0 => digits.checked_mul(factor)?,
+            Some(divisor) if digits % divisor == 0 => digits / divisor,
+            _ => return None,
+        };
+        Some(if self.text.starts_with('-') { -magnitude } else { magnitude })
+    }
+
+    /// Returns true for a whole number, such as a long id, that `DOUBLE` would change.
+    pub fn is_inexact_integer(&self) -> bool {
+        let digits = self.get_integer_digits();
+        digits.len() > EXACT_FLOAT_DIGITS
+            && self.get_exponent().is_none()
+            && self.get_fraction_digits().bytes().all(|digit| digit == b'0')
+            && digits.parse::<f64>().is_ok_and(|value| format!("{value:.0}") != digits)
+    }
+}
+
+fn remove_formatting(text: &str, mark: DecimalMark) -> Option<String> {
+    let magnitude = text
+        .strip_prefix(['-', '\u{2212}'])
+        .or_else(|| text.strip_suffix('-'))
+        .or_else(|| text.strip_prefix('(')?.strip_suffix(')'));
+    let (mark, other_mark) = if mark == DecimalMark::Point { ('.', ',') } else { (',', '.') };
+    let (sign, text) = magnitude.map_or(("", text), |magnitude| ("-", magnitude));
+    if !text.starts_with(|first: char| first.is_ascii_digit() || first == mark) {
+        return None;
+    }
+    let (integer, fraction) =
+        text.split_once(mark).map_or((text, None), |(integer, rest)| (integer, Some(rest)));
+    let mut plain = String::with_capacity(text.len() + 1) + sign;
+    match integer.chars().find(|character| *character == other_mark || GROUP_SEPARATORS.contains(character)) {
+        None => plain += integer,
+        Some(separator) => {
+            for (index, group) in integer.split(separator).enumerate() {
+                let is_valid =
+                    if index == 0 { group.len() <= 3 && !group.starts_with('0') } else { group.len() == 3 };
+                plain +=
+                    Some(group).filter(|_| is_valid && group.bytes().all(|byte| byte.is_ascii_digit()))?;
+            }
+        }
+    }
+    plain.extend(fraction.into_iter().flat_map(|fraction| [".", fraction]));
+    Some(plain)
+}
+
+pub(super) fn is_number(text: &str) -> bool {
+    [DecimalMark::Point, DecimalMark::Comma].into_iter().any(|mark| Number::parse(text, mark).is_some())
+}
+
+/// Returns the decimal mark that `text` proves. With `is_point_usual`, `1.234` counts as proof of a point.
+pub(super) fn find_decimal_mark(text: &str, is_point_usual: bool) -> Option<DecimalMark> {
+    let has_comma = text.bytes().any(|byte| byte == b',');
+    if !has_comma && !text.bytes().any(|byte| byte == b'.') {
+        return None;
+    }
+    let is_point_valid = Number::parse(text, DecimalMark::Point).is_some();
+    if is_point_valid && is_point_usual && !has_comma {
+        return Some(DecimalMark::Point);
+    }
+    match (is_point_valid, Number::parse(text, DecimalMark::Comma).is_some()) {
+        (true, false) => Some(DecimalMark::Point),
+        (false, true) => Some(DecimalMark::Comma),
+        _ => None,
+    }
+}
+
+/// Parses NaN and the infinities.
+pub(super) fn parse_special_float(text: &str) -> Option<f64> {
+    let is_word = text.as_bytes().last().is_some_and(u8::is_ascii_alphabetic);
+    is_word.then(|| text.parse().ok())?
+}

@@ -1,0 +1,261 @@
+//! Summarizes every value of each column, from which its type, decimal mark and date order follow.
+
+use chrono::Timelike;
+use restow_types::{Error, MAX_COLUMN_COUNT, Result};
+
+use super::columns::find_key;
+use super::dates::split_timestamp;
+use super::numbers::{Number, find_decimal_mark, parse_special_float};
+use super::records::{Cell, Key, Origin, RecordSink};
+use crate::{DateOrder, DecimalMark, TextOptions};
+
+/// What spreadsheets and databases write for a missing or failed value.
+const MISSING_MARKERS: [&str; 13] = [
+    "-", "#DIV/0!", "#N/A", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!", "\\N", "N/A", "NA", "None",
+    "NULL",
+];
+/// The most significant digits that a `DOUBLE` is printed with.
+const MAX_FLOAT_DIGITS: usize = 17;
+const MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    Boolean,
+    Number,
+    Date,
+    /// A number whose spelling matters, such as `007` or `+4930123`.
+    Code,
+    MissingMarker,
+    Text,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct KindSummary {
+    pub count: u64,
+    /// The first value of the kind, and its line.
+    pub example: String,
+    pub line: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct NumberSummary {
+    pub has_point: bool,
+    /// A number has an exponent, or is NaN or infinite.
+    pub needs_float: bool,
+    pub exceeds_integer: bool,
+    pub exceeds_float: bool,
+    pub integer_digit_count: usize,
+    pub fraction_digit_count: usize,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct ColumnProfile {
+    pub name: String,
+    /// Indexed by [`Kind`].
+    pub kinds: [KindSummary; Kind::Text as usize + 1],
+    /// Those of the first value that proves one. A value that contradicts them fails to parse.
+    pub decimal_mark: Option<DecimalMark>,
+    pub date_order: Option<DateOrder>,
+    /// Indexed by [`DecimalMark`], since a later value may decide how the earlier ones read.
+    pub numbers: [NumberSummary; 2],
+    pub has_time: bool,
+    pub has_offset: bool,
+    pub has_nanoseconds: bool,
+    /// Whether a value may turn out to be ambiguous, inconsistent with others, or out of range.
+    pub may_fail: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Profile {
+    pub columns: Vec<ColumnProfile>,
+    is_point_usual: bool,
+    decimal_mark: Option<DecimalMark>,
+}
+
+impl Profile {
+    pub fn new(names: &[String], is_point_usual: bool, options: &TextOptions) -> Self {
+        let mut profile = Self { columns: Vec::new(), is_point_usual, decimal_mark: options.decimal_mark };
+        names.iter().for_each(|name| profile.add_column(name));
+        profile
+    }
+
+    fn add_column(&mut self, name: &str) {
+        self.columns.push(ColumnProfile {
+            name: name.to_owned(),
+            decimal_mark: self.decimal_mark,
+            ..Default::default()
+        });
+    }
+
+    fn find_or_add_column(&mut self, name: &str, position: usize) -> Result<&mut ColumnProfile> {
+        if let Some(index) = find_key(&self.columns, |column| &column.name, name, position) {
+            return Ok(&mut self.columns[index]);
+        }
+        let index = self.columns.len();
+        if index == MAX_COLUMN_COUNT {
+            return Err(Error::invalid_input(format!(
+                "key {name:.80?}: the objects have more than {MAX_COLUMN_COUNT} different keys; remove some"
+            )));
+        }
+        self.add_column(name.trim());
+        Ok(&mut self.columns[index])
+    }
+
+    /// Adds the profile of the following chunk.
+    pub fn merge_profile(&mut self, later: Self) -> Result<()> {
+        for (index, later) in later.columns.into_iter().enumerate() {
+            let column = self.find_or_add_column(&later.name, index)?;
+            for (summary, later) in column.kinds.iter_mut().zip(later.kinds) {
+                if summary.count == 0 { *summary = later } else { summary.count += later.count }
+            }
+            column.decimal_mark = column.decimal_mark.or(later.decimal_mark);
+            column.date_order = column.date_order.or(later.date_order);
+            column
+                .numbers
+                .iter_mut()
+                .zip(later.numbers)
+                .for_each(|(summary, later)| summary.merge_summary(later));
+            column.may_fail |= later.may_fail;
+            column.has_time |= later.has_time;
+            column.has_offset |= later.has_offset;
+            column.has_nanoseconds |= later.has_nanoseconds;
+        }
+        Ok(())
+    }
+}
+
+impl RecordSink for Profile {
+    fn add_cell(&mut self, key: Key, cell: Option<Cell>, line: u64) -> Result<()> {
+        let is_point_usual = self.is_point_usual;
+        let column = match key {
+            Key::Index(index) => &mut self.columns[index],
+            Key::Name { name, position } => self.find_or_add_column(name, position)?,
+        };
+        let Some(Cell { text, origin }) = cell.filter(|cell| !cell.text.trim_ascii().is_empty()) else {
+            return Ok(());
+        };
+        let kind = column.classify_value(text.trim_ascii(), origin, is_point_usual);
+        let summary = &mut column.kinds[kind as usize];
+        if summary.count == 0 {
+            (summary.example, summary.line) = (text.chars().take(80).collect(), line);
+        }
+        summary.count += 1;
+        Ok(())
+    }
+}
+
+impl ColumnProfile {
+    fn classify_value(&mut self, text: &str, origin: Origin, is_point_usual: bool) -> Kind {
+        let plain = Number::parse_plain(text.into());
+        if plain.is_none() && self.add_timestamp(text) {
+            return Kind::Date;
+        }
+        if let Some(kind) = self.add_number(text, plain, origin, is_point_usual) {
+            return kind;
+        }
+        let is_any_of = |words: &[&str]| words.iter().any(|word| word.eq_ignore_ascii_case(text));
+        if parse_special_float(text).is_some() {
+            self.numbers.iter_mut().for_each(|summary| summary.needs_float = true);
+            Kind::Number
+        } else if origin != Origin::JsonString && is_any_of(&["true", "false"]) {
+            Kind::Boolean
+        } else if is_any_of(&MISSING_MARKERS) {
+            Kind::MissingMarker
+        } else {
+            Kind::Text
+        }
+    }
+
+    fn add_timestamp(&mut self, text: &str) -> bool {
+        // `1.10.26` and `10-20-30` are more often versions and codes.
+        let Some(timestamp) =
+            split_timestamp(text).filter(|value| !value.has_short_year() || text.contains('/'))
+        else {
+            return false;
+        };
+        self.date_order = self.date_order.or_else(|| timestamp.find_date_order());
+        self.has_time |= timestamp.time.is_some();
+        self.has_offset |= timestamp.offset_seconds.is_some();
+        self.has_nanoseconds |= timestamp.time.is_some_and(|time| time.nanosecond() % 1000 != 0);
+        self.may_fail |= timestamp.needs_order() || self.has_nanoseconds;
+        true
+    }
+
+    /// Returns `None` if `text` is no number.
+    fn add_number(
+        &mut self,
+        text: &str,
+        plain: Option<Number>,
+        origin: Origin,
+        is_point_usual: bool,
+    ) -> Option<Kind> {
+        let reads_one_way = |number: &Number| {
+            !number.has_point()
+                || origin == Origin::JsonValue
+                || self.decimal_mark == Some(DecimalMark::Point)
+        };
+        let is_plain = plain.is_some();
+        if let Some(number) = plain.filter(reads_one_way) {
+            let summary = NumberSummary::for_number(&number);
+            self.numbers.iter_mut().for_each(|total| total.merge_summary(summary));
+            return Some(classify_number(&number, text, origin));
+        }
+        if text.as_bytes()[0].is_ascii_alphabetic() {
+            return None;
+        }
+        self.decimal_mark = self.decimal_mark.or_else(|| find_decimal_mark(text, is_point_usual));
+        let mut kind = None;
+        for mark in MARKS {
+            if let Some(number) = Number::parse(text, mark) {
+                self.numbers[mark as usize].merge_summary(NumberSummary::for_number(&number));
+                kind = kind.or(Some(classify_number(&number, text, origin)));
+            }
+        }
+        self.may_fail |= kind.is_some() && !(is_plain && self.decimal_mark == Some(DecimalMark::Point));
+        kind
+    }
+}
+
+fn classify_number(number: &Number, text: &str, origin: Origin) -> Kind {
+    // Phone numbers, and hexadecimal codes such as `12e45`.
+    let resembles_code = || match number.get_exponent() {
+        None => text.starts_with('+') || text.bytes().any(|byte| byte == b' '),
+        Some(_) => !text.contains(['+', '-']),
+    };
+    let is_code = match origin {
+        Origin::Field => number.has_leading_zero() || !number.has_point() && resembles_code(),
+        Origin::JsonString => true,
+        Origin::JsonValue => false,
+    };
+    if is_code { Kind::Code } else { Kind::Number }
+}
+
+impl NumberSummary {
+    fn for_number(number: &Number) -> Self {
+        let (integer, fraction) = (number.get_integer_digits(), number.get_fraction_digits());
+        let needs_float = number.get_exponent().is_some();
+        let is_long = !needs_float && integer.len() + fraction.len() > MAX_FLOAT_DIGITS;
+        let count_significant_digits = || {
+            let digits = integer.bytes().chain(fraction.trim_end_matches('0').bytes());
+            digits.skip_while(|digit| *digit == b'0').count()
+        };
+        Self {
+            has_point: number.has_point(),
+            needs_float,
+            exceeds_integer: is_long && number.text.parse::<i64>().is_err(),
+            exceeds_float: is_long && count_significant_digits() > MAX_FLOAT_DIGITS
+                || number.is_inexact_integer(),
+            integer_digit_count: integer.len(),
+            fraction_digit_count: fraction.len(),
+        }
+    }
+
+    fn merge_summary(&mut self, other: Self) {
+        self.has_point |= other.has_point;
+        self.needs_float |= other.needs_float;
+        self.exceeds_integer |= other.exceeds_integer;
+        self.exceeds_float |= other.exceeds_float;
+        self.integer_digit_count = self.integer_digit_count.max(other.integer_digit_count);
+        self.fraction_digit_count = self.fraction_digit_count.max(other.fraction_digit_count);
+    }
+}

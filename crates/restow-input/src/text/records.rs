@@ -1,0 +1,214 @@
+//! Presents the records of delimited text and of JSON Lines in one form.
+
+use std::borrow::Cow;
+
+use restow_types::{Error, Result};
+use serde::de::IgnoredAny;
+
+use super::chunks::Chunk;
+use super::delimited::Tokenizer;
+use super::header::Header;
+use crate::{TextOptions, TotalRow};
+
+const TOTAL_LABELS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
+
+pub(super) enum Syntax {
+    Delimited(Header),
+    JsonLines,
+}
+
+/// What the syntax says about the type of a value.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Origin {
+    /// A delimited field, which may be of any type.
+    Field,
+    JsonString,
+    /// A number, boolean, array or object, as JSON text.
+    JsonValue,
+}
+
+/// Identifies a column by its index in the header, or by its key in an object.
+#[derive(Clone, Copy)]
+pub(super) enum Key<'a> {
+    Index(usize),
+    /// `position` is that of the key in its object, which is usually the same in every line.
+    Name {
+        name: &'a str,
+        position: usize,
+    },
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Cell<'a> {
+    pub text: &'a str,
+    pub origin: Origin,
+}
+
+pub(super) trait RecordSink {
+    /// `cell` is `None` for a null.
+    fn add_cell(&mut self, key: Key, cell: Option<Cell>, line: u64) -> Result<()>;
+    fn finish_record(&mut self) {}
+}
+
+impl Syntax {
+    pub fn get_header(&self) -> Option<&Header> {
+        if let Self::Delimited(header) = self { Some(header) } else { None }
+    }
+
+    /// Passes every non-empty record of `chunk` to `sink`.
+    pub fn read_records(
+        &self,
+        chunk: &Chunk,
+        options: &TextOptions,
+        sink: &mut impl RecordSink,
+    ) -> Result<()> {
+        match self {
+            Self::Delimited(header) => read_rows(chunk, header, options, sink),
+            Self::JsonLines => read_objects(chunk, options, sink),
+        }
+    }
+}
+
+fn create_cell<'a>(text: &'a str, origin: Origin, options: &TextOptions) -> Option<Cell<'a>> {
+    let is_null =
+        text.is_empty() && origin == Origin::Field || options.null_values.iter().any(|value| value == text);
+    (!is_null).then_some(Cell { text, origin })
+}
+
+fn read_rows(
+    chunk: &Chunk,
+    header: &Header,
+    options: &TextOptions,
+    sink: &mut impl RecordSink,
+) -> Result<()> {
+    let text = chunk.decode_text()?;
+    let content_end = text.trim_end_matches(['\r', '\n', ' ', header.delimiter as char]).len();
+    let mut tokenizer = Tokenizer::new(text, header.delimiter, chunk.first_line);
+    let (mut fields, mut start) = (Vec::new(), 0);
+    while let Some(line) = tokenizer.read_record(&mut fields)? {
+        let source = &text[std::mem::replace(&mut start, tokenizer.offset)..tokenizer.offset];
+        // In a file of one column, `""` is the only way to write a null.
+        if fields.iter().all(|field| field.is_empty()) && !(header.names.len() == 1 && source.contains('"')) {
+            continue;
+        }
+        if chunk.is_last && tokenizer.offset >= content_end && is_skipped_total(&fields, line, options)? {
+            continue;
+        }
+        check_width(&fields, header, line)?;
+        for (index, field) in fields.iter().enumerate() {
+            if header.names.get(index).is_some_and(|name| !name.is_empty()) {
+                sink.add_cell(Key::Index(index), create_cell(field, Origin::Field, options), line)?;
+            } else if !(field.is_empty() || options.ignore_unknown_columns && index < header.names.len()) {
+                return Err(Error::invalid_input(format!(
+                    "line {line}, field {}: the value {field:.80?} has no column name in line {}; name the column \
+                     or quote the field that contains the delimiter",
+                    index + 1,
+                    header.line
+                )));
+            }
+        }
+        sink.finish_record();
+    }
+    Ok(())
+}
+
+fn is_skipped_total(fields: &[Cow<str>], line: u64, options: &TextOptions) -> Result<bool> {
+    let label = fields.iter().find(|field| !field.is_empty()).map_or("", |field| field.trim_end_matches(':'));
+    if !TOTAL_LABELS.iter().any(|total| total.eq_ignore_ascii_case(label)) {
+        return Ok(false);
+    }
+    options.total_row.map(|action| action == TotalRow::Skip).ok_or_else(|| {
+        Error::invalid_input(format!(
+            "line {line}: the last row starts with {label:?} and may be a row of totals; pass --total-row skip or \
+             --total-row keep"
+        ))
+    })
+}
+
+/// A row with another number of fields is truncated or shifted, even if its extra fields are empty.
+fn check_width(fields: &[Cow<str>], header: &Header, line: u64) -> Result<()> {
+    if fields.len() == header.names.len() || fields.len() == header.row_width {
+        return Ok(());
+    }
+    let named_count = header.names.iter().rposition(|name| !name.is_empty()).map_or(0, |index| index + 1);
+    let remedy = match header.names.get(fields.len()) {
+        _ if fields.len() == named_count => return Ok(()),
+        Some(name) => format!("column {name:?} is missing; complete or remove the row"),
+        None => format!("quote each field that contains {:?}", header.delimiter as char),
+    };
+    Err(Error::invalid_input(format!(
+        "line {line}: the row has {} fields and the header in line {} has {}; {remedy}",
+        fields.len(),
+        header.line,
+        header.names.len()
+    )))
+}
+
+fn read_objects(chunk: &Chunk, options: &TextOptions, sink: &mut impl RecordSink) -> Result<()> {
+    let lines =
+        chunk.decode_text()?.split('\n').flat_map(|text| text.strip_suffix('\r').unwrap_or(text).split('\r'));
+    let mut members = Vec::new();
+    for (line, text) in (chunk.first_line..).zip(lines).filter(|(_, text)| !text.trim_ascii().is_empty()) {
+        let convert_error = |error: serde_json::Error| {
+            let message = error.to_string();
+            Error::invalid_input(format!(
+                "line {line}, byte {}: {}; each line must be one JSON object",
+                error.column(),
+                message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause)
+            ))
+        };
+        if !text.trim_ascii_start().starts_with('{') {
+            return Err(Error::invalid_input(format!(
+                "line {line}: expected one JSON object; remove the line"
+            )));
+        }
+        serde_json::from_str::<IgnoredAny>(text).map_err(convert_error)?;
+        split_members(text, &mut members);
+        for (position, (name, value)) in members.iter().enumerate() {
+            let name = unescape_string(name).map_err(convert_error)?;
+            let (text, origin) = match *value {
+                text if text.starts_with('"') => {
+                    (unescape_string(text).map_err(convert_error)?, Origin::JsonString)
+                }
+                text => (text.into(), Origin::JsonValue),
+            };
+            let cell = create_cell(&text, origin, options).filter(|_| *value != "null");
+            sink.add_cell(Key::Name { name: &name, position }, cell, line)?;
+        }
+        sink.finish_record();
+    }
+    Ok(())
+}
+
+fn unescape_string(literal: &str) -> serde_json::Result<Cow<'_, str>> {
+    if literal.bytes().any(|byte| byte == b'\\') {
+        serde_json::from_str(literal)
+    } else {
+        Ok(literal[1..literal.len() - 1].into())
+    }
+}
+
+/// Replaces `members` by the keys and values of the valid JSON `object` as text, which keeps every digit of a number.
+fn split_members<'a>(object: &'a str, members: &mut Vec<(&'a str, &'a str)>) {
+    members.clear();
+    let (mut depth, mut start, mut key) = (0, 0, None);
+    let mut bytes = object.bytes().enumerate();
+    while let Some((index, byte)) = bytes.next() {
+        match byte {
+            b'"' => {
+                while let Some((_, b'\\')) = bytes.find(|(_, byte)| matches!(byte, b'"' | b'\\')) {
+                    bytes.next();
+                }
+            }
+            b'{' if depth == 0 => (depth, start) = (1, index + 1),
+            b':' if depth == 1 => (key, start) = (Some(object[start..index].trim_ascii()), index + 1),
+            b',' | b'}' if depth == 1 => {
+                members.extend(key.take().map(|key| (key, object[start..index].trim_ascii())));
+                start = index + 1;
+            }
+            b'{' | b'[' => depth += 1,
+            b'}' | b']' => depth -= 1,
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,256 @@
+//! Converts text to the type of a column, without loss.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BinaryBuilder, BooleanBuilder, Decimal128Builder, Float32Builder, Float64Builder, Int64Builder,
+    StringBuilder, UInt64Builder,
+};
+use arrow::compute::cast;
+use chrono::{NaiveDateTime, NaiveTime, TimeDelta, TimeZone};
+use restow_types::{ColumnType, Result, TimeUnit};
+
+use super::dates::split_timestamp;
+use super::numbers::{Number, is_number, parse_special_float};
+use super::records::{Cell, Origin};
+use super::value_error::ValueError;
+use crate::{DateOrder, DecimalMark, TextOptions};
+
+/// A spreadsheet shows a number of this many digits as `1.23457E+11`, and saves it so.
+const MIN_ROUNDED_DIGITS: i32 = 12;
+
+#[derive(Clone, Copy)]
+pub(super) struct Conventions {
+    pub decimal_mark: Option<DecimalMark>,
+    pub date_order: Option<DateOrder>,
+    /// Whether `1.234` has a decimal point unless the column proves otherwise.
+    pub is_point_usual: bool,
+}
+
+pub(super) struct ColumnBuilder<'a> {
+    parser: ValueParser<'a>,
+    values: Values,
+    pub row_count: usize,
+}
+
+struct ValueParser<'a> {
+    column_type: &'a ColumnType,
+    conventions: Conventions,
+    options: &'a TextOptions,
+}
+
+enum Values {
+    Boolean(BooleanBuilder),
+    /// Integers of any width but `UInt64`, dates and timestamps.
+    Signed(Int64Builder),
+    Unsigned(UInt64Builder),
+    Float32(Float32Builder),
+    Float64(Float64Builder),
+    Decimal(Decimal128Builder),
+    String(StringBuilder),
+    Binary(BinaryBuilder),
+}
+
+macro_rules! with_builder {
+    ($values:expr, $builder:ident => $body:expr) => {
+        match $values {
+            Values::Boolean($builder) => $body,
+            Values::Signed($builder) => $body,
+            Values::Unsigned($builder) => $body,
+            Values::Float32($builder) => $body,
+            Values::Float64($builder) => $body,
+            Values::Decimal($builder) => $body,
+            Values::String($builder) => $body,
+            Values::Binary($builder) => $body,
+        }
+    };
+}
+
+impl<'a> ColumnBuilder<'a> {
+    pub fn new(column_type: &'a ColumnType, conventions: Conventions, options: &'a TextOptions) -> Self {
+        let values = match column_type {
+            ColumnType::Boolean => Values::Boolean(Default::default()),
+            ColumnType::UInt64 => Values::Unsigned(Default::default()),
+            ColumnType::Float32 => Values::Float32(Default::default()),
+            ColumnType::Float64 => Values::Float64(Default::default()),
+            ColumnType::Decimal { .. } => {
+                Values::Decimal(Decimal128Builder::new().with_data_type(column_type.to_arrow()))
+            }
+            ColumnType::String => Values::String(Default::default()),
+            ColumnType::Binary => Values::Binary(Default::default()),
+            _ => Values::Signed(Default::default()),
+        };
+        Self { parser: ValueParser { column_type, conventions, options }, values, row_count: 0 }
+    }
+
+    pub fn add_null(&mut self) {
+        with_builder!(&mut self.values, builder => builder.append_null());
+        self.row_count += 1;
+    }
+
+    pub fn add_value(&mut self, cell: Option<Cell>) -> Result<(), ValueError> {
+        let keeps_spaces = matches!(self.values, Values::String(_));
+        let Some(Cell { text: untrimmed, origin }) =
+            cell.filter(|cell| keeps_spaces || !cell.text.trim_ascii().is_empty())
+        else {
+            self.add_null();
+            return Ok(());
+        };
+        let (text, parser) = (untrimmed.trim_ascii(), &self.parser);
+        match &mut self.values {
+            Values::Boolean(builder) => builder.append_value(parse_boolean(text)?),
+            Values::Signed(builder) => builder.append_value(match parser.column_type {
+                ColumnType::Date => parser.parse_date(text)?,
+                ColumnType::Timestamp { unit, time_zone } => {
+                    parser.parse_timestamp(text, *unit, time_zone.as_deref())?
+                }
+                _ => parser.parse_exact(text, origin)? as i64,
+            }),
+            Values::Unsigned(builder) => builder.append_value(parser.parse_exact(text, origin)? as u64),
+            Values::Decimal(builder) => builder.append_value(parser.parse_exact(text, origin)?),
+            Values::Float32(builder) => builder.append_value(parser.parse_float(text, origin)?),
+            Values::Float64(builder) => builder.append_value(parser.parse_float(text, origin)?),
+            Values::String(builder) => builder.append_value(untrimmed),
+            Values::Binary(builder) => {
+                builder.append_value(parse_hexadecimal(text).ok_or(ValueError::Malformed)?)
+            }
+        }
+        self.row_count += 1;
+        Ok(())
+    }
+
+    pub fn finish_array(mut self) -> Result<ArrayRef> {
+        let array: ArrayRef = with_builder!(&mut self.values, builder => Arc::new(builder.finish()));
+        Ok(cast(&array, &self.parser.column_type.to_arrow())?)
+    }
+}
+
+impl ValueParser<'_> {
+    fn parse_number<'t>(&self, text: &'t str, origin: Origin) -> Result<Number<'t>, ValueError> {
+        let mark = if origin == Origin::JsonValue {
+            Some(DecimalMark::Point)
+        } else {
+            self.conventions.decimal_mark
+        };
+        let number = match mark {
+            Some(mark) => Number::parse(text, mark),
+            None => Number::parse_plain(text.into())
+                .filter(|number| self.conventions.is_point_usual || !number.has_point())
+                .or_else(|| Number::parse(text, DecimalMark::Point).filter(|_| !text.contains(['.', ',']))),
+        };
+        match number {
+            Some(number) if number.has_leading_zero() && !self.options.allow_leading_zeros => {
+                Err(ValueError::LeadingZero)
+            }
+            Some(number) => Ok(number),
+            None if is_number(text) => {
+                Err(mark.map_or(ValueError::AmbiguousNumber, ValueError::OtherDecimalMark))
+            }
+            None => Err(ValueError::Malformed),
+        }
+    }
+
+    /// Parses an integer or a decimal, and checks that it is in the range of the column's type.
+    fn parse_exact(&self, text: &str, origin: Origin) -> Result<i128, ValueError> {
+        let (scale, min, max): (i8, i128, i128) = match *self.column_type {
+            ColumnType::Decimal { precision, scale } => {
+                let max = 10i128.pow(precision.into()) - 1;
+                (scale, -max, max)
+            }
+            ColumnType::Int8 => (0, i8::MIN.into(), i8::MAX.into()),
+            ColumnType::Int16 => (0, i16::MIN.into(), i16::MAX.into()),
+            ColumnType::Int32 => (0, i32::MIN.into(), i32::MAX.into()),
+            ColumnType::UInt8 => (0, 0, u8::MAX.into()),
+            ColumnType::UInt16 => (0, 0, u16::MAX.into()),
+            ColumnType::UInt32 => (0, 0, u32::MAX.into()),
+            ColumnType::UInt64 => (0, 0, u64::MAX.into()),
+            _ => (0, i64::MIN.into(), i64::MAX.into()),
+        };
+        let number = self.parse_number(text, origin)?;
+        let fraction_length = number.get_fraction_digits().len() as i32;
+        if number.get_exponent().is_some_and(|exponent| {
+            exponent >= MIN_ROUNDED_DIGITS - 1 && (1..exponent).contains(&fraction_length)
+        }) {
+            return Err(ValueError::RoundedBySpreadsheet);
+        }
+        let small_integer = number.text.parse::<i64>().ok().filter(|_| scale == 0).map(i128::from);
+        let value = small_integer.or_else(|| number.scale_exactly(scale.into()));
+        value.filter(|value| (min..=max).contains(value)).ok_or(ValueError::Inexact)
+    }
+
+    /// Rounds a fraction to the nearest float, but refuses to change a long whole number, which may be an id.
+    fn parse_float<T: std::str::FromStr + Into<f64> + Copy>(
+        &self,
+        text: &str,
+        origin: Origin,
+    ) -> Result<T, ValueError> {
+        if parse_special_float(text).is_some() {
+            return text.parse().map_err(|_| ValueError::Malformed);
+        }
+        let number = self.parse_number(text, origin)?;
+        let value = number.text.parse::<T>().map_err(|_| ValueError::Malformed)?;
+        let is_rounded_to_real = || {
+            size_of::<T>() == 4 && number.text.parse::<i64>().is_ok_and(|whole| whole as f64 != value.into())
+        };
+        let is_exact = value.into().is_finite() && !number.is_inexact_integer() && !is_rounded_to_real();
+        if is_exact { Ok(value) } else { Err(ValueError::Inexact) }
+    }
+
+    /// Returns the wall-clock time and the offset that `text` states.
+    fn parse_local_time(&self, text: &str) -> Result<(NaiveDateTime, Option<i32>), ValueError> {
+        let timestamp = split_timestamp(text).ok_or(ValueError::Malformed)?;
+        let order = match self.conventions.date_order {
+            _ if timestamp.has_short_year() && self.options.date_order.is_none() => {
+                return Err(ValueError::AmbiguousDate);
+            }
+            None if timestamp.needs_order() => return Err(ValueError::AmbiguousDate),
+            order => order.unwrap_or(DateOrder::DayFirst),
+        };
+        Ok((timestamp.resolve_date(order).ok_or(ValueError::NoSuchDate(order))?, timestamp.offset_seconds))
+    }
+
+    fn parse_date(&self, text: &str) -> Result<i64, ValueError> {
+        let (time, _) = self.parse_local_time(text)?;
+        if time.time() == NaiveTime::MIN {
+            Ok(time.date().to_epoch_days().into())
+        } else {
+            Err(ValueError::Inexact)
+        }
+    }
+
+    fn parse_timestamp(
+        &self,
+        text: &str,
+        unit: TimeUnit,
+        column_zone: Option<&str>,
+    ) -> Result<i64, ValueError> {
+        let (time, offset_seconds) = self.parse_local_time(text)?;
+        let instant = match (offset_seconds, column_zone, self.options.time_zone) {
+            (None | Some(0), None, _) | (None, Some("UTC" | "+00:00" | "Etc/UTC"), None) => time,
+            (Some(_), None, _) => return Err(ValueError::UnexpectedOffset),
+            (Some(seconds), Some(_), _) => time - TimeDelta::seconds(seconds.into()),
+            (None, Some(_), Some(zone)) => {
+                zone.from_local_datetime(&time).single().ok_or(ValueError::ClockChange)?.naive_utc()
+            }
+            (None, Some(_), None) => return Err(ValueError::MissingOffset),
+        }
+        .and_utc();
+        let units_per_second = 1000u32.pow(unit as u32);
+        let (nanoseconds, unit_ns) = (instant.timestamp_subsec_nanos(), 1_000_000_000 / units_per_second);
+        let count = i128::from(instant.timestamp()) * i128::from(units_per_second)
+            + i128::from(nanoseconds / unit_ns);
+        i64::try_from(count).ok().filter(|_| nanoseconds % unit_ns == 0).ok_or(ValueError::Inexact)
+    }
+}
+
+fn parse_boolean(text: &str) -> Result<bool, ValueError> {
+    let words = ["false", "true", "f", "t", "no", "yes", "n", "y", "0", "1"];
+    let index = words.iter().position(|word| word.eq_ignore_ascii_case(text)).ok_or(ValueError::Malformed)?;
+    Ok(index % 2 == 1)
+}
+
+fn parse_hexadecimal(text: &str) -> Option<Vec<u8>> {
+    let parse_digit = |digit: &u8| char::from(*digit).to_digit(16);
+    let parse_pair = |pair: &[u8]| Some((parse_digit(&pair[0])? * 16 + parse_digit(pair.get(1)?)?) as u8);
+    text.strip_prefix("\\x").unwrap_or(text).as_bytes().chunks(2).map(parse_pair).collect()
+}

@@ -1,0 +1,41 @@
+# Reading CSV and JSON Lines
+
+## Problem
+
+A text file does not state its types, its decimal mark or its date order. A reader that guesses from the first rows
+either rejects row 70,000 or, worse, stores `007` as 7 and `03/04/2026` in the wrong month.
+
+## Where types and conventions come from
+
+| Option | Outcome |
+|---|---|
+| Infer from a sample | Rejected: the result depends on where in the file a value is. |
+| Widen the type when a later row needs it | Rejected: the table exists by then, and blocks are already uploaded. |
+| Always read the file twice | Correct, but a clean file for an existing table has nothing to find. |
+| Profile the whole file for `--create`, and otherwise at the first value that is ambiguous by itself | Chosen. |
+
+The lazy profile gives the same result as an eager one because no value that is accepted before it can read
+differently afterwards. The one candidate is `1.234` in a comma-delimited file. It therefore counts as proof of a
+decimal point, and a later `1,5` in that column is an error instead of a reinterpretation.
+
+Proof is per column. Taking it from the whole file would settle more files, but exports mix conventions: coordinates
+with points beside amounts with commas.
+
+With `--create`, a file with any formatted number or unordered date is parsed once more before the table is created.
+Otherwise a refused `1,234` would leave a `BIGINT` column, and the retry with `--decimal-mark comma` would fail on it.
+
+## Libraries
+
+| Library | Why it is not used |
+|---|---|
+| `arrow-csv`, `arrow-json` | They have one spelling per type, and count records instead of lines. |
+| `csv` | It reads an unclosed quote to the end of the file without an error, and keeps the quotes of `a, "b"`. Chunks for parallel parsing need a scan of the quotes in any case. |
+| `serde_json` with `arbitrary_precision` or `raw_value` | Either is a feature of a crate that DataFusion depends on. `serde_json` validates each line and unescapes strings, and a short scan finds each value's text. |
+| `chrono`'s format strings | A profile would try each of dozens of formats on each value. One scanner reads them all, and `chrono` validates the date. |
+
+## Formulas in CSV output
+
+A spreadsheet evaluates a field that starts with `=`, `+`, `-` or `@`, quoted or not, and table contents come from
+other people. Exact output by default would be safe only for users who know that. So such text gets a leading
+apostrophe by default, and `--exact-text` turns that off. Signed numbers are left alone, which keeps the change rare.
+The reader does not strip the apostrophe, because it cannot tell it from one in the data.
