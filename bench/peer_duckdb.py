@@ -6,6 +6,7 @@ order, and the copy for lookups and table scans is in a second file, with large 
 
 import shutil
 import threading
+import warnings
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -23,6 +24,9 @@ CREATE_MACROS = """
             x, 8, 16711935), 4, 252645135), 2, 858993459), 1, 1431655765);
 """
 USE_FILES = "SET search_path = 'spatial,copy'"
+
+# It recommends `sql` over `execute`, but `sql` answered a third fewer queries a second.
+warnings.filterwarnings("ignore", "Arrow output on a DB-API result")
 
 
 @dataclass
@@ -122,7 +126,7 @@ class Database:
 
     def run_query(self, kind: str, parameters: Message) -> Payload:
         query = format_query(kind, parameters, self.format_source)
-        return encode_table(self.get_cursor().sql(query).to_arrow_table())
+        return encode_table(self.get_cursor().execute(query).to_arrow_table())
 
     def format_source(self, window: Message) -> tuple[str, str]:
         start, end = window["start_time"], window["end_time"]

@@ -2,6 +2,7 @@
 
 import argparse
 import time
+import warnings
 
 import duckdb
 from worker import Message, Payload, encode_table, serve_requests
@@ -10,15 +11,15 @@ from worker import Message, Payload, encode_table, serve_requests
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--socket", required=True)
+    warnings.filterwarnings("ignore", "Arrow output on a DB-API result")
     connection = duckdb.connect()
 
     def handle_request(request: Message, _payload: bytes) -> tuple[Message, Payload]:
         """The reported times leave out the transfer to the benchmark."""
         start, cpu_start = time.perf_counter(), time.process_time()
-        relation = connection.sql(request["sql"])
-        table = None if relation is None else relation.to_arrow_table()
+        table = connection.execute(request["sql"]).to_arrow_table()
         times = {"seconds": time.perf_counter() - start, "cpu_seconds": time.process_time() - cpu_start}
-        return times, b"" if table is None else encode_table(table)
+        return times, encode_table(table)
 
     serve_requests(parser.parse_args().socket, handle_request)
 

@@ -15,6 +15,7 @@ mod options;
 mod oracle;
 mod report;
 pub mod scale;
+pub mod second_schema;
 mod storage;
 mod systems;
 mod trial;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{faults, herd, long_scan, main_job, scale};
+use restow_bench::{faults, herd, long_scan, main_job, scale, second_schema};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -21,6 +21,10 @@ enum Command {
     /// Find the highest rate of interactive queries within a latency limit, beside appends, reorganizations
     /// and whole-table scans
     MainJob(Box<main_job::Options>),
+    /// Run the main job, and each kind of query alone, on Restow, ClickHouse and DuckDB in turn
+    Compare(Box<main_job::comparison::Options>),
+    /// Time single queries on a request log with string keys, on Restow and DuckDB
+    SecondSchema(second_schema::Options),
     /// Read a table slowly while all its blocks are replaced and older garbage is collected
     LongScan(long_scan::Options),
     /// Let many client processes rewrite parts of one table at once, on Restow, Delta Lake and Lance
@@ -49,6 +53,15 @@ async fn run_command(command: Command) -> Result<()> {
             let report = main_job::run_benchmark(*options).await?;
             write_report(&report, report.options.json.as_deref())?;
             report.verification.check_answers()
+        }
+        Command::Compare(options) => {
+            let report = main_job::comparison::run_benchmark(*options).await?;
+            write_report(&report, report.options.job.json.as_deref())?;
+            report.check_answers()
+        }
+        Command::SecondSchema(options) => {
+            let report = second_schema::run_benchmark(options).await?;
+            write_report(&report, report.options.json.as_deref())
         }
         Command::Herd(options) => {
             let report = herd::run_benchmark(options).await?;

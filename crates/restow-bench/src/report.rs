@@ -102,6 +102,12 @@ impl TrialReport {
         kinds.chain([("append".to_owned(), &self.appends)]).filter(|(_, summary)| summary.count > 0)
     }
 
+    /// Returns the queries of `kind` that were answered, per second of the whole trial.
+    pub fn get_kind_rate(&self, kind: QueryKind) -> f64 {
+        self.kinds.get(&kind).map_or(0, |summary| summary.count - summary.miss_count) as f64
+            / self.usage.seconds
+    }
+
     /// Returns whether the interactive p99 is within `latency_limit` and every table scan finished.
     pub fn is_within_limit(&self, latency_limit: Duration) -> bool {
         self.interactive.count > 0

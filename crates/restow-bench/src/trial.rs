@@ -11,6 +11,7 @@ use restow_types::{Error, Result};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
+use crate::get_core_count;
 use crate::harness::{Harness, Sample, measure_usage};
 use crate::report::TrialReport;
 use crate::systems::{ReorganizationCost, System, is_transient};
@@ -75,12 +76,29 @@ struct OpenLoopCounters {
 
 impl Trial {
     pub async fn run(&self) -> Result<TrialReport> {
+        self.run_mix(None).await
+    }
+
+    /// The analysts of a closed loop send only queries of `kind`.
+    pub async fn run_kind_alone(&self, kind: QueryKind) -> Result<TrialReport> {
+        // One table scan takes long enough that a queue of them would outlast the trial.
+        let pacing = if kind == QueryKind::TableScan {
+            Pacing::Closed { concurrency: get_core_count() }
+        } else {
+            self.pacing
+        };
+        Self { pacing, ..self.clone() }.run_mix(Some(kind)).await
+    }
+
+    async fn run_mix(&self, only_kind: Option<QueryKind>) -> Result<TrialReport> {
         let work = async {
             let start = Instant::now();
             let run_interactive_queries = async {
                 let queries = match self.pacing {
                     Pacing::Open { rate } => self.run_open_loop(start, rate).await?,
-                    Pacing::Closed { concurrency } => self.run_closed_loop(start, concurrency).await?,
+                    Pacing::Closed { concurrency } => {
+                        self.run_closed_loop(start, concurrency, only_kind).await?
+                    }
                 };
                 Ok((queries, start.elapsed().max(self.duration)))
             };
@@ -103,14 +121,20 @@ impl Trial {
         QueryOutcome { kind: query.get_kind(), result }
     }
 
-    async fn run_closed_loop(&self, start: Instant, concurrency: usize) -> Result<Vec<QueryOutcome>> {
+    async fn run_closed_loop(
+        &self,
+        start: Instant,
+        concurrency: usize,
+        only_kind: Option<QueryKind>,
+    ) -> Result<Vec<QueryOutcome>> {
         let mut analysts = JoinSet::new();
         for _ in 0..concurrency {
             let (trial, mut random) = (self.clone(), self.harness.create_random_stream());
             analysts.spawn(async move {
                 let mut outcomes = Vec::new();
                 while start.elapsed() < trial.duration {
-                    let query = trial.harness.workload.draw_query(&mut random, trial.harness.get_row_count());
+                    let (workload, row_count) = (&trial.harness.workload, trial.harness.get_row_count());
+                    let query = workload.draw_query_of_kind(&mut random, row_count, only_kind);
                     outcomes.push(trial.run_query(query, Instant::now(), trial.query_timeout).await);
                     // A query that fails without waiting must not keep other tasks off this thread.
                     tokio::task::coop::consume_budget().await;

@@ -56,7 +56,7 @@ pub struct History {
     pub routing: Option<Routing>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Verification {
     pub checked_count: usize,
     /// Answers that are not their version's rows (P2), or whose version is stale (P3).

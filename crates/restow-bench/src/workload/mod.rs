@@ -55,10 +55,20 @@ impl Workload {
 
     /// Draws an interactive query with fresh parameters, for a table that has `row_count` rows.
     pub fn draw_query(&self, random: &mut ChaCha8Rng, row_count: u64) -> Query {
+        self.draw_query_of_kind(random, row_count, None)
+    }
+
+    /// Without `kind`, draws it from the mix.
+    pub fn draw_query_of_kind(
+        &self,
+        random: &mut ChaCha8Rng,
+        row_count: u64,
+        kind: Option<QueryKind>,
+    ) -> Query {
         let rows_per_day = self.generator.get_rows_per_day();
         let age_days = draw_zipf_index(random, row_count / rows_per_day, AGE_EXPONENT);
         let newest_row = row_count.saturating_sub(age_days * rows_per_day);
-        match QueryKind::INTERACTIVE[random.sample(&self.kinds)] {
+        match kind.unwrap_or_else(|| QueryKind::INTERACTIVE[random.sample(&self.kinds)]) {
             QueryKind::Lookup => {
                 let device_count = self.generator.get_device_count();
                 let round = newest_row.saturating_sub(random.random_range(0..rows_per_day)) / device_count;
@@ -72,9 +82,8 @@ impl Workload {
                 window: self.draw_window(random, newest_row, 1),
                 tolerance_c: f64::from(random.random_range(100..400)) / 100.0,
             },
-            QueryKind::Region | QueryKind::TableScan => {
-                Query::Region(self.draw_window(random, newest_row, 1))
-            }
+            QueryKind::TableScan => Self::draw_table_scan(random),
+            QueryKind::Region => Query::Region(self.draw_window(random, newest_row, 1)),
         }
     }
 

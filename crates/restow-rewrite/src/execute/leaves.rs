@@ -90,7 +90,7 @@ impl Window {
             let times = cast(get_array(&sorted.batch.0, self.time_column), &DataType::Int64)?;
             let (keys, times) = (sorted.batch.get_keys(), times.as_primitive::<Int64Type>());
             let batch = self.first_batch + self.batches.len() as u32;
-            self.rows.extend(sorted.rows.values().iter().map(|&row| LeafRow {
+            self.rows.extend((0..keys.len() as u32).map(|row| LeafRow {
                 key: get_key_prefix(keys.value(row as usize)),
                 time: if times.is_valid(row as usize) { times.value(row as usize) } else { i64::MIN },
                 batch,

@@ -32,7 +32,7 @@ pub(super) fn write_sorted_rows(
             })?;
         }
     }
-    sorter.finish()?.try_for_each(|rows| output.write_rows(&rows?.gather_columns()?))
+    sorter.finish()?.try_for_each(|rows| output.write_rows(rows?.get_columns()))
 }
 
 /// Returns every row of a container in the order of appending, with the columns of the table.
@@ -47,7 +47,7 @@ pub fn read_rows_by_id(
     let schema = view.schema.to_arrow();
     Ok(sorter
         .finish()?
-        .map(move |rows| Ok(RecordBatch::try_new(schema.clone(), rows?.gather_columns()?.split_off(1))?)))
+        .map(move |rows| Ok(RecordBatch::try_new(schema.clone(), rows?.get_columns()[1..].to_vec())?)))
 }
 
 fn push_by_columns(input: &InputRows, columns: &[ColumnId], sorter: &mut Sorter) -> Result<()> {

@@ -1,7 +1,6 @@
 //! A stable external merge sort of rows by a byte-string key.
 //!
-//! Rows are buffered up to the memory budget, and each full buffer becomes one sorted temporary file. An input
-//! that fits is not moved at all: the caller gets row indexes, and copies each row once, to its final place.
+//! Rows are buffered up to the memory budget, and each full buffer becomes one sorted temporary file.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -10,7 +9,7 @@ use std::io::{BufReader, Seek};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
-use arrow::compute::{concat_batches, interleave_record_batch, take_arrays};
+use arrow::compute::{concat, interleave_record_batch, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
@@ -71,23 +70,13 @@ impl KeyedBatch {
 /// The next rows in key order: at least one, and few enough bytes to hold one of these per merged file.
 pub(super) struct SortedRows {
     pub batch: KeyedBatch,
-    /// Indexes in `batch`.
-    pub rows: UInt32Array,
     pub byte_count: usize,
 }
 
 impl SortedRows {
     /// Returns the pushed columns.
-    pub fn gather_columns(&self) -> Result<Vec<ArrayRef>> {
-        self.gather_first_columns(self.batch.0.num_columns() - 2)
-    }
-
-    fn gather_first_columns(&self, column_count: usize) -> Result<Vec<ArrayRef>> {
-        let columns = &self.batch.0.columns()[..column_count];
-        if self.rows.len() == self.batch.0.num_rows() && self.rows.values().is_sorted() {
-            return Ok(columns.to_vec());
-        }
-        Ok(take_arrays(columns, &self.rows, None)?)
+    pub fn get_columns(&self) -> &[ArrayRef] {
+        &self.batch.0.columns()[..self.batch.0.num_columns() - 2]
     }
 }
 
@@ -117,7 +106,7 @@ impl<'a> Sorter<'a> {
         let batch = KeyedBatch(RecordBatch::try_new(self.schema.clone(), columns)?);
         self.buffer_bytes += batch.compute_byte_count();
         self.buffer.push(batch.0);
-        // Concatenating the buffer doubles it.
+        // Sorting copies the largest column, which can be most of the buffer.
         if self.buffer_bytes >= self.options.memory_budget_bytes / 2 {
             self.spill_buffer()?;
         }
@@ -140,20 +129,41 @@ impl<'a> Sorter<'a> {
     }
 
     fn sort_buffer(&mut self) -> Result<SortedIterator> {
-        let batch = KeyedBatch(concat_batches(&self.schema, &std::mem::take(&mut self.buffer))?);
         self.buffer_bytes = 0;
-        let (order, max_batch_bytes) = (sort_indices(batch.get_keys()), self.get_max_batch_bytes());
+        if self.buffer.is_empty() {
+            return Ok(Box::new(std::iter::empty()));
+        }
+        let (batch, max_batch_bytes) = (self.permute_buffer()?, self.get_max_batch_bytes());
         let mut end = 0;
         Ok(Box::new(std::iter::from_fn(move || {
             let (start, sizes, mut byte_count) = (end, batch.get_row_sizes(), 0);
-            while end < order.len() && byte_count < max_batch_bytes {
-                byte_count += sizes[order.value(end) as usize] as usize;
+            while end < sizes.len() && byte_count < max_batch_bytes {
+                byte_count += sizes[end] as usize;
                 end += 1;
             }
-            (start < end).then(|| {
-                Ok(SortedRows { batch: batch.clone(), rows: order.slice(start, end - start), byte_count })
-            })
+            (start < end)
+                .then(|| Ok(SortedRows { batch: KeyedBatch(batch.0.slice(start, end - start)), byte_count }))
         })))
+    }
+
+    /// Moves one column at a time, so that the random reads stay in the CPU's cache, and each column reuses the
+    /// memory that the previous one freed.
+    fn permute_buffer(&mut self) -> Result<KeyedBatch> {
+        let mut columns = vec![Vec::new(); self.schema.fields().len()];
+        for batch in self.buffer.drain(..) {
+            columns.iter_mut().zip(batch.columns()).for_each(|(pieces, piece)| pieces.push(piece.clone()));
+        }
+        let concatenate = |pieces: &[ArrayRef]| concat(&pieces.iter().map(AsRef::as_ref).collect::<Vec<_>>());
+        let key_index = columns.len() - 2;
+        columns[key_index] = vec![concatenate(&columns[key_index])?];
+        let order = sort_indices(columns[key_index][0].as_binary());
+        let permute_column = |pieces: Vec<ArrayRef>| {
+            let array = concatenate(&pieces)?;
+            drop(pieces);
+            take(&array, &order, None)
+        };
+        let columns = columns.into_iter().map(permute_column).collect::<Result<_, _>>()?;
+        Ok(KeyedBatch(RecordBatch::try_new(self.schema.clone(), columns)?))
     }
 
     fn merge_files(&mut self, first_index: usize) -> Result<SortedIterator> {
@@ -199,11 +209,7 @@ impl<'a> Sorter<'a> {
         let mut writer =
             StreamWriter::try_new_buffered(&file, &self.schema).map_err(|error| describe_failure(&error))?;
         for rows in sorted {
-            let batch = RecordBatch::try_new(
-                self.schema.clone(),
-                rows?.gather_first_columns(self.schema.fields().len())?,
-            )?;
-            writer.write(&batch).map_err(|error| describe_failure(&error))?;
+            writer.write(&rows?.batch.0).map_err(|error| describe_failure(&error))?;
         }
         writer.finish().map_err(|error| describe_failure(&error))?;
         drop(writer);
@@ -298,6 +304,6 @@ impl Merger {
         }
         let batches: Vec<_> = batches.iter().map(|batch| &batch.0).collect();
         let batch = KeyedBatch(interleave_record_batch(&batches, &rows)?);
-        Ok(SortedRows { batch, rows: UInt32Array::from_iter_values(0..rows.len() as u32), byte_count })
+        Ok(SortedRows { batch, byte_count })
     }
 }

@@ -1,0 +1,191 @@
+//! One system under test, with its own table, query stream and history.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use restow_client::{Client, TableOptions};
+use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
+use restow_types::Result;
+
+use super::report::{LayoutReport, describe_trial};
+use super::search::RateSearch;
+use super::{Layout, Options, SystemName};
+use crate::harness::{Harness, Usage, measure_usage};
+use crate::options::get_value_name;
+use crate::oracle::Verification;
+use crate::report::TrialReport;
+use crate::storage::StorageUsage;
+use crate::systems::{PeerSystem, ReorganizationCost, RestowSystem, System};
+use crate::trial::{BackgroundLoad, Pacing, Trial};
+use crate::workload::Workload;
+use crate::{get_core_count, print_progress};
+
+const MIN_DEFAULT_CONTAINER_ROWS: u64 = 250_000;
+/// A tenth of the rows per second and core that the fastest peer measured so far scans.
+const TABLE_SCAN_ROWS_PER_CORE_SECOND: f64 = 23e6;
+const MAX_DEFAULT_TABLE_SCAN_RATE: f64 = 10.0;
+/// The length of one point of the learning curve.
+const LEARNING_STEP: Duration = Duration::from_secs(2);
+const ANALYSTS_PER_CORE: usize = 4;
+/// The search starts at this share of the saturated rate.
+const FIRST_RATE_FRACTION: f64 = 0.8;
+
+pub(super) struct Subject {
+    pub options: Options,
+    harness: Arc<Harness>,
+    system: Arc<dyn System>,
+    /// `None` for a peer.
+    restow: Option<(Client, Option<ProcessCluster>)>,
+}
+
+impl Subject {
+    /// Starts the system, with an empty table.
+    pub async fn start(mut options: Options) -> Result<Self> {
+        let telemetry = TelemetryOptions {
+            has_full_precision: options.full_precision,
+            ..TelemetryOptions::for_row_count(options.seed, options.rows)
+        };
+        let harness = Harness::new(Workload::new(telemetry, &options.mix, options.region_rows)?);
+        if options.system != SystemName::Restow {
+            options.layout = Layout::Manual;
+            let peer =
+                PeerSystem::start(&get_value_name(&options.system), &options.peer, telemetry, options.rows)
+                    .await?;
+            return Ok(Self { options, harness, system: Arc::new(peer), restow: None });
+        }
+        let rows_per_day = harness.workload.generator.get_rows_per_day();
+        let container_rows =
+            *options.container_rows.get_or_insert(rows_per_day.max(MIN_DEFAULT_CONTAINER_ROWS));
+        let (client, local_cluster) = connect_to_cluster(&options).await?;
+        let table_options = TableOptions { container_rows, ..TableOptions::default() };
+        let system = Arc::new(RestowSystem::create(client.clone(), &options.table, table_options).await?);
+        Ok(Self { options, harness, system, restow: Some((client, local_cluster)) })
+    }
+
+    pub async fn load_rows(&self) -> Result<Usage> {
+        let ((), usage) =
+            measure_usage(&*self.system, self.harness.load_rows(&self.system, self.options.rows)).await?;
+        print_progress(format_args!("loaded {} rows in {usage}", self.options.rows));
+        Ok(usage)
+    }
+
+    /// Returns `None` unless the layout is manual.
+    pub async fn create_layout(&self) -> Result<Option<LayoutReport>> {
+        if self.options.layout != Layout::Manual {
+            return Ok(None);
+        }
+        let (cost, usage) = measure_usage(&*self.system, self.system.create_layout()).await?;
+        print_progress(format_args!("laid out the table in {usage}"));
+        Ok(Some(LayoutReport { cost, usage }))
+    }
+
+    /// With an auto layout, runs queries and appends for the learning duration.
+    pub async fn learn_layout(&self) -> Result<Vec<TrialReport>> {
+        let mut trials = Vec::new();
+        if self.options.create_client_options().organize.is_some() {
+            let (start, pacing) = (Instant::now(), Pacing::Closed { concurrency: get_core_count() });
+            let duration = LEARNING_STEP.min(self.options.duration);
+            let trial = Trial { duration, ..self.create_trial(pacing, self.get_append_load()) };
+            while start.elapsed() < self.options.learning_duration {
+                trials.push(print_trial("learning", trial.run().await?));
+            }
+            let mut cost = ReorganizationCost::default();
+            trials.iter().for_each(|trial| cost += trial.reorganization);
+            print_progress(format_args!("the client's background work so far: {cost}"));
+        }
+        Ok(trials)
+    }
+
+    pub fn get_closed_loop(&self) -> Pacing {
+        Pacing::Closed {
+            concurrency: self.options.concurrency.unwrap_or(ANALYSTS_PER_CORE * get_core_count()),
+        }
+    }
+
+    fn get_append_load(&self) -> BackgroundLoad {
+        let Options { append_rate, append_rows, .. } = self.options;
+        BackgroundLoad { append_rate, append_rows, ..BackgroundLoad::default() }
+    }
+
+    pub fn get_background_load(&self) -> BackgroundLoad {
+        let Options { rows, scan_rate, layout, reorganize_rate, .. } = self.options;
+        let default_scan_rate = TABLE_SCAN_ROWS_PER_CORE_SECOND * get_core_count() as f64 / rows as f64;
+        BackgroundLoad {
+            table_scan_rate: scan_rate.unwrap_or(default_scan_rate.min(MAX_DEFAULT_TABLE_SCAN_RATE)),
+            reorganization_rate: if layout == Layout::Manual { reorganize_rate } else { 0.0 },
+            ..self.get_append_load()
+        }
+    }
+
+    pub fn create_trial(&self, pacing: Pacing, background: BackgroundLoad) -> Trial {
+        let (harness, system) = (self.harness.clone(), self.system.clone());
+        let Options { duration, latency_limit, query_timeout, .. } = self.options;
+        Trial { harness, system, duration, pacing, background, latency_limit, query_timeout }
+    }
+
+    pub async fn run_queries_alone(&self, name: &str) -> Result<TrialReport> {
+        Ok(print_trial(
+            name,
+            self.create_trial(self.get_closed_loop(), BackgroundLoad::default()).run().await?,
+        ))
+    }
+
+    pub async fn run_appends_alone(&self) -> Result<TrialReport> {
+        let trial = self.create_trial(Pacing::Closed { concurrency: 0 }, self.get_append_load());
+        Ok(print_trial("appends alone", trial.run().await?))
+    }
+
+    /// Returns the saturated trial, and the open-loop trials of the search or of the given rates.
+    pub async fn run_under_load(&self) -> Result<(TrialReport, Vec<TrialReport>)> {
+        let run_trial = async |name, pacing| -> Result<_> {
+            Ok(print_trial(name, self.create_trial(pacing, self.get_background_load()).run().await?))
+        };
+        let saturated = run_trial("saturated", self.get_closed_loop()).await?;
+        let mut trials = Vec::new();
+        for rate in &self.options.rate {
+            trials.push(run_trial("open loop", Pacing::Open { rate: *rate }).await?);
+        }
+        let mut search =
+            RateSearch::new(saturated.answered_rate * FIRST_RATE_FRACTION, self.options.precision);
+        while let Some(rate) = search.get_next_rate().filter(|_| self.options.rate.is_empty()) {
+            let trial = run_trial("open loop", Pacing::Open { rate }).await?;
+            search.record_outcome(trial.is_within_limit(self.options.latency_limit));
+            trials.push(trial);
+        }
+        Ok((saturated, trials))
+    }
+
+    pub async fn verify_answers(&self) -> Result<Verification> {
+        let (verification, usage) = measure_usage(&*self.system, self.harness.verify_answers()).await?;
+        print_progress(format_args!("checked {} answers in {usage}", verification.checked_count));
+        Ok(verification)
+    }
+
+    /// Returns `None` for a peer.
+    pub async fn read_storage_usage(&self) -> Result<Option<StorageUsage>> {
+        let Some((client, _)) = &self.restow else { return Ok(None) };
+        StorageUsage::read(client, &self.options.table).await.map(Some)
+    }
+}
+
+fn print_trial(name: &str, trial: TrialReport) -> TrialReport {
+    print_progress(format_args!("{name}: {}", describe_trial(&trial)));
+    trial
+}
+
+async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<ProcessCluster>)> {
+    if let Some(cluster_file) = &options.cluster {
+        return Ok((
+            Client::connect_with_options(cluster_file, options.create_client_options()).await?,
+            None,
+        ));
+    }
+    let binary = crate::find_restow_binary(options.restow_binary.clone())?;
+    let cluster_options = ClusterOptions {
+        node_count: options.nodes,
+        directory: options.data_dir.clone(),
+        ..ClusterOptions::default()
+    };
+    let cluster = ProcessCluster::start(binary, cluster_options).await?;
+    Ok((cluster.create_client_with(options.create_client_options()), Some(cluster)))
+}
