@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use restow_client::{Client, TableOptions};
+use restow_client::{Client, ClientOptions, TableOptions};
 use restow_protocol::ClusterFile;
 use restow_testkit::{TelemetryGenerator, TelemetryOptions};
 use restow_types::{Error, Result, TableSchema};
@@ -90,7 +90,7 @@ impl Generator {
         harness.lock_history().routing = Some(routing.clone());
 
         let cluster = ClusterFile::read(&options.cluster)?;
-        let client = Client::new(cluster.clone());
+        let client = Client::with_options(cluster.clone(), ClientOptions::without_organizing());
         let table_options = TableOptions {
             container_rows: options.container_rows,
             write_streams: options.partitions as u32,

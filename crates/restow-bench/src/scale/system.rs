@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use restow_client::{AppendOptions, Client};
+use restow_client::{AppendOptions, Client, ClientOptions, OrganizeOptions};
 use restow_protocol::ClusterFile;
 use restow_types::Result;
 
@@ -37,7 +37,8 @@ pub struct RoutedSystem {
 impl RoutedSystem {
     pub fn new(cluster: &ClusterFile, routing: Routing, options: &Options) -> Result<Self> {
         let create_analyst = |_| {
-            let client = Client::new(cluster.clone());
+            let organize = (!options.no_organize).then(OrganizeOptions::default);
+            let client = Client::with_options(cluster.clone(), ClientOptions { organize });
             Ok((client.clone(), RestowSystem::open(client, &options.table)?))
         };
         Ok(Self {

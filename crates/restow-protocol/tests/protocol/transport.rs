@@ -193,6 +193,31 @@ async fn a_silent_node_fails_its_calls_and_is_suspected_until_it_responds() {
     assert_eq!(pool.call(NODE, &Echo(2)).await, Ok(2));
 }
 
+#[derive(serde::Serialize, serde::Deserialize)]
+struct BulkRead;
+
+impl restow_protocol::Request for BulkRead {
+    const METHOD: &'static str = "BulkRead";
+    const IS_READ_ONLY: bool = true;
+    const CHANNEL: restow_protocol::Channel = restow_protocol::Channel::Bulk;
+    type Response = ();
+
+    fn get_required_access(&self) -> restow_protocol::Access<'_> {
+        restow_protocol::Access::AnyToken
+    }
+}
+
+#[tokio::test]
+async fn suspicion_ends_although_another_channel_never_failed() {
+    let (server, pool, _) = start_server().await;
+    pool.call(NODE, &Echo(0)).await.unwrap();
+    server.is_paused.send_replace(true);
+    assert_eq!(get_error_kind(pool.call(NODE, &BulkRead).await), ErrorKind::Unavailable);
+    assert!(pool.is_suspected(NODE));
+    server.is_paused.send_replace(false);
+    wait_until(|| !pool.is_suspected(NODE)).await;
+}
+
 #[tokio::test]
 async fn a_caller_that_fails_the_handshake_is_disconnected() {
     let (server, pool, _) = start_server().await;
