@@ -2,7 +2,6 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -34,7 +33,7 @@ pub struct ConnectionPool {
 pub(crate) struct Peer {
     entry: NodeEntry,
     /// Set when a connection fails, and cleared when one is established.
-    is_suspected: AtomicBool,
+    failed_channel: Mutex<Option<Channel>>,
     /// Indexed by channel.
     connections: [ConnectionSlot; CHANNEL_COUNT],
 }
@@ -44,11 +43,11 @@ type ConnectionSlot = Mutex<Option<(Arc<Connection>, AbortHandle)>>;
 
 impl Peer {
     fn new(entry: NodeEntry) -> Arc<Self> {
-        Arc::new(Self { entry, is_suspected: AtomicBool::new(false), connections: Default::default() })
+        Arc::new(Self { entry, failed_channel: Mutex::default(), connections: Default::default() })
     }
 
     pub(crate) fn has_failed(&self) -> bool {
-        self.is_suspected.load(Ordering::Relaxed)
+        self.failed_channel.lock().is_some()
     }
 }
 
@@ -90,10 +89,10 @@ impl ConnectionPool {
     /// choice. Asking about a suspected node probes it in the background, so the suspicion ends when it is back.
     pub fn is_suspected(&self, node: NodeId) -> bool {
         let Some(peer) = self.find_peer(node) else { return true };
-        if !peer.has_failed() {
-            return false;
-        }
-        self.get_connection(&peer, Channel::Small);
+        let Some(channel) = *peer.failed_channel.lock() else { return false };
+        // Only a new connection ends the suspicion, and the other channels may be open: after a power loss, an idle
+        // connection fails long after they have been reopened.
+        self.get_connection(&peer, channel);
         true
     }
 
@@ -130,17 +129,23 @@ impl ConnectionPool {
             return Arc::clone(connection);
         }
         let connection = Arc::new(Connection::new());
-        let task = run_connection(Arc::clone(&connection), Arc::clone(peer), Arc::clone(&self.credentials));
+        let task =
+            run_connection(Arc::clone(&connection), Arc::clone(peer), channel, Arc::clone(&self.credentials));
         *slot = Some((Arc::clone(&connection), self.runtime.spawn(task).abort_handle()));
         connection
     }
 }
 
-async fn run_connection(connection: Arc<Connection>, peer: Arc<Peer>, credentials: Arc<Credentials>) {
+async fn run_connection(
+    connection: Arc<Connection>,
+    peer: Arc<Peer>,
+    channel: Channel,
+    credentials: Arc<Credentials>,
+) {
     let NodeEntry { id, name, address, .. } = &peer.entry;
-    let clear_suspicion = || peer.is_suspected.store(false, Ordering::Relaxed);
+    let clear_suspicion = || *peer.failed_channel.lock() = None;
     let cause = connection.run(address, *id, &credentials, clear_suspicion).await;
-    peer.is_suspected.store(true, Ordering::Relaxed);
+    *peer.failed_channel.lock() = Some(channel);
     connection.close(cause.with_context(format_args!("node {name} at {address}")));
 }
 
