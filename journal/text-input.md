@@ -24,6 +24,9 @@ with points beside amounts with commas.
 With `--create`, a file with any formatted number or unordered date is parsed once more before the table is created.
 Otherwise a refused `1,234` would leave a `BIGINT` column, and the retry with `--decimal-mark comma` would fail on it.
 
+On 318 MB of CSV the profile raises the client's CPU time from about 4 s to between 5.5 and 7 s. That is what a clean
+file for an existing table saves.
+
 ## Libraries
 
 | Library | Why it is not used |
@@ -32,6 +35,12 @@ Otherwise a refused `1,234` would leave a `BIGINT` column, and the retry with `-
 | `csv` | It reads an unclosed quote to the end of the file without an error, and keeps the quotes of `a, "b"`. Chunks for parallel parsing need a scan of the quotes in any case. |
 | `serde_json` with `arbitrary_precision` or `raw_value` | Either is a feature of a crate that DataFusion depends on. `serde_json` validates each line and unescapes strings, and a short scan finds each value's text. |
 | `chrono`'s format strings | A profile would try each of dozens of formats on each value. One scanner reads them all, and `chrono` validates the date. |
+
+## Finding the header
+
+Each delimiter is rated on the first 200 rows. The first rating preferred any header without a number in it, so
+`1,x` / `2,y`, a file without a header, was read as one tab-delimited column named `1,x`. A lone name that contains a
+delimiter now rates no better than a row of values.
 
 ## Formulas in CSV output
 
