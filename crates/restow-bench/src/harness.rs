@@ -57,6 +57,8 @@ pub struct Harness {
     row_count: AtomicU64,
     acknowledged_version: AtomicU64,
     random_stream_count: AtomicU64,
+    /// The attempts that failed and were repeated.
+    append_failure_count: AtomicU64,
     history: Mutex<History>,
 }
 
@@ -67,12 +69,17 @@ impl Harness {
             row_count: AtomicU64::new(0),
             acknowledged_version: AtomicU64::new(0),
             random_stream_count: AtomicU64::new(0),
+            append_failure_count: AtomicU64::new(0),
             history: Mutex::default(),
         })
     }
 
     pub fn get_row_count(&self) -> u64 {
         self.row_count.load(Ordering::SeqCst)
+    }
+
+    pub fn get_append_failure_count(&self) -> u64 {
+        self.append_failure_count.load(Ordering::SeqCst)
     }
 
     pub fn allocate_rows(&self, row_count: u64) -> Range<u64> {
@@ -132,6 +139,7 @@ impl Harness {
             match system.append_rows(&id, rows.clone()).await {
                 Ok(version) => break version,
                 Err(error) if is_transient(&error) && send_time.elapsed() < APPEND_RETRY_PERIOD => {
+                    self.append_failure_count.fetch_add(1, Ordering::SeqCst);
                     tokio::time::sleep(APPEND_RETRY_INTERVAL).await;
                 }
                 Err(error) => return Err(error.with_context(format_args!("append {id}"))),

@@ -37,6 +37,8 @@ enum Command {
     Faults(faults::Options),
     /// Check a history that `faults` recorded
     CheckHistory { file: PathBuf },
+    /// Load a cluster past its capacity, and measure what that does to appends and to other queries
+    Overload(restow_bench::overload::Options),
 }
 
 fn write_report(report: &(impl Display + Serialize), json_file: Option<&Path>) -> Result<()> {
@@ -75,6 +77,10 @@ async fn run_command(command: Command) -> Result<()> {
         Command::HerdClient(options) => herd::run_client(options).await,
         Command::Faults(options) => faults::run_faults(options).await?.print_and_check(),
         Command::CheckHistory { file } => faults::Report::from_history_file(&file)?.print_and_check(),
+        Command::Overload(options) => {
+            let lines = restow_bench::overload::run_benchmark(options).await?;
+            writeln!(std::io::stdout(), "{}", lines.join("\n")).map_err(Error::internal)
+        }
         Command::LongScan(options) => {
             let report = long_scan::run_benchmark(options).await?;
             writeln!(std::io::stdout(), "{report}").map_err(Error::internal)

@@ -11,7 +11,7 @@ use restow_types::{Error, Result, TableId};
 
 use crate::OrganizeOptions;
 use crate::organize::BackgroundOrganizer;
-use crate::scan::ScanResources;
+use crate::scan::{OverflowPolicy, ScanResources};
 
 /// Without a deadline, one call to a leader is retried for this long.
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -40,6 +40,7 @@ impl Default for ClientOptions {
 pub struct Client {
     pub(crate) shared: Arc<SharedState>,
     deadline: Option<Instant>,
+    pub(crate) overflow_policy: OverflowPolicy,
 }
 
 pub(crate) struct SharedState {
@@ -80,12 +81,17 @@ impl Client {
             scan_resources: ScanResources::default(),
             organizer,
         };
-        Self { shared: Arc::new(shared), deadline: None }
+        Self { shared: Arc::new(shared), deadline: None, overflow_policy: OverflowPolicy::default() }
     }
 
     /// Returns a clone whose operations fail once `timeout` has passed, counted from now.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
-        Self { shared: Arc::clone(&self.shared), deadline: Instant::now().checked_add(timeout) }
+        Self { deadline: Instant::now().checked_add(timeout), ..self.clone() }
+    }
+
+    /// Returns a clone whose scans follow `overflow_policy`.
+    pub fn with_overflow_policy(&self, overflow_policy: OverflowPolicy) -> Self {
+        Self { overflow_policy, ..self.clone() }
     }
 
     /// Returns the deadline set by [`Self::with_timeout`].

@@ -30,7 +30,7 @@ pub use restow_protocol::{ClusterFile, Permissions, Right, Token};
 pub use restow_state::directory::NodeState;
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
-pub use scan::{RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};
+pub use scan::{OverflowPolicy, RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};
 pub use sql::{SqlOptions, SqlResult, SqlStatistics};
 pub use status::NodeReport;
 pub use upload::{OpenOutcome, Receipt, ReorganizationRequest, Upload};

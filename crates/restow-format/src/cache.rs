@@ -1,4 +1,4 @@
-//! A byte-bounded cache of parsed block metadata.
+//! A byte-bounded cache of parsed block metadata, and optionally of chunks.
 
 use std::any::{Any, TypeId};
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use restow_types::{BlockDescriptor, ContentHash, Error, Result};
 
+use crate::chunk_cache::ChunkCache;
 use crate::{BlockKind, BlockStore, DataBlockMetadata, DataBlockReader};
 
 const ESTIMATED_ENTRY_BYTES: u64 = 16 << 10;
@@ -34,12 +35,18 @@ impl Weighter<Key, Arc<dyn CacheEntry>> for MemoryWeighter {
 /// Entries of any type, keyed by content hash (invariant I2).
 pub struct BlockCache {
     entries: Cache<Key, Arc<dyn CacheEntry>, MemoryWeighter>,
+    chunks: Option<Arc<ChunkCache>>,
 }
 
 impl BlockCache {
     pub fn new(capacity_bytes: u64) -> Self {
         let estimated_count = (capacity_bytes / ESTIMATED_ENTRY_BYTES).max(1) as usize;
-        Self { entries: Cache::with_weighter(estimated_count, capacity_bytes, MemoryWeighter) }
+        Self { entries: Cache::with_weighter(estimated_count, capacity_bytes, MemoryWeighter), chunks: None }
+    }
+
+    /// Makes the readers that this cache opens share their chunks, in another `capacity_bytes`.
+    pub fn with_chunk_cache(self, capacity_bytes: u64) -> Self {
+        Self { chunks: Some(Arc::new(ChunkCache::new(capacity_bytes))), ..self }
     }
 
     /// Returns the `T` of the block with `hash`, and calls `load` on a miss.
@@ -80,10 +87,11 @@ impl BlockCache {
         let metadata = self.get_or_load(block.fingerprint.hash, || {
             DataBlockMetadata::read(source.as_ref(), &block.fingerprint, kind)
         })?;
-        Ok(DataBlockReader::new(metadata, source))
+        let chunk_cache = self.chunks.clone().map(|chunks| (chunks, block.fingerprint.hash));
+        Ok(DataBlockReader::new(metadata, source).with_chunk_cache(chunk_cache))
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.entries.weight()
+        self.entries.weight() + self.chunks.as_ref().map_or(0, |chunks| chunks.get_used_bytes())
     }
 }

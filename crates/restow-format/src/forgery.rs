@@ -69,6 +69,7 @@ impl BlockParts {
                     )));
                 }
                 let chunk = Chunk {
+                    cached: None,
                     column_type: column.column_type.clone(),
                     row_count: usize::from(*row_count),
                     bytes: parts.bytes.clone().into(),

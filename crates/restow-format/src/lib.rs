@@ -4,6 +4,7 @@
 //! them as `InvalidInput`.
 
 mod cache;
+mod chunk_cache;
 mod container_file;
 mod data_block;
 mod encoding;

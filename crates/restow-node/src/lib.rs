@@ -7,6 +7,7 @@ mod directory;
 mod disk;
 mod http;
 mod key_summary;
+mod memory;
 mod metrics;
 mod node;
 mod query;

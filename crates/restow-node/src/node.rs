@@ -11,6 +11,7 @@ use restow_protocol::{ClusterConfig, ConnectionPool, HandlerError, Request, Tabl
 use restow_types::{Error, NodeId, Result, TableId};
 
 use crate::disk::Disk;
+use crate::memory::MemoryLimit;
 
 /// How long one call of a node to a leader is retried.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -21,6 +22,7 @@ pub struct Node {
     /// Authenticated as this node. It reaches this node too.
     pub pool: Arc<ConnectionPool>,
     pub consensus: Consensus,
+    pub(crate) memory_limit: MemoryLimit,
     /// The existing directory for container files.
     pub container_directory: PathBuf,
     pub(crate) disk: Arc<Disk>,

@@ -20,6 +20,7 @@ use crate::directory::DirectoryService;
 use crate::disk::Disk;
 use crate::http::HttpService;
 use crate::key_summary::KeySummaryService;
+use crate::memory::{MemoryLimit, MemoryUse, disable_huge_pages};
 use crate::query::QueryService;
 use crate::repair::start_topology_service;
 use crate::replicas::ReplicaManager;
@@ -27,7 +28,6 @@ use crate::table_log::TableLogService;
 use crate::tokens::{read_access_snapshot, synchronize_access};
 use crate::version_relay::VersionRelay;
 
-const KEY_SUMMARY_BYTES: u64 = 256 << 20;
 const LISTEN_BACKLOG: u32 = 4096;
 /// A killed predecessor can release its port slightly after its lock.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
@@ -52,6 +52,8 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         Error::invalid_input(format!("--name is {name:?}; the configured nodes are {}", names.join(", ")))
     })?;
     let (id, settings) = (entry.id, &config.settings);
+    disable_huge_pages();
+    let memory_limit = MemoryLimit::from_config(&config, id)?;
     let address = match (listen_address, settings.listen_ip) {
         (Some(address), _) => address,
         (None, Some(ip)) => SocketAddr::new(ip, entry.split_address()?.1).to_string(),
@@ -71,8 +73,16 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         block_in_place(|| Consensus::start(consensus_config, Arc::new(PoolSender(Arc::clone(&pool)))))?;
     let container_directory = data_directory.container_directory.clone();
     let disk = Disk::start(name.clone(), container_directory.clone())?;
-    let node =
-        Arc::new(Node { id, config, pool, consensus, container_directory, disk, tables: Default::default() });
+    let node = Arc::new(Node {
+        id,
+        config,
+        pool,
+        consensus,
+        memory_limit,
+        container_directory,
+        disk,
+        tables: Default::default(),
+    });
 
     let (authenticator, access_file) =
         (Arc::clone(&identity.authenticator), data_directory.access_file.clone());
@@ -89,6 +99,8 @@ async fn start_services(
     authenticator: Arc<Authenticator>,
 ) -> Result<Router> {
     let mut router = Router::default();
+    let memory_limit = node.memory_limit;
+    router.set_request_budget(memory_limit.get_share(MemoryUse::Requests));
     let consensus = node.consensus.clone();
     router.set_consensus_handler(move |sender, message| consensus.receive_message(sender, message));
 
@@ -100,14 +112,15 @@ async fn start_services(
     VersionRelay::new(Arc::clone(&node)).register_handlers(&mut router);
     let containers = ContainerService::new(Arc::clone(&node))?;
     containers.register_handlers(&mut router);
-    QueryService::new(Arc::clone(&containers))?.register_handlers(&mut router);
-    KeySummaryService::new(Arc::clone(&node), KEY_SUMMARY_BYTES).register_handlers(&mut router);
+    QueryService::new(&node, Arc::clone(&containers)).register_handlers(&mut router);
+    KeySummaryService::new(Arc::clone(&node), memory_limit.get_share(MemoryUse::KeySummaries))
+        .register_handlers(&mut router);
 
     let record_directory = data_directory.replica_record_directory.clone();
     let disk = Arc::clone(&node.disk);
     let replicas = ReplicaManager::start(node, directory, table_logs, containers, record_directory)?;
     replicas.register_handlers(&mut router);
-    let status = Arc::new(StatusService { start_time: Instant::now(), replicas, disk });
+    let status = Arc::new(StatusService { start_time: Instant::now(), replicas, disk, memory_limit });
     router.register(&status, async |status, _: GetNodeStatus| Result::<_>::Ok(status.get_status()));
     router.register(&status, async |_, _: Ping| Result::<()>::Ok(()));
     let http = Arc::new(HttpService { authenticator, get_status: Box::new(move || status.get_status()) });
@@ -143,6 +156,7 @@ struct StatusService {
     start_time: Instant,
     replicas: Arc<ReplicaManager>,
     disk: Arc<Disk>,
+    memory_limit: MemoryLimit,
 }
 
 impl StatusService {
@@ -156,6 +170,7 @@ impl StatusService {
             is_registered,
             replicas: self.replicas.list_replicas(),
             disk: self.disk.get_status(),
+            memory: self.memory_limit.read_status(),
         }
     }
 }

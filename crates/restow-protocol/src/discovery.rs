@@ -95,6 +95,11 @@ impl ConnectionPool {
             .collect()
     }
 
+    /// Returns the nodes of the cluster file, in its order.
+    pub fn get_listed_nodes(&self) -> &[NodeEntry] {
+        &self.discovery.listed_nodes
+    }
+
     pub fn is_removed(&self, node: NodeId) -> bool {
         self.discovery.topology.borrow().nodes.get(&node).is_some_and(|node| node.is_removed)
     }

@@ -3,6 +3,7 @@
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -19,6 +20,10 @@ pub struct NodeSettings {
     pub max_uploads_per_user: u64,
     /// The blocks of a user's open uploads.
     pub max_upload_bytes_per_user: u64,
+    /// `None` derives it from the machine; see docs/overload.md.
+    pub memory_limit: Option<ByteSize>,
+    /// The size of each pool of scan threads. `None` derives it from the cores.
+    pub scan_threads: Option<usize>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +43,8 @@ impl Default for NodeSettings {
             log_filter: "warn,restow=info".to_owned(),
             max_uploads_per_user: 1024,
             max_upload_bytes_per_user: 64 << 30,
+            memory_limit: None,
+            scan_threads: None,
         }
     }
 }

@@ -11,6 +11,7 @@ use crate::Access;
 pub enum Channel {
     Consensus,
     Small,
+    Scan,
     Bulk,
 }
 

@@ -10,6 +10,7 @@ use futures::future::BoxFuture;
 use restow_types::{NodeId, deserialize, serialize};
 
 use crate::request::compute_method_id;
+use crate::transport::RequestBudget;
 use crate::{Caller, HandlerError, Request, Stream};
 
 /// Resolves to the encoded response and its payload.
@@ -66,6 +67,7 @@ type Response<I> = <<I as HandlerInput>::Request as Request>::Response;
 #[derive(Default)]
 pub struct Router {
     routes: HashMap<u32, Route>,
+    pub(crate) request_budget: Option<RequestBudget>,
     pub(crate) call_observer: Option<CallObserver>,
     pub(crate) http_handler: Option<Box<HttpHandler>>,
     pub(crate) consensus_handler: Option<Box<dyn Fn(NodeId, Bytes) + Send + Sync>>,
@@ -134,6 +136,11 @@ impl Router {
         F: Future<Output = std::io::Result<()>> + Send + 'static,
     {
         self.http_handler = Some(Box::new(move |stream| handler(stream).boxed()));
+    }
+
+    /// Limits the total size of clients' running requests. A connection is not read while its next one does not fit.
+    pub fn set_request_budget(&mut self, capacity_bytes: u64) {
+        self.request_budget = Some(RequestBudget::new(capacity_bytes));
     }
 
     pub(crate) fn find_route(&self, method_id: u32) -> Option<&Route> {

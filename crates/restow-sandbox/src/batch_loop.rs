@@ -6,6 +6,7 @@
 //!         load the row's arguments; copy its strings in; reset the locals, step counter and memory size
 //!         verdict = <body of filter>
 //!         check the stack pointer; restore the dirty range; zero the strings
+//!         pause if the chunk has used many steps
 //!     replace the word by its verdicts
 //! ```
 
@@ -15,7 +16,10 @@ use crate::ParameterType;
 use crate::analysis::Analysis;
 use crate::instrument::{HostGlobals, InstrumentedBody, MAX_STORE_BYTES};
 use crate::layout::*;
-use crate::limits::MAX_ROW_STEPS;
+use crate::limits::{MAX_ROW_STEPS, PAUSE_STEPS};
+
+/// Restoring this many bytes of memory counts as one step toward a pause.
+const RESTORED_BYTES_PER_STEP: i64 = 8;
 
 /// The batch loop's own locals. They follow those of `filter`, whose indexes therefore stay valid.
 struct Locals {
@@ -24,6 +28,7 @@ struct Locals {
     cursor: u32,
     pending_bits: u32,
     kept_bits: u32,
+    chunk_steps: u32,
 }
 
 struct Generator<'a> {
@@ -42,13 +47,14 @@ pub fn generate_batch_loop(
         analysis.parameters.iter().map(|parameter| get_value_type(*parameter)).collect();
     local_types.extend(&filter.locals);
     let first = local_types.len() as u32;
-    local_types.extend([ValType::I32, ValType::I32, ValType::I32, ValType::I64, ValType::I64]);
+    local_types.extend([ValType::I32, ValType::I32, ValType::I32, ValType::I64, ValType::I64, ValType::I64]);
     let locals = &Locals {
         word_offset: first,
         row: first + 1,
         cursor: first + 2,
         pending_bits: first + 3,
         kept_bits: first + 4,
+        chunk_steps: first + 5,
     };
     let mut function = Function::new_with_locals_types(local_types);
 
@@ -79,6 +85,13 @@ pub fn generate_batch_loop(
     }
     if layout.has_strings {
         generator.write_strings(false);
+    }
+    if analysis.needs_step_counter {
+        generator.sink.i64_const(MAX_ROW_STEPS).global_get(globals.steps).i64_sub();
+        generator.add_chunk_steps();
+    }
+    if analysis.needs_step_counter || layout.has_snapshot {
+        generator.pause_if_slow();
     }
     generator.end_loops();
     function
@@ -116,6 +129,18 @@ impl Generator<'_> {
         self.sink.local_get(word_offset).i32_const(8).i32_add().local_tee(word_offset);
         self.sink.i32_const(CHUNK_WORDS as i32 * 8).i32_lt_u().br_if(0).end();
         self.sink.i32_const(0).end();
+    }
+
+    /// Adds the `i64` on the stack.
+    fn add_chunk_steps(&mut self) {
+        self.sink.local_get(self.locals.chunk_steps).i64_add().local_set(self.locals.chunk_steps);
+    }
+
+    fn pause_if_slow(&mut self) {
+        let Locals { word_offset, row, kept_bits, chunk_steps, .. } = *self.locals;
+        self.sink.local_get(chunk_steps).i64_const(PAUSE_STEPS).i64_gt_s().if_(BlockType::Empty);
+        self.sink.local_get(word_offset).local_get(kept_bits).i64_store(address_host_memory(MASK_OFFSET));
+        self.sink.local_get(row).i32_const(FIRST_PAUSE_CODE).i32_add().return_().end();
     }
 
     /// Pushes the current row's offset in an array of `element_bytes` wide values.
@@ -189,7 +214,9 @@ impl Generator<'_> {
         self.sink.global_get(dirty_start).i32_const(SNAPSHOT_OFFSET as i32).i32_add();
         self.sink.global_get(dirty_last).i32_const(MAX_STORE_BYTES).i32_add().local_tee(end);
         self.sink.i32_const(memory_bytes).local_get(end).i32_const(memory_bytes).i32_lt_u().select();
-        self.sink.global_get(dirty_start).i32_sub().memory_copy(PROGRAM_MEMORY, HOST_MEMORY);
+        self.sink.global_get(dirty_start).i32_sub().local_tee(end).memory_copy(PROGRAM_MEMORY, HOST_MEMORY);
+        self.sink.local_get(end).i64_extend_i32_u().i64_const(RESTORED_BYTES_PER_STEP).i64_div_u();
+        self.add_chunk_steps();
         self.sink.i32_const(-1).global_set(dirty_start).i32_const(0).global_set(dirty_last).end();
     }
 }

@@ -14,6 +14,7 @@ use crate::arguments::{Binding, Values};
 use crate::instance::{CompiledProgram, Instance};
 use crate::layout::*;
 use crate::limits::MAX_ROW_STRING_BYTES;
+use crate::memory::RunningMemory;
 
 /// A compiled program with fixed argument types. Cheap to clone, and usable from many threads at once.
 #[derive(Clone, Debug)]
@@ -89,6 +90,7 @@ impl Filter {
 
     fn run_batch(&self, inputs: &[Input], active_rows: &BooleanBuffer) -> Result<BooleanBuffer> {
         let row_count = active_rows.len();
+        let _memory = RunningMemory::reserve(self.program.layout.get_instance_bytes());
         let mut instance = Instance::acquire(&self.program)?;
         copy_constants(instance.get_host_memory(), inputs, row_count.min(CHUNK_ROWS));
         let bit_chunks = active_rows.bit_chunks();

@@ -7,12 +7,10 @@ use parking_lot::Mutex;
 use restow_types::{Error, Result};
 use wasmtime::{Global, InstancePre, Memory, Store, Trap, TypedFunc};
 
+use crate::interruption::check_resumption;
 use crate::layout::*;
 use crate::limits::MAX_ROW_STEPS;
-
-/// The limit on the memory size of all idle instances. A small program's instance counts about 2 MiB, of
-/// which a few pages are resident.
-const MAX_IDLE_BYTES: usize = 128 << 20;
+use crate::memory::get_idle_limit;
 
 /// Idle instances, the least recently used first.
 static IDLE_INSTANCES: Mutex<VecDeque<Instance>> = Mutex::new(VecDeque::new());
@@ -54,9 +52,8 @@ impl Instance {
             pool.push_back(self);
             let mut idle_bytes = 0;
             let last_evicted = pool.iter().rposition(|instance| {
-                let layout = &instance.program.layout;
-                idle_bytes += layout.get_program_memory_bytes() + layout.get_host_memory_bytes();
-                idle_bytes > MAX_IDLE_BYTES
+                idle_bytes += instance.program.layout.get_instance_bytes();
+                idle_bytes > get_idle_limit()
             });
             pool.drain(..last_evicted.map_or(0, |index| index + 1)).collect()
         };
@@ -99,23 +96,34 @@ impl Instance {
 
     /// Runs the rows of `mask` on the arguments in the host memory, and adds the kept rows to `verdicts`.
     pub fn run_rows(&mut self, mask: &[u64; CHUNK_WORDS], verdicts: &mut [u64; CHUNK_WORDS]) -> Result<()> {
-        for (slot, word) in self.get_mask_words().iter_mut().zip(mask) {
-            *slot = word.to_le_bytes();
-        }
-        match self.batch_loop.call(&mut self.store, ()) {
-            Ok(0) => {}
-            Ok(_) => {
-                return Err(Error::invalid_input(
-                    "the program is stateful: it returned with a changed mutable global; a verdict may depend \
-                     only on the arguments of its row, so use local variables",
-                ));
+        let mut pending_rows = *mask;
+        loop {
+            for (slot, word) in self.get_mask_words().iter_mut().zip(pending_rows) {
+                *slot = word.to_le_bytes();
             }
-            Err(error) => return Err(self.describe_trap(&error)),
+            let paused_row = self.run_batch_loop()?;
+            let last_word = paused_row.map_or(CHUNK_WORDS - 1, |row| row / 64);
+            for (verdict, slot) in verdicts[..=last_word].iter_mut().zip(self.get_mask_words()) {
+                *verdict |= u64::from_le_bytes(*slot);
+            }
+            let Some(row) = paused_row else { return Ok(()) };
+            check_resumption()?;
+            pending_rows[..last_word].fill(0);
+            pending_rows[last_word] &= u64::MAX << (row % 64) << 1;
         }
-        for (verdict, slot) in verdicts.iter_mut().zip(self.get_mask_words()) {
-            *verdict |= u64::from_le_bytes(*slot);
+    }
+
+    /// Returns the row after which the loop paused, or `None` if it finished.
+    fn run_batch_loop(&mut self) -> Result<Option<usize>> {
+        match self.batch_loop.call(&mut self.store, ()) {
+            Ok(0) => Ok(None),
+            Ok(code @ FIRST_PAUSE_CODE..) => Ok(Some((code - FIRST_PAUSE_CODE) as usize)),
+            Ok(_) => Err(Error::invalid_input(
+                "the program is stateful: it returned with a changed mutable global; a verdict may depend only on \
+                 the arguments of its row, so use local variables",
+            )),
+            Err(error) => Err(self.describe_trap(&error)),
         }
-        Ok(())
     }
 
     fn get_mask_words(&mut self) -> &mut [[u8; 8]] {

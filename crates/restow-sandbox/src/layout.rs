@@ -29,8 +29,10 @@ pub const HOST_MEMORY_EXPORT: &str = "host_memory";
 pub const PROGRAM_MEMORY_EXPORT: &str = "program_memory";
 /// The remaining steps of the current row, negative once it has exceeded its limit.
 pub const STEPS_EXPORT: &str = "steps";
-/// Runs a chunk. Returns 0, or 1 if a row did not restore the shadow stack pointer.
+/// Runs a chunk. Returns 0 at its end, 1 if a row did not restore the shadow stack pointer, or
+/// [`FIRST_PAUSE_CODE`] plus the last row that it ran. The mask's words after that row's are then unchanged.
 pub const BATCH_LOOP_EXPORT: &str = "run_chunk";
+pub const FIRST_PAUSE_CODE: i32 = 2;
 
 /// The sizes of the two memories of one compiled module.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +57,10 @@ impl MemoryLayout {
 
     pub fn get_program_memory_bytes(&self) -> usize {
         self.get_string_address() + if self.has_strings { MAX_ROW_STRING_BYTES } else { 0 }
+    }
+
+    pub fn get_instance_bytes(&self) -> usize {
+        self.get_program_memory_bytes() + self.get_host_memory_bytes()
     }
 
     pub fn get_host_memory_bytes(&self) -> usize {

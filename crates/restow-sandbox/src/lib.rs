@@ -26,12 +26,16 @@ mod engine;
 mod filter;
 mod instance;
 mod instrument;
+mod interruption;
 mod layout;
 mod limits;
+mod memory;
 mod program;
 mod rewrite;
 
 pub use arguments::{Argument, ParameterType};
 pub use filter::Filter;
+pub use interruption::run_unless_slow;
 pub use limits::{MAX_FILE_BYTES, MAX_PROGRAM_BYTES};
+pub use memory::set_memory_limit;
 pub use program::{Program, convert_to_binary};

@@ -14,6 +14,8 @@ pub const MAX_PARAMETER_COUNT: usize = 64;
 pub const MAX_ROW_STRING_BYTES: usize = 1 << 20;
 /// A step is about one instruction.
 pub const MAX_ROW_STEPS: i64 = 5_000_000;
+/// The batch loop returns to the host after the row with which a chunk of rows has used this many steps.
+pub const PAUSE_STEPS: i64 = 4_000_000;
 /// Well below the 2 MiB of a Rust thread, on whose stack the program runs.
 pub const MAX_NATIVE_STACK_BYTES: usize = 256 << 10;
 

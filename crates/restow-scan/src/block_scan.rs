@@ -38,13 +38,16 @@ impl<'a> BlockScan<'a> {
         page: &mut PageState,
     ) -> Result<Option<usize>> {
         let zones = self.list_zones(indexed_zones)?;
-        if start_position == 0 {
+        if start_position == 0 && !page.is_inside_zone() {
             page.statistics.zones_pruned += (self.reader.get_zone_count() - zones.len()) as u64;
         }
         if zones.is_empty() {
             return Ok(None);
         }
         self.load_columns()?;
+        if page.row_index.is_some() {
+            return self.scan_zones_in_slices(&zones, start_position, page);
+        }
         let mut position = start_position;
         // The first zones of a top-k scan tighten the bound that prunes the others.
         let mut group_length = if self.scan.get_prunable_top_k().is_some() { 1 } else { MAX_GROUP_ZONES };
@@ -142,7 +145,7 @@ impl<'a> BlockScan<'a> {
         Ok(end)
     }
 
-    fn apply_predicate(&self, predicate: &Predicate, zones: &mut Vec<Zone>) -> Result<()> {
+    pub fn apply_predicate(&self, predicate: &Predicate, zones: &mut Vec<Zone>) -> Result<()> {
         let is_proven = |zone: &Zone| {
             self.scan.use_pruning && must_match_zone(self.reader, self.row_id_base, predicate, zone.index)
         };
@@ -178,7 +181,7 @@ impl<'a> BlockScan<'a> {
     }
 
     /// Reads the chunks of `slots` that `zones` do not have yet.
-    fn read_chunks(&self, zones: &mut [&mut Zone], slots: &[Slot]) -> Result<()> {
+    pub fn read_chunks(&self, zones: &mut [&mut Zone], slots: &[Slot]) -> Result<()> {
         let mut requests: Vec<(usize, ColumnId)> = Vec::with_capacity(zones.len() * slots.len());
         let mut destinations = Vec::with_capacity(requests.capacity());
         for (zone_position, zone) in zones.iter().enumerate() {

@@ -24,6 +24,7 @@ mod predicate;
 mod query_shape;
 mod region;
 mod scanner;
+mod slow_programs;
 mod zone;
 mod zone_pruning;
 

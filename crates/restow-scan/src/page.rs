@@ -50,8 +50,8 @@ impl Stripe {
     pub fn split(self, cursor: ScanCursor) -> [(Self, ScanCursor); 2] {
         [self.index, self.index + self.count].map(|index| {
             let stripe = Self { index, count: self.count * 2 };
-            let zone_index = if stripe.contains_step(cursor.step_index) { cursor.zone_index } else { 0 };
-            (stripe, ScanCursor { zone_index, ..cursor })
+            let step_start = ScanCursor { zone_index: 0, row_index: cursor.row_index.map(|_| 0), ..cursor };
+            (stripe, if stripe.contains_step(cursor.step_index) { cursor } else { step_start })
         })
     }
 
@@ -69,9 +69,12 @@ pub struct ScanCursor {
     pub(crate) step_index: u32,
     /// A position in the list of that block's zones that pruning leaves.
     pub(crate) zone_index: u32,
+    /// The row of that zone, once a program has proved slow.
+    pub(crate) row_index: Option<u32>,
 }
 
-/// A page ends at the first zone boundary at which it has reached one of these limits. It always advances.
+/// A page ends at the first zone boundary at which it has reached one of these limits, or with a slow program
+/// inside a zone. It always advances.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PageOptions {
     /// The size of the output in memory.

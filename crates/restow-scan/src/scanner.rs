@@ -19,6 +19,8 @@ use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatisti
 pub(crate) struct PageState<'a> {
     pub output: OutputBuffer,
     pub statistics: ScanStatistics,
+    /// The row of the current zone at which to continue. `None` unless a program is slow.
+    pub row_index: Option<u32>,
     options: &'a PageOptions,
     start_time: Instant,
 }
@@ -27,6 +29,10 @@ impl PageState<'_> {
     pub fn add_zone(&mut self, zone: &Zone) -> Result<()> {
         self.statistics.rows_matched += zone.get_selected_count() as u64;
         self.output.add_zone(zone)
+    }
+
+    pub fn is_inside_zone(&self) -> bool {
+        self.row_index > Some(0)
     }
 
     pub fn is_output_full(&self) -> bool {
@@ -48,12 +54,31 @@ impl CompiledScan {
         cache: &ScanCache,
         options: &PageOptions,
     ) -> Result<Page> {
+        let scan_targets = |row_index| self.scan_targets(targets, cache, options, row_index);
+        if targets.iter().any(|target| target.cursor.row_index.is_some()) {
+            return scan_targets(Some(0));
+        }
+        restow_sandbox::run_unless_slow(|| scan_targets(None)).unwrap_or_else(|| scan_targets(Some(0)))
+    }
+
+    fn scan_targets(
+        &self,
+        targets: &[ScanTarget],
+        cache: &ScanCache,
+        options: &PageOptions,
+        row_index: Option<u32>,
+    ) -> Result<Page> {
         let mut output = OutputBuffer::new(&self.output)?;
         if let Some(bound) = &options.top_k_bound {
             output.set_bound(bound)?;
         }
-        let mut page =
-            PageState { output, statistics: ScanStatistics::default(), options, start_time: Instant::now() };
+        let mut page = PageState {
+            output,
+            statistics: ScanStatistics::default(),
+            row_index,
+            options,
+            start_time: Instant::now(),
+        };
         let mut cursors: Vec<_> = targets.iter().map(|target| Some(target.cursor)).collect();
         let mut target_row_counts = Vec::with_capacity(targets.len());
         for (target, cursor) in targets.iter().zip(&mut cursors) {
@@ -104,13 +129,19 @@ impl CompiledScan {
             let zone_position = if step_index == first_step { target.cursor.zone_index as usize } else { 0 };
             let zone_position =
                 zone_position.saturating_sub(restow_types::InjectedBug::DuplicateOnResume.is_active().into());
+            let resumed_row = target.cursor.row_index.filter(|_| step_index == first_step);
+            page.row_index = page.row_index.map(|_| resumed_row.unwrap_or(0));
             let resume_position = if finished_count > 0 && page.is_full() {
                 Some(0)
             } else {
                 step_scan.scan_step(step, zone_position, page)?
             };
             if let Some(position) = resume_position {
-                return Ok(Some(ScanCursor { step_index: step_index as u32, zone_index: position as u32 }));
+                return Ok(Some(ScanCursor {
+                    step_index: step_index as u32,
+                    zone_index: position as u32,
+                    row_index: page.row_index,
+                }));
             }
         }
         Ok(None)
@@ -154,8 +185,9 @@ impl StepScan<'_> {
                 self.plan.lookups[lookup_index].find_source_zones(source_index, &mut page.statistics)?;
             may_match = indexed_zones.is_some();
         }
-        page.statistics.blocks_read += u64::from(zone_position == 0 && may_match);
-        page.statistics.blocks_pruned += u64::from(zone_position == 0 && !may_match);
+        let is_block_start = zone_position == 0 && !page.is_inside_zone();
+        page.statistics.blocks_read += u64::from(is_block_start && may_match);
+        page.statistics.blocks_pruned += u64::from(is_block_start && !may_match);
         if !may_match {
             return Ok(None);
         }

@@ -17,6 +17,7 @@ use crate::predicate::{ColumnTest, Predicate};
 /// With fewer selected rows than this, decoding them costs less than decoding the dictionary.
 const MIN_DICTIONARY_ROWS: usize = 64;
 
+#[derive(Clone)]
 pub(crate) struct Zone<'a> {
     pub index: usize,
     /// The position of this zone in the list of the block's zones to scan.
@@ -95,7 +96,7 @@ impl<'a> Zone<'a> {
     }
 
     /// Returns `None` if every row is selected.
-    fn get_selected_rows(&self) -> Option<&[u32]> {
+    pub fn get_selected_rows(&self) -> Option<&[u32]> {
         let collect_rows = |mask: &BooleanBuffer| {
             let mut rows = Vec::with_capacity(self.selected_count);
             rows.extend(mask.set_indices_u32());

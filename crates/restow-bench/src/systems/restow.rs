@@ -69,6 +69,18 @@ impl RestowSystem {
         Self { sql_options: SqlOptions { no_pushdown: true, ..self.sql_options.clone() }, ..self.clone() }
     }
 
+    /// Returns a driver of the same table that sends its requests through `client`.
+    pub fn with_client(&self, client: Client) -> Self {
+        Self { client, ..self.clone() }
+    }
+
+    /// Replaces the filter program by one that gives the same verdicts.
+    pub fn with_program(mut self, source: &str) -> Result<Self> {
+        self.sql_options.programs.clear();
+        self.sql_options.add_program(PROGRAM_NAME, source.as_bytes())?;
+        Ok(self)
+    }
+
     async fn run_reorganization(&self, operation: Operation) -> Result<ReorganizationCost> {
         let mut options = ReorganizeOptions {
             container_concurrency: get_core_count().min(MAX_CONTAINER_CONCURRENCY),

@@ -46,6 +46,10 @@ pub struct Arguments {
     /// The megabytes per second that one node copies for repairs and moves [default: 200]
     #[arg(long, value_name = "MB")]
     repair_rate: Option<NonZeroU32>,
+    /// The limit on each node's memory, such as 2GiB [default: an existing cluster's, or an equal part of half of
+    /// the machine's]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<bytesize::ByteSize>,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
@@ -61,6 +65,7 @@ async fn supervise_nodes(arguments: Arguments) -> Result<()> {
         no_merge,
         repair_delay,
         repair_rate,
+        memory_limit,
     } = arguments;
     let options = ClusterOptions {
         node_count,
@@ -70,6 +75,7 @@ async fn supervise_nodes(arguments: Arguments) -> Result<()> {
         no_merge,
         repair_delay,
         repair_rate,
+        memory_limit_bytes: memory_limit.map(|limit| limit.0),
         ..ClusterOptions::default()
     };
     let mut child_exits = signal(SignalKind::child()).map_err(Error::internal)?;

@@ -3,6 +3,7 @@
 use std::io::IsTerminal;
 use std::path::PathBuf;
 
+use bytesize::ByteSize;
 use restow_node::{NodeOptions, run_node};
 use restow_protocol::{ClusterConfig, LogFormat, NodeSettings};
 use restow_types::{Error, Result};
@@ -23,13 +24,17 @@ pub struct Arguments {
     /// The address to bind [default: from the configuration]
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+    /// The limit on the node's memory, such as 8GiB [default: from the configuration, or half of the machine's]
+    #[arg(long, value_name = "SIZE")]
+    memory_limit: Option<ByteSize>,
     /// Exit at the end of stdin, so that the node cannot outlive the process that holds the pipe
     #[arg(long)]
     exit_on_stdin_close: bool,
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let config = ClusterConfig::read(&arguments.config)?;
+    let mut config = ClusterConfig::read(&arguments.config)?;
+    config.settings.memory_limit = arguments.memory_limit.or(config.settings.memory_limit);
     start_logging(&config.settings)?;
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {

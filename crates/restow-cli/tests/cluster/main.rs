@@ -11,6 +11,7 @@ mod long_scan;
 mod main_job;
 mod many_containers;
 mod organize;
+mod overload;
 mod random_operations;
 mod reorganize;
 mod repair;

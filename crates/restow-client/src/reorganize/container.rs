@@ -1,14 +1,18 @@
 //! The block-level API: read the blocks of one container version, write new ones, and commit.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use restow_format::EncodedBlock;
 use restow_rewrite::{BlockSink, ContainerView};
+use restow_scheduler::{Priority, WorkerPool};
 use restow_types::{BlockId, ContainerId, ContainerVersion, Error, Manifest, Result};
 use tokio::sync::{mpsc, oneshot};
 
-use super::run_blocking;
 use crate::{Client, OpenOutcome, Receipt, RemoteBlockStore, ReorganizationRequest, TableSnapshot, Upload};
+
+/// Rewrites yield to this process's appends and queries, and to nodes on the same machine. Callers bound their number.
+static REWRITE_THREADS: LazyLock<WorkerPool> =
+    LazyLock::new(|| WorkerPool::new("rewrite", Priority::Low, 512));
 
 /// One version of one container. It stays readable for the version retention period after it is replaced.
 #[derive(Clone)]
@@ -99,7 +103,7 @@ pub(super) async fn upload_blocks(
     write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     let (sender, mut receiver) = mpsc::channel(1);
-    let producer = run_blocking(move || write_blocks(&base.get_view(), &mut ChannelSink(sender)));
+    let producer = REWRITE_THREADS.run_job(move || write_blocks(&base.get_view(), &mut ChannelSink(sender)));
     let consumer = async {
         while let Some((block, covered_blocks, id_sender)) = receiver.recv().await {
             _ = id_sender.send(upload.write_block(block, covered_blocks).await?);

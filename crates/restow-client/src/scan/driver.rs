@@ -4,21 +4,23 @@
 //! together or not at all, so repeating a failed request on another replica gives no duplicate and no gap.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::task::Poll;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use restow_protocol::messages::query::{MAX_SCAN_TASKS, ScanTask};
+use restow_protocol::messages::query::{MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, ScanTask};
 use restow_scan::{PageOptions, ResultMerger};
-use restow_types::{Error, Result};
+use restow_scheduler::get_core_count;
+use restow_types::{Error, ErrorKind, Result};
+use tokio::sync::Semaphore;
 
 use super::ScanSummary;
-use super::page::{PageReader, PageRequest, ReceivedPage};
+use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::replica_choice::RetryState;
 
 const MAX_RUNNING_REQUESTS: usize = 256;
@@ -28,6 +30,9 @@ const LONG_SCAN_PARALLELISM: usize = 16;
 const MAX_STRIPE_COUNT: u32 = 64;
 /// Divided among a scan's requests, so that a reader that stops holds about this much.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
+
+/// Pages that a process filters itself because nodes are busy. Its cores may be those of the nodes.
+static FALLBACK_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(get_core_count().div_ceil(4)));
 
 type PageResult = (PageRequest, Result<ReceivedPage>);
 
@@ -100,17 +105,28 @@ impl ScanDriver {
     }
 
     fn handle_page(&mut self, request: PageRequest, page: Result<ReceivedPage>) -> Result<()> {
-        let PageRequest { node, tasks, mut retry, .. } = request;
-        self.summary.lock().request_count += 1;
+        let PageRequest { node, route, tasks, mut retry, .. } = request;
+        {
+            let mut summary = self.summary.lock();
+            summary.request_count += 1;
+            summary.read_cache_request_count += u64::from(matches!(route, Route::ReadCache(_)));
+            summary.fallback_request_count += u64::from(matches!(route, Route::Fallback { .. }));
+        }
+        drop(route);
         let page = match page {
             Ok(page) => page,
             Err(error) => {
+                self.check_retry_budget(&error)?;
                 retry.record_failure(node, error)?;
                 self.summary.lock().retry_count += 1;
                 return self.queue_tasks(tasks, retry);
             }
         };
 
+        match page.response.outcomes.first() {
+            Some(Err(error)) => self.check_retry_budget(error)?,
+            _ => self.reader.client.shared.scan_resources.throttle.record_page(),
+        }
         let (mut unfinished_tasks, mut refused_tasks) = (Vec::new(), Vec::new());
         for (task, outcome) in tasks.into_iter().zip(page.response.outcomes) {
             match outcome {
@@ -136,6 +152,18 @@ impl ScanDriver {
         }
         self.queue_tasks(refused_tasks, retry)?;
         self.continue_tasks(unfinished_tasks)
+    }
+
+    /// A scan that has received a page always retries, since giving up would waste that work.
+    fn check_retry_budget(&self, error: &Error) -> Result<()> {
+        let throttle = &self.reader.client.shared.scan_resources.throttle;
+        if error.kind == ErrorKind::Overloaded
+            && self.service_time.is_zero()
+            && !throttle.try_spend_retry(Instant::now())
+        {
+            return Err(error.clone().with_context("this client has no retries left"));
+        }
+        Ok(())
     }
 
     /// Queues the next page. A scan starts narrow because most need one page, and widens as it proves long.
@@ -169,6 +197,7 @@ impl ScanDriver {
     /// Assigns `tasks` to few nodes: a task joins a request to any of its replicas before it starts a new one.
     fn queue_tasks(&mut self, tasks: Vec<ScanTask>, mut retry: RetryState) -> Result<()> {
         let PageReader { client, view, is_local, .. } = &*self.reader;
+        let is_narrow = !is_local && self.summary.lock().containers_scanned <= MAX_HOT_SCAN_TASKS as u64;
         let mut delay = Duration::ZERO;
         let latest = client.get_cached_snapshot(view.get_snapshot().id);
         let get_replicas = |task: &ScanTask| {
@@ -176,13 +205,32 @@ impl ScanDriver {
             entry.map_or(&view.get_entry(task).replicas, |entry| &entry.replicas)
         };
         if tasks.iter().any(|task| get_replicas(task).iter().all(|node| retry.has_failed(*node))) {
+            let may_fall_back =
+                is_narrow && client.overflow_policy.use_local_filtering && retry.is_first_round_refused();
             delay = retry.start_next_round(client)?;
             client.refresh_replicas(view.get_snapshot().id);
+            if may_fall_back
+                && let Ok(permit) = FALLBACK_PERMITS.try_acquire()
+                && let Some(node) = client.choose_replica(get_replicas(&tasks[0]), &retry)
+            {
+                let (route, delay) = (Route::Fallback { _permit: permit }, Duration::ZERO);
+                self.queued_requests.push_back(PageRequest { node, route, tasks, retry, delay });
+                return Ok(());
+            }
         }
         let max_task_count = if *is_local { 1 } else { MAX_SCAN_TASKS };
         let mut requests: Vec<PageRequest> = Vec::new();
         for task in tasks {
             let replicas = get_replicas(&task);
+            if is_narrow
+                && let key = view.get_snapshot().get_container_key(task.manifest.container)
+                && let Some(replica) = client.choose_replica(replicas, &retry)
+                && let Some(node) = client.choose_read_cache(key, replicas, replica, &retry)
+            {
+                let (route, retry) = (Route::ReadCache(replicas.clone()), retry.clone());
+                self.queued_requests.push_back(PageRequest { node, route, tasks: vec![task], retry, delay });
+                continue;
+            }
             let candidates =
                 requests.iter().enumerate().filter(|(_, request)| replicas.contains(&request.node));
             let index = match candidates.min_by_key(|(_, request)| request.tasks.len()) {
@@ -191,7 +239,13 @@ impl ScanDriver {
                     let node = client.choose_replica(replicas, &retry).ok_or_else(|| {
                         Error::unavailable(format!("container {} has no replicas", task.manifest.container))
                     })?;
-                    requests.push(PageRequest { node, tasks: Vec::new(), retry: retry.clone(), delay });
+                    requests.push(PageRequest {
+                        node,
+                        route: Route::Replica,
+                        tasks: Vec::new(),
+                        retry: retry.clone(),
+                        delay,
+                    });
                     requests.len() - 1
                 }
             };

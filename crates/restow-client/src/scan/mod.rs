@@ -2,10 +2,12 @@
 
 mod container_pruning;
 mod driver;
+mod node_load;
 mod page;
 mod remote_store;
 mod replica_choice;
 mod table_view;
+mod throttle;
 
 use std::ops::AddAssign;
 use std::pin::Pin;
@@ -28,16 +30,33 @@ pub use table_view::TableView;
 
 use crate::Client;
 use driver::ScanDriver;
+use node_load::NodeLoads;
 use page::PageReader;
-use replica_choice::NodeLoads;
+use throttle::Throttle;
 
-const BLOCK_CACHE_BYTES: u64 = 256 << 20;
+const METADATA_CACHE_BYTES: u64 = 128 << 20;
+const CHUNK_CACHE_BYTES: u64 = 128 << 20;
 const MANIFEST_CACHE_LENGTH: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ScanOptions {
     /// Fetches column chunks and filters them in this process.
     pub no_pushdown: bool,
+}
+
+/// Where a client's scans go when a container's replicas are busy. Both are on by default.
+#[derive(Clone, Copy, Debug)]
+pub struct OverflowPolicy {
+    /// Sends scans of a hot container to other nodes, which cache its chunks.
+    pub use_read_caches: bool,
+    /// Fetches chunks and filters them in this process after every replica has refused.
+    pub use_local_filtering: bool,
+}
+
+impl Default for OverflowPolicy {
+    fn default() -> Self {
+        Self { use_read_caches: true, use_local_filtering: true }
+    }
 }
 
 /// The cost of a scan so far.
@@ -49,6 +68,9 @@ pub struct ScanSummary {
     pub request_count: u64,
     /// The requests that were repeated, wholly or partly, because a replica failed or refused.
     pub retry_count: u64,
+    /// The requests that went to a node without a replica, and those that this process ran instead of a busy node.
+    pub read_cache_request_count: u64,
+    pub fallback_request_count: u64,
     pub containers_scanned: u64,
     pub containers_pruned: u64,
 }
@@ -59,6 +81,8 @@ impl AddAssign for ScanSummary {
         self.bytes_received += other.bytes_received;
         self.request_count += other.request_count;
         self.retry_count += other.retry_count;
+        self.read_cache_request_count += other.read_cache_request_count;
+        self.fallback_request_count += other.fallback_request_count;
         self.containers_scanned += other.containers_scanned;
         self.containers_pruned += other.containers_pruned;
     }
@@ -67,6 +91,7 @@ impl AddAssign for ScanSummary {
 /// What the scans of one client share. The caches are keyed by content hash, and unused with pushdown.
 pub(crate) struct ScanResources {
     loads: NodeLoads,
+    throttle: Arc<Throttle>,
     cache: LazyLock<ScanCache>,
     manifests: LazyLock<Cache<ContentHash, Arc<Manifest>>>,
 }
@@ -75,7 +100,12 @@ impl Default for ScanResources {
     fn default() -> Self {
         Self {
             loads: NodeLoads::default(),
-            cache: LazyLock::new(|| ScanCache::new(Arc::new(BlockCache::new(BLOCK_CACHE_BYTES)))),
+            throttle: Throttle::new(),
+            cache: LazyLock::new(|| {
+                ScanCache::new(Arc::new(
+                    BlockCache::new(METADATA_CACHE_BYTES).with_chunk_cache(CHUNK_CACHE_BYTES),
+                ))
+            }),
             manifests: LazyLock::new(|| Cache::new(MANIFEST_CACHE_LENGTH)),
         }
     }

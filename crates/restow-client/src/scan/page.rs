@@ -1,13 +1,15 @@
 //! Reads one page of a scan, on a node or in this process.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use restow_protocol::messages::query::{ScanPage, ScanPageResponse, ScanTask, decode_batches};
 use restow_scan::{CompiledScan, PageOptions, ScanPlan};
 use restow_types::{Error, NodeId, Result};
+
+use tokio::sync::SemaphorePermit;
 
 use super::TableView;
 use super::replica_choice::RetryState;
@@ -26,8 +28,19 @@ pub(super) struct PageReader {
     pub is_local: bool,
 }
 
+/// Where a page is scanned.
+pub(super) enum Route {
+    /// On the request's node, or without pushdown in this process.
+    Replica,
+    /// On the request's node, which reads from these replicas.
+    ReadCache(Vec<NodeId>),
+    /// In this process, because the replicas have refused.
+    Fallback { _permit: SemaphorePermit<'static> },
+}
+
 pub(super) struct PageRequest {
     pub node: NodeId,
+    pub route: Route,
     pub tasks: Vec<ScanTask>,
     pub retry: RetryState,
     /// The backoff before the request is sent.
@@ -43,11 +56,11 @@ pub(super) struct ReceivedPage {
 impl PageReader {
     pub async fn read_page(
         self: Arc<Self>,
-        PageRequest { node, tasks, retry, .. }: &PageRequest,
+        PageRequest { node, route, tasks, retry, .. }: &PageRequest,
         options: PageOptions,
         service_time: Duration,
     ) -> Result<ReceivedPage> {
-        if self.is_local {
+        if self.is_local || matches!(route, Route::Fallback { .. }) {
             return self.scan_locally(*node, tasks.clone(), options).await;
         }
         let request = ScanPage {
@@ -57,6 +70,15 @@ impl PageReader {
             tasks: tasks.clone(),
             options,
             service_time,
+            timeout: self
+                .client
+                .get_deadline()
+                .map(|deadline| deadline.saturating_duration_since(Instant::now())),
+            read_cache_sources: if let Route::ReadCache(sources) = route {
+                sources.clone()
+            } else {
+                Vec::new()
+            },
         };
         let (response, payload) = self.client.call_replica(*node, &request, retry).await?;
         if response.outcomes.len() != tasks.len() {
@@ -64,6 +86,14 @@ impl PageReader {
             return Err(Error::internal(format!(
                 "node {node} answered {outcome_count} of {task_count} tasks"
             )));
+        }
+        let (loads, now) = (&self.client.shared.scan_resources.loads, Instant::now());
+        loads.record_queue_delay(*node, response.load.queue_delay, now);
+        for (task, _) in tasks.iter().zip(&response.load.is_hot).filter(|(_, is_hot)| **is_hot) {
+            loads.record_hot_container(
+                self.view.get_snapshot().get_container_key(task.manifest.container),
+                now,
+            );
         }
         Ok(ReceivedPage { response, byte_count: payload.len() as u64, batches: decode_batches(payload)? })
     }
@@ -91,7 +121,7 @@ impl PageReader {
             let response = ScanPageResponse {
                 outcomes: page.cursors.into_iter().map(Ok).collect(),
                 statistics: page.statistics,
-                service_time: Duration::ZERO,
+                ..ScanPageResponse::default()
             };
             let byte_count = inputs.iter().map(|(_, _, store)| store.get_received_bytes()).sum();
             Ok(ReceivedPage { response, batches: page.batches, byte_count })

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_format::{BlockSource, BlockStore};
 use restow_protocol::messages::container::ReportDamage;
-use restow_protocol::messages::query::{MAX_READ_BYTES, ManifestReference, ReadBlockRanges, ReadManifest};
+use restow_protocol::messages::query::{ManifestReference, ReadBlockRanges, ReadManifest};
 use restow_types::{
-    BlockDescriptor, BlockId, ContainerId, ContainerKey, ContainerVersion, Error, Manifest, NodeId, Result,
+    BlockDescriptor, BlockId, ContainerId, ContainerKey, ContainerVersion, Manifest, NodeId, Result,
 };
 use tokio::runtime::Handle;
 
@@ -117,8 +117,6 @@ impl BlockSource for RemoteBlock {
     fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
         let RemoteContainer { client, runtime, key, version, replicas, current_node, received_bytes } =
             &*self.container;
-        let lengths =
-            ranges.iter().map(|range| range.end.saturating_sub(range.start).min(MAX_READ_BYTES + 1));
         let request = ReadBlockRanges {
             container: *key,
             version: *version,
@@ -126,17 +124,11 @@ impl BlockSource for RemoteBlock {
             ranges: ranges.to_vec(),
         };
         let preferred_node = *current_node.lock();
-        let (node, (), mut payload) =
+        let (node, (), payload) =
             runtime.block_on(client.call_any_replica(*key, replicas, preferred_node, &request))?;
         *current_node.lock() = Some(node);
         received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
-        if payload.len() as u64 != lengths.clone().sum::<u64>() {
-            let (byte_count, block) = (payload.len(), self.block);
-            return Err(Error::internal(format!(
-                "node {node} sent {byte_count} bytes for {ranges:?} of block {block}"
-            )));
-        }
-        Ok(lengths.map(|length| payload.split_to(length as usize)).collect())
+        request.split_payload(payload)
     }
 
     fn report_damage(&self) -> bool {

@@ -1,10 +1,8 @@
 //! Chooses the replica for a read, and the next one after a failure.
 
-use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use restow_protocol::Request;
 use restow_protocol::messages::node::Ping;
 use restow_types::{ContainerKey, Error, ErrorKind, NodeId, Result};
@@ -17,37 +15,12 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// or partitioned one is given up, and overload causes no duplicate work.
 const PING_DELAY: Duration = Duration::from_millis(150);
 const PING_TIMEOUT: Duration = Duration::from_millis(250);
-/// Outlasts the transport's own detection of a silent node.
-const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
-
-#[derive(Clone, Copy, Default)]
-struct NodeLoad {
-    /// This client's reads in flight. A slow node accumulates them, and so gets fewer.
-    read_count: u32,
-    missed_ping_time: Option<Instant>,
-}
-
-#[derive(Default)]
-pub(super) struct NodeLoads(Mutex<HashMap<NodeId, NodeLoad>>);
-
-struct LoadGuard<'a>(&'a NodeLoads, NodeId);
-
-impl NodeLoads {
-    fn update_load<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeLoad) -> T) -> T {
-        update(self.0.lock().entry(node).or_default())
-    }
-
-    fn add_read(&self, node: NodeId) -> LoadGuard<'_> {
-        self.update_load(node, |load| load.read_count += 1);
-        LoadGuard(self, node)
-    }
-}
-
-impl Drop for LoadGuard<'_> {
-    fn drop(&mut self) {
-        self.0.update_load(self.1, |load| load.read_count -= 1);
-    }
-}
+/// Below this queue delay on its best replica, a hot container gains nothing from read caches.
+const MIN_READ_CACHE_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// A read cache must be this many times better than the replica, to pay for its misses.
+const READ_CACHE_COST_FACTOR: u32 = 2;
+/// The number of consecutive nodes of the cluster file among which a container's read caches are.
+const MAX_READ_CACHE_NODES: usize = 32;
 
 /// The failures of one read since it last made progress.
 #[derive(Clone, Debug, Default)]
@@ -72,11 +45,19 @@ impl RetryState {
         self.failures.iter().any(|(failed_node, _)| *failed_node == node)
     }
 
+    /// Returns whether every node that was asked in the first round is only busy.
+    pub fn is_first_round_refused(&self) -> bool {
+        self.round_count == 0 && self.failures.iter().all(|(_, error)| error.kind == ErrorKind::Overloaded)
+    }
+
     /// Starts the next round, and returns how long to wait first. Fails at the deadline, or at once if every
     /// replica is corrupt.
     pub fn start_next_round(&mut self, client: &Client) -> Result<Duration> {
         let deadline = *self.deadline.get_or_insert_with(|| client.get_call_deadline());
-        let backoff = (MIN_BACKOFF * (1 << self.round_count.min(8))).min(MAX_BACKOFF);
+        let (loads, now) = (&client.shared.scan_resources.loads, Instant::now());
+        let hints = self.failures.iter().map(|(node, _)| loads.get_state(*node).estimate_queue_delay(now));
+        let backoff = (MIN_BACKOFF * (1 << self.round_count.min(8))).max(hints.min().unwrap_or_default());
+        let backoff = backoff.min(MAX_BACKOFF);
         let backoff = backoff.mul_f64(rand::random_range(0.5..1.0));
         self.round_count += 1;
         let errors = self.failures.drain(..).map(|(_, error)| error);
@@ -95,10 +76,46 @@ impl Client {
     /// Returns the reachable replica with the least load, or `None` if all have failed in this round.
     pub(super) fn choose_replica(&self, replicas: &[NodeId], retry: &RetryState) -> Option<NodeId> {
         let candidates = replicas.iter().copied().filter(|node| !retry.has_failed(*node));
+        let now = Instant::now();
         candidates.min_by_key(|node| {
-            let load = self.shared.scan_resources.loads.update_load(*node, |load| *load);
-            let is_silent = load.missed_ping_time.is_some_and(|time| time.elapsed() < AVOIDANCE_PERIOD);
-            (self.shared.pool.is_suspected(*node), is_silent, load.read_count, rand::random::<u32>())
+            let state = self.shared.scan_resources.loads.get_state(*node);
+            let is_suspected = self.shared.pool.is_suspected(*node);
+            (is_suspected, state.is_silent(now), state.estimate_cost(now), rand::random::<u32>())
+        })
+    }
+
+    /// Returns a node without a replica that would answer well before `best_replica`, if the container is hot.
+    ///
+    /// All clients try the nodes in one order, so a container is cached on no more of them than its load needs.
+    pub(super) fn choose_read_cache(
+        &self,
+        key: ContainerKey,
+        replicas: &[NodeId],
+        best_replica: NodeId,
+        retry: &RetryState,
+    ) -> Option<NodeId> {
+        let (loads, nodes, now) =
+            (&self.shared.scan_resources.loads, self.shared.pool.get_listed_nodes(), Instant::now());
+        let replica_state = loads.get_state(best_replica);
+        if !self.overflow_policy.use_read_caches
+            || replica_state.estimate_queue_delay(now) < MIN_READ_CACHE_QUEUE_DELAY
+            || !loads.is_container_hot(key, now)
+            // After one read cache has failed, the replicas decide.
+            || retry.round_count > 0
+            || retry.failures.iter().any(|(node, _)| !replicas.contains(node))
+        {
+            return None;
+        }
+        let max_cost = replica_state.estimate_cost(now) / READ_CACHE_COST_FACTOR;
+        let first_index = (key.table.0 as usize).wrapping_add(key.container.0 as usize).wrapping_mul(7919);
+        let offsets = 0..nodes.len().min(MAX_READ_CACHE_NODES);
+        offsets.map(|offset| nodes[first_index.wrapping_add(offset) % nodes.len()].id).find(|node| {
+            let state = loads.get_state(*node);
+            !replicas.contains(node)
+                && state.estimate_cost(now) < max_cost
+                && !state.is_silent(now)
+                && !self.shared.pool.is_removed(*node)
+                && !self.shared.pool.is_suspected(*node)
         })
     }
 
@@ -109,26 +126,40 @@ impl Client {
         request: &R,
         retry: &RetryState,
     ) -> Result<(R::Response, Bytes)> {
-        let _load = self.shared.scan_resources.loads.add_read(node);
-        tokio::select! {
+        let loads = &self.shared.scan_resources.loads;
+        let _read = loads.add_read(node);
+        let response = tokio::select! {
             biased;
-            result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => Ok(result?),
-            error = self.detect_silence(node), if retry.round_count == 0 => Err(error),
-        }
+            result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => result?,
+            error = self.detect_silence(node), if retry.round_count == 0 => return Err(error),
+        };
+        loads.update_state(node, |state| state.response_time = Some(Instant::now()));
+        Ok(response)
     }
 
+    /// A node that is known to be busy is pinged less often, and one that answers other reads not at all.
     async fn detect_silence(&self, node: NodeId) -> Error {
-        let pool = &self.shared.pool;
+        let (pool, loads, start_time) =
+            (&self.shared.pool, &self.shared.scan_resources.loads, Instant::now());
         loop {
-            tokio::time::sleep(PING_DELAY).await;
-            if tokio::time::timeout(PING_TIMEOUT, pool.call(node, &Ping)).await.is_err() {
-                let loads = &self.shared.scan_resources.loads;
-                loads.update_load(node, |load| load.missed_ping_time = Some(Instant::now()));
-                let name = pool.get_node_name(node);
-                return Error::unavailable(format!(
-                    "node {name} did not answer a ping within {PING_TIMEOUT:?}"
-                ));
+            let wait_start = Instant::now();
+            let queue_delay = loads.get_state(node).estimate_queue_delay(wait_start);
+            tokio::time::sleep(PING_DELAY.max(queue_delay).max(wait_start - start_time)).await;
+            let ping_lock = loads.get_ping_lock(node);
+            let _ping_guard = ping_lock.lock().await;
+            let state = loads.get_state(node);
+            if state.response_time.is_some_and(|time| time.elapsed() < PING_DELAY) {
+                continue;
             }
+            if state.missed_ping_time <= Some(wait_start) {
+                if tokio::time::timeout(PING_TIMEOUT, pool.call(node, &Ping)).await.is_ok() {
+                    loads.update_state(node, |state| state.response_time = Some(Instant::now()));
+                    continue;
+                }
+                loads.update_state(node, |state| state.missed_ping_time = Some(Instant::now()));
+            }
+            let name = pool.get_node_name(node);
+            return Error::unavailable(format!("node {name} did not answer a ping within {PING_TIMEOUT:?}"));
         }
     }
 

@@ -45,11 +45,12 @@ enum Plan {
 impl Client {
     /// Runs one statement. A query reads one version of each table that it names.
     pub async fn sql(&self, statement: &str, options: &SqlOptions) -> Result<SqlResult> {
+        let permit = self.admit_query()?;
         let context = QueryContext::new(self, options);
         match parse::parse_statement(statement)? {
             Statement::Query(query) => {
                 let (plan, batches) = self.run_until_deadline(start_query(&query, &context)).await?;
-                Ok(SqlResult::new(plan.get_schema(), batches, context))
+                Ok(SqlResult::new(plan.get_schema(), Box::pin(permit.attach_to(batches)), context))
             }
             Statement::Explain { analyze, statement, format: None, options: None, .. } => {
                 let Statement::Query(query) = *statement else {

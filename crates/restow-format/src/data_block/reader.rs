@@ -6,8 +6,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Int64Type;
-use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result};
+use restow_types::{BlockFingerprint, ColumnId, ColumnType, ContentHash, Error, Result};
 
+use crate::chunk_cache::ChunkCache;
 use crate::{
     BlockKind, BlockSource, Chunk, DataBlockMetadata, EncodedBlock, Section, ZoneStatistics, read_sections,
 };
@@ -59,6 +60,8 @@ impl DecodedZone {
 pub struct DataBlockReader {
     metadata: Arc<DataBlockMetadata>,
     source: Arc<dyn BlockSource>,
+    /// With the hash of the block.
+    chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>,
 }
 
 impl Deref for DataBlockReader {
@@ -71,7 +74,11 @@ impl Deref for DataBlockReader {
 
 impl DataBlockReader {
     pub fn new(metadata: Arc<DataBlockMetadata>, source: Arc<dyn BlockSource>) -> Self {
-        Self { metadata, source }
+        Self { metadata, source, chunk_cache: None }
+    }
+
+    pub(crate) fn with_chunk_cache(self, chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>) -> Self {
+        Self { chunk_cache, ..self }
     }
 
     pub fn open(source: Arc<dyn BlockSource>, fingerprint: &BlockFingerprint) -> Result<Self> {
@@ -128,13 +135,19 @@ impl DataBlockReader {
     }
 
     pub(super) fn read_stored_chunks(&self, chunks: &[(usize, usize)]) -> Result<Vec<Chunk>> {
-        let buffers = read_sections(self.source.as_ref(), &self.locate_chunks(chunks)?)?;
-        let build_chunk = |(&(zone, index), bytes): (&(usize, usize), _)| Chunk {
+        let (source, sections) = (self.source.as_ref(), self.locate_chunks(chunks)?);
+        let build_chunk = |&(zone, index): &(usize, usize), bytes, cached| Chunk {
             column_type: self.get_columns()[index].column_type.clone(),
             row_count: self.get_zone_rows(zone).len(),
             bytes,
+            cached,
         };
-        Ok(chunks.iter().zip(buffers).map(build_chunk).collect())
+        let Some((cache, hash)) = &self.chunk_cache else {
+            let buffers = chunks.iter().zip(read_sections(source, &sections)?);
+            return Ok(buffers.map(|(chunk, bytes)| build_chunk(chunk, bytes, None)).collect());
+        };
+        let entries = chunks.iter().zip(cache.read_chunks(*hash, source, &sections)?);
+        Ok(entries.map(|(chunk, entry)| build_chunk(chunk, entry.bytes.clone(), Some(entry))).collect())
     }
 
     /// Lists every `(zone, column index)` of `zones`, zone by zone.

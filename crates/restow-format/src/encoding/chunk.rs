@@ -16,6 +16,7 @@ use super::numbers::{Numbers, write_numbers};
 use super::strings::{Strings, write_strings};
 use super::validity::{Validity, write_validity};
 use crate::ValueSet;
+use crate::chunk_cache::CachedChunk;
 use crate::values::{Number, StringBuffers, match_column_type, select_non_null};
 
 /// Encodes the chunks of one column.
@@ -57,6 +58,7 @@ pub struct Chunk {
     /// From 1 to [`crate::MAX_ZONE_ROWS`].
     pub(crate) row_count: usize,
     pub(crate) bytes: Bytes,
+    pub(crate) cached: Option<Arc<CachedChunk>>,
 }
 
 impl Chunk {
@@ -79,8 +81,11 @@ impl Chunk {
     }
 
     pub fn decode_all(&self) -> Result<ArrayRef> {
-        let (validity, cursor) = self.parse_validity()?;
-        self.decode_selection(cursor, validity.value_count, Selection::All, validity)
+        let decode = || {
+            let (validity, cursor) = self.parse_validity()?;
+            self.decode_selection(cursor, validity.value_count, Selection::All, validity)
+        };
+        self.cached.as_ref().map_or_else(decode, |cached| cached.share_values(decode))
     }
 
     /// Decodes the rows at `rows`, which are indexes in the zone, in any order.

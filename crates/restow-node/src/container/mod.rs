@@ -67,8 +67,8 @@ impl ContainerService {
         let shared = SharedResources {
             repair_throttle: RepairThrottle::new(node.config.repair_megabytes_per_second),
             upload_quotas: UploadQuotas::new(&node.config.settings),
+            workers: Workers::new(node.memory_limit),
             node,
-            workers: Workers::new()?,
             push_budgets: PushBudgets::default(),
         };
         let service = Arc::new(Self {

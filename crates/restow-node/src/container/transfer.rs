@@ -21,6 +21,7 @@ use super::replica::ReplicaStorage;
 use super::workers::run_blocking;
 use super::{ContainerReplica, ContainerService};
 use crate::disk::WriteKind;
+use crate::memory::MemoryUse;
 
 /// A follower that is this far behind gets no more pushes, so it cannot hold the leader's memory.
 const MAX_PUSH_BYTES_PER_NODE: usize = 256 << 20;
@@ -34,8 +35,8 @@ const MAX_CONCURRENT_FETCHES: usize = 4;
 pub(super) struct PushBudgets(Mutex<HashMap<NodeId, Arc<Semaphore>>>);
 
 impl PushBudgets {
-    fn get_budget(&self, node: NodeId) -> Arc<Semaphore> {
-        self.0.lock().entry(node).or_insert_with(|| Arc::new(Semaphore::new(MAX_PUSH_BYTES_PER_NODE))).clone()
+    fn get_budget(&self, node: NodeId, capacity_bytes: usize) -> Arc<Semaphore> {
+        self.0.lock().entry(node).or_insert_with(|| Arc::new(Semaphore::new(capacity_bytes))).clone()
     }
 }
 
@@ -121,8 +122,11 @@ impl ContainerReplica {
         let mut pushes = FuturesUnordered::new();
         let mut has_skipped_voter = false;
         for peer in self.list_peers() {
-            let budget = self.shared.push_budgets.get_budget(peer);
-            let Ok(permit) = budget.try_acquire_many_owned(block.bytes.len() as u32) else {
+            let capacity_bytes = MAX_PUSH_BYTES_PER_NODE
+                .min(self.shared.node.memory_limit.get_share(MemoryUse::Pushes) as usize);
+            let budget = self.shared.push_budgets.get_budget(peer, capacity_bytes);
+            let Ok(permit) = budget.try_acquire_many_owned(block.bytes.len().min(capacity_bytes) as u32)
+            else {
                 has_skipped_voter |= membership.is_voter(peer);
                 continue;
             };

@@ -1,53 +1,72 @@
 //! Serves scans and raw reads. Any replica that has the named version answers alone (invariant I2).
 
-mod scheduler;
+mod admission;
+mod read_cache;
+mod response_budget;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use restow_format::{BlockCache, BlockSource, KeyFilterSlice};
-use restow_protocol::Router;
+use restow_format::{BlockCache, BlockSource, BlockStore, KeyFilterSlice};
 use restow_protocol::messages::key_summary::ReadKeyFilters;
 use restow_protocol::messages::query::{
-    MAX_READ_BYTES, MAX_READ_RANGES, MAX_SCAN_TASKS, ManifestReference, ReadBlockRanges, ReadManifest,
-    ScanPage, ScanPageResponse, encode_batches,
+    MAX_HOT_SCAN_TASKS, MAX_READ_BYTES, MAX_READ_RANGES, MAX_SCAN_TASKS, ManifestReference, NodeLoad,
+    ReadBlockRanges, ReadManifest, ScanPage, ScanPageResponse, encode_batches,
 };
+use restow_protocol::{Authenticated, Caller, Router};
 use restow_sandbox::Program;
-use restow_scan::{CompiledScan, PageOptions, ScanCache};
-use restow_types::{ContainerKey, Error, Manifest, Result, TableId};
+use restow_scan::{CompiledScan, PageOptions, ScanCache, ScanCursor};
+use restow_scheduler::{JobOptions, Owner, Priority, WorkerPool, read_thread_cpu_time};
+use restow_types::{ContainerKey, Error, ErrorKind, Manifest, Result, TableId};
 
+use crate::Node;
 use crate::container::{ContainerReplica, ContainerService};
+use crate::memory::MemoryUse;
+use crate::metrics::metric;
 use crate::workload::WorkloadService;
-use scheduler::Scheduler;
+use admission::{PageDemand, ScanPools, get_scan_thread_count};
+use read_cache::{ReadCache, ScanCounts};
+use response_budget::ResponseBudget;
 
-const BLOCK_CACHE_BYTES: u64 = 1 << 30;
 const MAX_PROGRAM_COUNT: usize = 64;
+const MAX_READ_CACHE_SOURCES: usize = 8;
 /// A replica that lags for longer refuses, and the client tries another.
 const MAX_LAG_WAIT: Duration = Duration::from_millis(100);
+/// A page lets its connection's later pages go first for as long as its query has run, but at most this long.
+const MAX_DEFERRAL: Duration = Duration::from_millis(200);
 
-type OpenVersion = (Arc<ContainerReplica>, Arc<Manifest>);
+type OpenVersion = (Arc<dyn BlockStore>, Arc<Manifest>);
 
 pub struct QueryService {
     containers: Arc<ContainerService>,
     cache: ScanCache,
     workload: Arc<WorkloadService>,
-    scans: Scheduler,
-    /// Separate from `scans`, so that reorganizations and local filtering go on while filters pile up.
-    raw_reads: Scheduler,
+    read_cache: ReadCache,
+    scan_counts: ScanCounts,
+    scans: ScanPools,
+    /// Separate from `scans`, so that reorganizations, read caches and local filtering go on while filters pile up.
+    raw_reads: WorkerPool,
+    responses: Arc<ResponseBudget>,
 }
 
 impl QueryService {
-    pub fn new(containers: Arc<ContainerService>) -> Result<Arc<Self>> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        Ok(Arc::new(Self {
+    pub fn new(node: &Node, containers: Arc<ContainerService>) -> Arc<Self> {
+        let memory = node.memory_limit;
+        restow_sandbox::set_memory_limit(memory.get_share(MemoryUse::Sandboxes) as usize);
+        let blocks = BlockCache::new(memory.get_share(MemoryUse::MetadataCache))
+            .with_chunk_cache(memory.get_share(MemoryUse::ChunkCache));
+        let thread_count = memory.limit_thread_count(get_scan_thread_count(&node.config, node.id));
+        Arc::new(Self {
             containers,
+            cache: ScanCache::new(Arc::new(blocks)),
             workload: Arc::default(),
-            cache: ScanCache::new(Arc::new(BlockCache::new(BLOCK_CACHE_BYTES))),
-            // With two threads, a page that waits for the disk or for a slow program does not stop a small node.
-            scans: Scheduler::new("scan", core_count.max(2))?,
-            raw_reads: Scheduler::new("raw read", core_count.div_ceil(4).max(2))?,
-        }))
+            read_cache: ReadCache::new(node.pool.clone()),
+            scan_counts: ScanCounts::new(),
+            scans: ScanPools::new(thread_count),
+            raw_reads: WorkerPool::new("raw read", Priority::Low, thread_count),
+            responses: ResponseBudget::new(memory.get_share(MemoryUse::Responses)),
+        })
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
@@ -58,34 +77,99 @@ impl QueryService {
         self.workload.register_handlers(router);
     }
 
-    async fn handle_scan_page(self: Arc<Self>, request: ScanPage) -> Result<(ScanPageResponse, Bytes)> {
+    async fn handle_scan_page(
+        self: Arc<Self>,
+        Authenticated { caller, request }: Authenticated<ScanPage>,
+    ) -> Result<(ScanPageResponse, Bytes)> {
         check_limit("the number of tasks", request.tasks.len() as u64, MAX_SCAN_TASKS as u64)?;
         check_limit("the number of programs", request.programs.len() as u64, MAX_PROGRAM_COUNT as u64)?;
-        let deadline = Instant::now() + MAX_LAG_WAIT;
+        let source_count = request.read_cache_sources.len() as u64;
+        check_limit("the number of read cache sources", source_count, MAX_READ_CACHE_SOURCES as u64)?;
+        let arrival_time = Instant::now();
+        let (task_count, is_hot) = (request.tasks.len(), self.record_scan(&request, arrival_time));
+        let result = self.run_page(&caller, request, arrival_time).await;
+        let load = NodeLoad { queue_delay: self.scans.estimate_queue_delay(), is_hot };
+        match result {
+            Ok((response, payload)) => Ok((ScanPageResponse { load, ..response }, payload)),
+            // As a response, a refusal carries the load, which tells the client where and when to retry.
+            Err(error) if error.kind == ErrorKind::Overloaded => {
+                metric!(
+                    IntCounterVec,
+                    "restow_refused_pages_total",
+                    "Scan pages refused for load",
+                    user = &*caller.user
+                )
+                .inc();
+                let outcomes = vec![Err(error); task_count];
+                Ok((ScanPageResponse { outcomes, load, ..ScanPageResponse::default() }, Bytes::new()))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Returns, for each task of a narrow scan, whether its container is hot.
+    fn record_scan(&self, request: &ScanPage, now: Instant) -> Vec<bool> {
+        let tasks = request.tasks.iter().filter(|_| request.tasks.len() <= MAX_HOT_SCAN_TASKS);
+        let counts = tasks.map(|task| {
+            let key = ContainerKey { table: request.table, container: task.manifest.container };
+            self.scan_counts.record_scans(key, u32::from(task.cursor == ScanCursor::default()), now)
+        });
+        counts.collect()
+    }
+
+    async fn run_page(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: ScanPage,
+        arrival_time: Instant,
+    ) -> Result<(ScanPageResponse, Bytes)> {
+        let ScanPage { table, service_time, timeout, ref read_cache_sources, .. } = request;
+        let options = JobOptions {
+            owner: get_owner(caller),
+            deferral: service_time.min(MAX_DEFERRAL),
+            deadline: timeout.and_then(|timeout| arrival_time.checked_add(timeout)),
+        };
+        let uses_read_cache = !read_cache_sources.is_empty();
         let mut versions = Vec::with_capacity(request.tasks.len());
         for task in &request.tasks {
-            versions.push(self.open_version(request.table, task.manifest, deadline).await);
+            versions.push(if uses_read_cache {
+                let version = self.read_cache.open_version(table, task.manifest, read_cache_sources).await;
+                version.map(|(store, manifest)| (Arc::new(store) as _, manifest))
+            } else {
+                let version = self.open_version(table, task.manifest, arrival_time + MAX_LAG_WAIT).await;
+                version.map(|(replica, manifest)| (replica as _, manifest))
+            });
         }
-        let service = self.clone();
-        self.scans.run(request.service_time, move || service.scan_page(&request, &versions)).await
+        let pool = self.scans.admit_page(&PageDemand {
+            owner: &options.owner,
+            service_time,
+            timeout,
+            uses_read_cache,
+        })?;
+        let (service, connection_id) = (self.clone(), caller.connection_id);
+        pool.run_job_with(&options, move || service.scan_page(connection_id, &request, &versions)).await
     }
 
     fn scan_page(
         &self,
+        connection_id: u64,
         request: &ScanPage,
         versions: &[Result<OpenVersion>],
     ) -> Result<(ScanPageResponse, Bytes)> {
-        let start_time = Instant::now();
+        let start_cpu_time = read_thread_cpu_time();
+        let options = limit_page_options(&request.options, self.responses.get_allowance(connection_id)?);
         let programs = request.programs.iter().map(|binary| Program::load(binary)).collect::<Result<_>>()?;
         let scan = CompiledScan::new(&request.plan, programs)?;
         let mut targets = Vec::with_capacity(versions.len());
         for (task, version) in request.tasks.iter().zip(versions) {
-            if let Ok((replica, manifest)) = version {
-                targets.push(task.to_target(manifest, replica.as_ref()));
+            if let Ok((store, manifest)) = version {
+                targets.push(task.to_target(manifest, store.as_ref()));
             }
         }
-        let page = scan.scan_page(&targets, &self.cache, &limit_page_options(&request.options))?;
-        self.workload.record_page(request.table, &scan, &targets, &page);
+        let page = scan.scan_page(&targets, &self.cache, &options)?;
+        if request.read_cache_sources.is_empty() {
+            self.workload.record_page(request.table, &scan, &targets, &page);
+        }
         let mut cursors = page.cursors.into_iter();
         let outcomes = versions.iter().map(|version| match version {
             Ok(_) => cursors.next().ok_or_else(|| Error::internal("the page has too few cursors")),
@@ -95,27 +179,38 @@ impl QueryService {
         let response = ScanPageResponse {
             outcomes: outcomes.collect(),
             statistics: page.statistics,
-            service_time: start_time.elapsed(),
+            service_time: read_thread_cpu_time().saturating_sub(start_cpu_time),
+            load: NodeLoad::default(),
         };
-        Ok((response, payload))
+        Ok((response, self.responses.charge_payload(connection_id, payload)))
     }
 
     async fn handle_read_manifest(self: Arc<Self>, request: ReadManifest) -> Result<Arc<Manifest>> {
         Ok(self.open_version(request.table, request.manifest, Instant::now() + MAX_LAG_WAIT).await?.1)
     }
 
-    async fn handle_read_block_ranges(self: Arc<Self>, request: ReadBlockRanges) -> Result<((), Bytes)> {
+    async fn handle_read_block_ranges(
+        self: Arc<Self>,
+        Authenticated { caller, request }: Authenticated<ReadBlockRanges>,
+    ) -> Result<((), Bytes)> {
         let lengths = request.ranges.iter().map(|range| range.end.saturating_sub(range.start));
         check_limit("the number of ranges", request.ranges.len() as u64, MAX_READ_RANGES as u64)?;
         check_limit("the total length of the ranges", lengths.fold(0, u64::saturating_add), MAX_READ_BYTES)?;
         let replica = self.containers.get_replica(request.container)?;
         replica.check_readable(request.version)?;
         let block = replica.open_stored_block(request.block)?;
-        let read = move || match &block.read_ranges(&request.ranges)?[..] {
-            [buffer] => Ok(((), buffer.clone())),
-            buffers => Ok(((), buffers.concat().into())),
+        let (responses, connection_id) = (self.responses.clone(), caller.connection_id);
+        let read = move || {
+            responses.get_allowance(connection_id)?;
+            let payload = match &block.read_ranges(&request.ranges)?[..] {
+                [buffer] => buffer.clone(),
+                buffers => buffers.concat().into(),
+            };
+            Ok(((), responses.charge_payload(connection_id, payload)))
         };
-        self.raw_reads.run(Duration::ZERO, read).await
+        self.raw_reads
+            .run_job_with(&JobOptions { owner: get_owner(&caller), ..JobOptions::default() }, read)
+            .await
     }
 
     async fn handle_read_key_filters(
@@ -127,11 +222,11 @@ impl QueryService {
             versions.push(self.open_version(request.table, manifest, Instant::now()).await);
         }
         let service = self.clone();
-        let read_filters = move |version: Result<OpenVersion>| {
+        let read_filters = move |version: Result<(Arc<ContainerReplica>, Arc<Manifest>)>| {
             let (replica, manifest) = version?;
             service.cache.read_key_filters(&manifest, replica.as_ref(), request.column, request.slice)
         };
-        self.raw_reads.run(Duration::ZERO, move || Ok(versions.into_iter().map(read_filters).collect())).await
+        self.raw_reads.run_job(move || Ok(versions.into_iter().map(read_filters).collect())).await
     }
 
     async fn open_version(
@@ -139,18 +234,22 @@ impl QueryService {
         table: TableId,
         reference: ManifestReference,
         deadline: Instant,
-    ) -> Result<OpenVersion> {
+    ) -> Result<(Arc<ContainerReplica>, Arc<Manifest>)> {
         let replica = self.containers.get_replica(ContainerKey { table, container: reference.container })?;
         let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
         Ok((replica, manifest))
     }
 }
 
+fn get_owner(caller: &Caller) -> Owner {
+    Owner { user: caller.user.clone(), connection_id: caller.connection_id }
+}
+
 /// A client may ask for smaller pages than the default, but not for larger ones.
-fn limit_page_options(options: &PageOptions) -> PageOptions {
+fn limit_page_options(options: &PageOptions, allowed_bytes: u64) -> PageOptions {
     let limits = PageOptions::default();
     PageOptions {
-        max_bytes: options.max_bytes.min(limits.max_bytes),
+        max_bytes: options.max_bytes.min(limits.max_bytes).min(allowed_bytes),
         max_group_count: options.max_group_count.min(limits.max_group_count),
         max_duration: options.max_duration.min(limits.max_duration),
         top_k_bound: options.top_k_bound.clone(),

@@ -34,6 +34,14 @@ pub struct NodeStatus {
     pub is_registered: bool,
     pub replicas: Vec<ReplicaStatus>,
     pub disk: DiskStatus,
+    pub memory: MemoryStatus,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MemoryStatus {
+    pub limit_bytes: u64,
+    /// Since the process started. 0 where the operating system does not report it.
+    pub peak_resident_bytes: u64,
 }
 
 /// The counters start with the node's process.

@@ -14,7 +14,8 @@ use restow_format::BlockStore;
 use restow_scan::{PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget, Stripe};
 use restow_state::table::ContainerEntry;
 use restow_types::{
-    BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, Result, TableId,
+    BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, NodeId, Result,
+    TableId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ use crate::{Access, Channel, Request, Right};
 
 /// The limit of [`ScanPage::tasks`].
 pub const MAX_SCAN_TASKS: usize = 4096;
+/// Only a scan of at most this many containers makes them hot, and goes to read caches.
+pub const MAX_HOT_SCAN_TASKS: usize = 4;
 /// The limit of [`ReadBlockRanges::ranges`].
 pub const MAX_READ_RANGES: usize = 1 << 16;
 /// The limit of the total length of [`ReadBlockRanges::ranges`].
@@ -74,21 +77,35 @@ pub struct ScanPage {
     pub programs: Vec<Bytes>,
     pub tasks: Vec<ScanTask>,
     pub options: PageOptions,
-    /// The scan time that the query's earlier pages took. A node runs the least-served queries first.
+    /// The CPU time that the query's earlier pages took. A node runs the least-served queries first.
     pub service_time: Duration,
+    /// How much longer the client waits. A node refuses a page that it cannot start in time.
+    pub timeout: Option<Duration>,
+    /// If not empty, the node scans its read cache, which it fills from these replicas of every task's container.
+    pub read_cache_sources: Vec<NodeId>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeLoad {
+    /// The time that the node needs for the short queries that wait now. After a refusal it is the retry hint.
+    pub queue_delay: Duration,
+    /// For each task of a request with at most [`MAX_HOT_SCAN_TASKS`]: whether many scans read its container.
+    pub is_hot: Vec<bool>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ScanPageResponse {
     /// For each task: where to resume, `None` if it is finished, or why this replica did not scan it.
     pub outcomes: Vec<Result<Option<ScanCursor>>>,
     pub statistics: ScanStatistics,
     pub service_time: Duration,
+    pub load: NodeLoad,
 }
 
 impl Request for ScanPage {
     const METHOD: &'static str = "query.scan_page";
     const IS_READ_ONLY: bool = true;
+    const CHANNEL: Channel = Channel::Scan;
     type Response = ScanPageResponse;
 
     fn get_required_access(&self) -> Access<'_> {
@@ -119,6 +136,22 @@ pub struct ReadBlockRanges {
     pub version: ContainerVersion,
     pub block: BlockId,
     pub ranges: Vec<Range<u64>>,
+}
+
+impl ReadBlockRanges {
+    /// Divides the response's payload into one buffer per range.
+    pub fn split_payload(&self, mut payload: Bytes) -> Result<Vec<Bytes>> {
+        let Self { ranges, block, .. } = self;
+        let lengths =
+            ranges.iter().map(|range| range.end.saturating_sub(range.start).min(MAX_READ_BYTES + 1));
+        if payload.len() as u64 != lengths.clone().sum::<u64>() {
+            let byte_count = payload.len();
+            return Err(Error::internal(format!(
+                "received {byte_count} bytes for {ranges:?} of block {block}"
+            )));
+        }
+        Ok(lengths.map(|length| payload.split_to(length as usize)).collect())
+    }
 }
 
 impl Request for ReadBlockRanges {

@@ -20,6 +20,8 @@ use crate::{CallError, HandlerError, Request};
 
 /// A node that owes a handshake, a response or a heartbeat and sends nothing for this long is disconnected.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A live node stops reading while its memory for requests is full.
+const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 pub struct Connection {
     outbox: Outbox,
@@ -65,7 +67,7 @@ impl Connection {
             let _ = self.is_established.set(true);
             tokio::select! {
                 biased;
-                result = self.outbox.write_frames(write_half) => result,
+                result = self.outbox.write_frames(write_half, WRITE_STALL_TIMEOUT) => result,
                 result = self.read_responses(FrameReader::new(read_half, &has_received)) => result,
             }
             .map_err(Error::unavailable)

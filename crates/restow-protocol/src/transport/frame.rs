@@ -83,8 +83,8 @@ pub struct FrameHeader {
     kind: FrameKind,
     call_id: u64,
     method_id: u32,
-    message_length: usize,
-    payload_length: usize,
+    pub message_length: usize,
+    pub payload_length: usize,
 }
 
 impl FrameHeader {
@@ -139,7 +139,9 @@ impl<'a> FrameReader<'a> {
         let mut bytes = Vec::with_capacity(length);
         while bytes.len() < length {
             let remaining = length - bytes.len();
-            if self.stream.read_buf(&mut (&mut bytes).limit(remaining)).await? == 0 {
+            let mut buffer = (&mut bytes).limit(remaining);
+            let read = self.stream.read_buf(&mut buffer);
+            if tokio::time::timeout(super::STALL_TIMEOUT, read).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
             self.has_received.store(true, Ordering::Relaxed);

@@ -11,6 +11,7 @@ mod frame;
 pub mod fuzzing;
 mod handshake;
 mod outbox;
+mod request_budget;
 mod server;
 #[cfg(test)]
 mod tests;
@@ -20,10 +21,15 @@ use std::time::Duration;
 pub(crate) use connection::Connection;
 pub use frame::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 pub use handshake::{Credentials, ServerIdentity, Stream};
+pub(crate) use request_budget::RequestBudget;
 pub use server::serve;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A node disconnects a caller that for this long reads nothing of a response, or sends nothing of a large frame
+/// that it has begun. That frees the memory that the caller holds.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The limit of concurrent calls on one connection. A caller waits at it, and a server refuses past it.
 const MAX_CALLS_IN_FLIGHT: usize = 4096;

@@ -16,8 +16,6 @@ use super::handshake::WriteHalf;
 const MAX_QUEUED_BYTES: usize = 32 << 20;
 /// Copying a smaller payload is cheaper than a separate segment of the vectored write.
 const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 10;
-/// A peer that reads nothing for this long is disconnected, which frees its queue.
-const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Batch {
@@ -82,8 +80,8 @@ impl Outbox {
         *self.batch.lock() = Batch::default();
     }
 
-    /// Writes queued frames until the stream fails.
-    pub async fn write_frames(&self, mut stream: WriteHalf) -> io::Result<()> {
+    /// Writes queued frames until the stream fails, or its peer reads nothing for `stall_timeout`.
+    pub async fn write_frames(&self, mut stream: WriteHalf, stall_timeout: Duration) -> io::Result<()> {
         loop {
             self.has_frames.notified().await;
             // Tasks that are ready to run queue their frames first, so that they share the system call.
@@ -95,11 +93,11 @@ impl Outbox {
             let mut remaining = &mut slices[..];
             while !remaining.is_empty() {
                 let byte_count =
-                    tokio::time::timeout(WRITE_STALL_TIMEOUT, stream.write_vectored(remaining)).await??;
+                    tokio::time::timeout(stall_timeout, stream.write_vectored(remaining)).await??;
                 IoSlice::advance_slices(&mut remaining, byte_count);
             }
             // TLS holds back what the socket did not take.
-            tokio::time::timeout(WRITE_STALL_TIMEOUT, stream.flush()).await??;
+            tokio::time::timeout(stall_timeout, stream.flush()).await??;
             self.capacity.add_permits(batch.permit_count);
         }
     }

@@ -19,7 +19,7 @@ use tokio::time::timeout;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::{Protocol, Stream};
 use super::outbox::Outbox;
-use super::{MAX_CALLS_IN_FLIGHT, ServerIdentity, create_heartbeat_timer, handshake};
+use super::{MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake};
 use crate::router::Route;
 use crate::{Authenticator, Caller, HandlerError, Router};
 
@@ -80,6 +80,7 @@ pub(super) async fn serve_stream(
         caller: Arc::new(caller),
         outbox: Outbox::new(),
         running_calls: Mutex::default(),
+        is_waiting_for_memory: AtomicBool::new(false),
         request_bytes: Arc::new(Semaphore::new(MAX_RUNNING_REQUEST_BYTES)),
     });
     let _close_guard = CloseGuard(&session);
@@ -88,7 +89,7 @@ pub(super) async fn serve_stream(
         biased;
         // It comes first, so that a caller cannot postpone a revocation by keeping the connection busy.
         () = session.send_heartbeats_until_revoked(&has_received, &identity.authenticator) => Err(io::Error::other("the token was revoked")),
-        result = session.outbox.write_frames(write_half) => result,
+        result = session.outbox.write_frames(write_half, STALL_TIMEOUT) => result,
         result = session.read_requests(FrameReader::new(read_half, &has_received)) => result,
     }
 }
@@ -100,7 +101,11 @@ struct Session {
     /// By call id. Only read-only calls have a handle.
     running_calls: Mutex<HashMap<u64, Option<AbortHandle>>>,
     request_bytes: Arc<Semaphore>,
+    is_waiting_for_memory: AtomicBool,
 }
+
+/// A request's share of its connection's budget, and of the node's.
+type RequestPermits = (OwnedSemaphorePermit, Option<OwnedSemaphorePermit>);
 
 impl Session {
     async fn read_requests(self: &Arc<Self>, mut reader: FrameReader<'_>) -> io::Result<()> {
@@ -110,7 +115,12 @@ impl Session {
             let header = reader.read_header().await?;
             let permit_count = header.get_body_length().min(MAX_RUNNING_REQUEST_BYTES) as u32;
             let permit = Arc::clone(&self.request_bytes).acquire_many_owned(permit_count).await;
-            let permit = permit.map_err(io::Error::other)?;
+            let mut permit = (permit.map_err(io::Error::other)?, None);
+            if let (Some(budget), None) = (&self.router.request_budget, self.caller.node) {
+                self.is_waiting_for_memory.store(true, Ordering::Relaxed);
+                permit.1 = budget.reserve(header.message_length, header.payload_length).await;
+                self.is_waiting_for_memory.store(false, Ordering::Relaxed);
+            }
             let frame = reader.read_body(header).await?;
             match (frame.kind, self.caller.node, &self.router.consensus_handler) {
                 (FrameKind::Request, ..) => {
@@ -134,7 +144,7 @@ impl Session {
         }
     }
 
-    fn start_call(self: &Arc<Self>, request: Frame, permit: OwnedSemaphorePermit) -> Result<(), Error> {
+    fn start_call(self: &Arc<Self>, request: Frame, permit: RequestPermits) -> Result<(), Error> {
         let Frame { call_id, method_id, message, payload, .. } = request;
         let &Route { method, is_read_only, ref handler } =
             self.router.find_route(method_id).ok_or_else(|| {
@@ -211,7 +221,10 @@ impl Session {
         let mut timer = create_heartbeat_timer();
         while !authenticator.is_revoked(&self.caller) {
             timer.tick().await;
-            if has_received.swap(false, Ordering::Relaxed) || !self.running_calls.lock().is_empty() {
+            if has_received.swap(false, Ordering::Relaxed)
+                || self.is_waiting_for_memory.load(Ordering::Relaxed)
+                || !self.running_calls.lock().is_empty()
+            {
                 self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0));
             }
         }

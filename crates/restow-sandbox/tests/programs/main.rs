@@ -3,6 +3,7 @@
 
 mod arguments;
 mod examples;
+mod interruption;
 mod limits;
 mod purity;
 

@@ -15,9 +15,17 @@ use restow_types::*;
 pub type Row = Vec<Option<Value>>;
 
 /// Program 0 of every scan: `100 / x > 3`, which traps on zero.
+/// The sandbox finds it slow for odd values, so that some scans end their pages inside zones. Each iteration counts
+/// as a thousand steps but takes no time.
 static PROGRAM: LazyLock<Arc<Program>> = LazyLock::new(|| {
-    let source = r#"(module (func (export "filter") (param i64) (result i32)
-        (i64.gt_s (i64.div_s (i64.const 100) (local.get 0)) (i64.const 3))))"#;
+    let source = format!(
+        r#"(module (func (export "filter") (param i64) (result i32) (local $index i32)
+        (loop $again {} (br_if $again (i32.lt_u
+            (local.tee $index (i32.add (local.get $index) (i32.const 1)))
+            (i32.mul (i32.const 2500) (i32.and (i32.wrap_i64 (local.get 0)) (i32.const 1))))))
+        (i64.gt_s (i64.div_s (i64.const 100) (local.get 0)) (i64.const 3))))"#,
+        "nop ".repeat(1000)
+    );
     Program::load(&convert_to_binary(source.as_bytes()).unwrap()).unwrap()
 });
 

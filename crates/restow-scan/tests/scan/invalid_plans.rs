@@ -106,7 +106,7 @@ fn a_request_that_does_not_fit_the_container_is_refused() {
         ),
         (
             create_test_schema(),
-            ScanTarget { cursor: deserialize(&[9, 0]).unwrap(), ..target },
+            ScanTarget { cursor: deserialize(&[9, 0, 0]).unwrap(), ..target },
             "past the end",
         ),
     ] {

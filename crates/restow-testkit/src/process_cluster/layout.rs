@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::ops::Range;
 use std::path::Path;
 
+use bytesize::ByteSize;
 use restow_protocol::{ClusterConfig, NodeEntry, get_next_node_id, write_private_json_file};
 use restow_types::{Error, NodeId, Result};
 
@@ -74,6 +75,7 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
     }
     config.version_retention = options.version_retention.unwrap_or(ClusterConfig::DEFAULT_VERSION_RETENTION);
     config.scrub_interval = options.scrub_interval.unwrap_or(config.scrub_interval);
+    config.settings.memory_limit = options.memory_limit_bytes.map(ByteSize).or(config.settings.memory_limit);
     config.no_merge = options.no_merge;
     config.cluster.tls.tls_on_loopback |= options.tls_on_loopback;
     config.repair_delay = options.repair_delay.unwrap_or(ClusterConfig::DEFAULT_REPAIR_DELAY);

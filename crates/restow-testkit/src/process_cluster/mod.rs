@@ -35,6 +35,7 @@ pub struct ClusterOptions {
     pub repair_delay: Option<Duration>,
     /// Megabytes per second for each node.
     pub repair_rate: Option<NonZeroU32>,
+    pub memory_limit_bytes: Option<u64>,
     pub scrub_interval: Option<Duration>,
     /// Allows [`ProcessCluster::set_disk_fault`], at the cost of reading a file before each write and sync.
     pub enable_disk_faults: bool,
@@ -51,6 +52,7 @@ impl Default for ClusterOptions {
             no_merge: false,
             repair_delay: None,
             repair_rate: None,
+            memory_limit_bytes: None,
             scrub_interval: None,
             enable_disk_faults: false,
             tls_on_loopback: false,

@@ -1,0 +1,248 @@
+//! Busy nodes may delay or refuse queries, but stay correct, bounded and writable (promise P5).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use futures::future::{join_all, select_all};
+use futures::{FutureExt, TryStreamExt};
+use restow_client::{Client, ClusterFile, ErrorKind, Result, ScanOptions, ScanSummary, SqlOptions};
+use restow_protocol::messages::query::{ManifestReference, ScanPage, ScanTask};
+use restow_sandbox::{Program, convert_to_binary};
+use restow_scan::{Expression, PageOptions, ScanCursor, ScanOutput, ScanPlan, Stripe};
+use restow_testkit::{ClusterOptions, ProcessCluster};
+use restow_types::ColumnId;
+use tokio::task::JoinSet;
+
+use crate::support::{assert_failure, run_restow, start_cluster_with, wait_until};
+use crate::values::{TABLE, append_batches, append_values, create_table, get_schema};
+
+const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
+
+/// Starts nodes with the least memory limit, and appends the values below `row_count` at once.
+async fn start_with_rows(node_count: usize, row_count: i64) -> (ProcessCluster, Client) {
+    let memory_limit_bytes = Some(MEMORY_LIMIT_BYTES);
+    let mut cluster =
+        start_cluster_with(ClusterOptions { node_count, memory_limit_bytes, ..ClusterOptions::default() })
+            .await;
+    let client = cluster.create_client();
+    create_table(&client, 100_000_000).await;
+    append_values(&client, 0..row_count).await.unwrap();
+    cluster.wait_until_ready().await.unwrap();
+    (cluster, client)
+}
+
+/// Keeps the even values, after looping `loop_count` times.
+fn create_slow_program(loop_count: u32) -> String {
+    format!(
+        r#"(module (func (export "filter") (param $value i64) (result i32) (local $index i32)
+            (loop $again (br_if $again (i32.lt_u
+                (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const {loop_count}))))
+            (i64.eqz (i64.rem_s (local.get $value) (i64.const 2)))))"#
+    )
+}
+
+fn load_slow_program(loop_count: u32) -> Arc<Program> {
+    Program::load(&convert_to_binary(create_slow_program(loop_count).as_bytes()).unwrap()).unwrap()
+}
+
+/// Counts the even values below `end` with a slow program, and checks the answer.
+async fn count_even_values(client: &Client, end: i64, loop_count: u32) -> Result<()> {
+    let mut options = SqlOptions::default();
+    options.add_program("is_even", create_slow_program(loop_count).as_bytes())?;
+    let query = format!("SELECT count(*) FROM {TABLE} WHERE value < {end} AND is_even(value)");
+    let batches = client.sql(&query, &options).await?.collect_batches().await?;
+    assert_eq!(batches[0].column(0).as_primitive::<Int64Type>().value(0), (end + 1) / 2);
+    Ok(())
+}
+
+fn create_plan(has_program: bool) -> ScanPlan {
+    let call = Expression::Program { program_index: 0, arguments: vec![Expression::Column(ColumnId(1))] };
+    let output = ScanOutput::Rows { projection: vec![ColumnId(1)], top_k: None };
+    ScanPlan { columns: get_schema().columns, filter: has_program.then_some(call), output, use_pruning: true }
+}
+
+/// Reads the even values with a slow program, and checks that each of those below `row_count` arrives once.
+async fn scan_even_values(client: &Client, row_count: i64, loop_count: u32) -> Result<ScanSummary> {
+    let (view, programs) = (client.get_table_view(TABLE, None).await?, vec![load_slow_program(loop_count)]);
+    let mut scan = client.scan(&view, create_plan(true), programs, ScanOptions::default())?;
+    let mut values = Vec::new();
+    while let Some(batch) = scan.try_next().await? {
+        values.extend_from_slice(batch.column(0).as_primitive::<Int64Type>().values());
+    }
+    values.sort_unstable();
+    assert_eq!(values, (0..row_count).step_by(2).collect::<Vec<_>>());
+    Ok(scan.get_statistics())
+}
+
+async fn create_first_page_request(client: &Client) -> ScanPage {
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let entry = &snapshot.containers[0];
+    let (version, hash) = (entry.publication.version, Some(entry.publication.manifest_hash));
+    let manifest = ManifestReference { container: entry.definition.id, version, hash };
+    ScanPage {
+        table: snapshot.id,
+        plan: Arc::new(create_plan(false)),
+        programs: Vec::new(),
+        tasks: vec![ScanTask {
+            manifest,
+            stripe: Stripe::WHOLE,
+            cursor: ScanCursor::default(),
+            row_count_limit: None,
+        }],
+        options: PageOptions::default(),
+        service_time: Duration::ZERO,
+        timeout: None,
+        read_cache_sources: Vec::new(),
+    }
+}
+
+async fn list_terms(client: &Client) -> Vec<Vec<u64>> {
+    let statuses = client.get_status().await.into_iter().map(|report| report.status.unwrap());
+    let list_node_terms = |mut status: restow_protocol::messages::node::NodeStatus| {
+        status.replicas.sort_by_key(|replica| replica.group);
+        status.replicas.iter().map(|replica| replica.term).collect()
+    };
+    statuses.map(list_node_terms).collect()
+}
+
+async fn assert_memory_is_within_the_limit(client: &Client) {
+    for report in client.get_status().await {
+        let memory = report.status.unwrap().memory;
+        assert_eq!(memory.limit_bytes, MEMORY_LIMIT_BYTES);
+        assert!(memory.peak_resident_bytes <= MEMORY_LIMIT_BYTES, "{}: {memory:?}", report.node.name);
+    }
+}
+
+/// Without a budget over all connections, the node would hold 300 times 8 pages of 4 MiB.
+#[tokio::test(flavor = "multi_thread")]
+async fn filters_whose_clients_stop_reading_hold_bounded_memory_while_appends_continue() {
+    const ROW_COUNT: i64 = 1_000_000;
+    let (cluster, client) = start_with_rows(1, ROW_COUNT).await;
+    let (request, node) = (create_first_page_request(&client).await, cluster.get_nodes()[0].id);
+    let cluster_file = ClusterFile::read(&cluster.get_cluster_file()).unwrap();
+    // Nothing reads the sockets of a single-threaded runtime once `block_on` has returned.
+    let stop_clients = move || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        let clients = runtime.block_on(async {
+            let clients: Vec<_> = (0..300).map(|_| Client::new(cluster_file.clone())).collect();
+            let empty_request = ScanPage { tasks: Vec::new(), ..request.clone() };
+            for client in &clients {
+                client.get_pool().call(node, &empty_request).await.unwrap();
+            }
+            for client in clients.iter().flat_map(|client| [client; 8]) {
+                let (client, request) = (client.clone(), request.clone());
+                tokio::spawn(async move { client.get_pool().call(node, &request).await });
+            }
+            for _ in 0..200 {
+                tokio::task::yield_now().await;
+            }
+            clients
+        });
+        (runtime, clients)
+    };
+    let (stopped_runtime, _stopped_clients) = tokio::task::spawn_blocking(stop_clients).await.unwrap();
+
+    append_batches(&client, ROW_COUNT..ROW_COUNT + 200).await;
+    let scan = async || scan_even_values(&client, ROW_COUNT + 200, 1).await.is_ok();
+    wait_until("a client that reads gets its rows", scan).await;
+    assert_memory_is_within_the_limit(&client).await;
+    stopped_runtime.shutdown_background();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scans_that_saturate_every_core_start_no_election_and_fail_no_append() {
+    const ROW_COUNT: i64 = 20_000;
+    let (cluster, client) = start_with_rows(3, ROW_COUNT).await;
+    let terms = list_terms(&client).await;
+    let mut analysts = JoinSet::new();
+    for index in 0..100 {
+        let client = cluster.create_client();
+        analysts.spawn(async move {
+            loop {
+                match count_even_values(&client, ROW_COUNT - index, 20_000).await {
+                    Err(error) if error.kind != ErrorKind::Overloaded => return error,
+                    _ => {}
+                }
+            }
+        });
+    }
+    // Longer than two election timeouts.
+    let mut row_count = ROW_COUNT;
+    let end_time = tokio::time::Instant::now() + Duration::from_secs(3);
+    while tokio::time::Instant::now() < end_time {
+        append_batches(&client, row_count..row_count + 10).await;
+        row_count += 10;
+    }
+    count_even_values(&client, 100, 1).await.unwrap();
+    assert!(analysts.try_join_next().is_none());
+    assert_eq!(list_terms(&client).await, terms);
+    assert_memory_is_within_the_limit(&client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_program_is_scanned_in_pages_smaller_than_a_zone() {
+    const ROW_COUNT: i64 = 1000;
+    let (_cluster, client) = start_with_rows(1, ROW_COUNT).await;
+    let summary = scan_even_values(&client, ROW_COUNT, 500_000).await.unwrap();
+    assert!(summary.request_count > 2, "{summary:?}");
+    assert_eq!((summary.scan.zones_read, summary.scan.rows_scanned), (1, ROW_COUNT as u64));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_whose_deadline_has_passed_is_not_scanned() {
+    let (cluster, client) = start_with_rows(1, 100).await;
+    let request = ScanPage { timeout: Some(Duration::ZERO), ..create_first_page_request(&client).await };
+    let response = client.get_pool().call(cluster.get_nodes()[0].id, &request).await.unwrap();
+    assert_eq!(response.outcomes[0].as_ref().unwrap_err().kind, ErrorKind::Overloaded);
+    assert_eq!(response.statistics.rows_scanned, 0);
+}
+
+/// Sends scans until `is_done` accepts the summary of one. Each answer is checked.
+async fn scan_until(client: &Client, concurrency: usize, loop_count: u32, is_done: fn(ScanSummary) -> bool) {
+    let analysts = (0..concurrency).map(|_| {
+        async move {
+            loop {
+                match scan_even_values(client, 1000, loop_count).await {
+                    Ok(summary) if is_done(summary) => return,
+                    Ok(_) => {}
+                    Err(error) => assert_eq!(error.kind, ErrorKind::Overloaded, "{error}"),
+                }
+            }
+        }
+        .boxed()
+    });
+    tokio::time::timeout(Duration::from_secs(120), select_all(analysts)).await.map(drop).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_without_a_replica_answer_for_a_hot_container() {
+    let (_cluster, client) = start_with_rows(5, 1000).await;
+    scan_until(&client, 100, 1000, |summary| {
+        summary.read_cache_request_count > 0 && summary.retry_count == 0
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_refused_scan_is_filtered_locally_and_a_flood_is_refused_as_overloaded() {
+    let (_cluster, client) = start_with_rows(1, 1000).await;
+    scan_until(&client, 1000, 10_000, |summary| summary.fallback_request_count > 0).await;
+    wait_until("a query of a flood is refused", async || {
+        let results = join_all((0..1000).map(|_| count_even_values(&client, 1000, 10_000))).await;
+        let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
+        assert!(errors.iter().all(|error| error.kind == ErrorKind::Overloaded), "{errors:?}");
+        !errors.is_empty()
+    })
+    .await;
+    wait_until("the client is admitted again", async || count_even_values(&client, 1000, 1).await.is_ok())
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_memory_limit_that_is_too_small_is_refused() {
+    let (cluster, _client) = start_with_rows(1, 10).await;
+    let arguments = ["node", "--config", "nodes.json", "--name", "node1", "--memory-limit", "10MiB"];
+    assert_failure(&run_restow(&cluster, &arguments).await, 2, "must be at least 256 MiB");
+}

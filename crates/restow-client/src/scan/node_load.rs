@@ -1,0 +1,97 @@
+//! What a client has learned about the load of each node, and about hot containers.
+
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use restow_types::{ContainerKey, NodeId};
+
+/// About what a page costs on an idle node. Differences well below it do not affect the choice of a node.
+const BASE_DELAY: Duration = Duration::from_millis(1);
+/// A report counts half at this age, so that a node that was avoided is tried again.
+const REPORT_HALF_VALUE_AGE: Duration = Duration::from_millis(100);
+/// Outlasts the transport's own detection of a silent node.
+const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
+const HOT_PERIOD: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct NodeState {
+    /// This client's reads in flight. A slow node accumulates them, and so gets fewer.
+    read_count: u32,
+    /// The queue delay that the node reported last, and when.
+    report: Option<(Duration, Instant)>,
+    /// When the node last answered a read or a ping.
+    pub response_time: Option<Instant>,
+    pub missed_ping_time: Option<Instant>,
+}
+
+impl NodeState {
+    pub fn estimate_queue_delay(&self, now: Instant) -> Duration {
+        self.report.map_or(Duration::ZERO, |(delay, time)| {
+            delay.div_f64(1.0 + now.saturating_duration_since(time).div_duration_f64(REPORT_HALF_VALUE_AGE))
+        })
+    }
+
+    /// Grows with the load of all clients, known late, and with this client's own, known at once.
+    pub fn estimate_cost(&self, now: Instant) -> Duration {
+        self.estimate_queue_delay(now).saturating_add(BASE_DELAY).saturating_mul(self.read_count + 1)
+    }
+
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.missed_ping_time.is_some_and(|time| now.saturating_duration_since(time) < AVOIDANCE_PERIOD)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct NodeLoads {
+    nodes: Mutex<HashMap<NodeId, NodeState>>,
+    /// When each container was last reported as hot.
+    hot_containers: Mutex<HashMap<ContainerKey, Instant>>,
+    /// Held while a ping is in flight, so that all reads that wait for a node share one.
+    ping_locks: Mutex<HashMap<NodeId, std::sync::Arc<tokio::sync::Mutex<()>>>>,
+}
+
+pub(super) struct ReadGuard<'a>(&'a NodeLoads, NodeId);
+
+impl NodeLoads {
+    pub fn update_state<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeState) -> T) -> T {
+        update(self.nodes.lock().entry(node).or_default())
+    }
+
+    pub fn get_state(&self, node: NodeId) -> NodeState {
+        self.nodes.lock().get(&node).copied().unwrap_or_default()
+    }
+
+    pub fn add_read(&self, node: NodeId) -> ReadGuard<'_> {
+        self.update_state(node, |state| state.read_count += 1);
+        ReadGuard(self, node)
+    }
+
+    pub fn get_ping_lock(&self, node: NodeId) -> std::sync::Arc<tokio::sync::Mutex<()>> {
+        self.ping_locks.lock().entry(node).or_default().clone()
+    }
+
+    pub fn record_queue_delay(&self, node: NodeId, delay: Duration, now: Instant) {
+        self.update_state(node, |state| state.report = Some((delay, now)));
+    }
+
+    pub fn record_hot_container(&self, key: ContainerKey, now: Instant) {
+        let mut containers = self.hot_containers.lock();
+        if containers.insert(key, now).is_none() {
+            containers.retain(|_, time| now.saturating_duration_since(*time) < HOT_PERIOD);
+        }
+    }
+
+    pub fn is_container_hot(&self, key: ContainerKey, now: Instant) -> bool {
+        self.hot_containers
+            .lock()
+            .get(&key)
+            .is_some_and(|time| now.saturating_duration_since(*time) < HOT_PERIOD)
+    }
+}
+
+impl Drop for ReadGuard<'_> {
+    fn drop(&mut self) {
+        self.0.update_state(self.1, |state| state.read_count -= 1);
+    }
+}

@@ -1,0 +1,145 @@
+//! Divides a node's memory limit between its uses. docs/overload.md says what each does at its share.
+
+use std::path::Path;
+
+use restow_protocol::messages::node::MemoryStatus;
+use restow_protocol::{ClusterConfig, NodeEntry};
+use restow_types::{Error, NodeId, Result};
+
+const MIN_LIMIT_BYTES: u64 = 256 << 20;
+/// The default leaves the rest to the page cache, through which blocks are read.
+const DEFAULT_DIVISOR: u64 = 2;
+/// Assumed where the machine's memory cannot be read.
+const FALLBACK_MACHINE_BYTES: u64 = 8 << 30;
+/// Of the limit, for each thread of one pool. It covers the zones and the page that such a thread holds.
+const BYTES_PER_THREAD: u64 = 128 << 20;
+
+/// Each has a fixed share of the limit. The remaining quarter is for running jobs, replica state and code.
+#[derive(Clone, Copy, Debug)]
+pub enum MemoryUse {
+    ChunkCache,
+    MetadataCache,
+    KeySummaries,
+    /// Requests of clients, from their first byte until their handler ends. Uploaded blocks are the large ones.
+    Requests,
+    /// Pages and block ranges that their clients have yet to read.
+    Responses,
+    /// Blocks that one follower has yet to sync.
+    Pushes,
+    Sandboxes,
+    MergeSort,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MemoryLimit(u64);
+
+impl MemoryLimit {
+    /// Returns the configured limit. The default divides the machine's or the cgroup's memory between the nodes
+    /// that have the host of node `id`.
+    pub fn from_config(config: &ClusterConfig, id: NodeId) -> Result<Self> {
+        match config.settings.memory_limit {
+            Some(limit) if limit.0 < MIN_LIMIT_BYTES => Err(Error::invalid_input(format!(
+                "the memory limit is {limit}; it must be at least {} MiB",
+                MIN_LIMIT_BYTES >> 20
+            ))),
+            Some(limit) => Ok(Self(limit.0)),
+            None => {
+                let available_bytes = read_available_bytes(read_text_file).unwrap_or(FALLBACK_MACHINE_BYTES);
+                Ok(Self(
+                    (available_bytes / DEFAULT_DIVISOR / count_nodes_on_host(config, id) as u64)
+                        .max(MIN_LIMIT_BYTES),
+                ))
+            }
+        }
+    }
+
+    pub fn read_status(self) -> MemoryStatus {
+        let peak =
+            read_text_file(Path::new("/proc/self/status")).and_then(|text| parse_size(&text, "VmHWM:"));
+        MemoryStatus { limit_bytes: self.0, peak_resident_bytes: peak.unwrap_or(0) }
+    }
+
+    pub fn get_share(self, memory_use: MemoryUse) -> u64 {
+        let percentage = match memory_use {
+            MemoryUse::ChunkCache => 25,
+            MemoryUse::Requests | MemoryUse::Responses | MemoryUse::Pushes => 10,
+            MemoryUse::MetadataCache => 8,
+            MemoryUse::KeySummaries => 2,
+            MemoryUse::Sandboxes | MemoryUse::MergeSort => 5,
+        };
+        self.0 / 100 * percentage
+    }
+
+    /// Returns the size of a pool that would use `thread_count` threads. With at least two, a job that waits for
+    /// the disk does not stop a one-core node.
+    pub fn limit_thread_count(self, thread_count: usize) -> usize {
+        thread_count.min((self.0 / BYTES_PER_THREAD) as usize).max(2)
+    }
+}
+
+/// Returns the number of configured nodes whose address has the host of node `id`, which is at least 1.
+pub fn count_nodes_on_host(config: &ClusterConfig, id: NodeId) -> usize {
+    let get_host = |node: &NodeEntry| node.split_address().ok().map(|(host, _)| host.to_owned());
+    let host = config.cluster.nodes.iter().find(|node| node.id == id).and_then(get_host);
+    config.cluster.nodes.iter().filter(|node| get_host(node) == host).count().max(1)
+}
+
+/// With huge pages each thread's heap takes memory in steps of 2 MiB, which doubles a small node's resident size,
+/// and zeroing one stalls the thread that touches it. See journal/overload.md.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    #[allow(unsafe_code)]
+    // SAFETY: this option takes only integers, and changes how memory is backed but not its contents.
+    unsafe {
+        libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize);
+    }
+}
+
+fn read_text_file(path: &Path) -> Option<String> {
+    std::fs::read_to_string(path).ok()
+}
+
+/// Returns the bytes in the line of a `/proc` file that has `label` and a number of KiB.
+fn parse_size(text: &str, label: &str) -> Option<u64> {
+    let value = text.lines().find_map(|line| line.strip_prefix(label))?;
+    Some(value.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// Returns the least of the machine's memory and the limits of the cgroup and its ancestors, in version 1 or 2.
+fn read_available_bytes(read_file: impl Fn(&Path) -> Option<String>) -> Option<u64> {
+    let mut bytes = parse_size(&read_file(Path::new("/proc/meminfo"))?, "MemTotal:")?;
+    for line in read_file(Path::new("/proc/self/cgroup")).unwrap_or_default().lines() {
+        let (root, file_name, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", group] => ("/sys/fs/cgroup", "memory.max", group),
+            [_, "memory", group] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", group),
+            _ => continue,
+        };
+        for ancestor in Path::new(group.trim_start_matches('/')).ancestors() {
+            let text = read_file(&Path::new(root).join(ancestor).join(file_name));
+            bytes = text.and_then(|text| text.trim().parse().ok()).map_or(bytes, |limit| bytes.min(limit));
+        }
+    }
+    Some(bytes)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_least_of_the_machine_and_its_cgroups_is_available() {
+        let read_bytes = |cgroup: &str, files: &[(&str, &str)]| {
+            let base =
+                [("/proc/meminfo", "MemTotal:  1000 kB\nMemFree: 1 kB"), ("/proc/self/cgroup", cgroup)];
+            read_available_bytes(|path| {
+                Some(base.iter().chain(files).find(|file| Path::new(file.0) == path)?.1.to_owned())
+            })
+        };
+        assert_eq!(read_bytes("0::/a/b", &[("/sys/fs/cgroup/a/b/memory.max", "max\n")]), Some(1_024_000));
+        assert_eq!(read_bytes("0::/a/b", &[("/sys/fs/cgroup/a/memory.max", "500\n")]), Some(500));
+        assert_eq!(
+            read_bytes("4:memory:/a", &[("/sys/fs/cgroup/memory/memory.limit_in_bytes", "7")]),
+            Some(7)
+        );
+    }
+}

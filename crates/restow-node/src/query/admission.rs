@@ -1,0 +1,162 @@
+//! Chooses the queue of each scan page, and refuses a page that would wait too long.
+
+use std::time::Duration;
+
+use restow_protocol::ClusterConfig;
+use restow_scheduler::{Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count};
+use restow_types::{Error, NodeId, Result};
+
+use crate::memory::count_nodes_on_host;
+
+/// A query that has used this much CPU time is a long scan.
+const LONG_SCAN_SERVICE_TIME: Duration = Duration::from_millis(40);
+/// The longest expected wait of a new query. It is also about how long a backlog outlasts the load that caused it.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
+/// Replaces that limit for a connection with few pages here. Its caller is not the cause of the backlog, and
+/// waiting costs less than retrying.
+const MAX_SMALL_BACKLOG_DELAY: Duration = Duration::from_secs(10);
+const SMALL_CONNECTION_BACKLOG: usize = 4;
+const SMALL_TOTAL_BACKLOG: usize = 256;
+/// A caller is light if its competitors have on average this many times as many pages in the queue.
+const LIGHT_CALLER_RATIO: usize = 4;
+const LIGHT_JOBS_PER_THREAD: usize = 4;
+/// A new query of a backlogged connection may wait for this share of its remaining time. The rest is for the estimate's error and later pages.
+const TIMEOUT_DIVISOR: u32 = 4;
+
+pub(super) struct ScanPools {
+    /// Pages on an idle node, and those of light callers beside heavy ones. Fair queueing would start them next
+    /// too, but at a priority at which they would wait for whatever else runs on the machine.
+    light: WorkerPool,
+    interactive: WorkerPool,
+    long: WorkerPool,
+    /// Separate, because these threads wait for other nodes on a cache miss.
+    read_cache: WorkerPool,
+}
+
+/// What admission knows about a page.
+pub(super) struct PageDemand<'a> {
+    pub owner: &'a Owner,
+    pub service_time: Duration,
+    pub timeout: Option<Duration>,
+    pub uses_read_cache: bool,
+}
+
+impl ScanPools {
+    pub fn new(thread_count: usize) -> Self {
+        Self {
+            light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4)),
+            interactive: WorkerPool::new("scan", Priority::Low, thread_count),
+            long: WorkerPool::new("long scan", Priority::Background, thread_count),
+            read_cache: WorkerPool::new("read cache scan", Priority::Low, thread_count),
+        }
+    }
+
+    /// Returns how long the node would need for its waiting short queries.
+    pub fn estimate_queue_delay(&self) -> Duration {
+        self.interactive.estimate_total_delay() + self.read_cache.estimate_total_delay()
+    }
+
+    pub fn admit_page(&self, demand: &PageDemand) -> Result<&WorkerPool> {
+        let pool = match demand {
+            PageDemand { uses_read_cache: true, .. } => &self.read_cache,
+            PageDemand { service_time, .. } if *service_time >= LONG_SCAN_SERVICE_TIME => &self.long,
+            _ => &self.interactive,
+        };
+        let backlog = pool.get_backlog(demand.owner);
+        if std::ptr::eq(pool, &self.interactive) && self.is_light_pool_open(backlog.jobs, demand.owner) {
+            return Ok(&self.light);
+        }
+        check_delay(&backlog, demand)?;
+        Ok(pool)
+    }
+
+    /// `jobs` are those of the interactive pool.
+    fn is_light_pool_open(&self, jobs: JobCounts, owner: &Owner) -> bool {
+        let (light_jobs, thread_count) =
+            (self.light.get_backlog(owner).jobs, self.light.get_max_thread_count());
+        if is_light_caller(jobs) {
+            light_jobs.of_user < LIGHT_JOBS_PER_THREAD * thread_count
+        } else {
+            jobs.total == 0 && light_jobs.total < thread_count
+        }
+    }
+}
+
+/// Returns the size of each scan pool. Nodes on one host divide its cores, so that pages wait in the fair queues
+/// and not in the kernel's. A container's three replicas together still use every core.
+pub(super) fn get_scan_thread_count(config: &ClusterConfig, id: NodeId) -> usize {
+    let default_count = get_core_count().div_ceil(count_nodes_on_host(config, id).min(3));
+    config.settings.scan_threads.unwrap_or(default_count)
+}
+
+fn is_light_caller(jobs: JobCounts) -> bool {
+    let is_light = |own_count: usize, total_count: usize, flow_count: usize| {
+        flow_count > 1 && total_count - own_count >= LIGHT_CALLER_RATIO * (own_count + 1) * (flow_count - 1)
+    };
+    is_light(jobs.of_user, jobs.total, jobs.user_count)
+        || (jobs.of_connection == 0 && is_light(0, jobs.of_user, jobs.connection_count))
+}
+
+fn check_delay(backlog: &Backlog, demand: &PageDemand) -> Result<()> {
+    let Backlog { jobs, owner_delay, .. } = *backlog;
+    let timeout = demand.timeout.unwrap_or(Duration::MAX);
+    let limit = if !demand.service_time.is_zero() {
+        // Refusing a query that has started would waste its earlier pages.
+        timeout
+    } else if jobs.of_connection < SMALL_CONNECTION_BACKLOG || jobs.total < SMALL_TOTAL_BACKLOG {
+        MAX_SMALL_BACKLOG_DELAY.min(timeout / 2)
+    } else {
+        MAX_QUEUE_DELAY.min(timeout / TIMEOUT_DIVISOR)
+    };
+    if owner_delay > limit {
+        return Err(Error::overloaded(format!(
+            "the scan would wait {owner_delay:.0?} and the limit is {limit:.0?}; retry later"
+        )));
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn count_jobs(total: usize, of_user: usize, of_connection: usize, flow_counts: [usize; 2]) -> JobCounts {
+        JobCounts {
+            total,
+            of_user,
+            of_connection,
+            user_count: flow_counts[0],
+            connection_count: flow_counts[1],
+        }
+    }
+
+    #[test]
+    fn only_a_caller_with_far_fewer_pages_than_its_competitors_is_light() {
+        assert!(is_light_caller(count_jobs(600, 0, 0, [2, 1])), "beside another user's flood");
+        assert!(is_light_caller(count_jobs(600, 600, 0, [1, 9])), "beside a flood with the same token");
+        assert!(!is_light_caller(count_jobs(600, 600, 0, [1, 601])), "one of many equal clients");
+        assert!(!is_light_caller(count_jobs(600, 599, 75, [2, 8])), "part of the flood");
+        assert!(!is_light_caller(count_jobs(0, 0, 0, [1, 1])), "alone");
+    }
+
+    #[test]
+    fn a_new_query_of_a_backlogged_connection_is_refused_first() {
+        let is_admitted = |of_connection, delay_ms, service_ms, timeout_ms: Option<u64>| {
+            let (owner, delay) = (Owner::default(), Duration::from_millis(delay_ms));
+            let backlog = Backlog { jobs: count_jobs(1000, 1000, of_connection, [1, 2]), owner_delay: delay };
+            let demand = PageDemand {
+                owner: &owner,
+                service_time: Duration::from_millis(service_ms),
+                timeout: timeout_ms.map(Duration::from_millis),
+                uses_read_cache: false,
+            };
+            check_delay(&backlog, &demand).is_ok()
+        };
+        assert!(is_admitted(100, 400, 0, None));
+        assert!(!is_admitted(100, 600, 0, None));
+        assert!(is_admitted(1, 600, 0, None));
+        assert!(is_admitted(100, 600, 1, None));
+        assert!(!is_admitted(1, 600, 0, Some(1000)));
+        assert!(!is_admitted(100, 600, 1, Some(500)));
+    }
+}

@@ -1,0 +1,13 @@
+//! Runs blocking work without letting one kind of work, or one user, delay the others.
+//!
+//! Each kind of work has its own [`WorkerPool`]. The operating system divides the cores between pools by their
+//! [`Priority`], which works on one core too, and between processes that share a machine. Within a pool,
+//! `fair_queue` divides the threads between users, and between each user's connections.
+
+mod fair_queue;
+mod pool;
+mod priority;
+
+pub use fair_queue::{JobCounts, Owner};
+pub use pool::{Backlog, JobOptions, WorkerPool};
+pub use priority::{Priority, get_core_count, read_thread_cpu_time};

@@ -1,0 +1,274 @@
+//! Threads of one priority with a bounded, fair queue.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use restow_types::{Error, Result};
+use tokio::sync::oneshot;
+
+use crate::fair_queue::{FairQueue, JobCounts, JobKey};
+use crate::{Owner, Priority};
+
+/// A user and a connection may together hold as many jobs as there are free slots, so none can take them all.
+const QUEUE_CAPACITY: usize = 16_384;
+
+type Job = Box<dyn FnOnce() + Send>;
+
+#[derive(Clone, Debug, Default)]
+pub struct JobOptions {
+    pub owner: Owner,
+    /// The owner's jobs that arrive within this time run first.
+    pub deferral: Duration,
+    /// A job that has not started by then fails with `Overloaded`.
+    pub deadline: Option<Instant>,
+}
+
+/// The state of a pool, seen from one owner.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    pub jobs: JobCounts,
+    /// The time until a new job of the owner would start, which is less if the owner has few.
+    pub owner_delay: Duration,
+}
+
+struct State {
+    queue: FairQueue<Job>,
+    arrival_count: u64,
+    thread_count: usize,
+    is_closed: bool,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    job_added: Condvar,
+}
+
+/// Threads start when they are first needed, and end when the pool is dropped.
+pub struct WorkerPool {
+    name: &'static str,
+    priority: Priority,
+    max_thread_count: usize,
+    shared: Arc<Shared>,
+}
+
+/// Removes a job from the queue when its caller is cancelled.
+struct CancelGuard<'a>(&'a Shared, &'a Owner, JobKey);
+
+impl Drop for CancelGuard<'_> {
+    fn drop(&mut self) {
+        let _job = self.0.state.lock().queue.cancel_job(self.1, self.2);
+    }
+}
+
+impl WorkerPool {
+    pub fn new(name: &'static str, priority: Priority, max_thread_count: usize) -> Self {
+        let state = State { queue: FairQueue::new(), arrival_count: 0, thread_count: 0, is_closed: false };
+        let shared = Arc::new(Shared { state: Mutex::new(state), job_added: Condvar::new() });
+        Self { name, priority, max_thread_count: max_thread_count.max(1), shared }
+    }
+
+    pub fn get_max_thread_count(&self) -> usize {
+        self.max_thread_count
+    }
+
+    pub fn get_backlog(&self, owner: &Owner) -> Backlog {
+        let state = self.shared.state.lock();
+        let jobs = state.queue.count_jobs(owner);
+        // Each other flow runs at most one job for each of the owner's.
+        let user_job_count = jobs.of_user.min((jobs.of_connection + 1) * jobs.connection_count);
+        let earlier_count = jobs.total.min((user_job_count + 1) * jobs.user_count);
+        let waiting_count = (earlier_count + 1).saturating_sub(self.max_thread_count);
+        Backlog { jobs, owner_delay: self.estimate_delay(&state, waiting_count) }
+    }
+
+    /// Returns the time until every job that waits now has started.
+    pub fn estimate_total_delay(&self) -> Duration {
+        let state = self.shared.state.lock();
+        self.estimate_delay(&state, state.queue.waiting_count)
+    }
+
+    fn estimate_delay(&self, state: &State, job_count: usize) -> Duration {
+        state.queue.mean_duration * job_count as u32 / self.max_thread_count as u32
+    }
+
+    /// Runs the node's or the client's own `job`.
+    pub async fn run_job<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.run_job_with(&JobOptions::default(), job).await
+    }
+
+    /// Fails at once with `Overloaded` if the queue is full. Dropping the future cancels a job that still waits.
+    pub async fn run_job_with<T: Send + 'static>(
+        &self,
+        options: &JobOptions,
+        job: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (sender, receiver) = oneshot::channel();
+        let (name, deadline) = (self.name, options.deadline);
+        let run_unless_late = move || match deadline {
+            Some(deadline) if Instant::now() >= deadline => {
+                Err(Error::overloaded(format!("timed out in the {name} queue; retry later")))
+            }
+            _ => job(),
+        };
+        let key = self.push_job(options, Box::new(move || drop(sender.send(run_unless_late()))))?;
+        let guard = CancelGuard(&self.shared, &options.owner, key);
+        let result = receiver.await;
+        std::mem::forget(guard);
+        result.map_err(|_| Error::internal(format!("a {name} job panicked; see the log")))?
+    }
+
+    fn push_job(&self, options: &JobOptions, job: Job) -> Result<JobKey> {
+        let due_time = Instant::now() + options.deferral;
+        let mut state = self.shared.state.lock();
+        let jobs = state.queue.count_jobs(&options.owner);
+        if jobs.of_user + jobs.of_connection >= QUEUE_CAPACITY - jobs.total {
+            return Err(Error::overloaded(format!(
+                "the {} queue has {} jobs; retry later",
+                self.name, jobs.total
+            )));
+        }
+        if jobs.total >= state.thread_count && state.thread_count < self.max_thread_count {
+            match self.spawn_thread() {
+                Ok(()) => state.thread_count += 1,
+                Err(error) if state.thread_count == 0 => return Err(error),
+                Err(_) => {}
+            }
+        }
+        state.arrival_count += 1;
+        let key = (due_time, state.arrival_count);
+        state.queue.push_job(&options.owner, key, job);
+        drop(state);
+        self.shared.job_added.notify_one();
+        Ok(key)
+    }
+
+    fn spawn_thread(&self) -> Result<()> {
+        let (name, priority, shared) = (self.name, self.priority, self.shared.clone());
+        let thread = std::thread::Builder::new().name(name.to_owned()).spawn(move || {
+            priority.apply_to_current_thread();
+            run_jobs(&shared);
+        });
+        thread.map(drop).map_err(|error| Error::overloaded(format!("cannot start a {name} thread: {error}")))
+    }
+}
+
+impl Drop for WorkerPool {
+    fn drop(&mut self) {
+        self.shared.state.lock().is_closed = true;
+        self.shared.job_added.notify_all();
+    }
+}
+
+fn run_jobs(shared: &Shared) {
+    let mut state = shared.state.lock();
+    while !state.is_closed {
+        let Some((job, started_job)) = state.queue.start_job() else {
+            shared.job_added.wait(&mut state);
+            continue;
+        };
+        let duration = MutexGuard::unlocked(&mut state, || {
+            let start_time = Instant::now();
+            // A panic drops the job's sender, which fails that call alone.
+            let _ = catch_unwind(AssertUnwindSafe(job));
+            start_time.elapsed()
+        });
+        state.queue.end_job(started_job, duration);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::future::{BoxFuture, join_all};
+    use futures::{FutureExt, poll};
+    use restow_types::ErrorKind;
+
+    use super::*;
+
+    /// Returns a pool whose only thread is busy until the sender is dropped.
+    fn create_blocked_pool() -> (WorkerPool, mpsc::Sender<()>) {
+        let pool = WorkerPool::new("test", Priority::Normal, 1);
+        let (started_sender, started) = mpsc::channel();
+        let (release, released) = mpsc::channel();
+        let job = move || {
+            started_sender.send(()).unwrap();
+            Ok(released.recv().is_ok())
+        };
+        let mut call = pool.run_job(job).boxed();
+        assert!((&mut call).now_or_never().is_none());
+        started.recv().unwrap();
+        drop(call);
+        (pool, release)
+    }
+
+    fn create_options(user: &str, connection_id: u64) -> JobOptions {
+        JobOptions { owner: Owner { user: user.into(), connection_id }, ..JobOptions::default() }
+    }
+
+    /// Returns the call if the job was queued.
+    fn queue_job(pool: &WorkerPool, options: JobOptions) -> Option<BoxFuture<'_, Result<()>>> {
+        let mut call = async move { pool.run_job_with(&options, || Ok(())).await }.boxed();
+        let result = (&mut call).now_or_never();
+        result
+            .map(|result| assert_eq!(result.unwrap_err().kind, ErrorKind::Overloaded))
+            .is_none()
+            .then_some(call)
+    }
+
+    #[tokio::test]
+    async fn a_job_overtakes_a_deferred_one_only_within_the_deferral() {
+        let (pool, release) = create_blocked_pool();
+        let order = Arc::new(Mutex::new(Vec::new()));
+        let submit = async |name, deferral| {
+            let order = order.clone();
+            let job = move || {
+                order.lock().push(name);
+                Ok(())
+            };
+            pool.run_job_with(&JobOptions { deferral, ..JobOptions::default() }, job).await
+        };
+        let mut old_call = Box::pin(submit("old", Duration::from_millis(10)));
+        assert!(poll!(&mut old_call).is_pending());
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        let new_calls = [submit("long", Duration::from_secs(3600)), submit("short", Duration::ZERO)];
+        let mut calls = join_all(new_calls.map(Box::pin).into_iter().chain([old_call]));
+        assert!(poll!(&mut calls).is_pending());
+        drop(release);
+        calls.await;
+        assert_eq!(*order.lock(), ["old", "short", "long"]);
+    }
+
+    #[test]
+    fn a_connection_that_fills_its_share_is_refused_until_it_cancels_and_others_are_not() {
+        let (pool, _release) = create_blocked_pool();
+        let mut calls: Vec<_> = std::iter::from_fn(|| queue_job(&pool, create_options("a", 1))).collect();
+        assert_eq!(calls.len(), QUEUE_CAPACITY / 3);
+        calls.pop();
+        assert!(queue_job(&pool, create_options("a", 1)).is_some());
+        for options in [create_options("a", 2), create_options("b", 3)] {
+            let backlog = pool.get_backlog(&options.owner);
+            assert!(backlog.owner_delay * 100 < pool.estimate_total_delay(), "{backlog:?}");
+            assert!(queue_job(&pool, options).is_some());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_job_past_its_deadline_does_not_run() {
+        let pool = WorkerPool::new("test", Priority::Normal, 1);
+        let options = JobOptions { deadline: Some(Instant::now()), ..JobOptions::default() };
+        assert_eq!(pool.run_job_with(&options, || Ok(())).await.unwrap_err().kind, ErrorKind::Overloaded);
+    }
+
+    #[tokio::test]
+    async fn a_panic_fails_only_its_own_job() {
+        let pool = WorkerPool::new("test", Priority::Background, 1);
+        assert_eq!(pool.run_job::<()>(|| panic!("expected")).await.unwrap_err().kind, ErrorKind::Internal);
+        assert_eq!(pool.run_job(|| Ok(7)).await, Ok(7));
+    }
+}
