@@ -33,9 +33,9 @@ async fn check_table(worker: &Worker) -> Result<()> {
     retry_until_recovery(|| worker.verify_replicas(false)).await.map(drop)
 }
 
-pub(super) async fn retry_until_recovery<F: Future<Output = Result<Reply>>>(
+pub(super) async fn retry_until_recovery<T, F: Future<Output = Result<T>>>(
     call: impl Fn() -> F,
-) -> Result<Reply> {
+) -> Result<T> {
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
     loop {
         match call().await {

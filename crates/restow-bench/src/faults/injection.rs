@@ -1,4 +1,4 @@
-//! The kinds of fault, and how each begins and ends.
+//! How each fault begins and ends.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -11,78 +11,34 @@ use restow_testkit::faults::{DiskSwitch, Endpoint, FaultCluster};
 use restow_testkit::history::Event;
 use restow_types::{DiskFault, Result};
 
-use super::load::Load;
+use super::FaultKind;
+use super::load::{Load, Worker};
+use super::membership::Departure;
+use super::schedule::record_crashes;
 
 /// A fault that needs commits to happen first waits at most this long for them.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(6);
 const PROGRESS_APPEND_COUNT: u64 = 10;
 const MAX_FLIPPED_BIT_COUNT: usize = 12;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum FaultKind {
-    /// SIGKILL of one node
-    Kill,
-    /// SIGKILL and an immediate restart of one node
-    Restart,
-    /// SIGKILL of every node
-    KillAll,
-    /// One node dies and loses its unsynced writes
-    PowerLoss,
-    /// Every node dies and loses its unsynced writes
-    PowerLossAll,
-    /// SIGSTOP of one node
-    Pause,
-    /// One node is cut off from the others, and sometimes from the clients
-    Isolate,
-    /// Random pairs of nodes are cut off from each other
-    Partition,
-    /// One node can only send, only receive, only call or only be called
-    OneWay,
-    /// Every connection is closed, several times
-    ResetConnections,
-    /// One node restarts with an empty disk
-    Wipe,
-    /// One node restarts with an earlier copy of its disk
-    Rollback,
-    /// A third node lags, then one node's disk is rolled back or wiped while a second is cut off
-    HiddenRollback,
-    /// Bits flip in the container files of a running node
-    FlipRunning,
-    /// Bits flip in the container files, Raft log or replica records of a stopped node
-    FlipStopped,
-    /// One node's writes fail with ENOSPC
-    FullDisk,
-    /// One node's disk is too small for more blocks
-    LowSpace,
-    /// One node's syncs fail with EIO, and it may then lose power
-    FailedSync,
-}
-
-impl FaultKind {
-    /// Restow promises to survive one of these at a time.
-    pub(super) fn damages_disk(self) -> bool {
-        matches!(
-            self,
-            Self::Wipe | Self::Rollback | Self::HiddenRollback | Self::FlipRunning | Self::FlipStopped
-        )
-    }
-}
-
 pub(super) struct Injector<'a> {
     pub cluster: &'a mut FaultCluster,
     pub load: &'a Arc<Load>,
+    pub operator: &'a Worker,
     pub random: ChaCha8Rng,
-    /// The nodes whose syncs fail.
-    pub failed_nodes: Vec<usize>,
+    /// The nodes whose writes or syncs fail.
+    pub failing_nodes: Vec<usize>,
+    /// The node that is being drained or replaced.
+    pub departure: Option<Departure>,
 }
 
 impl Injector<'_> {
-    pub fn get_node_count(&self) -> usize {
-        self.cluster.processes.get_nodes().len()
+    fn list_other_nodes(&self, excluded: &[usize]) -> Vec<usize> {
+        self.cluster.list_nodes().into_iter().filter(|node| !excluded.contains(node)).collect()
     }
 
     pub fn choose_other_node(&mut self, excluded: &[usize]) -> usize {
-        let others: Vec<_> = (0..self.get_node_count()).filter(|node| !excluded.contains(node)).collect();
+        let others = self.list_other_nodes(excluded);
         others[self.random.random_range(0..others.len())]
     }
 
@@ -106,14 +62,14 @@ impl Injector<'_> {
     }
 
     fn isolate_node(&self, node: usize) {
-        for other in (0..self.get_node_count()).filter(|other| *other != node) {
+        for other in self.list_other_nodes(&[node]) {
             self.cluster.network.separate_endpoints(Endpoint::Node(node), Endpoint::Node(other));
         }
     }
 
     pub async fn inject_fault(&mut self, kind: FaultKind, node: usize) -> Result<()> {
-        let node_count = self.get_node_count();
-        // An earlier fault of this episode can have stopped it.
+        // An earlier fault of this episode can have destroyed or stopped it.
+        let node = if self.cluster.list_nodes().contains(&node) { node } else { self.choose_other_node(&[]) };
         let is_running = self.cluster.processes.is_node_running(node);
         let mut details = self.cluster.processes.get_nodes()[node].name.clone();
         match kind {
@@ -125,7 +81,11 @@ impl Injector<'_> {
             }
             FaultKind::PowerLossAll => {
                 self.cluster.processes.kill_all_nodes();
-                let write_counts = (0..node_count).map(|node| self.cluster.cut_power(node, &mut self.random));
+                let write_counts = self
+                    .cluster
+                    .list_nodes()
+                    .into_iter()
+                    .map(|node| self.cluster.cut_power(node, &mut self.random));
                 details = format!("{} unsynced writes", write_counts.sum::<Result<usize>>()?);
             }
             FaultKind::Pause if is_running => self.cluster.processes.pause_node(node)?,
@@ -162,15 +122,24 @@ impl Injector<'_> {
                 let subdirectory = ["containers", "raft", "replicas"][self.random.random_range(0..3)];
                 details += &self.flip_bits(node, subdirectory);
             }
-            FaultKind::FullDisk => self.cluster.set_disk_switch(node, DiskSwitch::FullDisk, true)?,
+            FaultKind::FullDisk => {
+                self.cluster.set_disk_switch(node, DiskSwitch::FullDisk, true)?;
+                self.failing_nodes.push(node);
+            }
             FaultKind::LowSpace => {
                 self.cluster.processes.set_disk_fault(node, Some(DiskFault::Capacity(1 << 20)))?
             }
             FaultKind::FailedSync => {
                 self.cluster.set_disk_switch(node, DiskSwitch::FailedSync, true)?;
-                self.failed_nodes.push(node);
+                self.failing_nodes.push(node);
             }
-            FaultKind::Pause | FaultKind::HiddenRollback => return Ok(()),
+            FaultKind::Replace | FaultKind::Destroy if self.departure.is_none() => {
+                self.record_fault(kind, details);
+                return self.start_departure(node, kind == FaultKind::Destroy).await;
+            }
+            FaultKind::Pause | FaultKind::HiddenRollback | FaultKind::Replace | FaultKind::Destroy => {
+                return Ok(());
+            }
         }
         self.record_fault(kind, details);
         if kind.damages_disk() && !self.cluster.processes.is_node_running(node) {
@@ -180,10 +149,10 @@ impl Injector<'_> {
     }
 
     fn separate_random_pairs(&mut self) -> String {
-        let node_count = self.get_node_count();
+        let node_count = self.cluster.list_nodes().len();
         let mut pairs = Vec::new();
         for _ in 0..self.random.random_range(1..=node_count * node_count / 3) {
-            let first = self.random.random_range(0..node_count);
+            let first = self.choose_other_node(&[]);
             let second = self.choose_other_node(&[first]);
             self.cluster.network.separate_endpoints(Endpoint::Node(first), Endpoint::Node(second));
             pairs.push(format!("node{}-node{}", first + 1, second + 1));
@@ -194,7 +163,7 @@ impl Injector<'_> {
     fn hold_one_way(&mut self, node: usize) -> &'static str {
         let (network, endpoint) = (&self.cluster.network, Endpoint::Node(node));
         let variant = self.random.random_range(0..5);
-        for other in (0..self.get_node_count()).filter(|other| *other != node).map(Endpoint::Node) {
+        for other in self.list_other_nodes(&[node]).into_iter().map(Endpoint::Node) {
             match variant {
                 0 => network.hold_direction(endpoint, other),
                 1 => network.hold_direction(other, endpoint),
@@ -241,20 +210,26 @@ impl Injector<'_> {
         self.cluster.processes.spawn_node(node)
     }
 
-    pub fn heal_faults(&mut self) -> Result<()> {
-        for node in std::mem::take(&mut self.failed_nodes) {
-            if self.random.random_bool(0.5) {
-                self.cluster.cut_power(node, &mut self.random)?;
-            }
-        }
+    pub async fn heal_faults(&mut self) -> Result<()> {
         self.cluster.network.heal_partitions();
-        for node in 0..self.get_node_count() {
+        for node in self.cluster.list_nodes() {
             self.cluster.processes.set_disk_fault(node, None)?;
             self.cluster.set_disk_switch(node, DiskSwitch::FullDisk, false)?;
             self.cluster.set_disk_switch(node, DiskSwitch::FailedSync, false)?;
-            match self.cluster.processes.is_node_running(node) {
-                true => self.cluster.processes.resume_node(node)?,
-                false => self.cluster.processes.spawn_node(node)?,
+            if self.cluster.processes.is_node_running(node) {
+                self.cluster.processes.resume_node(node)?;
+            }
+        }
+        for node in &self.failing_nodes {
+            self.cluster.processes.wait_until_started(*node).await;
+        }
+        record_crashes(self.cluster, self.load, &self.failing_nodes);
+        for node in self.cluster.list_nodes() {
+            if self.failing_nodes.contains(&node) && self.random.random_bool(0.3) {
+                self.cluster.cut_power(node, &mut self.random)?;
+            }
+            if !self.cluster.processes.is_node_running(node) {
+                self.cluster.processes.spawn_node(node)?;
             }
         }
         self.load.recorder.record_event(Event::Healed);

@@ -35,8 +35,9 @@ pub(super) struct Load {
     pub acknowledged_append_count: AtomicU64,
     /// The greatest table version in any reply.
     pub known_version: AtomicU64,
+    /// Changes when a node is replaced. Only new clients read it.
+    pub cluster_file: Mutex<ClusterFile>,
     seed: u64,
-    cluster_file: ClusterFile,
     next_id: AtomicU64,
     is_stopped: watch::Sender<bool>,
 }
@@ -64,7 +65,7 @@ impl Load {
             acknowledged_append_count: AtomicU64::new(0),
             known_version: AtomicU64::new(0),
             seed: options.seed,
-            cluster_file,
+            cluster_file: Mutex::new(cluster_file),
             next_id: AtomicU64::new(0),
             is_stopped: watch::Sender::new(false),
         });
@@ -89,7 +90,7 @@ impl Load {
             load: self.clone(),
             name: name.to_owned(),
             client: Client::with_options(
-                self.cluster_file.clone(),
+                self.cluster_file.lock().clone(),
                 restow_client::ClientOptions::without_organizing(),
             ),
             random,
@@ -112,6 +113,8 @@ impl Load {
             .for_each(|worker| _ = workers.spawn(reorganizations::run_reorganizations(worker)));
         create_workers("catalog", 1)
             .for_each(|worker| _ = workers.spawn(catalog::run_catalog_changes(worker)));
+        create_workers("organize", 1)
+            .for_each(|worker| _ = workers.spawn(reorganizations::run_organizer(worker)));
         // Enough that the table log's leader refers readers to relays.
         create_workers("version", 40)
             .for_each(|worker| _ = workers.spawn(queries::run_version_reads(worker)));

@@ -4,7 +4,9 @@ mod appends;
 mod catalog;
 mod final_check;
 mod injection;
+mod kinds;
 mod load;
+mod membership;
 mod queries;
 mod reorganizations;
 mod schedule;
@@ -23,13 +25,15 @@ use restow_testkit::history::{
 use restow_types::{Error, Result};
 use tempfile::TempDir;
 
-pub use injection::FaultKind;
+pub use kinds::FaultKind;
 use load::Load;
 
 use crate::print_progress;
 
 /// Short, so that scrubs race with collection and with the faults.
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+/// Shorter than most faults, so that replicas move during them and move back afterwards.
+const REPAIR_DELAY: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Options {
@@ -128,7 +132,7 @@ async fn run_in_directory(options: &Options, directory: &Path) -> Result<Report>
         drop(workers);
     }
     if let Some(cluster) = &mut cluster {
-        schedule::record_crashes(cluster, &load);
+        schedule::record_crashes(cluster, &load, &[]);
         schedule::record_panics(cluster, &load);
     }
     drop(cluster);
@@ -141,6 +145,7 @@ async fn start_cluster(options: &Options, directory: &Path) -> Result<FaultClust
         node_count: options.nodes.into(),
         directory: Some(directory.join("cluster")),
         version_retention: Some(options.version_retention),
+        repair_delay: Some(REPAIR_DELAY),
         enable_disk_faults: true,
         tls_on_loopback: options.tls,
         scrub_interval: Some(SCRUB_INTERVAL),

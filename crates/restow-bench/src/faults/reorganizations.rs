@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::{Rng, SeedableRng};
-use restow_client::{BoundingBox, ContainerSnapshot, ErrorKind, ReorganizationRequest};
+use restow_client::{
+    AdvisorOptions, BoundingBox, ContainerSnapshot, ErrorKind, OrganizeOptions, ReorganizationRequest,
+};
 use restow_rewrite::{Plan, Reorganization, RewriteOptions, RowOrder, plan_reorganization};
 use restow_testkit::history::{self, Reply, Request, hash_cells};
 use restow_types::{DataBlockInfo, Error, IndexDefinition, Result, TableSchema};
@@ -13,6 +15,7 @@ use super::appends::convert_receipt;
 use super::load::{REQUEST_TIMEOUT, Worker};
 
 const MEAN_ROUND_INTERVAL_MS: u64 = 300;
+const MEAN_ORGANIZE_INTERVAL_MS: u64 = 15_000;
 const RIVAL_COUNT: u64 = 3;
 const MAX_PLAN_AGE: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -30,6 +33,24 @@ pub(super) async fn run_reorganizations(mut worker: Worker) {
         if let Some((base, rivals)) = worker.plan_rivals().await {
             join_all(rivals.iter().map(|rival| worker.run_rival(&base, rival))).await;
         }
+    }
+}
+
+/// Applies the advisor's changes. A short run pays for few, so it expects the queries to recur.
+pub(super) async fn run_organizer(mut worker: Worker) {
+    let advisor =
+        AdvisorOptions { recurrence: 500.0, merge_period: Duration::ZERO, ..AdvisorOptions::default() };
+    let options = OrganizeOptions { advisor, job_count: 1, ..OrganizeOptions::default() };
+    while worker.wait_for_next_request(MEAN_ORGANIZE_INTERVAL_MS).await {
+        let call = async {
+            let report =
+                worker.client.with_timeout(REQUEST_TIMEOUT).organize(&worker.load.table, &options).await?;
+            let results = report.steps.into_iter().filter_map(|step| Some(step.outcome?.result));
+            let results =
+                results.filter(|result| !matches!(result, Err(Error { kind: ErrorKind::Conflict, .. })));
+            Ok(Reply::Organized { commit_count: results.collect::<Result<Vec<_>>>()?.len() })
+        };
+        _ = worker.record_operation(Request::Organize, call).await;
     }
 }
 

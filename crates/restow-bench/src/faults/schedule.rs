@@ -13,9 +13,9 @@ use restow_testkit::history::{Reply, ViolationKind};
 use restow_types::{Error, GroupId, Result};
 
 use super::final_check::{RECOVERY_TIMEOUT, retry_until_recovery};
-use super::injection::{FaultKind, Injector};
+use super::injection::Injector;
 use super::load::{Load, Worker};
-use super::{Options, Report};
+use super::{FaultKind, Options, Report};
 
 /// Most faults outlast an election, and some the lapse of a reservation and the version retention.
 const FAULT_DURATION_MS: (u64, u64) = (300, 6000);
@@ -44,15 +44,25 @@ pub(super) async fn run_schedule(
             let has_damage = kinds.iter().any(|kind| kind.damages_disk());
             kinds.extend(all_kinds.choose(&mut random).filter(|kind| !(has_damage && kind.damages_disk())));
         }
+        // A table log of three replicas that loses one for good needs a forced recovery if another restarts.
+        if options.nodes < 5 && kinds.contains(&FaultKind::Destroy) {
+            kinds = vec![FaultKind::Destroy];
+        }
         let random = ChaCha8Rng::from_rng(&mut random);
-        let mut injector = Injector { cluster, load, random, failed_nodes: Vec::new() };
-        inject_faults(&mut injector, &operator, &kinds).await?;
-        record_crashes(injector.cluster, load);
-        injector.heal_faults()?;
+        let mut injector = Injector {
+            cluster,
+            load,
+            operator: &operator,
+            random,
+            failing_nodes: Vec::new(),
+            departure: None,
+        };
+        inject_faults(&mut injector, &kinds).await?;
+        injector.heal_faults().await?;
         let result = tokio::select! {
             biased;
             result = wait_for_violation(&options.stopping_violations, history_file) => return result.map(|()| false),
-            result = wait_for_recovery(&mut injector, &operator, &kinds) => result,
+            result = wait_for_recovery(&mut injector, &kinds) => result,
         };
         if let Err(error) = result {
             load.record_problem(format_args!("no recovery from {kinds:?}: {error}"));
@@ -74,10 +84,10 @@ async fn wait_for_violation(kinds: &[ViolationKind], history_file: &Path) -> Res
     }
 }
 
-async fn inject_faults(injector: &mut Injector<'_>, operator: &Worker, kinds: &[FaultKind]) -> Result<()> {
+async fn inject_faults(injector: &mut Injector<'_>, kinds: &[FaultKind]) -> Result<()> {
     let mut nodes = Vec::new();
     for _ in kinds {
-        nodes.push(choose_node(injector, operator).await);
+        nodes.push(choose_node(injector).await);
     }
     for (kind, node) in kinds.iter().zip(nodes) {
         injector.sleep_randomly(0, 800).await;
@@ -88,7 +98,8 @@ async fn inject_faults(injector: &mut Injector<'_>, operator: &Worker, kinds: &[
 }
 
 /// Chooses the leader of the table log, the leader of the newest container, or any node.
-async fn choose_node(injector: &mut Injector<'_>, operator: &Worker) -> usize {
+async fn choose_node(injector: &mut Injector<'_>) -> usize {
+    let operator = injector.operator;
     let (any_node, choice) = (injector.choose_other_node(&[]), injector.random.random_range(0..3));
     let Ok(table) = operator.client.get_table_snapshot(&operator.load.table).await else { return any_node };
     let group = match (choice, table.containers.iter().next_back()) {
@@ -100,17 +111,14 @@ async fn choose_node(injector: &mut Injector<'_>, operator: &Worker) -> usize {
 }
 
 /// Waits until another disk may fail.
-async fn wait_for_recovery(
-    injector: &mut Injector<'_>,
-    operator: &Worker,
-    kinds: &[FaultKind],
-) -> Result<()> {
+async fn wait_for_recovery(injector: &mut Injector<'_>, kinds: &[FaultKind]) -> Result<()> {
+    injector.finish_departure().await?;
     injector.cluster.processes.wait_until_ready().await?;
     if !injector.wait_for_appends(RECOVERY_TIMEOUT).await {
         return Err(Error::unavailable(format!("appends did not resume within {RECOVERY_TIMEOUT:?}")));
     }
     if kinds.iter().any(|kind| matches!(kind, FaultKind::FlipRunning | FaultKind::FlipStopped)) {
-        let verify_replicas = async || match operator.verify_replicas(true).await? {
+        let verify_replicas = async || match injector.operator.verify_replicas(true).await? {
             Reply::Verified { problems, .. } if !problems.is_empty() => Err(Error::corruption(&problems[0])),
             reply => Ok(reply),
         };
@@ -119,8 +127,12 @@ async fn wait_for_recovery(
     Ok(())
 }
 
-pub(super) fn record_crashes(cluster: &mut FaultCluster, load: &Load) {
+/// One of `failing_nodes` may refuse to start, with the exit code of an error. Once started, it must stay up.
+pub(super) fn record_crashes(cluster: &mut FaultCluster, load: &Load, failing_nodes: &[usize]) {
     for (index, status) in cluster.processes.reap_exited_nodes() {
+        if failing_nodes.contains(&index) && matches!(status.code(), Some(1..=8)) {
+            continue;
+        }
         let (name, log_tail) =
             (&cluster.processes.get_nodes()[index].name, cluster.processes.read_log_tail(index));
         load.record_problem(format_args!("{name} exited by itself ({status}):\n{log_tail}"));

@@ -14,6 +14,10 @@ const MAX_FLIP_ATTEMPTS: usize = 64;
 /// Returns the files under `directory`, sorted.
 pub(super) fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
     let mut files = Vec::new();
+    // A node that has just been started may not have created it yet.
+    if !directory.exists() {
+        return Ok(files);
+    }
     for entry in fs::read_dir(directory)? {
         let path = entry?.path();
         if path.is_dir() { files.extend(list_files(&path)?) } else { files.push(path) }
@@ -25,6 +29,9 @@ pub(super) fn list_files(directory: &Path) -> io::Result<Vec<PathBuf>> {
 /// Replaces `target` with a copy of `source`.
 pub(super) fn copy_directory(source: &Path, target: &Path) -> io::Result<()> {
     clear_directory(target)?;
+    if !source.exists() {
+        return Ok(());
+    }
     for entry in fs::read_dir(source)? {
         let entry = entry?;
         let (source, target) = (entry.path(), target.join(entry.file_name()));

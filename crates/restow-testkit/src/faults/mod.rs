@@ -31,6 +31,8 @@ pub enum DiskSwitch {
 pub struct FaultCluster {
     pub processes: ProcessCluster,
     pub network: Network,
+    environment: Vec<(String, String)>,
+    live_nodes: Vec<usize>,
 }
 
 impl FaultCluster {
@@ -40,26 +42,52 @@ impl FaultCluster {
         options: ClusterOptions,
         environment: &[(String, String)],
     ) -> Result<Self> {
-        let mut cluster =
-            Self { processes: ProcessCluster::create(binary, options)?, network: Network::new() };
-        let library = compile_preload_library(cluster.processes.get_directory())?;
+        let processes = ProcessCluster::create(binary, options)?;
+        let library = compile_preload_library(processes.get_directory())?;
+        let environment = [environment, &[("LD_PRELOAD".to_owned(), library.display().to_string())]].concat();
+        let mut cluster = Self { processes, network: Network::new(), environment, live_nodes: Vec::new() };
         for index in 0..cluster.processes.get_nodes().len() {
-            let address: SocketAddr =
-                cluster.processes.get_nodes()[index].address.parse().map_err(Error::internal)?;
-            cluster.network.start_proxy(index, address).await.map_err(Error::internal)?;
-            disk::clear_directory(&cluster.get_undo_directory(index)).map_err(Error::internal)?;
-            let mut environment = environment.to_vec();
-            let variables = [
-                ("LD_PRELOAD", library.display().to_string()),
-                ("RESTOW_FAULT_DIRECTORY", cluster.get_fault_directory(index).display().to_string()),
-                ("RESTOW_FAULT_ADDRESS", network::get_source_address(index).to_string()),
-            ];
-            environment.extend(variables.map(|(name, value)| (name.to_owned(), value)));
-            let arguments = vec!["--listen".to_owned(), network::get_listen_address(address).to_string()];
-            cluster.processes.extend_command(index, arguments, environment);
+            cluster.prepare_node(index).await?;
         }
         cluster.processes.start_nodes().await?;
         Ok(cluster)
+    }
+
+    async fn prepare_node(&mut self, index: usize) -> Result<()> {
+        let address: SocketAddr =
+            self.processes.get_nodes()[index].address.parse().map_err(Error::internal)?;
+        self.network.start_proxy(index, address).await.map_err(Error::internal)?;
+        disk::clear_directory(&self.get_undo_directory(index)).map_err(Error::internal)?;
+        let mut environment = self.environment.clone();
+        let variables = [
+            ("RESTOW_FAULT_DIRECTORY", self.get_fault_directory(index).display().to_string()),
+            ("RESTOW_FAULT_ADDRESS", network::get_source_address(index).to_string()),
+        ];
+        environment.extend(variables.map(|(name, value)| (name.to_owned(), value)));
+        let arguments = vec!["--listen".to_owned(), network::get_listen_address(address).to_string()];
+        self.processes.extend_command(index, arguments, environment);
+        self.live_nodes.push(index);
+        Ok(())
+    }
+
+    /// Starts a new node, which joins the cluster.
+    pub async fn add_node(&mut self) -> Result<()> {
+        let index = self.processes.add_node()?;
+        self.prepare_node(index).await?;
+        self.processes.spawn_node(index)
+    }
+
+    /// Kills the node for good, and deletes its files except for its log.
+    pub fn destroy_node(&mut self, index: usize) -> Result<()> {
+        self.live_nodes.retain(|node| *node != index);
+        self.processes.kill_node(index);
+        let directories = [self.processes.get_data_directory(index), self.get_fault_directory(index)];
+        directories.iter().try_for_each(|directory| disk::clear_directory(directory)).map_err(Error::internal)
+    }
+
+    /// Returns the nodes that have not been destroyed.
+    pub fn list_nodes(&self) -> Vec<usize> {
+        self.live_nodes.clone()
     }
 
     fn get_fault_directory(&self, index: usize) -> PathBuf {

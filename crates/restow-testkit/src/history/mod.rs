@@ -130,6 +130,9 @@ pub enum Reply {
     Listed {
         names: Vec<String>,
     },
+    Organized {
+        commit_count: usize,
+    },
     Done,
     /// `container_versions` is indexed by container.
     Verified {
@@ -157,7 +160,7 @@ impl Reply {
             | Self::Counted { version, .. }
             | Self::VersionRead { version }
             | Self::Verified { version, .. } => Some(*version),
-            Self::Listed { .. } | Self::Done => None,
+            Self::Listed { .. } | Self::Organized { .. } | Self::Done => None,
         }
     }
 }

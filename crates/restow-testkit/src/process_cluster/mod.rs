@@ -11,7 +11,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use restow_client::{Client, ClientOptions, NodeReport};
-use restow_protocol::messages::node::NodeStatus;
+use restow_protocol::messages::node::{NodeStatus, Ping};
 use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -208,7 +208,11 @@ impl ProcessCluster {
     /// Kills the node and deletes its data directory.
     pub fn wipe_node(&mut self, index: usize) -> Result<()> {
         self.kill_node(index);
-        std::fs::remove_dir_all(self.get_data_directory(index)).map_err(Error::internal)
+        let directory = self.get_data_directory(index);
+        // A node that has just been started may not have created it yet.
+        std::fs::create_dir_all(&directory)
+            .and_then(|()| std::fs::remove_dir_all(directory))
+            .map_err(Error::internal)
     }
 
     /// Kills the node if it runs, and starts it without waiting for it to be ready.
@@ -258,6 +262,17 @@ impl ProcessCluster {
     /// Waits until every replica on every running node can vote, so that any one node may fail.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         self.wait_for_nodes(NodeStatus::is_ready, READINESS_TIMEOUT).await?
+    }
+
+    /// Waits until the node answers or has exited.
+    pub async fn wait_until_started(&mut self, index: usize) {
+        let (client, deadline) = (self.create_client(), Instant::now() + READINESS_TIMEOUT);
+        while self.processes[index].as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
+            && client.get_pool().call(self.cluster.nodes[index].id, &Ping).await.is_err()
+            && Instant::now() < deadline
+        {
+            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+        }
     }
 
     /// The outer error is the exit of a node, and the inner one is the timeout.

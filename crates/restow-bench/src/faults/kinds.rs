@@ -1,0 +1,62 @@
+//! The kinds of fault.
+
+use clap::ValueEnum;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum FaultKind {
+    /// SIGKILL of one node
+    Kill,
+    /// SIGKILL and an immediate restart of one node
+    Restart,
+    /// SIGKILL of every node
+    KillAll,
+    /// One node dies and loses its unsynced writes
+    PowerLoss,
+    /// Every node dies and loses its unsynced writes
+    PowerLossAll,
+    /// SIGSTOP of one node
+    Pause,
+    /// One node is cut off from the others, and sometimes from the clients
+    Isolate,
+    /// Random pairs of nodes are cut off from each other
+    Partition,
+    /// One node can only send, only receive, only call or only be called
+    OneWay,
+    /// Every connection is closed, several times
+    ResetConnections,
+    /// One node restarts with an empty disk
+    Wipe,
+    /// One node restarts with an earlier copy of its disk
+    Rollback,
+    /// A third node lags, then one node's disk is rolled back or wiped while a second is cut off
+    HiddenRollback,
+    /// Bits flip in the container files of a running node
+    FlipRunning,
+    /// Bits flip in the container files, Raft log or replica records of a stopped node
+    FlipStopped,
+    /// One node's writes fail with ENOSPC
+    FullDisk,
+    /// One node's disk is too small for more blocks
+    LowSpace,
+    /// One node's syncs fail with EIO
+    FailedSync,
+    /// A new node joins, and an old one is drained and removed
+    Replace,
+    /// A node is lost with its disk for good, and a new one joins
+    Destroy,
+}
+
+impl FaultKind {
+    /// Restow promises to survive one of these at a time.
+    pub(super) fn damages_disk(self) -> bool {
+        matches!(
+            self,
+            Self::Destroy
+                | Self::Wipe
+                | Self::Rollback
+                | Self::HiddenRollback
+                | Self::FlipRunning
+                | Self::FlipStopped
+        )
+    }
+}
