@@ -219,6 +219,19 @@ async fn suspicion_ends_although_another_channel_never_failed() {
 }
 
 #[tokio::test]
+async fn suspicion_ends_although_the_idle_connection_of_another_channel_never_failed() {
+    let (server, pool, _) = start_server().await;
+    pool.call(NODE, &Echo(0)).await.unwrap();
+    server.is_paused.send_replace(true);
+    let key = restow_types::ContainerKey { table: Default::default(), container: Default::default() };
+    let bulk_request = restow_protocol::messages::container::FetchBlock { key, block: Default::default() };
+    pool.call(NODE, &bulk_request).await.unwrap_err();
+    assert!(pool.is_suspected(NODE));
+    server.is_paused.send_replace(false);
+    wait_until(|| !pool.is_suspected(NODE)).await;
+}
+
+#[tokio::test]
 async fn a_caller_that_fails_the_handshake_is_disconnected() {
     let (server, pool, _) = start_server().await;
     let mut stream = TcpStream::connect(&server.entry.address).await.unwrap();
