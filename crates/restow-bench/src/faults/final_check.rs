@@ -10,7 +10,7 @@ use super::load::{Load, REQUEST_TIMEOUT, Worker};
 use super::queries::OUTPUTS;
 
 /// The time that a healed cluster gets to serve a request.
-pub(super) const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(super) async fn run_final_check(load: &Arc<Load>) {

@@ -46,14 +46,13 @@ impl Injector<'_> {
         tokio::time::sleep(Duration::from_millis(self.random.random_range(min_ms..=max_ms))).await;
     }
 
-    /// Returns whether appends were acknowledged within `timeout`.
-    pub async fn wait_for_appends(&self, timeout: Duration) -> bool {
+    /// Waits for a few acknowledged appends, or for `timeout`.
+    async fn wait_for_appends(&self, timeout: Duration) {
         let get_count = || self.load.acknowledged_append_count.load(Ordering::Relaxed);
         let (expected_count, deadline) = (get_count() + PROGRESS_APPEND_COUNT, Instant::now() + timeout);
         while get_count() < expected_count && Instant::now() < deadline {
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        get_count() >= expected_count
     }
 
     fn record_fault(&self, kind: FaultKind, details: String) {
@@ -76,17 +75,12 @@ impl Injector<'_> {
             FaultKind::Kill => self.cluster.processes.kill_node(node),
             FaultKind::Restart => self.cluster.processes.spawn_node(node)?,
             FaultKind::KillAll => self.cluster.processes.kill_all_nodes(),
-            FaultKind::PowerLoss => {
-                details += &format!(", {} unsynced writes", self.cluster.cut_power(node, &mut self.random)?)
-            }
-            FaultKind::PowerLossAll => {
-                self.cluster.processes.kill_all_nodes();
-                let write_counts = self
-                    .cluster
-                    .list_nodes()
-                    .into_iter()
-                    .map(|node| self.cluster.cut_power(node, &mut self.random));
-                details = format!("{} unsynced writes", write_counts.sum::<Result<usize>>()?);
+            FaultKind::PowerLoss | FaultKind::PowerLossAll => {
+                let nodes = if kind == FaultKind::PowerLoss { vec![node] } else { self.cluster.list_nodes() };
+                self.cluster.cut_power(&nodes);
+                let write_counts =
+                    nodes.into_iter().map(|node| self.cluster.drop_unsynced_writes(node, &mut self.random));
+                details += &format!(", {} unsynced writes", write_counts.sum::<Result<usize>>()?);
             }
             FaultKind::Pause if is_running => self.cluster.processes.pause_node(node)?,
             FaultKind::Isolate => {
@@ -226,7 +220,7 @@ impl Injector<'_> {
         record_crashes(self.cluster, self.load, &self.failing_nodes);
         for node in self.cluster.list_nodes() {
             if self.failing_nodes.contains(&node) && self.random.random_bool(0.3) {
-                self.cluster.cut_power(node, &mut self.random)?;
+                self.cluster.drop_unsynced_writes(node, &mut self.random)?;
             }
             if !self.cluster.processes.is_node_running(node) {
                 self.cluster.processes.spawn_node(node)?;

@@ -10,9 +10,9 @@ pub enum FaultKind {
     Restart,
     /// SIGKILL of every node
     KillAll,
-    /// One node dies and loses its unsynced writes
+    /// One node dies without closing its connections, and loses its unsynced writes
     PowerLoss,
-    /// Every node dies and loses its unsynced writes
+    /// The same for every node
     PowerLossAll,
     /// SIGSTOP of one node
     Pause,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -23,6 +23,8 @@ const CONTAINER_ROWS: u64 = 40_000;
 const WRITE_STREAM_COUNT: u32 = 2;
 /// Enough that a whole-table scan takes many pages.
 const INITIAL_APPEND_ROW_COUNTS: [u64; 2] = [150_000; 2];
+/// Each client of these roles must make progress in a healthy cluster.
+const MONITORED_ROLES: [&str; 3] = ["append", "query", "version"];
 const WORKER_STOP_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Load {
@@ -37,6 +39,8 @@ pub(super) struct Load {
     pub known_version: AtomicU64,
     /// Changes when a node is replaced. Only new clients read it.
     pub cluster_file: Mutex<ClusterFile>,
+    /// When each client with short requests last sent one that succeeded.
+    progress_times: Mutex<BTreeMap<String, Instant>>,
     seed: u64,
     next_id: AtomicU64,
     is_stopped: watch::Sender<bool>,
@@ -64,6 +68,7 @@ impl Load {
             unresolved_batches: Mutex::default(),
             acknowledged_append_count: AtomicU64::new(0),
             known_version: AtomicU64::new(0),
+            progress_times: Mutex::default(),
             seed: options.seed,
             cluster_file: Mutex::new(cluster_file),
             next_id: AtomicU64::new(0),
@@ -131,6 +136,25 @@ impl Load {
         }
     }
 
+    /// Waits until every monitored client has had success with a request that it sent after this call.
+    pub async fn wait_for_every_client(&self, timeout: Duration) -> Result<()> {
+        let start_time = Instant::now();
+        let find_stalled_client = || {
+            self.progress_times
+                .lock()
+                .iter()
+                .find(|(_, time)| **time < start_time)
+                .map(|(name, _)| name.clone())
+        };
+        while let Some(name) = find_stalled_client() {
+            if start_time.elapsed() > timeout {
+                return Err(Error::unavailable(format!("no request of {name} succeeded for {timeout:?}")));
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
+    }
+
     pub fn is_running(&self) -> bool {
         !*self.is_stopped.borrow()
     }
@@ -157,7 +181,11 @@ impl Worker {
         request: Request,
         call: impl Future<Output = Result<Reply, Error>>,
     ) -> Result<Reply> {
+        let start_time = Instant::now();
         let reply = self.load.recorder.record_operation(&self.name, request, call).await?;
+        if MONITORED_ROLES.iter().any(|role| self.name.starts_with(role)) {
+            self.load.progress_times.lock().insert(self.name.clone(), start_time);
+        }
         self.load.known_version.fetch_max(reply.get_version().unwrap_or(0), Ordering::Relaxed);
         Ok(reply)
     }

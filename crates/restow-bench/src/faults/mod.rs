@@ -14,7 +14,7 @@ mod schedule;
 use std::fmt;
 use std::io::Write;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use restow_client::ClusterFile;
 use restow_testkit::ClusterOptions;
@@ -54,6 +54,10 @@ pub struct Options {
     /// Inject one fault at a time
     #[arg(long)]
     pub single_faults: bool,
+    /// A client that has no success for this long is a violation. It counts from the recovery of the nodes or,
+    /// with --cluster, at any time
+    #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]
+    pub max_stall: Duration,
     /// Encrypt the traffic on loopback, as between machines
     #[arg(long)]
     pub tls: bool,
@@ -121,7 +125,13 @@ async fn run_in_directory(options: &Options, directory: &Path) -> Result<Report>
     let is_finished = match &mut cluster {
         Some(cluster) => schedule::run_schedule(cluster, &load, options, &history_file).await?,
         None => {
-            tokio::time::sleep(options.duration).await;
+            let deadline = Instant::now() + options.duration;
+            while Instant::now() < deadline {
+                if let Err(error) = load.wait_for_every_client(options.max_stall).await {
+                    load.record_problem(error);
+                }
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
             true
         }
     };

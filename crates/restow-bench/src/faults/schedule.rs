@@ -12,7 +12,7 @@ use restow_testkit::faults::FaultCluster;
 use restow_testkit::history::{Reply, ViolationKind};
 use restow_types::{Error, GroupId, Result};
 
-use super::final_check::{RECOVERY_TIMEOUT, retry_until_recovery};
+use super::final_check::retry_until_recovery;
 use super::injection::Injector;
 use super::load::{Load, Worker};
 use super::{FaultKind, Options, Report};
@@ -62,7 +62,7 @@ pub(super) async fn run_schedule(
         let result = tokio::select! {
             biased;
             result = wait_for_violation(&options.stopping_violations, history_file) => return result.map(|()| false),
-            result = wait_for_recovery(&mut injector, &kinds) => result,
+            result = wait_for_recovery(&mut injector, &kinds, options.max_stall) => result,
         };
         if let Err(error) = result {
             load.record_problem(format_args!("no recovery from {kinds:?}: {error}"));
@@ -111,12 +111,14 @@ async fn choose_node(injector: &mut Injector<'_>) -> usize {
 }
 
 /// Waits until another disk may fail.
-async fn wait_for_recovery(injector: &mut Injector<'_>, kinds: &[FaultKind]) -> Result<()> {
+async fn wait_for_recovery(
+    injector: &mut Injector<'_>,
+    kinds: &[FaultKind],
+    max_stall: Duration,
+) -> Result<()> {
     injector.finish_departure().await?;
     injector.cluster.processes.wait_until_ready().await?;
-    if !injector.wait_for_appends(RECOVERY_TIMEOUT).await {
-        return Err(Error::unavailable(format!("appends did not resume within {RECOVERY_TIMEOUT:?}")));
-    }
+    injector.load.wait_for_every_client(max_stall).await?;
     if kinds.iter().any(|kind| matches!(kind, FaultKind::FlipRunning | FaultKind::FlipStopped)) {
         let verify_replicas = async || match injector.operator.verify_replicas(true).await? {
             Reply::Verified { problems, .. } if !problems.is_empty() => Err(Error::corruption(&problems[0])),

@@ -79,8 +79,8 @@ impl FaultCluster {
 
     /// Kills the node for good, and deletes its files except for its log.
     pub fn destroy_node(&mut self, index: usize) -> Result<()> {
+        self.cut_power(&[index]);
         self.live_nodes.retain(|node| *node != index);
-        self.processes.kill_node(index);
         let directories = [self.processes.get_data_directory(index), self.get_fault_directory(index)];
         directories.iter().try_for_each(|directory| disk::clear_directory(directory)).map_err(Error::internal)
     }
@@ -102,8 +102,18 @@ impl FaultCluster {
         self.get_fault_directory(index).join("copy")
     }
 
+    /// Kills the nodes as a power loss does: no connection is closed, and nothing answers until the network heals.
+    pub fn cut_power(&mut self, indexes: &[usize]) {
+        for endpoint in indexes.iter().copied().map(Endpoint::Node) {
+            let others = self.live_nodes.iter().copied().map(Endpoint::Node).chain([Endpoint::Clients]);
+            others.for_each(|other| self.network.separate_endpoints(endpoint, other));
+            self.network.abandon_connections(endpoint);
+        }
+        indexes.iter().for_each(|index| self.processes.kill_node(*index));
+    }
+
     /// Kills the node and drops the writes that it has not synced. Returns their count.
-    pub fn cut_power(&mut self, index: usize, random: &mut impl Rng) -> Result<usize> {
+    pub fn drop_unsynced_writes(&mut self, index: usize, random: &mut impl Rng) -> Result<usize> {
         self.processes.kill_node(index);
         disk::drop_unsynced_writes(
             &self.processes.get_data_directory(index),

@@ -3,7 +3,7 @@
 //! A node's configured address on 127.0.0.1 is its proxy's, and the node listens on the same port of 127.0.0.2.
 //! Node `i` connects from 127.0.1.`i`, so the proxy knows the caller without reading the protocol.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -28,6 +28,7 @@ struct Conditions {
     /// The connections that the first endpoint opens to the second carry nothing.
     held_callers: HashSet<(Endpoint, Endpoint)>,
     reset_count: u64,
+    power_loss_counts: HashMap<Endpoint, u64>,
 }
 
 /// Held bytes are delivered when the network heals, as TCP would retransmit them.
@@ -92,6 +93,12 @@ impl Network {
         self.conditions.send_modify(|conditions| conditions.reset_count += 1);
     }
 
+    /// Leaves the connections of `endpoint` half-open: their other ends are not told that they have ended.
+    pub(super) fn abandon_connections(&self, endpoint: Endpoint) {
+        self.conditions
+            .send_modify(|conditions| *conditions.power_loss_counts.entry(endpoint).or_default() += 1);
+    }
+
     pub fn heal_partitions(&self) {
         self.conditions.send_modify(|conditions| {
             conditions.held_directions.clear();
@@ -106,25 +113,45 @@ async fn forward_connection(
     (caller, target): (Endpoint, Endpoint),
     mut conditions: watch::Receiver<Conditions>,
 ) -> io::Result<()> {
-    let mut outgoing = TcpStream::connect(address).await?;
-    incoming.set_nodelay(true)?;
-    outgoing.set_nodelay(true)?;
-    let ((from_caller, to_caller), (from_target, to_target)) = (incoming.split(), outgoing.split());
     let create_condition = |direction| {
         move |conditions: &Conditions| {
             !conditions.held_directions.contains(&direction)
                 && !conditions.held_callers.contains(&(caller, target))
         }
     };
-    let requests =
-        forward_bytes(from_caller, to_target, conditions.clone(), create_condition((caller, target)));
-    let responses =
-        forward_bytes(from_target, to_caller, conditions.clone(), create_condition((target, caller)));
-    let reset_count = conditions.borrow().reset_count;
+    let (are_requests_open, are_responses_open) =
+        (create_condition((caller, target)), create_condition((target, caller)));
+    let count_power_losses =
+        |conditions: &Conditions| [caller, target].map(|end| conditions.power_loss_counts.get(&end).copied());
+    let (reset_count, power_loss_counts) = {
+        let conditions = conditions.borrow();
+        (conditions.reset_count, count_power_losses(&conditions))
+    };
+    conditions.wait_for(are_requests_open).await.map_err(io::Error::other)?;
+    let mut outgoing = TcpStream::connect(address).await?;
+    incoming.set_nodelay(true)?;
+    outgoing.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_target, to_target)) = (incoming.split(), outgoing.split());
+    let requests = forward_bytes(from_caller, to_target, conditions.clone(), are_requests_open);
+    let responses = forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open);
+    let has_ended = |conditions: &Conditions| {
+        conditions.reset_count != reset_count || count_power_losses(conditions) != power_loss_counts
+    };
     tokio::select! {
-        result = async { tokio::try_join!(requests, responses) } => result.map(drop),
-        _ = conditions.wait_for(|conditions| conditions.reset_count != reset_count) => Ok(()),
+        biased;
+        _ = conditions.wait_for(has_ended) => {}
+        result = async { tokio::try_join!(requests, responses) } => return result.map(drop),
     }
+
+    // The connection is half-open: the survivor learns of it only when it sends and the other machine is back.
+    let new_counts = count_power_losses(&conditions.borrow());
+    let (mut survivor, is_open) = match [0, 1].map(|index| new_counts[index] != power_loss_counts[index]) {
+        [false, true] => (incoming, are_requests_open),
+        [true, false] => (outgoing, are_responses_open),
+        _ => return Ok(()),
+    };
+    survivor.read_u8().await?;
+    conditions.wait_for(is_open).await.map(drop).map_err(io::Error::other)
 }
 
 async fn forward_bytes(
