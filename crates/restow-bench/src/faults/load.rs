@@ -182,8 +182,12 @@ impl Worker {
         call: impl Future<Output = Result<Reply, Error>>,
     ) -> Result<Reply> {
         let start_time = Instant::now();
+        let is_monitored = MONITORED_ROLES.iter().any(|role| self.name.starts_with(role));
+        if is_monitored {
+            self.load.progress_times.lock().entry(self.name.clone()).or_insert(start_time);
+        }
         let reply = self.load.recorder.record_operation(&self.name, request, call).await?;
-        if MONITORED_ROLES.iter().any(|role| self.name.starts_with(role)) {
+        if is_monitored {
             self.load.progress_times.lock().insert(self.name.clone(), start_time);
         }
         self.load.known_version.fetch_max(reply.get_version().unwrap_or(0), Ordering::Relaxed);

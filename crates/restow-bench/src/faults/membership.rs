@@ -23,7 +23,7 @@ impl Injector<'_> {
         self.load.cluster_file.lock().nodes = nodes.to_vec();
         let (client, id) = (self.operator.client.clone(), nodes[node].id);
         let mut drain_request = JoinSet::new();
-        // The replicas of a destroyed node must move without a request.
+        // The replicas of a destroyed node start to move without a request.
         if !is_destroyed {
             drain_request.spawn(async move {
                 retry_until_recovery(|| client.set_node_state(id, NodeState::Draining)).await
@@ -38,7 +38,10 @@ impl Injector<'_> {
         let Some(Departure { node, drain_request }) = self.departure.take() else { return Ok(()) };
         drain_request.join_all().await.into_iter().collect::<Result<()>>()?;
         let id = self.cluster.processes.get_nodes()[node].id;
-        retry_until_recovery(|| self.operator.client.set_node_state(id, NodeState::Removed)).await?;
+        // A group that has no spare node waits for a dead one until it is drained.
+        for state in [NodeState::Draining, NodeState::Removed] {
+            retry_until_recovery(|| self.operator.client.set_node_state(id, state)).await?;
+        }
         self.cluster.destroy_node(node)
     }
 }

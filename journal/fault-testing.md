@@ -1,0 +1,44 @@
+# Fault testing
+
+## Problem
+
+Each promise had scripted tests, written by the author of its mechanism, with one fault at a chosen moment. The
+simulation covers the consensus core, but not the transport, the files, the client or the path of a block. Nothing
+checked what clients see when faults coincide under load.
+
+## Choices
+
+| Question | Options | Choice |
+|---|---|---|
+| How to check a history | Search for a linearization; or trust the version in each receipt | The receipts. Each append names its first table version, so one sweep in version order recomputes every answer. A wrong receipt shows as a wrong answer. |
+| What a reply holds | Its rows; counts per append; one checksum | A count and a checksum, since rows are a function of their append's number. A separate query of counts per append names the append that is lost. |
+| Power loss | A test device in the product; a block device that needs root; a preloaded library | The library. It logs what each `pwrite` overwrote until the next sync, so it tests the unchanged executable and raft-engine's own calls. It does not undo renames, truncations or hole punches. |
+| Partitions | Firewall rules (root); a proxy per pair of nodes; a proxy per node | A proxy per node. The library gives each node its own source address, so the proxy needs no knowledge of the protocol, and kept working when TLS and joining arrived. |
+| A refused reorganization | Ignore it; require a rival | Require a rival with a common block. Container versions that no receipt names are the nodes' merges, and excuse a conflict on that container. |
+
+A seed fixes the faults and each client's requests, but not their interleaving. A failure is therefore diagnosed from
+the history and the logs, which a failed run keeps.
+
+## Bugs found
+
+None lost an acknowledged commit or gave a wrong answer.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A node aborted when `fdatasync` returned `EIO`. | raft-engine panics on a failed sync, and again in the destructor that the unwinding runs. | The log store intercepts the failure below raft-engine. |
+| A reorganization failed with `Corruption` although two replicas were intact. | The client's raw reads did not change replica after a bad checksum. Once they did, the leader's verification still failed on its own damaged copy. | Both report the block, and retry. |
+| After a partition had healed, a node could not reach the table log's leader for the remaining 120 s (3 nodes, seed 27). On five machines with real power loss, appends stalled for 130 to 165 s. | A node is suspected until a new connection to it succeeds, and the probe reopened only the connection for small calls. If that one was idle and survived while the bulk connection failed, the suspicion never ended, and calls went round the followers. | The probe reopens the channel that failed. |
+| An append in flight to a paused or isolated leader stalled for 2.1 to 2.4 s. | The client waited for the transport's timeout, although a new leader was ready after about 1 s. | A waiting upload asks the other replicas for a later term every 200 ms. |
+
+The third bug showed two gaps in the harness. Recovery was declared once any ten appends succeeded, so one stuck client
+went unnoticed: every appender and reader must now succeed before the next fault. And SIGKILL closes connections, which
+a power loss does not: the proxy now leaves them half-open.
+
+## Wrong expectations
+
+- **A node must start on any disk.** With every write or sync failing, it exits with an error that names the disk.
+  The harness accepts that for a start, and never for a node that is running.
+- **A destroyed node's replicas all move by themselves.** With exactly five active nodes, the groups of five have no
+  spare node, and wait until the dead one is drained. The harness now drains it, as `restow cluster remove` does.
+- **Any faults can be combined with one lost disk.** With fewer than five nodes, a table log has three replicas and no
+  witness, so a destroyed node plus a restart needs a forced recovery. There, the harness destroys a node only by itself.
