@@ -19,7 +19,10 @@ pub struct ClientOptions {
 impl ClientOptions {
     /// Returns a client whose deadline is `--timeout` from now.
     pub async fn connect(&self) -> Result<Client> {
-        let options = restow_client::ClientOptions::without_organizing();
+        self.connect_with_options(restow_client::ClientOptions::without_organizing()).await
+    }
+
+    pub async fn connect_with_options(&self, options: restow_client::ClientOptions) -> Result<Client> {
         let client = Client::connect_with_options(&self.cluster, options).await?;
         Ok(self.timeout.map_or_else(|| client.clone(), |timeout| client.with_timeout(timeout)))
     }

@@ -21,17 +21,19 @@ pub struct ClientOptions {
     /// Reorganizes the tables that the client queries, in the background, if its token has the organizer right.
     /// It is on by default. `None` turns it off; the client's queries still count toward others' decisions.
     pub organize: Option<OrganizeOptions>,
+    /// Lets a repeated filter skip the zones in which it has matched nothing. It is on by default.
+    pub use_filter_cache: bool,
 }
 
 impl ClientOptions {
     pub fn without_organizing() -> Self {
-        Self { organize: None }
+        Self { organize: None, ..Self::default() }
     }
 }
 
 impl Default for ClientOptions {
     fn default() -> Self {
-        Self { organize: Some(OrganizeOptions::default()) }
+        Self { organize: Some(OrganizeOptions::default()), use_filter_cache: true }
     }
 }
 
@@ -50,6 +52,7 @@ pub(crate) struct SharedState {
     pub tables_by_id: RwLock<HashMap<TableId, Arc<TableHandle>>>,
     pub scan_resources: ScanResources,
     pub organizer: Option<BackgroundOrganizer>,
+    pub use_filter_cache: bool,
 }
 
 impl Client {
@@ -80,6 +83,7 @@ impl Client {
             tables_by_id: RwLock::default(),
             scan_resources: ScanResources::default(),
             organizer,
+            use_filter_cache: options.use_filter_cache,
         };
         Self { shared: Arc::new(shared), deadline: None, overflow_policy: OverflowPolicy::default() }
     }

@@ -4,14 +4,16 @@
 //! output. A step reads, with one call to the source, only the chunks of zones that still have selected rows.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use arrow::buffer::BooleanBuffer;
 use restow_format::DataBlockReader;
-use restow_types::{ColumnId, Error, Result};
+use restow_types::{ColumnId, ContentHash, Error, Result};
 
 use crate::CompiledScan;
 use crate::columns::{Slot, deduplicate_slots};
 use crate::expression::evaluate::evaluate_conjuncts;
+use crate::filter_cache::{EmptyZones, FilterCache, MIN_CACHED_ZONE_COUNT};
 use crate::predicate::Predicate;
 use crate::scanner::PageState;
 use crate::zone::Zone;
@@ -26,6 +28,8 @@ pub(crate) struct BlockScan<'a> {
     /// Added to a local row offset, gives `_row_id`.
     pub row_id_base: i64,
     pub predicates: Vec<&'a Predicate>,
+    /// With the hash of the block.
+    pub filter_cache: Option<(&'a FilterCache, ContentHash)>,
 }
 
 impl<'a> BlockScan<'a> {
@@ -48,6 +52,7 @@ impl<'a> BlockScan<'a> {
         if page.row_index.is_some() {
             return self.scan_zones_in_slices(&zones, start_position, page);
         }
+        let empty_zones = self.find_empty_zones(zones.len());
         let mut position = start_position;
         // The first zones of a top-k scan tighten the bound that prunes the others.
         let mut group_length = if self.scan.get_prunable_top_k().is_some() { 1 } else { MAX_GROUP_ZONES };
@@ -56,10 +61,17 @@ impl<'a> BlockScan<'a> {
                 return Ok(Some(position));
             }
             let end = zones.len().min(position + group_length);
-            position = self.scan_group(&zones[..end], position, page)?;
+            position = self.scan_group(&zones[..end], position, empty_zones.as_deref(), page)?;
             group_length = MAX_GROUP_ZONES.min(group_length * 2);
         }
         Ok(None)
+    }
+
+    fn find_empty_zones(&self, listed_zone_count: usize) -> Option<Arc<EmptyZones>> {
+        let (cache, block_hash) = self.filter_cache?;
+        let key = (self.scan.filter_hash?, block_hash, self.row_id_base);
+        (listed_zone_count >= MIN_CACHED_ZONE_COUNT || !self.scan.residual.is_empty())
+            .then(|| cache.get_or_create(key, self.reader.get_zone_count()))
     }
 
     /// Returns the zones to scan, and orders the predicates by how many zones they exclude.
@@ -108,12 +120,23 @@ impl<'a> BlockScan<'a> {
     }
 
     /// Scans `zone_list[start..]`. Returns the position after the last zone scanned, which is above `start`.
-    fn scan_group(&self, zone_list: &[usize], start: usize, page: &mut PageState) -> Result<usize> {
+    fn scan_group(
+        &self,
+        zone_list: &[usize],
+        start: usize,
+        empty_zones: Option<&EmptyZones>,
+        page: &mut PageState,
+    ) -> Result<usize> {
         let bound = page.output.get_bound_predicate().cloned();
         let bound_zones =
             bound.as_ref().map(|bound| find_zones(self.reader, self.row_id_base, bound)).transpose()?;
-        let is_read =
-            |position: &usize| bound_zones.as_ref().is_none_or(|zones| zones.value(zone_list[*position]));
+        let read_flags: [bool; MAX_GROUP_ZONES] = std::array::from_fn(|index| {
+            zone_list.get(start + index).is_some_and(|zone| {
+                bound_zones.as_ref().is_none_or(|zones| zones.value(*zone))
+                    && empty_zones.is_none_or(|zones| !zones.contains(*zone))
+            })
+        });
+        let is_read = |position: &usize| read_flags[position - start];
         let create_zone = |position: usize| {
             let index = zone_list[position];
             Zone::new(index, position, &self.scan.columns, self.reader.get_zone_rows(index), self.row_id_base)
@@ -129,6 +152,12 @@ impl<'a> BlockScan<'a> {
                 zone.retain_selected_rows(&evaluate_conjuncts(&self.scan.residual, &rows)?);
                 Ok(page.is_full())
             })?;
+        }
+        // A top-k bound or a row count limit may have rejected rows that the filter itself matches.
+        let is_filter_alone = bound.is_none() && self.predicates.len() == self.scan.predicates.len();
+        if let Some(empty_zones) = empty_zones.filter(|_| is_filter_alone) {
+            let is_empty = |zone: &&usize| zones.iter().all(|other| other.index != **zone);
+            zone_list[start..end].iter().filter(is_empty).for_each(|zone| empty_zones.insert(*zone));
         }
         self.visit_zones(&mut zones, &self.scan.output_slots, &mut end, |zone| {
             page.add_zone(zone)?;

@@ -1,4 +1,4 @@
-//! What scans keep between queries: block metadata, and a compact summary of each manifest.
+//! What scans keep between queries: block metadata, a compact summary of each manifest, and the filter cache.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use quick_cache::sync::Cache;
 use restow_format::BlockCache;
 use restow_types::{ContentHash, Manifest};
 
+use crate::filter_cache::FilterCache;
 use crate::manifest_summary::ManifestSummary;
 
 /// A summary takes 100 to 300 bytes per block, and keeps its manifest alive.
@@ -27,6 +28,7 @@ impl Weighter<ContentHash, Arc<ManifestSummary>> for BlockCountWeighter {
 /// The caches of one process. Their contents never affect a result.
 pub struct ScanCache {
     pub(crate) blocks: Arc<BlockCache>,
+    pub(crate) filters: FilterCache,
     summaries: Cache<ContentHash, Arc<ManifestSummary>, BlockCountWeighter>,
 }
 
@@ -34,7 +36,7 @@ impl ScanCache {
     pub fn new(blocks: Arc<BlockCache>) -> Self {
         let summaries =
             Cache::with_weighter(ESTIMATED_SUMMARY_COUNT, SUMMARY_CAPACITY_BLOCKS, BlockCountWeighter);
-        Self { blocks, summaries }
+        Self { blocks, filters: FilterCache::new(), summaries }
     }
 
     pub(crate) fn get_summary(&self, manifest: &Arc<Manifest>) -> Arc<ManifestSummary> {

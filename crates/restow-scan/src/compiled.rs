@@ -6,10 +6,11 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use restow_format::KeyHash;
 use restow_sandbox::Program;
-use restow_types::{Column, ColumnId, ContainerId, Result, Statistics};
+use restow_types::{Column, ColumnId, ContainerId, ContentHash, Result, Statistics};
 
 use crate::columns::{ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Stage, check_limit};
+use crate::filter_cache::compute_filter_hash;
 use crate::index_lookup::IndexableTest;
 use crate::manifest_summary::KeyRange;
 use crate::output::{OutputKind, OutputPlan, TopKPlan};
@@ -22,6 +23,8 @@ pub struct CompiledScan {
     /// Indexed by slot.
     pub(crate) columns: Vec<Column>,
     pub(crate) use_pruning: bool,
+    /// Identifies the filter in the filter cache.
+    pub(crate) filter_hash: Option<ContentHash>,
     /// A row matches if it passes every predicate and then every residual conjunct.
     pub(crate) predicates: Vec<Predicate>,
     pub(crate) residual: Vec<Node>,
@@ -66,6 +69,7 @@ impl CompiledScan {
         indexable_tests.sort_by_key(|indexable| indexable.test.column);
         Ok(Self {
             use_pruning: plan.use_pruning,
+            filter_hash: compute_filter_hash(plan, &programs),
             output: Arc::new(output),
             predicate_slots: deduplicate_slots(predicate_slots),
             residual_slots: deduplicate_slots(residual_slots),

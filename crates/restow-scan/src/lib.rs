@@ -13,6 +13,7 @@ mod cache;
 mod columns;
 mod compiled;
 mod expression;
+mod filter_cache;
 mod index_lookup;
 mod key_filters;
 mod manifest_summary;

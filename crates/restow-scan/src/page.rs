@@ -83,6 +83,8 @@ pub struct PageOptions {
     pub max_duration: Duration,
     /// From [`crate::ResultMerger::get_top_k_bound`]: rows that sort after it may be left out.
     pub top_k_bound: Option<TopKBound>,
+    /// Skips the zones in which the same filter has matched nothing, and records more such zones.
+    pub use_filter_cache: bool,
 }
 
 impl Default for PageOptions {
@@ -92,6 +94,7 @@ impl Default for PageOptions {
             max_group_count: 1 << 16,
             max_duration: Duration::from_millis(10),
             top_k_bound: None,
+            use_filter_cache: true,
         }
     }
 }

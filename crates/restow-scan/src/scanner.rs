@@ -167,11 +167,8 @@ impl StepScan<'_> {
             let is_partial = block.as_index().is_some_and(|index| sources.len() < index.covered_blocks.len());
             let source_predicate = is_partial.then(|| create_source_predicate(sources)).transpose()?;
             predicates.extend(&source_predicate);
-            return BlockScan { scan, reader, row_id_base: first_row_id, predicates }.scan_zones(
-                None,
-                zone_position,
-                page,
-            );
+            return BlockScan { scan, reader, row_id_base: first_row_id, predicates, filter_cache: None }
+                .scan_zones(None, zone_position, page);
         }
         let data = block
             .as_data()
@@ -193,7 +190,13 @@ impl StepScan<'_> {
         }
         let reader = &self.cache.blocks.open_data_block(target.store, block)?;
         let row_id_base = first_row_id + data.row_offset_base as i64;
-        BlockScan { scan, reader, row_id_base, predicates }.scan_zones(indexed_zones, zone_position, page)
+        let filter_cache =
+            page.options.use_filter_cache.then_some((&self.cache.filters, block.fingerprint.hash));
+        BlockScan { scan, reader, row_id_base, predicates, filter_cache }.scan_zones(
+            indexed_zones,
+            zone_position,
+            page,
+        )
     }
 }
 

@@ -79,6 +79,9 @@ pub struct Options {
     /// With an auto layout, the reorganizations at once [default: that of a client, a quarter of the cores]
     #[arg(long, value_name = "N", help_heading = "Data")]
     pub organize_jobs: Option<usize>,
+    /// Turn the filter cache off
+    #[arg(long, help_heading = "Load")]
+    pub no_filter_cache: bool,
 
     /// The weights of region, lookup, aggregate and program queries
     #[arg(long, value_name = "W,W,W,W", help_heading = "Load", value_delimiter = ',', default_values_t = DEFAULT_MIX)]
@@ -129,11 +132,10 @@ impl Options {
     pub(super) fn create_client_options(&self) -> ClientOptions {
         let mut organize = OrganizeOptions::default();
         organize.job_count = self.organize_jobs.unwrap_or(organize.job_count);
-        organize.advisor.policy = match self.layout {
-            Layout::None | Layout::Manual => return ClientOptions::without_organizing(),
-            Layout::Auto => Policy::Cuts,
-            Layout::AutoQuadTree => Policy::QuadTree,
-        };
-        ClientOptions { organize: Some(organize) }
+        if self.layout == Layout::AutoQuadTree {
+            organize.advisor.policy = Policy::QuadTree;
+        }
+        let is_auto = matches!(self.layout, Layout::Auto | Layout::AutoQuadTree);
+        ClientOptions { organize: is_auto.then_some(organize), use_filter_cache: !self.no_filter_cache }
     }
 }

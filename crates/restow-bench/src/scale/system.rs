@@ -38,7 +38,7 @@ impl RoutedSystem {
     pub fn new(cluster: &ClusterFile, routing: Routing, options: &Options) -> Result<Self> {
         let create_analyst = |_| {
             let organize = (!options.no_organize).then(OrganizeOptions::default);
-            let client = Client::with_options(cluster.clone(), ClientOptions { organize });
+            let client = Client::with_options(cluster.clone(), ClientOptions { organize, ..ClientOptions::default() });
             Ok((client.clone(), RestowSystem::open(client, &options.table)?))
         };
         Ok(Self {
@@ -47,7 +47,10 @@ impl RoutedSystem {
                 .map(create_analyst)
                 .collect::<Result<_>>()?,
             query_count: AtomicUsize::new(0),
-            producer: Client::new(cluster.clone()),
+            producer: Client::with_options(
+                cluster.clone(),
+                restow_client::ClientOptions::without_organizing(),
+            ),
             routing,
             own_partitions: options.iter_own_indexes(options.partitions).collect(),
             versions: Mutex::default(),

@@ -252,7 +252,7 @@ fn limit_page_options(options: &PageOptions, allowed_bytes: u64) -> PageOptions 
         max_bytes: options.max_bytes.min(limits.max_bytes).min(allowed_bytes),
         max_group_count: options.max_group_count.min(limits.max_group_count),
         max_duration: options.max_duration.min(limits.max_duration),
-        top_k_bound: options.top_k_bound.clone(),
+        ..options.clone()
     }
 }
 

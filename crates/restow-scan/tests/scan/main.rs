@@ -2,6 +2,7 @@
 
 mod contract;
 mod edge_values;
+mod filter_cache;
 mod fixture;
 mod generator;
 mod invalid_plans;

@@ -54,6 +54,9 @@ pub struct Arguments {
     /// Read every zone, using no statistics and no index
     #[arg(long)]
     no_index: bool,
+    /// Also read the zones in which the same filter has matched nothing before
+    #[arg(long)]
+    no_filter_cache: bool,
     /// Read the table as it was at version V
     #[arg(long, value_name = "V")]
     at_version: Option<u64>,
@@ -71,16 +74,19 @@ fn parse_program_argument(argument: &str) -> Result<(String, PathBuf), &'static 
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let arguments = Arc::new(arguments);
+    let options = restow_client::ClientOptions { use_filter_cache: !arguments.no_filter_cache, ..Default::default() };
     let statement = match &arguments.query {
         Some(query) => query.clone(),
         None if io::stdin().is_terminal() => {
-            return prompt::run_prompt(&Client::connect(&arguments.client.cluster).await?, arguments).await;
+            let client = Client::connect_with_options(&arguments.client.cluster, options).await?;
+return prompt::run_prompt(&client, arguments).await;
         }
         None => io::read_to_string(io::stdin().take(MAX_STDIN_BYTES)).map_err(|error| {
             Error::invalid_input(format!("cannot read the statement from stdin: {error}"))
         })?,
     };
-    execute_statement(&arguments.client.connect().await?, &arguments, statement).await.map(drop)
+    let client = arguments.client.connect_with_options(restow_client::ClientOptions { organize: None, ..options }).await?;
+    execute_statement(&client, &arguments, statement).await.map(drop)
 }
 
 /// Returns the number of rows. Dropping the future cancels the statement.
