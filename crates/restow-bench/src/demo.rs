@@ -1,12 +1,11 @@
-//! The main job in a few seconds: the same queries without pushdown, with it, and after reorganizing.
+//! The main job in a few seconds: the same queries without pushdown, with it, and once self-organized.
 
 use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use restow_client::TableOptions;
+use restow_client::{Client, ClientOptions, TableOptions};
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
 use restow_types::{Error, Result};
 
@@ -19,6 +18,7 @@ use crate::workload::{DEFAULT_MIX, DEFAULT_REGION_ROWS, QueryKind, Workload};
 const TABLE: &str = "telemetry";
 const DAY_COUNT: u64 = 4;
 const ANALYST_COUNT: usize = 2;
+const MAX_LEARNING_SECONDS: u32 = 15;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 const APPENDS: BackgroundLoad =
     BackgroundLoad { append_rate: 10.0, append_rows: 100, table_scan_rate: 0.0, reorganization_rate: 0.0 };
@@ -83,34 +83,49 @@ pub async fn run_demo(
     print_line(&format!("2. Arrival order, filtered on the nodes\n{before}"))?;
 
     print_line(
-        &"3. A client adds a quad-tree on (lon, lat) and an index on shipment_id; queries and appends go on",
+        &"3. The analysts' client organizes the table in the background, told nothing but their queries",
     )?;
-    let is_reorganized = AtomicBool::new(false);
-    let reorganize = async {
-        let result = measure_usage(&*system, system.create_layout()).await;
-        is_reorganized.store(true, Ordering::Relaxed);
-        result
-    };
-    let light_trial =
-        Trial { duration: Duration::from_millis(500), pacing: Pacing::Open { rate: 20.0 }, ..trial.clone() };
-    let run_queries = async {
-        while !is_reorganized.load(Ordering::Relaxed) {
-            run_trial(&light_trial).await?;
+    let organizing_client = cluster.create_client_with(ClientOptions::default());
+    let trial = Trial { system: Arc::new(RestowSystem::open(organizing_client.clone(), TABLE)?), ..trial };
+    for second in 1..=MAX_LEARNING_SECONDS {
+        let report = run_trial(&Trial { duration: Duration::from_secs(1), ..trial.clone() }).await?;
+        let totals = organizing_client.get_organize_totals();
+        print_line(&format!(
+            "  {second:>2} s: {:>6.0} queries/s, {:>8.0} rows read by each, {} reorganizations",
+            report.answered_rate, report.interactive.mean_rows_scanned, totals.commit_count
+        ))?;
+        if totals.rows_rewritten >= options.rows {
+            break;
         }
-        Ok(())
-    };
-    let ((cost, usage), ()) = tokio::try_join!(reorganize, run_queries)?;
-    print_line(&format!("  {:.1} s: {cost}; the nodes verified every row\n", usage.seconds))?;
+    }
+    if let Some(description) = find_largest_change(&organizing_client).await? {
+        print_line(&format!("  For example, {description}"))?;
+    }
+    print_line(&"")?;
     let after = run_trial(&trial).await?;
-    print_line(&format!("4. Reorganized, filtered on the nodes\n{after}"))?;
+    print_line(&format!("4. Self-organized, filtered on the nodes\n{after}"))?;
 
     let verification = harness.verify_answers().await?;
     verification.check_answers()?;
     print_line(&format!(
-        "Queries per second: {:.0} filtered on the client, {:.0} on the nodes, {:.0} after reorganizing.\n\
+        "Queries per second: {:.0} filtered on the client, {:.0} on the nodes, {:.0} after organizing.\n\
          All {} answers equal an independent evaluation of the table version that they read.",
         local.answered_rate, before.answered_rate, after.answered_rate, verification.checked_count
     ))
+}
+
+/// Returns the description of the organizer's commit that rewrote the most rows.
+async fn find_largest_change(client: &Client) -> Result<Option<String>> {
+    let snapshot = client.get_table_snapshot(TABLE).await?;
+    let mut commits = Vec::new();
+    for entry in snapshot.containers.iter() {
+        commits.extend(client.get_container_history(&snapshot, entry.definition.id).await?);
+    }
+    commits.retain(|commit| commit.annotation.description.starts_with("organize"));
+    Ok(commits
+        .into_iter()
+        .max_by_key(|commit| commit.receipt.row_count)
+        .map(|commit| commit.annotation.description))
 }
 
 /// Runs a trial in which every query must be answered.

@@ -13,6 +13,7 @@ pub mod long_scan;
 pub mod main_job;
 mod options;
 mod oracle;
+pub mod organize;
 pub mod overload;
 mod report;
 pub mod scale;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{faults, herd, long_scan, main_job, scale, second_schema};
+use restow_bench::{faults, herd, long_scan, main_job, organize, scale, second_schema};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -31,6 +31,8 @@ enum Command {
     Herd(herd::Options),
     #[command(hide = true)]
     HerdClient(herd::ClientOptions),
+    /// Measure how tables organize themselves, and what that costs
+    Organize(organize::Options),
     /// Run the main job on a large cluster, as one of several load generators
     Scale(Box<scale::Options>),
     /// Inject faults into a cluster under load, and check every request and reply against the promises
@@ -73,6 +75,9 @@ async fn run_command(command: Command) -> Result<()> {
             let report = scale::run_benchmark(*options).await?;
             write_report(&report, report.options.json.as_deref())?;
             report.verification.check_answers()
+        }
+        Command::Organize(options) => {
+            write_report(&organize::run_benchmark(&options).await?, options.json.as_deref())
         }
         Command::HerdClient(options) => herd::run_client(options).await,
         Command::Faults(options) => faults::run_faults(options).await?.print_and_check(),

@@ -25,7 +25,7 @@ use restow_types::Result;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Run queries, appends and a reorganization on a temporary local cluster
+    /// Watch a table organize itself under queries and appends, on a temporary local cluster
     Demo(demo::Arguments),
     /// Write sample shipment telemetry
     Generate(generate::Arguments),

@@ -1,5 +1,6 @@
 //! Self-organization: `restow organize`, background clients and the learned layout.
 
 mod background;
+mod benchmark;
 mod command;
 mod fixture;
