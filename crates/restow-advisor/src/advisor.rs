@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use restow_format::{BlockCache, get_index_key};
-use restow_rewrite::cuts::MIN_LAID_OUT_ROWS;
+use restow_rewrite::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
 use restow_rewrite::{ContainerView, LayoutChange};
-use restow_types::{BlockDescriptor, QuerySample, Result};
+use restow_types::{BlockDescriptor, QuerySample, Result, StoredSize};
 
 use crate::candidate::Selection;
 use crate::cost::{estimate_commit_cost, estimate_index_cost};
@@ -25,6 +25,13 @@ const MAX_PART_ROWS: u64 = 1 << 22;
 const MIN_WASTED_SHARE: f64 = 0.25;
 /// Blocks whose rows are scanned this many times more often than average are also considered by themselves.
 const WORST_BLOCK_FACTOR: f64 = 3.0;
+/// Leaves room for the error of estimated sizes.
+pub const INDEX_BUDGET_MARGIN: f64 = 0.95;
+const FREE_INDEX_SPACE_SHARE: f64 = 0.25;
+/// One container may have this many times the table's share of indexes.
+const MAX_INDEX_CONCENTRATION: f64 = 2.5;
+/// A block that a leader has laid out waits this many times `merge_period` for its next merge.
+const LAID_OUT_MERGE_PERIOD_FACTOR: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Policy {
@@ -41,7 +48,7 @@ pub struct AdvisorOptions {
     pub policy: Policy,
     /// How many times the recorded workload is expected to recur. At 1, a change must already have paid off.
     pub recurrence: f64,
-    /// The limit on the size of a container's indexes, relative to its data.
+    /// The limit on the size of the table's indexes, relative to its data.
     pub max_index_share: f64,
     /// An index is dropped once a container's queries have not used it for this long.
     pub unused_index_period: Duration,
@@ -64,31 +71,64 @@ impl Default for AdvisorOptions {
     }
 }
 
+/// What the advisor needs to know about a container, apart from its blocks and its queries.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ContainerContext {
+    /// The bytes of its blocks that were replaced within the version retention.
+    pub replaced_bytes: u64,
+    pub size: StoredSize,
+    pub table_size: StoredSize,
+    /// The row offset from which its leader gives new rows the learned layout.
+    pub first_maintained_row: Option<u64>,
+}
+
+impl ContainerContext {
+    /// Returns the index bytes per data byte that the container may have. The budget is the table's, so that a
+    /// busy container can exceed it. Each takes only a part of what is free, since others decide at the same time.
+    fn allot_index_share(&self, max_table_share: f64) -> f64 {
+        let (data_bytes, table_bytes) =
+            (self.size.data_bytes.max(1) as f64, self.table_size.data_bytes.max(1) as f64);
+        let other_index_bytes = self.table_size.index_bytes.saturating_sub(self.size.index_bytes) as f64;
+        let free_bytes = (INDEX_BUDGET_MARGIN * max_table_share * table_bytes - other_index_bytes).max(0.0);
+        let allotted_bytes = free_bytes * (data_bytes / table_bytes).max(FREE_INDEX_SPACE_SHARE);
+        (allotted_bytes / data_bytes).min(MAX_INDEX_CONCENTRATION * max_table_share)
+    }
+}
+
 pub struct Advisor<'a> {
     view: &'a ContainerView<'a>,
     options: &'a AdvisorOptions,
     queries: Vec<Query>,
-    /// The bytes of the container's blocks that were replaced within the version retention.
-    replaced_bytes: u64,
+    context: ContainerContext,
 }
 
 impl<'a> Advisor<'a> {
     pub fn new(
         view: &'a ContainerView<'a>,
         samples: &[QuerySample],
-        replaced_bytes: u64,
+        context: ContainerContext,
         options: &'a AdvisorOptions,
     ) -> Self {
-        Self { view, options, queries: prepare_queries(view.schema, samples), replaced_bytes }
+        Self { view, options, queries: prepare_queries(view.schema, samples), context }
     }
 
     /// Divides the data blocks into parts that one change can take, in arrival order.
     pub fn list_parts(&self) -> Vec<Vec<Arc<BlockDescriptor>>> {
-        let old_queries = self.queries.iter().filter(|query| query.age >= self.options.merge_period);
-        let newest_old_block = old_queries.map(|query| query.newest_block).max();
+        let find_newest_block = |min_age| {
+            self.queries.iter().filter(|query| query.age >= min_age).map(|query| query.newest_block).max()
+        };
+        let period = self.options.merge_period;
+        let [tiny_limit, small_limit] =
+            [period, period * LAID_OUT_MERGE_PERIOD_FACTOR].map(find_newest_block);
         let mut blocks: Vec<_> = self.view.manifest.iter_data_blocks().collect();
         blocks.retain(|(block, data)| {
-            data.statistics.row_count >= MIN_LAID_OUT_ROWS || Some(block.id) <= newest_old_block
+            let is_maintained =
+                self.context.first_maintained_row.is_some_and(|row| data.row_offsets.start >= row);
+            match data.statistics.row_count {
+                ..MIN_LAID_OUT_ROWS => Some(block.id) <= tiny_limit,
+                MIN_LAID_OUT_ROWS..MIN_UNMERGED_ROWS if is_maintained => Some(block.id) <= small_limit,
+                _ => true,
+            }
         });
         blocks.sort_by_key(|(_, data)| data.row_offsets.start);
         // The outputs of one rewrite stay together, because their rows interleave.
@@ -133,8 +173,14 @@ impl<'a> Advisor<'a> {
         let mut advice =
             Advice::DoNothing("the recorded queries have wasted less than any change costs".to_owned());
         for blocks in self.select_blocks(&blocks) {
-            let selection = Selection::read(self.view, &blocks, &self.queries, self.options.max_index_share)?;
-            advice = Designer::new(self.view, &selection, self.options)?.advise(self.replaced_bytes)?;
+            let selection = Selection::read(
+                self.view,
+                &blocks,
+                &self.queries,
+                self.context.allot_index_share(self.options.max_index_share),
+            )?;
+            advice =
+                Designer::new(self.view, &selection, self.options)?.advise(self.context.replaced_bytes)?;
             if matches!(advice, Advice::Reorganize(_)) {
                 break;
             }

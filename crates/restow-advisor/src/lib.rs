@@ -17,6 +17,6 @@ mod summary;
 mod workload;
 
 pub use advice::{Advice, Recommendation};
-pub use advisor::{Advisor, AdvisorOptions, Policy};
+pub use advisor::{Advisor, AdvisorOptions, ContainerContext, INDEX_BUDGET_MARGIN, Policy};
 pub use gain::{MeasuredGain, measure_gain};
 pub use summary::{PageRecord, WorkloadSummary};

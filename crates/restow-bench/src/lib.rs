@@ -18,7 +18,6 @@ pub mod overload;
 mod report;
 pub mod scale;
 pub mod second_schema;
-mod storage;
 mod systems;
 mod trial;
 mod worker;

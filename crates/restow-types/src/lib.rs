@@ -25,7 +25,7 @@ pub use ids::{
     TableId, TableVersion, TokenId, UploadId,
 };
 pub use injected_bug::InjectedBug;
-pub use manifest::Manifest;
+pub use manifest::{Manifest, StoredSize};
 pub use schema::{Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit};
 pub use statistics::{ColumnStatistics, Statistics};
 pub use value::{Value, get_f32_order_key, get_f64_order_key};

@@ -1,5 +1,6 @@
 //! The blocks of one container version.
 
+use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -28,5 +29,25 @@ impl Manifest {
 
     pub fn iter_index_blocks(&self) -> impl Iterator<Item = (&Arc<BlockDescriptor>, &IndexBlockInfo)> {
         self.blocks.iter().filter_map(|block| Some((block, block.as_index()?)))
+    }
+}
+
+/// The live blocks of one replica of a container, or of each container of a table.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredSize {
+    pub data_bytes: u64,
+    pub index_bytes: u64,
+}
+
+impl StoredSize {
+    pub fn get_index_share(&self) -> f64 {
+        self.index_bytes as f64 / self.data_bytes.max(1) as f64
+    }
+}
+
+impl fmt::Display for StoredSize {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (megabytes, percent) = (self.data_bytes as f64 / 1e6, 100.0 * self.get_index_share());
+        write!(formatter, "{megabytes:.1} MB of data, and indexes add {percent:.1}%")
     }
 }

@@ -1,5 +1,6 @@
 //! What nodes record about queries, and the layouts that are learned from those records.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,6 +80,8 @@ pub struct TableLayout {
     pub first_row: (ContainerId, u64),
     pub cuts: Option<CutLayout>,
     pub indexes: Vec<IndexDefinition>,
+    /// While the table's indexes exceed this percentage of its data, new rows get no covering index.
+    pub max_index_percent: u32,
 }
 
 impl CutLayout {
@@ -96,6 +99,15 @@ impl CutLayout {
 }
 
 impl TableLayout {
+    /// Returns a secondary index on the key of each index.
+    pub fn list_secondary_indexes(&self) -> Vec<IndexDefinition> {
+        let convert_definition = |definition: &IndexDefinition| match definition {
+            IndexDefinition::Covering { key, .. } => IndexDefinition::Secondary { key: *key },
+            definition => definition.clone(),
+        };
+        BTreeSet::from_iter(self.indexes.iter().map(convert_definition)).into_iter().collect()
+    }
+
     pub fn check_size(&self) -> Result<()> {
         let byte_count = serialize(self).len();
         if byte_count > MAX_LAYOUT_BYTES || self.indexes.len() > MAX_LAYOUT_INDEXES {

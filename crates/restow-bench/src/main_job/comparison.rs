@@ -14,7 +14,6 @@ use super::subject::Subject;
 use crate::options::{get_value_name, parse_duration, serialize_duration};
 use crate::oracle::Verification;
 use crate::report::TrialReport;
-use crate::storage::StorageUsage;
 use crate::trial::{BackgroundLoad, Trial};
 use crate::workload::QueryKind;
 use crate::{get_core_count, print_progress};
@@ -52,7 +51,7 @@ pub struct SystemReport {
     /// Closed loop, with no background work: one trial per repetition.
     pub kinds_alone: BTreeMap<QueryKind, Vec<TrialReport>>,
     pub jobs: Vec<JobReport>,
-    pub storage: Option<StorageUsage>,
+    pub storage: Option<restow_types::StoredSize>,
     pub verification: Verification,
 }
 

@@ -76,7 +76,7 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", help_heading = "Data", default_value = "60s", value_parser = parse_duration)]
     #[serde(serialize_with = "serialize_duration")]
     pub learning_duration: Duration,
-    /// With an auto layout, the reorganizations at once [default: that of a client, a quarter of the cores]
+    /// With an auto layout, the reorganizations at once [default: that of a client, half of the cores and at most 4]
     #[arg(long, value_name = "N", help_heading = "Data")]
     pub organize_jobs: Option<usize>,
     /// Turn the filter cache off

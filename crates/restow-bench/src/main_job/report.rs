@@ -9,7 +9,6 @@ use super::Options;
 use crate::harness::Usage;
 use crate::oracle::Verification;
 use crate::report::{TrialReport, format_optional};
-use crate::storage::StorageUsage;
 use crate::systems::ReorganizationCost;
 use crate::trial::{BackgroundLoad, Pacing};
 
@@ -27,7 +26,7 @@ pub struct Report {
     /// With an auto layout, the consecutive periods before the first trial: one analyst per core, and appends.
     pub learning: Vec<TrialReport>,
     /// At the end of the run.
-    pub storage: Option<StorageUsage>,
+    pub storage: Option<restow_types::StoredSize>,
     /// Closed loop, with no background work. This gives the CPU time of a query.
     pub queries_alone: TrialReport,
     pub appends_alone: TrialReport,

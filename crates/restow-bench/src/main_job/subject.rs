@@ -14,7 +14,6 @@ use crate::harness::{Harness, Usage, measure_usage};
 use crate::options::get_value_name;
 use crate::oracle::Verification;
 use crate::report::TrialReport;
-use crate::storage::StorageUsage;
 use crate::systems::{PeerSystem, ReorganizationCost, RestowSystem, System};
 use crate::trial::{BackgroundLoad, Pacing, Trial};
 use crate::workload::Workload;
@@ -162,9 +161,9 @@ impl Subject {
     }
 
     /// Returns `None` for a peer.
-    pub async fn read_storage_usage(&self) -> Result<Option<StorageUsage>> {
+    pub async fn read_storage_usage(&self) -> Result<Option<restow_types::StoredSize>> {
         let Some((client, _)) = &self.restow else { return Ok(None) };
-        StorageUsage::read(client, &self.options.table).await.map(Some)
+        Ok(Some(client.get_table_snapshot(&self.options.table).await?.sum_sizes()))
     }
 }
 

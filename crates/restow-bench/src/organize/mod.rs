@@ -18,7 +18,6 @@ use restow_types::Result;
 use serde::Serialize;
 
 use crate::options::{parse_duration, parse_rate};
-use crate::storage::StorageUsage;
 use crate::{get_core_count, print_progress};
 use datasets::Schema;
 use report::{CheckedAnswers, PeriodSummary};
@@ -112,7 +111,7 @@ impl std::fmt::Display for Report {
 
 impl Report {
     async fn check_run(&mut self, run: Arc<Run>) -> Result<CheckedAnswers> {
-        self.lines.push(format!("storage: {}", StorageUsage::read(&run.client, TABLE).await?));
+        self.lines.push(format!("storage: {}", run.client.get_table_snapshot(TABLE).await?.sum_sizes()));
         print_progress("checking the answers");
         let answers = CheckedAnswers::check_run(run).await?;
         self.answer_count += answers.get_count();

@@ -38,7 +38,7 @@ pub struct Arguments {
     /// Expect the recorded queries to recur N times [default: 500, or 1 with --watch]
     #[arg(long, value_name = "N")]
     recurrence: Option<f64>,
-    /// The limit on the size of a container's indexes, relative to its data
+    /// The limit on the size of the table's indexes, relative to its data
     #[arg(long, value_name = "SHARE", default_value_t = OrganizeOptions::default().advisor.max_index_share)]
     max_index_share: f64,
     /// How rows are ordered

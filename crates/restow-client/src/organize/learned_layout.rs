@@ -1,6 +1,6 @@
 //! Keeps the table's learned layout, which appenders and leaders give to new rows.
 
-use restow_advisor::Recommendation;
+use restow_advisor::{INDEX_BUDGET_MARGIN, Recommendation};
 use restow_protocol::messages::workload::SetTableLayout;
 use restow_types::{IndexDefinition, Result, TableLayout};
 
@@ -15,6 +15,7 @@ impl Client {
         &self,
         base: &ContainerSnapshot,
         recommendation: &Recommendation,
+        max_index_share: f64,
     ) -> Result<()> {
         let snapshot = self.refresh_table_snapshot(base.table.id).await?;
         let change = &recommendation.change;
@@ -34,8 +35,14 @@ impl Client {
             layout.cuts.clone_from(&change.cuts);
         }
         if replaces || layout.indexes.is_empty() {
-            layout.indexes.clone_from(&change.indexes);
+            // Rows that have seen few queries so far may repay only the secondary index on a key.
+            let keep_covering = |definition: &IndexDefinition| {
+                let is_superior = |other: &&IndexDefinition| matches!(other, IndexDefinition::Covering { key, .. } if *definition == IndexDefinition::Secondary { key: *key });
+                layout.indexes.iter().find(is_superior).unwrap_or(definition).clone()
+            };
+            layout.indexes = change.indexes.iter().map(keep_covering).collect();
         }
+        layout.max_index_percent = (100.0 * INDEX_BUDGET_MARGIN * max_index_share) as u32;
         self.update_layout(&snapshot, layout).await
     }
 

@@ -44,12 +44,12 @@ pub struct OrganizeOptions {
 }
 
 impl Default for OrganizeOptions {
-    /// Uses a quarter of the cores, and waits for each change to pay off.
+    /// Uses half of the cores, and waits for each change to pay off.
     fn default() -> Self {
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             advisor: AdvisorOptions::default(),
-            job_count: (core_count / 4).clamp(1, MAX_BACKGROUND_JOBS),
+            job_count: (core_count / 2).clamp(1, MAX_BACKGROUND_JOBS),
             max_write_rate: 100e6,
             rewrite: RewriteOptions::default(),
             is_dry_run: false,

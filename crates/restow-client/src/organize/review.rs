@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use restow_advisor::{Advice, Advisor, AdvisorOptions, Recommendation};
+use restow_advisor::{Advice, Advisor, AdvisorOptions, ContainerContext, Recommendation};
 use restow_format::BlockCache;
 use restow_protocol::messages::container::GetReplicaStatus;
 use restow_rewrite::{
@@ -32,13 +32,13 @@ pub(super) struct Reviewer {
 struct Evidence {
     base: ContainerSnapshot,
     samples: Vec<QuerySample>,
-    replaced_bytes: u64,
+    context: ContainerContext,
     options: AdvisorOptions,
 }
 
 impl Evidence {
     fn create_advisor<'a>(&'a self, view: &'a ContainerView<'a>) -> Advisor<'a> {
-        Advisor::new(view, &self.samples, self.replaced_bytes, &self.options)
+        Advisor::new(view, &self.samples, self.context, &self.options)
     }
 }
 
@@ -107,8 +107,15 @@ impl Reviewer {
             client.collect_samples(&snapshot, container, !self.options.is_dry_run),
             client.call_available_nodes(entry.replicas.clone(), &request),
         )?;
-        let replaced_bytes = statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0);
-        Ok(Some(Arc::new(Evidence { base, samples, replaced_bytes, options: self.options.advisor.clone() })))
+        let (first_container, first_row) = snapshot.layout.first_row;
+        let context = ContainerContext {
+            replaced_bytes: statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0),
+            size: entry.publication.size,
+            table_size: snapshot.sum_sizes(),
+            first_maintained_row: (snapshot.layout.cuts.is_some() && !entry.publication.is_sealed)
+                .then_some(if first_container == container { first_row } else { 0 }),
+        };
+        Ok(Some(Arc::new(Evidence { base, samples, context, options: self.options.advisor.clone() })))
     }
 
     async fn review_part(
@@ -141,7 +148,10 @@ impl Reviewer {
             let outcome = self.commit_plan(&base, plan, &step.explanation).await;
             if outcome.result.is_ok() {
                 // Without the update, new rows only miss the layout until the next commit.
-                _ = self.client.learn_layout(&base, &recommendation).await;
+                _ = self
+                    .client
+                    .learn_layout(&base, &recommendation, self.options.advisor.max_index_share)
+                    .await;
             }
             let rate_per_job = self.options.max_write_rate / self.options.job_count as f64;
             let min_duration = Duration::from_secs_f64(outcome.bytes_written as f64 / rate_per_job);

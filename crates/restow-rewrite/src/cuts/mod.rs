@@ -18,6 +18,8 @@ pub use partition::ZONE_GROUP_LENGTH;
 
 /// Fewer rows than this gain too little from a layout or an index.
 pub const MIN_LAID_OUT_ROWS: u64 = 8192;
+/// Leaders merge no block that has this many rows.
+pub const MIN_UNMERGED_ROWS: u64 = 1 << 17;
 
 #[derive(Clone, Copy)]
 struct Point {

@@ -12,11 +12,11 @@ use super::index::{find_live_covered_blocks, plan_addition};
 use super::merge::{MergePolicy, find_merges, keep_similar_sizes};
 use super::{Layout, Plan, Rewrite, collect_ids, get_row_count};
 use crate::ContainerView;
-use crate::cuts::MIN_LAID_OUT_ROWS;
+use crate::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
 
 /// Each merge of laid-out blocks rewrites their indexes too, so it waits for many, or for a full-sized output.
 const MIN_LAID_OUT_INPUT_COUNT: usize = 32;
-const FULL_MERGE_ROWS: u64 = 1 << 19;
+const FULL_MERGE_ROWS: u64 = 1 << 18;
 /// Keeps one step short, because its reservation refuses other steps.
 const MAX_INDEXED_BLOCK_COUNT: usize = 8;
 
@@ -85,17 +85,21 @@ pub fn plan_layout_upkeep(
             rewrite.inputs.len() >= MIN_LAID_OUT_INPUT_COUNT || count_rows(rewrite) >= FULL_MERGE_ROWS
         });
     }
-    let mut is_laid_out = false;
+    let mut laid_out_rows = 0;
     for rewrite in &mut rewrites {
         if matches!(rewrite.layout, Layout::InputOrder) && count_rows(rewrite) >= MIN_LAID_OUT_ROWS {
             rewrite.layout = layout.cuts.clone().map_or(Layout::InputOrder, Layout::Cuts);
-            is_laid_out = true;
+            laid_out_rows += count_rows(rewrite);
         }
     }
-    let indexes: Vec<_> = layout.indexes.iter().map(normalize_index_definition).collect();
+    // A block that will be merged again has few rows of each key, and a covering index would more than double it.
+    let choose_indexes = |row_count| match row_count {
+        ..MIN_UNMERGED_ROWS => layout.list_secondary_indexes(),
+        _ => BTreeSet::from_iter(layout.indexes.iter().map(normalize_index_definition)).into_iter().collect(),
+    };
     if let Some(mut plan) = Plan::from_rewrites(view.manifest, rewrites) {
-        if is_laid_out && !indexes.is_empty() {
-            plan.index_definitions = indexes;
+        if laid_out_rows > 0 && !layout.indexes.is_empty() {
+            plan.index_definitions = choose_indexes(laid_out_rows);
         }
         return Ok(Some(plan));
     }
@@ -111,6 +115,7 @@ pub fn plan_layout_upkeep(
         .retain(|block| block.as_data().is_some_and(is_new_append) && !indexed_ids.contains(&block.id));
     other_blocks.truncate(MAX_INDEXED_BLOCK_COUNT);
     let touched_blocks = collect_ids(&other_blocks);
+    let indexes = choose_indexes(other_blocks.iter().map(|block| get_row_count(block)).sum());
     Ok((!indexes.is_empty() && !other_blocks.is_empty()).then(|| Plan {
         index_definitions: indexes,
         indexed_blocks: other_blocks,

@@ -38,6 +38,8 @@ pub struct BlockUsage {
 pub(super) struct RetainedBlocks {
     pub entries: BTreeMap<BlockId, BlockEntry>,
     pub usage: BlockUsage,
+    /// The part of `usage.live_bytes` that is in index blocks.
+    pub live_index_bytes: u64,
 }
 
 impl RetainedBlocks {
@@ -81,6 +83,7 @@ impl RetainedBlocks {
 
     pub fn add(&mut self, descriptor: BlockDescriptor, version: ContainerVersion) {
         self.usage.live_bytes += descriptor.fingerprint.length;
+        self.live_index_bytes += descriptor.as_index().map_or(0, |_| descriptor.fingerprint.length);
         let descriptor = Arc::new(descriptor);
         let entry = BlockEntry { descriptor, added_at: version, touched_at: version, removed_at: None };
         self.entries.insert(entry.descriptor.id, entry);
@@ -95,6 +98,8 @@ impl RetainedBlocks {
         if let Some(entry) = self.entries.get_mut(&id) {
             entry.removed_at = Some(version);
             self.usage.live_bytes -= entry.descriptor.fingerprint.length;
+            self.live_index_bytes -=
+                entry.descriptor.as_index().map_or(0, |_| entry.descriptor.fingerprint.length);
             self.usage.retained_bytes += entry.descriptor.fingerprint.length;
             self.usage.retained_block_count += 1;
         }

@@ -11,7 +11,8 @@ use std::collections::{BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use restow_types::{
-    BlockId, ContainerId, ContainerVersion, ContentHash, Error, Manifest, Result, Statistics, UploadId,
+    BlockId, ContainerId, ContainerVersion, ContentHash, Error, Manifest, Result, Statistics, StoredSize,
+    UploadId,
 };
 
 pub use blocks::{BlockEntry, BlockUsage};
@@ -166,6 +167,10 @@ impl ContainerState {
             manifest_hash: self.get_current_record().manifest_hash,
             statistics: self.statistics.clone(),
             is_sealed: self.is_sealed(),
+            size: StoredSize {
+                data_bytes: self.blocks.usage.live_bytes - self.blocks.live_index_bytes,
+                index_bytes: self.blocks.live_index_bytes,
+            },
         }
     }
 

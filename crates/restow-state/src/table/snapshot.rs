@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use restow_types::{
-    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, NodeId, Result, Statistics, TableId,
-    TableLayout, TableSchema, TableVersion,
+    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, NodeId, Result, Statistics, StoredSize,
+    TableId, TableLayout, TableSchema, TableVersion,
 };
 
 use super::ContainerList;
@@ -63,6 +63,7 @@ pub struct Publication {
     pub manifest_hash: ContentHash,
     pub statistics: Statistics,
     pub is_sealed: bool,
+    pub size: StoredSize,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -140,6 +141,14 @@ impl TableSnapshot {
 
     pub fn get_container_key(&self, container: ContainerId) -> ContainerKey {
         ContainerKey { table: self.id, container }
+    }
+
+    pub fn sum_sizes(&self) -> StoredSize {
+        let sizes = || self.containers.iter().map(|entry| entry.publication.size);
+        StoredSize {
+            data_bytes: sizes().map(|size| size.data_bytes).sum(),
+            index_bytes: sizes().map(|size| size.index_bytes).sum(),
+        }
     }
 
     pub fn get_row_count(&self) -> u64 {

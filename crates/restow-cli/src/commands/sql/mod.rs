@@ -74,18 +74,22 @@ fn parse_program_argument(argument: &str) -> Result<(String, PathBuf), &'static 
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let arguments = Arc::new(arguments);
-    let options = restow_client::ClientOptions { use_filter_cache: !arguments.no_filter_cache, ..Default::default() };
+    let options =
+        restow_client::ClientOptions { use_filter_cache: !arguments.no_filter_cache, ..Default::default() };
     let statement = match &arguments.query {
         Some(query) => query.clone(),
         None if io::stdin().is_terminal() => {
             let client = Client::connect_with_options(&arguments.client.cluster, options).await?;
-return prompt::run_prompt(&client, arguments).await;
+            return prompt::run_prompt(&client, arguments).await;
         }
         None => io::read_to_string(io::stdin().take(MAX_STDIN_BYTES)).map_err(|error| {
             Error::invalid_input(format!("cannot read the statement from stdin: {error}"))
         })?,
     };
-    let client = arguments.client.connect_with_options(restow_client::ClientOptions { organize: None, ..options }).await?;
+    let client = arguments
+        .client
+        .connect_with_options(restow_client::ClientOptions { organize: None, ..options })
+        .await?;
     execute_statement(&client, &arguments, statement).await.map(drop)
 }
 

@@ -145,16 +145,7 @@ impl Fixture {
 
     /// Returns the live bytes of data blocks and of index blocks.
     pub async fn sum_live_bytes(&self) -> (u64, u64) {
-        let snapshot = self.client.get_table_snapshot("t").await.unwrap();
-        let mut sums = (0, 0);
-        for entry in &snapshot.containers {
-            let manifest =
-                self.client.get_manifest(&snapshot, entry.definition.id, entry.publication.version);
-            for block in &manifest.await.unwrap().blocks {
-                *(if block.as_data().is_some() { &mut sums.0 } else { &mut sums.1 }) +=
-                    block.fingerprint.length;
-            }
-        }
-        sums
+        let size = self.client.get_table_snapshot("t").await.unwrap().sum_sizes();
+        (size.data_bytes, size.index_bytes)
     }
 }
