@@ -8,17 +8,17 @@ use std::ops::{Add, AddAssign, Mul};
 /// Opening a block, and testing the bounds of its zones.
 pub const BLOCK_NS: f64 = 4000.0;
 /// Reading one column of one zone, apart from its values.
-const CHUNK_NS: f64 = 1200.0;
-const VALUE_NS: f64 = 0.5;
+const CHUNK_NS: f64 = 750.0;
+const VALUE_NS: f64 = 1.0;
 /// Testing the Bloom filter of an index block.
 pub const PROBE_NS: f64 = 300.0;
 
 /// The costs of writing include the client's reading and sorting, the leader's verification, and three replicas.
 const COMMIT_NS: f64 = 5e6;
-const REWRITE_ROW_NS: f64 = 200.0;
-const INDEX_ROW_NS: f64 = 100.0;
-const WRITTEN_VALUE_NS: f64 = 25.0;
-const WRITTEN_BYTE_NS: f64 = 6.0;
+const REWRITE_ROW_NS: f64 = 400.0;
+const INDEX_ROW_NS: f64 = 190.0;
+const WRITTEN_VALUE_NS: f64 = 45.0;
+const WRITTEN_BYTE_NS: f64 = 10.0;
 
 /// What one query does in some blocks.
 #[derive(Clone, Copy, Debug, Default)]

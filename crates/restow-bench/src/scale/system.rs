@@ -38,7 +38,8 @@ impl RoutedSystem {
     pub fn new(cluster: &ClusterFile, routing: Routing, options: &Options) -> Result<Self> {
         let create_analyst = |_| {
             let organize = (!options.no_organize).then(OrganizeOptions::default);
-            let client = Client::with_options(cluster.clone(), ClientOptions { organize, ..ClientOptions::default() });
+            let client =
+                Client::with_options(cluster.clone(), ClientOptions { organize, ..ClientOptions::default() });
             Ok((client.clone(), RestowSystem::open(client, &options.table)?))
         };
         Ok(Self {

@@ -1,0 +1,88 @@
+# Deciding when to reorganize
+
+## Problem
+
+Nobody tells Restow a sort key. It must find a layout from the queries, reach it soon, follow a workload that
+moves, and not lose to doing nothing when no layout helps. Hundreds of clients decide at once, and no node may
+spend noticeable time on bookkeeping.
+
+## The record of queries
+
+| Option | Outcome |
+|---|---|
+| Counters for each column or block | Not built. They show waste, but no candidate layout can be replayed on them. |
+| The last N queries | Not built. At 5,000 queries a second, 256 queries are 50 ms, so a layout for one workload would be undone by the next. |
+| A uniform sample with a long half-life | Not built. After an hour of one workload, a new one has no sample for its first 14 seconds. |
+| **A sample weighted by cost and recency** | Chosen. The chance of keeping a page is proportional to the square root of its rows over its age, and its weight is divided by that chance. Sums stay unbiased, and each factor of two in age gets about as many samples. |
+
+A page that is not sampled costs a hash lookup under a sharded lock, and one random number.
+
+The same samples give the measured gain in `history`, since each has its container version. They are noisy: one
+commit showed 4.06 million rows per query on a container of 3.33 million, because first pages and later pages
+are sampled separately.
+
+## Finding the work
+
+| Option | Outcome |
+|---|---|
+| Ask each container, or each node, every second | 600 clients would send 72,000 requests a second to 120 nodes. |
+| Put an invitation into scan responses | No polling, but `organize --watch` sends no scans and would need a second mechanism. |
+| **Ask one node twice a second; it offers one container to one client** | Chosen. Reading the samples resets the other two replicas' counters too, or each container would be reviewed three times. |
+
+## The rule
+
+Act once the time that a change would have saved exceeds its cost, as in ski rental. That bounds the total at
+twice the optimum for any workload. A bound of 1.2 times never reorganizing, for any workload, needs a threshold of
+five times the cost, and makes every real gain arrive five times later. Instead, the design takes all remembered
+queries into account, so a flipping workload converges on one compromise and then gains in both phases.
+
+A first reading of the rule thrashed on paper: the old samples would justify rewriting a block that was just
+written. So each sample has the newest block id of its version, and only counts against older blocks. The
+prediction is cross-validated, with cuts made for one half of the queries and replayed on the other. Otherwise each
+new sample would fit itself better than the layout in place, and look like a gain.
+
+One run of `restow organize` cannot use the same threshold. A scan costs about 1 ns per value and a rewrite
+1,200 ns per row, so the command would do nothing until hundreds of queries had run.
+
+## The cost model
+
+`bench/measure_costs.py` measures CPU time on three nodes, with 3.3 million telemetry rows, on 8 cores of a
+shared 32-core AMD EPYC virtual machine whose other cores were saturated.
+
+| Work | Measured, ns per row | Model |
+|---|---|---|
+| Testing one column, zones of 4,096 rows | 1.1 to 1.5; 3.0 for a 64-bit key | 1.18 |
+| The same, zones of 1,024 rows | 1.7 to 1.9 | 1.73 |
+| Cuts, 14 columns | 902 on the client, 324 on the nodes | 1,237 |
+| Secondary index | 165 and 84 | 245 |
+
+My first constants, taken from the in-memory benchmarks of other entries, were too low by 1.6 times for scans and
+1.8 times for rewrites. Only their ratio matters, so decisions hardly changed. The costs of opening a block and of
+probing a Bloom filter are still from those entries. On the first 100-million-row run, the predicted rows per query
+after a rewrite were mostly within 30% of the measured ones on the busy containers (57,885 against 59,488; 12,925
+against 12,454; 20,490 against 25,736).
+
+## The space budget
+
+The first version allowed each container 50% for indexes, which needs no coordination. It never built the covering
+index that the main job needs: that takes 8.9 bytes per row, and the cut data take 16. Lookups then had a say in the
+cuts, and both kinds of query ended at 50,000 to 70,000 rows.
+
+- Ordering each key's entries by row offset lets deltas compress them whatever the order of the data. That was
+  not enough by itself.
+- The sum of the columns' sizes overestimates such an index, so the advisor builds it for a narrow range of
+  keys when the budget depends on it.
+- The budget is now the table's, from sizes in the table log. A container takes at most a quarter of what is
+  free, or its own share if that is more, because other containers decide at the same time.
+
+## Leaving the newest blocks to the leader
+
+At first, organizers also took the appended blocks of the last two seconds. They raced with the leader's merges,
+committed changes of 12,000 rows, and had 4 conflicts in 12 attempts. They now leave
+small young blocks alone.
+
+## Not done
+
+- Index space is not taken back from a cold container for a hot one.
+- `ORDER BY ... LIMIT` is replayed as a full scan, so the advisor does not see that it needs the arrival order.
+- One container is still rewritten on one thread, which bounds how soon a moved hot region recovers.
