@@ -11,6 +11,7 @@ mod harness;
 pub mod herd;
 pub mod long_scan;
 pub mod main_job;
+pub mod node_failure;
 mod options;
 mod oracle;
 pub mod organize;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{faults, herd, long_scan, main_job, organize, scale, second_schema};
+use restow_bench::{faults, herd, long_scan, main_job, node_failure, organize, scale, second_schema};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -25,6 +25,8 @@ enum Command {
     Compare(Box<main_job::comparison::Options>),
     /// Time single queries on a request log with string keys, on Restow and DuckDB
     SecondSchema(second_schema::Options),
+    /// Kill nodes at 70% of the peak rate, and measure the longest stall and the time to regain three replicas
+    NodeFailure(Box<node_failure::Options>),
     /// Read a table slowly while all its blocks are replaced and older garbage is collected
     LongScan(long_scan::Options),
     /// Let many client processes rewrite parts of one table at once, on Restow, Delta Lake and Lance
@@ -66,6 +68,11 @@ async fn run_command(command: Command) -> Result<()> {
         Command::SecondSchema(options) => {
             let report = second_schema::run_benchmark(options).await?;
             write_report(&report, report.options.json.as_deref())
+        }
+        Command::NodeFailure(options) => {
+            let report = node_failure::run_benchmark(*options).await?;
+            write_report(&report, report.options.main_job.json.as_deref())?;
+            report.check_targets()
         }
         Command::Herd(options) => {
             let report = herd::run_benchmark(options).await?;

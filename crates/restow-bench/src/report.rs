@@ -20,6 +20,7 @@ pub struct Summary {
     /// A percentile that falls on a miss is infinite, and null in JSON. With no operations it is 0.
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub max_ms: f64,
     pub mean_rows_returned: f64,
     pub mean_rows_scanned: f64,
     pub mean_bytes_received: f64,
@@ -43,6 +44,7 @@ impl Summary {
             miss_count: operations.len() - samples.len(),
             p50_ms: get_percentile(50),
             p99_ms: get_percentile(99),
+            max_ms: get_percentile(100),
             mean_rows_returned: get_mean(|sample| sample.rows_returned),
             mean_rows_scanned: get_mean(|sample| sample.rows_scanned),
             mean_bytes_received: get_mean(|sample| sample.bytes_received),

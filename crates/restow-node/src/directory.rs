@@ -16,7 +16,8 @@ use restow_protocol::messages::placement::{
 };
 use restow_protocol::{Authenticated, HandlerError, NodeEntry, Router};
 use restow_state::directory::{
-    ChangeStep, DirectoryCommand, DirectoryState, NodeInfo, Placement, TableEntry,
+    CONTAINER_REPLICA_COUNT, ChangeStep, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, Placement,
+    TableEntry,
 };
 use restow_types::{ContainerKey, Error, GroupId, NodeId, Result};
 use tokio::time::timeout;
@@ -230,8 +231,15 @@ impl DirectoryService {
 
     /// These nodes get a new replica only if too few others can take it.
     async fn find_unavailable_nodes(&self) -> Result<Vec<NodeId>> {
-        let health = probe_nodes(&self.node.pool, &self.get_replica()?.subscribe_to_state()).await;
-        Ok(health.unavailable.into_iter().chain(health.full).collect())
+        let (pool, states) = (&self.node.pool, self.get_replica()?.subscribe_to_state());
+        let NodeHealth { mut unavailable, full, .. } = probe_nodes(pool, &states).await;
+        // If too few nodes answered in time, a slow node is a better choice than one whose connection has failed.
+        let active_node_count = states.borrow().count_active_nodes();
+        let replica_count = CONTAINER_REPLICA_COUNT.min(active_node_count.saturating_sub(1));
+        if unavailable.len() + replica_count > active_node_count {
+            unavailable.retain(|node| pool.is_suspected(*node));
+        }
+        Ok(unavailable.into_iter().chain(full).collect())
     }
 }
 

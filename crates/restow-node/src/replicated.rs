@@ -66,12 +66,10 @@ impl<S: ReplicatedState> Replicated<S> {
 
     /// Waits until this replica leads and has applied every entry of earlier terms. Fails once it is removed.
     pub async fn wait_until_leader(&self) -> Result<()> {
-        self.group
-            .subscribe_to_status()
-            .wait_for(|status| status.is_ready_leader)
-            .await
-            .map(drop)
-            .map_err(report_removal)
+        let mut statuses = self.group.subscribe_to_status();
+        statuses.wait_for(|status| status.is_ready_leader).await.map(drop).map_err(report_removal)?;
+        // The last status of a replica that was removed as a deposed leader still says that it leads.
+        statuses.has_changed().map(drop).map_err(report_removal)
     }
 
     pub fn subscribe_to_state(&self) -> watch::Receiver<S> {

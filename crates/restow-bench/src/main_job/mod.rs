@@ -13,7 +13,7 @@ use crate::get_core_count;
 pub use options::{Layout, Options, SystemName};
 use report::Headline;
 pub use report::Report;
-use subject::Subject;
+pub(crate) use subject::Subject;
 
 /// Runs the benchmark. A wrong answer is in the report, and is not an error.
 pub async fn run_benchmark(options: Options) -> Result<Report> {

@@ -29,7 +29,7 @@ const ANALYSTS_PER_CORE: usize = 4;
 /// The search starts at this share of the saturated rate.
 const FIRST_RATE_FRACTION: f64 = 0.8;
 
-pub(super) struct Subject {
+pub(crate) struct Subject {
     pub options: Options,
     harness: Arc<Harness>,
     system: Arc<dyn System>,
@@ -39,7 +39,12 @@ pub(super) struct Subject {
 
 impl Subject {
     /// Starts the system, with an empty table.
-    pub async fn start(mut options: Options) -> Result<Self> {
+    pub async fn start(options: Options) -> Result<Self> {
+        Self::start_with(options, ClusterOptions::default()).await
+    }
+
+    /// `cluster_options` has the settings of a local cluster that `options` lacks.
+    pub async fn start_with(mut options: Options, cluster_options: ClusterOptions) -> Result<Self> {
         let telemetry = TelemetryOptions {
             has_full_precision: options.full_precision,
             ..TelemetryOptions::for_row_count(options.seed, options.rows)
@@ -55,10 +60,15 @@ impl Subject {
         let rows_per_day = harness.workload.generator.get_rows_per_day();
         let container_rows =
             *options.container_rows.get_or_insert(rows_per_day.max(MIN_DEFAULT_CONTAINER_ROWS));
-        let (client, local_cluster) = connect_to_cluster(&options).await?;
+        let (client, local_cluster) = connect_to_cluster(&options, cluster_options).await?;
         let table_options = TableOptions { container_rows, ..TableOptions::default() };
         let system = Arc::new(RestowSystem::create(client.clone(), &options.table, table_options).await?);
         Ok(Self { options, harness, system, restow: Some((client, local_cluster)) })
+    }
+
+    /// Returns `None` for a peer, and for a cluster that this process did not start.
+    pub fn take_local_cluster(&mut self) -> Option<ProcessCluster> {
+        self.restow.as_mut()?.1.take()
     }
 
     pub async fn load_rows(&self) -> Result<Usage> {
@@ -172,7 +182,10 @@ fn print_trial(name: &str, trial: TrialReport) -> TrialReport {
     trial
 }
 
-async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<ProcessCluster>)> {
+async fn connect_to_cluster(
+    options: &Options,
+    cluster_options: ClusterOptions,
+) -> Result<(Client, Option<ProcessCluster>)> {
     if let Some(cluster_file) = &options.cluster {
         return Ok((
             Client::connect_with_options(cluster_file, options.create_client_options()).await?,
@@ -180,11 +193,8 @@ async fn connect_to_cluster(options: &Options) -> Result<(Client, Option<Process
         ));
     }
     let binary = crate::find_restow_binary(options.restow_binary.clone())?;
-    let cluster_options = ClusterOptions {
-        node_count: options.nodes,
-        directory: options.data_dir.clone(),
-        ..ClusterOptions::default()
-    };
+    let cluster_options =
+        ClusterOptions { node_count: options.nodes, directory: options.data_dir.clone(), ..cluster_options };
     let cluster = ProcessCluster::start(binary, cluster_options).await?;
     Ok((cluster.create_client_with(options.create_client_options()), Some(cluster)))
 }

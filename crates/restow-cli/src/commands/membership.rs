@@ -130,7 +130,7 @@ fn add_node(arguments: JoinArguments) -> Result<()> {
     write_private_json_file(&path, &config)?;
     let path = path.display();
     print_line(format_args!(
-        "added {name} with id {id}; copy {path} to its machine, and run there:\n  \
+        "added {name} with id {id}; copy {path} to every node, and run on the new one:\n  \
          restow node --config {path} --name {name} --data-dir DIR"
     ))
 }

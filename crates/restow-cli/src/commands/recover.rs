@@ -70,7 +70,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         (_, false, _) => "nothing has changed; repeat the command with --accept-data-loss to recover",
         (_, true, false) => "recovered; the cluster now rebuilds the missing replicas",
         (_, true, true) => {
-            "recovered; now restart every node and client, because they may remember lost entries"
+            "recovered; now stop every node and client, delete each node's access.json, and start them again"
         }
     })
 }

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use restow_client::ErrorKind;
+use restow_protocol::messages::table::{ReadTable, TableUpdate};
 use restow_testkit::{ClusterOptions, ProcessCluster};
 use restow_types::GroupId;
 
@@ -187,4 +188,43 @@ async fn new_containers_avoid_a_dead_node() {
             .all(|entry| entry.replicas.len() == 3 && !entry.replicas.contains(&dead_node))
     );
     assert_values(&cluster, 0..70).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_deposed_leader_serves_no_stale_version_from_its_delayed_messages() {
+    let mut cluster = start_cluster().await;
+    let client = cluster.create_client();
+    let table = create_table(&client, 1000).await;
+    append_batches(&client, 0..10).await;
+    cluster.wait_until_ready().await.unwrap();
+    let leader = find_leader(&cluster, GroupId::Table(table)).await;
+    let (reader, node) = (cluster.create_client(), cluster.get_nodes()[leader].id);
+    let read_version = async || {
+        let request = ReadTable { table, known_version: None, accepts_relay: false };
+        match reader.get_pool().call(node, &request).await {
+            Ok(Some(TableUpdate::Snapshot(snapshot))) => Some(snapshot.version),
+            _ => None,
+        }
+    };
+    // The pause leaves the followers' confirmations of these reads in the leader's sockets.
+    let (read_count, is_paused) = (AtomicI64::new(0), AtomicBool::new(false));
+    let read_until_paused = async || {
+        while !is_paused.load(Ordering::SeqCst) {
+            read_version().await;
+            read_count.fetch_add(1, Ordering::SeqCst);
+        }
+    };
+    let depose_and_read = async {
+        wait_until("reads are running", async || read_count.load(Ordering::SeqCst) > 100).await;
+        cluster.pause_node(leader).unwrap();
+        is_paused.store(true, Ordering::SeqCst);
+        let acknowledged = append_values(&client, 10..20).await.unwrap().version;
+        let (first_version, ()) =
+            tokio::join!(biased; read_version(), async { cluster.resume_node(leader).unwrap() });
+        assert!(first_version.is_none_or(|version| version >= acknowledged));
+        for _ in 0..200 {
+            assert!(read_version().await.is_none_or(|version| version >= acknowledged));
+        }
+    };
+    tokio::join!(read_until_paused(), read_until_paused(), read_until_paused(), depose_and_read);
 }

@@ -45,6 +45,10 @@ impl StateMachine for ContainerStateMachine {
     }
 
     fn has_snapshot_payload(&mut self, source: NodeId, _position: LogPosition, snapshot: &[u8]) -> bool {
+        // The question returns at every tick of a copy that can take minutes, and the end of a fetch repeats it.
+        if self.0.missing_blocks.is_fetching() {
+            return false;
+        }
         deserialize::<ContainerState>(snapshot).map_or(true, |state| {
             self.0.require_blocks(Some(source), state.iter_blocks().map(|entry| &*entry.descriptor))
         })

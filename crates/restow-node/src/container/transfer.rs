@@ -50,6 +50,10 @@ pub(super) struct MissingBlocks {
 }
 
 impl MissingBlocks {
+    pub fn is_fetching(&self) -> bool {
+        !self.queue.lock().is_empty()
+    }
+
     pub fn is_known_garbage(&self, id: BlockId) -> bool {
         self.known_garbage.lock().contains(&id)
     }

@@ -22,23 +22,15 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Coordinator {
     pub(super) async fn run_change(self, group: GroupId, placement: Placement) {
-        let (start, mut delay) = (Instant::now(), MIN_RETRY_DELAY);
-        loop {
-            match self.try_change(group, &placement).await {
-                Ok(replicas) => {
-                    let (previous, elapsed) = (&placement.replicas, start.elapsed());
-                    return tracing::info!(
-                        "moved {group} from nodes {previous:?} to {replicas:?} in {elapsed:.1?}"
-                    );
-                }
-                Err(error) => tracing::debug!("the change of {group} is not complete: {error:?}"),
-            }
+        let mut delay = MIN_RETRY_DELAY;
+        while let Err(error) = self.try_change(group, &placement).await {
+            tracing::debug!("the change of {group} is not complete: {error:?}");
             tokio::time::sleep(delay).await;
             delay = (delay * 2).min(MAX_RETRY_DELAY);
         }
     }
 
-    async fn try_change(&self, group: GroupId, placement: &Placement) -> Result<Vec<NodeId>, CallError> {
+    async fn try_change(&self, group: GroupId, placement: &Placement) -> Result<(), CallError> {
         let (placement_version, holders) = (placement.version, placement.list_holders());
         let is_cancelled = placement.change.as_ref().is_some_and(|change| change.is_cancelled);
         let change_membership = async |step| {
@@ -69,11 +61,12 @@ impl Coordinator {
             };
             self.call_leader(log, &log_replicas.unwrap_or_default(), &request).await?;
         }
-        let step = ChangeStep::Finish { replicas: replicas.clone() };
-        self.directory
+        tracing::info!("moved {group} from nodes {:?} to {replicas:?}", placement.replicas);
+        let step = ChangeStep::Finish { replicas };
+        Ok(self
+            .directory
             .propose(&DirectoryCommand::ChangePlacement { group, version: placement_version, step })
-            .await?;
-        Ok(replicas)
+            .await?)
     }
 
     async fn call_leader<R: Request>(

@@ -29,6 +29,7 @@ use crate::replicated::Replicated;
 /// Each plan is followed by a pause of this many times its duration, during which it blocked the consensus thread.
 const PLANNING_PAUSE_FACTOR: u32 = 20;
 const MIN_PLANNING_PAUSE: Duration = Duration::from_millis(5);
+const MAX_PLANNING_PAUSE: Duration = Duration::from_secs(1);
 const LEADER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
@@ -88,7 +89,8 @@ impl Coordinator {
                 let commands = current_health.map(|health| state.plan_changes(&health));
                 (commands.unwrap_or_default(), changes.collect::<HashMap<_, _>>())
             };
-            let pause = (start.elapsed() * PLANNING_PAUSE_FACTOR).max(MIN_PLANNING_PAUSE);
+            let pause =
+                (start.elapsed() * PLANNING_PAUSE_FACTOR).clamp(MIN_PLANNING_PAUSE, MAX_PLANNING_PAUSE);
 
             running_changes
                 .extract_if(|key, _| !changes.contains_key(key))

@@ -1,11 +1,13 @@
 //! Registers the node with the directory, and follows the directory's decisions about it.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use restow_protocol::messages::directory::{
     Assignment, AssignmentCursor, AssignmentPage, RegisterNode, WatchAssignments,
 };
+use restow_protocol::messages::placement::GetTopology;
 use restow_state::directory::Placement;
 use restow_types::{ErrorKind, GroupId};
 
@@ -17,10 +19,10 @@ const FAILURES_PER_TOPOLOGY_REFRESH: usize = 20;
 
 impl ReplicaManager {
     pub(super) async fn follow_directory(self: Arc<Self>, has_directory_record: bool) {
-        if !has_directory_record {
-            self.create_directory_replica().await;
-        }
-        let assignment_count = self.register_node().await;
+        let assignment_count = tokio::select! {
+            assignment_count = self.register_node() => assignment_count,
+            never = self.create_directory_replica(), if !has_directory_record => match never {},
+        };
         let pool = &self.node.pool;
         let (mut source_index, mut failure_count) = (self.node.id.0 as usize, 0_usize);
         let topology_version = pool.subscribe_to_topology().borrow().version;
@@ -51,15 +53,37 @@ impl ReplicaManager {
 
     /// Creates the directory of a new cluster, or an empty replica in place of one that was lost with its disk.
     ///
-    /// The directory cannot assign that replica itself, because its recovery may need the replica's answer.
-    async fn create_directory_replica(self: &Arc<Self>) {
-        let mut placement =
-            Placement::for_founders(self.node.config.cluster.iter_founders().map(|node| node.id));
-        self.node.pool.refresh_topology().await;
-        placement.replicas = self.node.pool.get_directory_replicas();
-        let assignment =
-            Assignment { group: GroupId::Directory, table: None, table_log_replicas: Vec::new(), placement };
-        self.assign_replica(assignment, None);
+    /// The directory cannot assign that replica itself while its recovery needs the replica's answer. So this runs
+    /// until the directory answers, and follows what the peers know.
+    async fn create_directory_replica(self: &Arc<Self>) -> Infallible {
+        let (cluster, pool) = (&self.node.config.cluster, &self.node.pool);
+        let founders = Placement::for_founders(cluster.iter_founders().map(|node| node.id));
+        if founders.replicas == [self.node.id] && cluster.nodes.len() > 1 {
+            self.wait_for_topology_of_any_peer().await;
+        }
+        loop {
+            pool.refresh_topology().await;
+            let placement = Placement { replicas: pool.get_directory_replicas(), ..founders.clone() };
+            let assignment = Assignment {
+                group: GroupId::Directory,
+                table: None,
+                table_log_replicas: Vec::new(),
+                placement,
+            };
+            self.assign_replica(assignment, None);
+            tokio::time::sleep(MAX_RETRY_DELAY).await;
+        }
+    }
+
+    /// A sole founder is its own quorum, so only a peer can tell it that the cluster exists already.
+    async fn wait_for_topology_of_any_peer(&self) {
+        let pool = &self.node.pool;
+        for peer in self.node.config.cluster.nodes.iter().filter(|peer| peer.joined).cycle() {
+            match pool.call(peer.id, &GetTopology { known_version: 0 }).await {
+                Ok(topology) => return topology.into_iter().for_each(|it| pool.apply_topology_delta(it)),
+                Err(_) => tokio::time::sleep(MIN_RETRY_DELAY).await,
+            }
+        }
     }
 
     /// Returns the length of this node's assignment log.

@@ -15,7 +15,9 @@ use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result, Ta
 
 pub use nodes::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};
-pub use placement::{ChangeStep, InitialReplica, Placement, ReplicaChange, get_replica_count};
+pub use placement::{
+    CONTAINER_REPLICA_COUNT, ChangeStep, InitialReplica, Placement, ReplicaChange, get_replica_count,
+};
 pub use planner::NodeHealth;
 pub use tokens::{ROOT_USER, TokenCommand, TokenDelta, TokenEntry, TokenList, TokenVerifier};
 pub use topology::{Topology, TopologyNode};

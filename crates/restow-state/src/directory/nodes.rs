@@ -84,7 +84,7 @@ impl DirectoryState {
     }
 
     /// Counts the nodes that determine the size of groups. A dead node counts, so a failure never shrinks a group.
-    pub(super) fn count_active_nodes(&self) -> usize {
+    pub fn count_active_nodes(&self) -> usize {
         self.iter_nodes().filter(|node| node.state == NodeState::Active).count()
     }
 

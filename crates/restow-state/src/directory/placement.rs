@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{DirectoryState, NodeEntry, NodeState};
 
-pub(super) const CONTAINER_REPLICA_COUNT: usize = 3;
+pub const CONTAINER_REPLICA_COUNT: usize = 3;
 const LOG_REPLICA_COUNT: usize = 5;
 
 /// Returns how many replicas `group` has in a cluster of `node_count` nodes.

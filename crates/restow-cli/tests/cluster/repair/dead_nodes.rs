@@ -1,3 +1,6 @@
+use clap::Parser;
+use restow_bench::node_failure;
+
 use super::*;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -79,4 +82,17 @@ async fn a_move_to_a_node_that_dies_is_cancelled_and_repeated_elsewhere() {
     assert_eq!(run_restow_json(&cluster, &["cluster", "remove", "node1"]).await["state"], "removed");
     wait_for_full_groups(&cluster, &client, &[1, 2, second_target]).await;
     assert_replicas_agree(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn benchmark_loses_no_request_with_the_leader_of_the_table_log() {
+    let arguments = "node-failure --nodes 5 --victims table-log-leader --rows 100000 --container-rows 20000 \
+                     --duration 1s --rate 100 --concurrency 2 --repair-delay 1s --latency-limit 2m \
+                     --query-timeout 2m --stall-limit 2m --restow-binary";
+    let options =
+        node_failure::Options::parse_from(arguments.split_whitespace().chain([crate::support::BINARY]));
+    let report = node_failure::run_benchmark(options).await.unwrap();
+    report.check_targets().unwrap();
+    let failure = &report.failures[0];
+    assert!(failure.container_count > 0 && failure.load.interactive.count > 0, "{failure}");
 }

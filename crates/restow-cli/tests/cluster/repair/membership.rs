@@ -22,6 +22,18 @@ async fn replace_founders(cluster: &mut ProcessCluster) {
     .await;
 }
 
+async fn restart_all_with_one_empty_node_first(cluster: &mut ProcessCluster, index: usize) {
+    cluster.kill_all_nodes();
+    cluster.wipe_node(index).unwrap();
+    cluster.spawn_node(index).unwrap();
+    let client = cluster.create_client();
+    wait_until("the node has run alone for a second", async || {
+        client.get_status().await[index].status.as_ref().is_ok_and(|status| status.uptime_seconds >= 1)
+    })
+    .await;
+    cluster.restart_stopped_nodes().await.unwrap();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn appends_continue_while_every_node_is_replaced() {
     let (mut cluster, client) = start_with_table(3, None).await;
@@ -46,9 +58,9 @@ async fn appends_continue_while_every_node_is_replaced() {
     assert_values(&cluster, 0..end + 10).await;
 
     // A founder whose disk is empty must not create a second directory.
-    cluster.kill_all_nodes();
-    cluster.wipe_node(0).unwrap();
-    cluster.restart_stopped_nodes().await.unwrap();
+    restart_all_with_one_empty_node_first(&mut cluster, 0).await;
+    // The directory needs this replica's answer, and only the peers know that it has one.
+    restart_all_with_one_empty_node_first(&mut cluster, 4).await;
     (0..3).for_each(|index| cluster.kill_node(index));
     append_batches(&client, end + 10..end + 40).await;
     assert_values(&cluster, 0..end + 40).await;
@@ -109,8 +121,7 @@ async fn a_single_node_grows_to_five_balanced_nodes_and_shrinks_to_three() {
     wait_for_full_groups(&cluster, &client, &[0, 1, 2, 3, 4]).await;
 
     // The founder was once the sole voter of every group, which an empty disk must not bring back.
-    cluster.wipe_node(0).unwrap();
-    cluster.restart_stopped_nodes().await.unwrap();
+    restart_all_with_one_empty_node_first(&mut cluster, 0).await;
     append_batches(&client, 100..130).await;
     assert_values(&cluster, 0..130).await;
 

@@ -1,0 +1,74 @@
+# Repair and moves
+
+## Problem
+
+The set of nodes was fixed, and a dead node's replicas stayed missing. At 1,000 nodes and 40,000 containers, the
+remedy may not use all-to-all traffic, work per idle container, or a transfer of the whole state per change. And a
+move ends with a deletion, so a stale message or a stale replica of the directory must never cause one.
+
+## Who notices, and who decides
+
+The alternatives were not built; their figures are arithmetic.
+
+| Option | Cost |
+|---|---|
+| Each group's leader repairs its own group | An idle group notices nothing, and 40,000 leaders cannot share a budget per node. |
+| Nodes probe their peers | 120 replicas per node give about 210 distinct peers: 210,000 probes a round. |
+| Nodes send heartbeats to the directory | 1,000 a round, but an idle deposed leader keeps accepting them, and the real one then sees dead nodes. |
+| **The directory's leader probes** | 1,000 a round. Its followers probe only the leader, so the directory stays an idle group. |
+
+Which changes to start is a pure function of the directory's state and the probes. A change is one field of a
+placement, so a new leader resumes it, and there is no queue to lose. The planner scans all placements, but only
+after the state or the health has changed, and then pauses for 20 times its own duration.
+
+PLANNER_FIGURES
+
+## The order of a move
+
+- **Raft's own test of "caught up" is not enough.** It accepts a learner within 32 entries of the commit index, and a
+  sealed container can have fewer than 32 entries in all. The swap would commit on the two old replicas, and the
+  deletion would leave two copies. The new replica must pass a read barrier, before the swap and again after it.
+- **The group's leader reads the change from the directory, not from the request.** Otherwise a delayed request could
+  complete a swap after its cancellation, and the new voter would delete itself on the directory's word.
+- **A cancellation keeps whatever voters the group has.** The directory cannot know whether the swap has committed,
+  so it records the voters that the leader reports.
+- **A deletion needs a placement version above the one in the replica's record.** A replica is promoted only once
+  its node has recorded the version that adds it, so an older removal cannot overtake that.
+
+## Finding what has moved
+
+Pushing changes to 5,000 clients would need connections that mostly do not exist. Clients learn on demand: an unknown
+node id in a response fetches a delta of the node list from any node; a call that no known replica serves asks the
+directory, at most once a second per group; a scan takes its replicas from the newest table version that its client
+has read. Scans do not ask the directory, because an overloaded cluster would then send it one lookup per container.
+
+## Founders
+
+The directory's first voters are computed from the configuration, so a node must know whether it is a founder.
+Inferring that from the list of nodes is unsafe: growing the list from three to five would make the two new nodes
+voters of a five-node group that never existed. Hence `"joined": true`, and a hash of the founders in each
+registration.
+
+Two cases of an empty disk were found by reading the code, and have tests:
+
+- A sole founder is its own quorum, so it would create a second directory. It now waits for the answer of a peer that
+  its configuration lists, and the gate waits for a hinted peer.
+- A joined node that holds a directory replica cannot learn that from the directory, whose recovery waits for its
+  answer. It asked its peers once at first, which deadlocks if it is the first to start. It now asks until it has
+  registered.
+
+## Forced recovery
+
+The table log is rewound before the survivor is forced, while the container has no leader. In the other order, the new
+leader could publish a commit that the rewind then withdraws. A rewind also resets the witness's published position,
+which the survivor could otherwise never reach after its next restart.
+
+A forced table log or directory can reuse version numbers that clients have cached. Skipping versions and fencing
+every container would hide that, at the cost of code that runs almost never. The command asks for a restart instead.
+
+## Wrong guesses
+
+- With a load average of 200, live nodes missed the 300 ms probe, tied with a dead node, and a new container was
+  placed on the dead one. When too few nodes answer, only those whose connection has failed now count as unavailable.
+- The log line of a finished move never appeared: the coordinator saw the new state and aborted the task before the
+  task got its reply.
