@@ -21,7 +21,10 @@ Which changes to start is a pure function of the directory's state and the probe
 placement, so a new leader resumes it, and there is no queue to lose. The planner scans all placements, but only
 after the state or the health has changed, and then pauses for 20 times its own duration.
 
-PLANNER_FIGURES
+With 1,000 nodes in three racks and 40,000 containers (`measure_planning_at_the_design_limit`, dev profile, two runs on
+a busy machine), the state is 1.5 MB, a placement takes 61 to 75 µs, and a plan without work 16 to 20 ms. One dead
+node is 120 moves, all at once on different targets. Thirty dead nodes are 3,613 moves in three rounds, and the slowest
+plan takes 100 to 130 ms.
 
 ## The order of a move
 
