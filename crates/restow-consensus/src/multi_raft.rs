@@ -114,6 +114,21 @@ impl<M: StateMachine> MultiRaft<M> {
         }
     }
 
+    /// Reports that the connection to `peer` failed. The groups that it leads replace it without a full timeout.
+    ///
+    /// A false report is safe, and changes no leader unless a majority makes it between two heartbeats.
+    pub fn report_connection_failure(&mut self, peer: NodeId) {
+        // The idle groups act on this when they wake.
+        self.unanswered_ticks.insert(peer, ELECTION_TIMEOUT_TICKS.start);
+        for group_id in &self.awake_groups {
+            let replica =
+                self.replicas.get_mut(group_id).filter(|replica| replica.get_leader() == Some(peer));
+            if let Some(replica) = replica.filter(|_| peer != self.node_id) {
+                replica.suspect_leader();
+            }
+        }
+    }
+
     pub fn wake_group(&mut self, group_id: GroupId) {
         self.change_replica(group_id, Replica::record_activity);
     }

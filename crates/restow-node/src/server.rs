@@ -103,6 +103,8 @@ async fn start_services(
     router.set_request_budget(memory_limit.get_share(MemoryUse::Requests));
     let consensus = node.consensus.clone();
     router.set_consensus_handler(move |sender, message| consensus.receive_message(sender, message));
+    let consensus = node.consensus.clone();
+    node.pool.set_consensus_failure_handler(move |peer| consensus.report_connection_failure(peer));
 
     start_topology_service(&node, data_directory.topology_file.clone(), &mut router);
     let directory = DirectoryService::new(Arc::clone(&node));

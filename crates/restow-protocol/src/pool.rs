@@ -1,10 +1,11 @@
 //! Lazily opened connections to the nodes of a cluster.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use restow_types::{Error, GroupId, NodeId};
 use tokio::runtime::Handle;
@@ -27,6 +28,7 @@ pub struct ConnectionPool {
     runtime: Handle,
     peers: RwLock<HashMap<NodeId, Arc<Peer>>>,
     pub(crate) discovery: Discovery,
+    consensus_failure_handler: OnceLock<Arc<dyn Fn(NodeId) + Send + Sync>>,
     pub(crate) leader_hints: RwLock<HashMap<GroupId, NodeId>>,
 }
 
@@ -59,6 +61,7 @@ impl ConnectionPool {
             runtime: Handle::current(),
             peers: RwLock::new(nodes.iter().map(|entry| (entry.id, Peer::new(entry.clone()))).collect()),
             discovery: Discovery::new(nodes),
+            consensus_failure_handler: OnceLock::new(),
             leader_hints: RwLock::default(),
         }
     }
@@ -83,6 +86,11 @@ impl ConnectionPool {
         self.find_peer(node).is_some_and(|peer| {
             self.get_connection(&peer, Channel::Consensus).send_consensus_message(message)
         })
+    }
+
+    /// Makes each failure of a consensus connection call `handler`, which must not block. Only the first is kept.
+    pub fn set_consensus_failure_handler(&self, handler: impl Fn(NodeId) + Send + Sync + 'static) {
+        let _ = self.consensus_failure_handler.set(Arc::new(handler));
     }
 
     /// Returns whether the last connection to `node` failed, in which case other replicas are the better
@@ -131,6 +139,9 @@ impl ConnectionPool {
         let connection = Arc::new(Connection::new());
         let task =
             run_connection(Arc::clone(&connection), Arc::clone(peer), channel, Arc::clone(&self.credentials));
+        let handler = self.consensus_failure_handler.get().filter(|_| channel == Channel::Consensus).cloned();
+        let node = peer.entry.id;
+        let task = task.map(move |()| handler.into_iter().for_each(|handler| handler(node)));
         *slot = Some((Arc::clone(&connection), self.runtime.spawn(task).abort_handle()));
         connection
     }

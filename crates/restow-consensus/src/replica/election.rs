@@ -11,8 +11,8 @@ use super::inbound::Sender;
 use super::{Replica, to_raft_id};
 use crate::message::Body;
 use crate::settings::{
-    ELECTION_RETRY_TICKS, ELECTION_TIMEOUT_TICKS, HEARTBEAT_TICKS, MAX_ELECTION_BACKOFF_TICKS,
-    QUORUM_TIMEOUT_TICKS, RETRY_TICKS,
+    ELECTION_RETRY_TICKS, ELECTION_TIMEOUT_TICKS, HEARTBEAT_TICKS, LEADER_STICKINESS_TICKS,
+    MAX_ELECTION_BACKOFF_TICKS, QUORUM_TIMEOUT_TICKS, RETRY_TICKS,
 };
 use crate::{LogPosition, StateMachine};
 
@@ -61,6 +61,13 @@ impl<M: StateMachine> Replica<M> {
         if self.election.elapsed_ticks == 1 {
             self.election.timeout_ticks = self.random.random_range(2..=RETRY_TICKS);
         }
+    }
+
+    /// Campaigns within a few ticks, and grants votes at once, unless the leader is heard from first.
+    pub fn suspect_leader(&mut self) {
+        self.raft.election_elapsed = self.raft.election_elapsed.max(LEADER_STICKINESS_TICKS);
+        let timeout_ticks = self.election.elapsed_ticks + self.random.random_range(1..=RETRY_TICKS);
+        self.election.timeout_ticks = self.election.timeout_ticks.min(timeout_ticks);
     }
 
     /// Returns whether this replica started its own pre-vote in this tick, and has priority over `rival`.

@@ -49,6 +49,7 @@ pub enum Input {
     Messages { from: NodeId, bytes: Bytes },
     Request { key: ReplicaKey, request: Request, reply: oneshot::Sender<Outcome<AnyOutput>> },
     Wake(GroupId),
+    ConnectionFailed(NodeId),
     PayloadArrived(GroupId),
     PeerHints(GroupId, Vec<NodeId>),
     Open(Box<NewGroup>, oneshot::Sender<Result<(ReplicaKey, watch::Receiver<GroupStatus>)>>),
@@ -167,6 +168,7 @@ impl Driver {
                     Error::unavailable(format!("the replica of {} was removed from this node", key.group_id));
                 let _ = reply.send(Err(ConsensusError::NotSubmitted(error)));
             }
+            Input::ConnectionFailed(peer) => self.core.report_connection_failure(peer),
             Input::Wake(group_id) => self.core.wake_group(group_id),
             Input::PayloadArrived(group_id) => self.core.notify_payload_arrived(group_id),
             Input::PeerHints(group_id, peer_hints) => self.core.set_peer_hints(group_id, peer_hints),

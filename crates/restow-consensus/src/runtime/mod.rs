@@ -189,6 +189,11 @@ impl Consensus {
         }
     }
 
+    /// Reports that the connection to `peer` was closed or refused, which is how the death of a process shows.
+    pub fn report_connection_failure(&self, peer: NodeId) {
+        let _ = self.threads.inputs.send(Input::ConnectionFailed(peer));
+    }
+
     /// Creates or reopens a replica. On return, `state_machine` has applied the locally known commits.
     ///
     /// Fails with `InvalidInput` if the group is already open.

@@ -98,6 +98,11 @@ impl<W: Workload> World<W> {
         let until_ms = self.now_ms + self.random.random_range(0..3000);
         let kind = self.random.random_range(0..100);
         tracing::trace!("{} ms: fault {kind} on node {index}", self.now_ms);
+        // The report is false unless the fault is a crash.
+        if self.random.random_bool(0.3) {
+            let processes = self.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+            processes.for_each(|process| process.core.report_connection_failure(NodeId(index as u32)));
+        }
         match kind {
             0..14 => self.restart_node(index),
             14..18 => (0..self.nodes.len()).for_each(|index| self.restart_node(index)),

@@ -11,7 +11,7 @@ use crate::effects::{Outcome, Request, RequestId};
 use crate::message::{Body, Envelope, Message};
 use crate::multi_raft::MultiRaft;
 use crate::replica::ReplicaOptions;
-use crate::settings::{ELECTION_TIMEOUT_TICKS, RETRY_TICKS, SizeLimits};
+use crate::settings::{ELECTION_TIMEOUT_TICKS, IDLE_DELAY_TICKS, RETRY_TICKS, SizeLimits};
 use crate::storage::StoredGroup;
 use crate::{GroupStatus, LogPosition};
 
@@ -184,6 +184,22 @@ fn failover_takes_at_most_one_election_timeout() {
     let mut script = Script::start(3);
     let (_, tick_count) = script.elect_among(&[1, 2]);
     assert!(tick_count <= ELECTION_TIMEOUT_TICKS.end, "{tick_count} ticks");
+}
+
+#[test]
+fn closed_connection_starts_an_election_at_once_and_a_false_report_changes_no_leader() {
+    let mut script = Script::start(3);
+    let term = script.statuses[&0].term;
+    for _ in 0..IDLE_DELAY_TICKS / 2 {
+        script.run_on(1, |core| core.report_connection_failure(NodeId(0)));
+        script.tick_among(&[0, 1, 2]);
+    }
+    (0..RETRY_TICKS).for_each(|_| script.tick_among(&[0, 1, 2]));
+    assert!(script.statuses[&0].is_ready_leader && script.statuses[&0].term == term);
+
+    (1..3).for_each(|node| script.run_on(node, |core| core.report_connection_failure(NodeId(0))));
+    let (_, tick_count) = script.elect_among(&[1, 2]);
+    assert!(tick_count <= RETRY_TICKS, "{tick_count} ticks");
 }
 
 #[test]
