@@ -12,7 +12,7 @@ use restow_types::{Error, Result};
 use serde::Serialize;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: restow_allocator::Allocator = restow_allocator::Allocator;
 
 /// Benchmarks of Restow. Each checks every answer, and exits 1 if one is wrong.
 #[derive(Parser)]

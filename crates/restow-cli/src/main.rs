@@ -12,7 +12,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: restow_allocator::Allocator = restow_allocator::Allocator;
 
 /// A replicated store for analytical tables, whose files reorganize as they are queried.
 #[derive(Parser)]

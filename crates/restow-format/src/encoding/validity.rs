@@ -1,5 +1,7 @@
 //! Which rows are null, and the mapping between rows and stored values.
 
+use std::borrow::Cow;
+
 use arrow::array::Array;
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use multiversion::multiversion;
@@ -71,12 +73,12 @@ impl Validity {
     }
 
     /// Returns the validity of `rows`, and the value index of each that is non-null.
-    pub fn select_rows(&self, rows: &[u32]) -> (Self, Vec<u32>) {
+    pub fn select_rows<'a>(&self, rows: &'a [u32]) -> (Self, Cow<'a, [u32]>) {
         match &self.mask {
-            None => (Self { row_count: rows.len(), value_count: rows.len(), mask: None }, rows.to_vec()),
+            None => (Self { row_count: rows.len(), value_count: rows.len(), mask: None }, rows.into()),
             Some(mask) => {
                 let selected = Bitmask::from_values(rows, |row| mask.get_bit(row as usize));
-                (Self::from_mask(selected), rank_rows(&mask.words, rows))
+                (Self::from_mask(selected), rank_rows(&mask.words, rows).into())
             }
         }
     }

@@ -1,0 +1,209 @@
+//! mimalloc, behind per-thread stacks of freed blocks.
+//!
+//! mimalloc hands out every free block of a page before it reuses a freed one, so a loop that allocates and frees
+//! the same buffers cycles through megabytes, and misses the CPU's cache on most of them. A stack returns the block
+//! that was freed last, which is still cached. See journal/allocator.md.
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::ptr::null_mut;
+
+use mimalloc::MiMalloc;
+
+const ALIGNMENT: usize = 16;
+const MAX_BLOCK_BYTES: usize = 256 << 10;
+/// A stack takes no more blocks once it has this many, or [`MAX_BLOCK_BYTES`]. So a thread holds under 11 MiB.
+const MAX_STACK_LENGTH: usize = 128;
+const CLASS_COUNT: usize = SizeClass::for_size(MAX_BLOCK_BYTES).index + 1;
+
+/// Sizes are rounded up to a multiple of 16 up to 64, and then to one of four steps per power of two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct SizeClass {
+    index: usize,
+    size: usize,
+}
+
+impl SizeClass {
+    /// `size` is at least 1.
+    #[inline]
+    const fn for_size(size: usize) -> Self {
+        let shift = ((size - 1) | 64).ilog2() as usize - 2;
+        let step = (size - 1) >> shift;
+        Self { index: (shift - 4) * 4 + step, size: (step + 1) << shift }
+    }
+
+    /// Returns `None` for a block that goes straight to mimalloc.
+    #[inline]
+    fn for_layout(layout: Layout) -> Option<Self> {
+        (layout.size() <= MAX_BLOCK_BYTES && layout.align() <= ALIGNMENT)
+            .then(|| Self::for_size(layout.size()))
+    }
+
+    #[inline]
+    fn get_layout(self) -> Layout {
+        // SAFETY: the alignment is a power of two, and the size is small.
+        unsafe { Layout::from_size_align_unchecked(self.size, ALIGNMENT) }
+    }
+}
+
+/// Free blocks of one class. Each starts with a pointer to the next.
+struct Stack {
+    top: Cell<*mut u8>,
+    byte_count: Cell<usize>,
+}
+
+impl Stack {
+    #[inline]
+    fn pop_block(&self, class: SizeClass) -> Option<*mut u8> {
+        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
+        // SAFETY: `push_block` wrote this pointer, and the stack has owned the block since.
+        self.top.set(unsafe { block.cast::<*mut u8>().read() });
+        self.byte_count.set(self.byte_count.get() - class.size);
+        Some(block)
+    }
+
+    /// Returns whether the stack took `block`, which must be an unused block of `class`.
+    #[inline]
+    unsafe fn push_block(&self, class: SizeClass, block: *mut u8) -> bool {
+        let has_room = self.byte_count.get() < MAX_BLOCK_BYTES.min(class.size * MAX_STACK_LENGTH);
+        if has_room {
+            // SAFETY: a block has at least 16 aligned bytes.
+            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
+            self.byte_count.set(self.byte_count.get() + class.size);
+        }
+        has_room
+    }
+}
+
+struct ThreadStacks([Stack; CLASS_COUNT]);
+
+impl Drop for ThreadStacks {
+    fn drop(&mut self) {
+        let mut class = SizeClass::for_size(1);
+        for stack in &self.0 {
+            while let Some(block) = stack.pop_block(class) {
+                // SAFETY: mimalloc allocated the block with this layout.
+                unsafe { MiMalloc.dealloc(block, class.get_layout()) };
+            }
+            class = SizeClass::for_size(class.size + 1);
+        }
+    }
+}
+
+thread_local! {
+    /// Unavailable once the thread has begun to exit. Its blocks then go straight to mimalloc.
+    static STACKS: ThreadStacks = const {
+        ThreadStacks([const { Stack { top: Cell::new(null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT])
+    };
+}
+
+pub struct Allocator;
+
+// SAFETY: every block comes from mimalloc, with its own layout or with that of its class, which is at least as
+// large and as aligned. A block on a stack has no other owner, and mimalloc lets any thread free any block.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let class = SizeClass::for_layout(layout);
+        let reused =
+            class.and_then(|class| STACKS.try_with(|stacks| stacks.0[class.index].pop_block(class)).ok()?);
+        // SAFETY: the size is not zero.
+        reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::get_layout)) })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let class = SizeClass::for_layout(layout);
+        // SAFETY: the caller gives up `block`, which `alloc` returned for this class.
+        unsafe {
+            let push =
+                |class: SizeClass| STACKS.try_with(|stacks| stacks.0[class.index].push_block(class, block));
+            if class.map(push) != Some(Ok(true)) {
+                MiMalloc.dealloc(block, class.map_or(layout, SizeClass::get_layout));
+            }
+        }
+    }
+
+    #[inline]
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the size is not zero, and a block that is not null has that many bytes.
+        unsafe {
+            if SizeClass::for_layout(layout).is_none() {
+                return MiMalloc.alloc_zeroed(layout);
+            }
+            let block = self.alloc(layout);
+            if !block.is_null() {
+                block.write_bytes(0, layout.size());
+            }
+            block
+        }
+    }
+
+    #[inline]
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        // SAFETY: the caller guarantees that `block` has `layout`, and that `new_size` gives a valid layout.
+        unsafe {
+            let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
+            match (SizeClass::for_layout(layout), SizeClass::for_layout(new_layout)) {
+                (None, None) => MiMalloc.realloc(block, layout, new_size),
+                (class, new_class) if class == new_class => block,
+                _ => {
+                    let new_block = self.alloc(new_layout);
+                    if !new_block.is_null() {
+                        new_block.copy_from_nonoverlapping(block, layout.size().min(new_size));
+                        self.dealloc(block, layout);
+                    }
+                    new_block
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn classes_are_consecutive_and_hold_their_sizes() {
+        let mut previous = SizeClass { index: 0, size: ALIGNMENT };
+        for size in 1..=MAX_BLOCK_BYTES {
+            let class = SizeClass::for_size(size);
+            assert_eq!(class.index, previous.index + usize::from(size > previous.size));
+            assert!(class.size >= size && (class == previous || size > previous.size));
+            previous = class;
+        }
+    }
+
+    #[test]
+    fn the_block_freed_last_is_reused_and_can_be_zeroed() {
+        std::thread::spawn(|| {
+            let address = std::hint::black_box(vec![0xffu8; 30_000]).as_ptr().addr();
+            let zeros = std::hint::black_box(vec![0u8; 32_000]);
+            assert_eq!(zeros.as_ptr().addr(), address);
+            assert!(zeros.iter().all(|byte| *byte == 0));
+        })
+        .join()
+        .unwrap();
+    }
+
+    #[test]
+    fn contents_survive_resizing_and_moves_between_threads() {
+        let mut buffers: Vec<Vec<u8>> = vec![Vec::new(); 200];
+        for round in 1..30 {
+            let resize_buffers = move || {
+                for (index, buffer) in buffers.iter_mut().enumerate() {
+                    assert!(buffer.iter().all(|byte| *byte == index as u8));
+                    buffer.resize((round * index * 7919) % (2 << (index % 19)), index as u8);
+                    buffer.shrink_to_fit();
+                }
+                buffers
+            };
+            buffers = std::thread::spawn(resize_buffers).join().unwrap();
+        }
+    }
+}
