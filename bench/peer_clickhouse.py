@@ -61,7 +61,6 @@ class Database:
         minmax = ", INDEX box (lat, lon) TYPE minmax GRANULARITY 1"
         indexes, order = {
             "strips": ("", "ORDER BY (day, strip, lon)"),
-            "strips_daily": ("", "PARTITION BY day ORDER BY (strip, lon)"),
             "morton_daily": (minmax, f"PARTITION BY day ORDER BY {morton}"),
         }[tuning.order]
         spatial_columns = ", ".join(f"{name} {type_name}" for name, type_name in SPATIAL_COLUMN_TYPES.items())

@@ -41,8 +41,8 @@ every parse: patch indexes increase, and no FSST string ends with an escape.
 
 ## Libraries
 
-- `fastlanes` compiles its kernels once, out of line, so they cannot be multiversioned and run as SSE2. None of them was
-  among the top 24 symbols of a validation profile, so that stays. The loops around it (widen, scale, compare) are multiversioned.
+- `fastlanes` compiles its kernels once, out of line, so they cannot be multiversioned and run as SSE2. It still packs,
+  but unpacking is now our own loop (query-speed.md). The loops around it (widen, scale, compare) are multiversioned.
 - It handles only whole groups of 1,024. The remainder is a plain bit stream, so a block of one row and 13 columns is
   below 832 bytes.
 - `fsst-rs` trains and compresses. Its decoder trusts its input, so decoding is our own loop. A symbol table is reused

@@ -45,3 +45,20 @@ def test_peer_answers_equal_those_of_the_oracle(tmp_path, system):
     assert report["verification"]["wrong_count"] == 0
     kinds = report["trials"][0]["kinds"]
     assert len(kinds) == 5 and all(summary["miss_count"] == 0 for summary in kinds.values())
+
+
+def test_comparison_runs_every_kind_of_query_on_each_system(tmp_path):
+    arguments = (
+        "compare --systems restow,duckdb --rows 100000 --learning-duration 300ms --duration 300ms "
+        "--kind-duration 100ms --repetitions 2 --rate 50 --concurrency 2 --query-timeout 2m"
+    )
+    for report in run_benchmark(tmp_path, "duckdb", arguments)["systems"]:
+        assert report["verification"]["wrong_count"] == 0 and len(report["jobs"]) == 2
+        assert len(report["kinds_alone"]) == 5
+        for kind, trials in report["kinds_alone"].items():
+            assert [list(trial["kinds"]) for trial in trials] == [[kind]] * 2
+
+
+def test_second_schema_returns_results_of_the_requested_sizes(tmp_path):
+    shapes = run_benchmark(tmp_path, "duckdb", "second-schema --rows 50000 --duration 50ms")["shapes"]
+    assert [shape["row_count"] for shape in shapes[:3]] == pytest.approx([1, 100, 10_000], rel=0.3)

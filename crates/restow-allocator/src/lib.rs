@@ -182,7 +182,9 @@ mod tests {
     #[test]
     fn the_block_freed_last_is_reused_and_can_be_zeroed() {
         std::thread::spawn(|| {
-            let address = std::hint::black_box(vec![0xffu8; 30_000]).as_ptr().addr();
+            let ones = std::hint::black_box(vec![0xffu8; 30_000]);
+            let address = ones.as_ptr().addr();
+            drop(ones);
             let zeros = std::hint::black_box(vec![0u8; 32_000]);
             assert_eq!(zeros.as_ptr().addr(), address);
             assert!(zeros.iter().all(|byte| *byte == 0));
