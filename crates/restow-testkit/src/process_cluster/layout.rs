@@ -1,8 +1,7 @@
-//! The files and ports of a local cluster.
+//! The files of a local cluster.
 
 use std::fs::File;
-use std::net::{Ipv4Addr, TcpListener};
-use std::ops::Range;
+use std::net::Ipv4Addr;
 use std::path::Path;
 
 use bytesize::ByteSize;
@@ -10,12 +9,10 @@ use restow_protocol::{ClusterConfig, NodeEntry, get_next_node_id, write_private_
 use restow_types::{Error, NodeId, Result};
 
 use super::ClusterOptions;
+use super::ports::PortReservations;
 
 const CONFIG_FILE_NAME: &str = "nodes.json";
 const MAX_NODE_COUNT: usize = 256;
-/// Below Linux's ephemeral ports, so that no outgoing connection takes the port of a stopped node.
-const AUTOMATIC_PORTS: Range<u16> = 10_000..32_000;
-const MAX_PORT_ATTEMPTS: usize = 10_000;
 
 /// Creates `directory` and locks it until the returned file is closed.
 pub fn lock_directory(directory: &Path) -> Result<File> {
@@ -33,7 +30,12 @@ pub fn lock_directory(directory: &Path) -> Result<File> {
 
 /// Writes the nodes' configuration file, keeping the identity and the ports of an existing one. Returns the
 /// configuration with each node's data directory and command.
-pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions) -> Result<ClusterConfig> {
+pub fn prepare_config(
+    binary: &Path,
+    directory: &Path,
+    options: &ClusterOptions,
+    ports: &mut PortReservations,
+) -> Result<ClusterConfig> {
     let node_count = options.node_count;
     if !(1..=MAX_NODE_COUNT).contains(&node_count) {
         return Err(Error::invalid_input(format!(
@@ -57,9 +59,12 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
             nodes.len()
         )));
     }
+    for port in nodes.iter().filter_map(|node| node.address.rsplit_once(':')?.1.parse().ok()) {
+        ports.reserve_port(port);
+    }
     while nodes.len() < node_count {
         let id = get_next_node_id(nodes);
-        let address = format!("{}:{}", Ipv4Addr::LOCALHOST, choose_unlisted_port(nodes)?);
+        let address = ports.reserve_free_address()?;
         nodes.push(NodeEntry {
             id,
             name: format!("node{id}"),
@@ -68,9 +73,14 @@ pub fn prepare_config(binary: &Path, directory: &Path, options: &ClusterOptions)
             ..NodeEntry::default()
         });
     }
-    if is_new || options.base_port.is_some() {
-        for (node, port) in nodes.iter_mut().zip(choose_ports(options.base_port, node_count)?) {
+    if let Some(base_port) = options.base_port {
+        for (node, port) in nodes.iter_mut().zip(list_consecutive_ports(base_port, node_count)?) {
+            ports.reserve_port(port);
             node.address = format!("{}:{port}", Ipv4Addr::LOCALHOST);
+        }
+    } else if is_new {
+        for node in nodes {
+            node.address = ports.reserve_free_address()?;
         }
     }
     config.version_retention = options.version_retention.unwrap_or(ClusterConfig::DEFAULT_VERSION_RETENTION);
@@ -105,28 +115,11 @@ fn convert_path(path: &Path) -> Result<&str> {
     path.to_str().ok_or_else(|| Error::invalid_input(format!("the path {} is not UTF-8", path.display())))
 }
 
-/// The port of a stopped node is free too.
-fn choose_unlisted_port(nodes: &[NodeEntry]) -> Result<u16> {
-    loop {
-        let port = choose_ports(None, 1)?[0];
-        if nodes.iter().all(|node| !node.address.ends_with(&format!(":{port}"))) {
-            return Ok(port);
-        }
+fn list_consecutive_ports(base_port: u16, count: usize) -> Result<Vec<u16>> {
+    if base_port == 0 {
+        return Err(Error::invalid_input("--base-port is 0; omit it to use free ports"));
     }
-}
-
-fn choose_ports(base_port: Option<u16>, count: usize) -> Result<Vec<u16>> {
-    let ports: Vec<_> = match base_port {
-        Some(0) => return Err(Error::invalid_input("--base-port is 0; omit it to use free ports")),
-        Some(base_port) => (base_port..=u16::MAX).take(count).collect(),
-        None => {
-            // Each listener stays open until all are chosen, so that the ports are distinct.
-            let candidates = (0..MAX_PORT_ATTEMPTS).map(|_| rand::random_range(AUTOMATIC_PORTS));
-            let bind = |port| Some((port, TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?));
-            let listeners: Vec<_> = candidates.filter_map(bind).take(count).collect();
-            listeners.into_iter().map(|(port, _)| port).collect()
-        }
-    };
+    let ports: Vec<_> = (base_port..=u16::MAX).take(count).collect();
     if ports.len() < count {
         return Err(Error::invalid_input(format!("cannot find {count} ports; pass another --base-port")));
     }

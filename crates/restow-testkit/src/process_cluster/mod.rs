@@ -2,6 +2,7 @@
 
 mod disk_faults;
 mod layout;
+mod ports;
 
 use std::collections::HashMap;
 use std::fs::File;
@@ -16,6 +17,8 @@ use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
+
+use self::ports::PortReservations;
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(120);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -75,6 +78,7 @@ pub struct ProcessCluster {
     has_disk_faults: bool,
     command_extensions: HashMap<usize, CommandExtension>,
     directory_lock: File,
+    ports: PortReservations,
     _temporary_directory: Option<TempDir>,
 }
 
@@ -99,7 +103,8 @@ impl ProcessCluster {
         let directory = std::path::absolute(directory).map_err(Error::invalid_input)?;
         let binary = std::path::absolute(binary).map_err(Error::invalid_input)?;
         let directory_lock = layout::lock_directory(&directory)?;
-        let config = layout::prepare_config(&binary, &directory, &options)?;
+        let mut ports = PortReservations::default();
+        let config = layout::prepare_config(&binary, &directory, &options, &mut ports)?;
         Ok(Self {
             binary,
             directory,
@@ -108,6 +113,7 @@ impl ProcessCluster {
             cluster: config.cluster,
             has_disk_faults: options.enable_disk_faults,
             directory_lock,
+            ports,
             _temporary_directory: temporary_directory,
             command_extensions: HashMap::new(),
         })
@@ -239,10 +245,16 @@ impl ProcessCluster {
         Ok(())
     }
 
+    /// Returns a loopback address that no other cluster uses while this one exists.
+    pub fn reserve_free_address(&mut self) -> Result<String> {
+        self.ports.reserve_free_address()
+    }
+
     /// Configures one more node, and returns its index. It joins when it is started.
     pub fn add_node(&mut self) -> Result<usize> {
         self.options.node_count += 1;
-        let mut config = layout::prepare_config(&self.binary, &self.directory, &self.options)?;
+        let mut config =
+            layout::prepare_config(&self.binary, &self.directory, &self.options, &mut self.ports)?;
         self.cluster.nodes.extend(config.cluster.nodes.pop());
         self.processes.push(None);
         Ok(self.processes.len() - 1)

@@ -140,8 +140,8 @@ async fn a_single_node_grows_to_five_balanced_nodes_and_shrinks_to_three() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_joins_through_the_commands_and_an_unmarked_one_is_refused() {
-    let (cluster, client) = start_with_table(3, None).await;
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let (mut cluster, client) = start_with_table(3, None).await;
+    let address = cluster.reserve_free_address().unwrap();
     let join = ["cluster", "join", "extra", "--address", &address, "--rack", "r9", "--config", "nodes.json"];
     assert_exit_code(&run_restow(&cluster, &join).await, 0);
     assert_failure(&run_restow(&cluster, &join).await, 2, "unique name");
