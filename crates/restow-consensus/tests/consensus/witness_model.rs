@@ -311,7 +311,8 @@ fn check_model(has_membership_change: bool, max_elections: u8, max_rollbacks: u8
 
 fn expect_counterexample(design: Design, has_membership_change: bool) {
     let model = WitnessModel { design, has_membership_change, max_elections: 2, max_rollbacks: 1 };
-    let checker = model.checker().finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker =
+        model.checker().threads(4).finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{:?}", checker.assert_any_discovery("safe").into_actions());
 }
 
