@@ -29,7 +29,7 @@ pub enum Command {
     Demo(demo::Arguments),
     /// Write sample shipment telemetry
     Generate(generate::Arguments),
-    /// Run a local cluster; add, drain and remove nodes; force a recovery, or configure one on separate machines
+    /// Run or configure a cluster, change its nodes, or force a recovery
     #[command(subcommand)]
     Cluster(cluster::Command),
     /// Run one storage node

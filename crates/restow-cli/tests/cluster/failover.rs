@@ -30,7 +30,7 @@ async fn appends_and_seals_continue_with_any_one_node_killed() {
     let client = cluster.create_client();
     create_table(&client, 25).await;
     append_batches(&client, 0..40).await;
-    // Each round also needs the replicas that the previous victim missed while it was down.
+    // Each round also needs the replicas that the previously killed node missed while it was down.
     for (index, start) in [(0, 40), (1, 110), (2, 180)] {
         cluster.kill_node(index);
         assert_values(&cluster, 0..start).await;

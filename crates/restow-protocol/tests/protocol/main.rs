@@ -1,4 +1,4 @@
-//! Tests of the transport and the leader helper, against servers in this process.
+//! Tests of the transport and of calls to a leader, against servers in this process.
 
 mod fixtures;
 mod handshake;
