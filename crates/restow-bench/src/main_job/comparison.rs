@@ -68,7 +68,8 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let (mut subjects, mut reports) = (Vec::new(), Vec::new());
     for &system in &options.systems {
         print_progress(format_args!("preparing {system:?}"));
-        let subject = Subject::start(super::Options { system, ..options.job.clone() }).await?;
+        let job = super::Options { system, no_filter_cache: true, ..options.job.clone() };
+        let subject = Subject::start(job).await?;
         subject.load_rows().await?;
         subject.create_layout().await?;
         let learning = subject.learn_layout().await?;
