@@ -41,6 +41,7 @@ pub(super) struct Load {
     pub cluster_file: Mutex<ClusterFile>,
     /// When each client with short requests last sent one that succeeded.
     progress_times: Mutex<BTreeMap<String, Instant>>,
+    pub coverage: Mutex<BTreeMap<String, usize>>,
     seed: u64,
     next_id: AtomicU64,
     is_stopped: watch::Sender<bool>,
@@ -69,6 +70,7 @@ impl Load {
             acknowledged_append_count: AtomicU64::new(0),
             known_version: AtomicU64::new(0),
             progress_times: Mutex::default(),
+            coverage: Mutex::default(),
             seed: options.seed,
             cluster_file: Mutex::new(cluster_file),
             next_id: AtomicU64::new(0),
@@ -111,6 +113,7 @@ impl Load {
             .for_each(|worker| _ = workers.spawn(appends::run_abandoned_appends(worker)));
         create_workers("query", 3)
             .for_each(|worker| _ = workers.spawn(queries::run_interactive_queries(worker)));
+        create_workers("burst", 1).for_each(|worker| _ = workers.spawn(queries::run_bursts(worker)));
         create_workers("scan", 1)
             .for_each(|worker| _ = workers.spawn(queries::run_unoptimized_queries(worker)));
         create_workers("slow-scan", 2).for_each(|worker| _ = workers.spawn(queries::run_slow_scans(worker)));
@@ -168,6 +171,10 @@ impl Load {
     /// Returns a new batch number or reorganization id.
     pub fn allocate_id(&self) -> u64 {
         self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn add_coverage(&self, path: &str, count: u64) {
+        *self.coverage.lock().entry(path.to_owned()).or_default() += count as usize;
     }
 
     pub fn record_problem(&self, message: impl std::fmt::Display) {

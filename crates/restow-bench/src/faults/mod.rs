@@ -34,6 +34,8 @@ use crate::print_progress;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 /// Shorter than most faults, so that replicas move during them and move back afterwards.
 const REPAIR_DELAY: Duration = Duration::from_secs(2);
+/// The smallest limit, so that caches evict and a burst of queries overloads a node.
+const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Options {
@@ -146,6 +148,7 @@ async fn run_in_directory(options: &Options, directory: &Path) -> Result<Report>
         schedule::record_panics(cluster, &load);
     }
     drop(cluster);
+    load.recorder.record_event(Event::Coverage(load.coverage.lock().clone()));
     load.recorder.check_writes()?;
     Report::from_history_file(&history_file)
 }
@@ -156,6 +159,7 @@ async fn start_cluster(options: &Options, directory: &Path) -> Result<FaultClust
         directory: Some(directory.join("cluster")),
         version_retention: Some(options.version_retention),
         repair_delay: Some(REPAIR_DELAY),
+        memory_limit_bytes: Some(MEMORY_LIMIT_BYTES),
         enable_disk_faults: true,
         tls_on_loopback: options.tls,
         scrub_interval: Some(SCRUB_INTERVAL),

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use futures::TryStreamExt;
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use restow_client::{SqlOptions, SqlResult};
@@ -23,6 +23,10 @@ const MEAN_INTERACTIVE_INTERVAL_MS: u64 = 40;
 const MEAN_UNOPTIMIZED_INTERVAL_MS: u64 = 300;
 const MEAN_SLOW_SCAN_INTERVAL_MS: u64 = 1000;
 const MEAN_VERSION_READ_INTERVAL_MS: u64 = 400;
+const MEAN_BURST_INTERVAL_MS: u64 = 10_000;
+const BURST_QUERY_COUNT: usize = 400;
+/// Nodes refuse a query that they expect to miss its deadline.
+const BURST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(30);
 const PROGRAM: &str =
     r#"(module (func (export "filter") (param f64 f64) (result i32) (f64.gt (local.get 0) (local.get 1))))"#;
@@ -128,6 +132,10 @@ impl Worker {
                 // The proxies share this runtime.
                 tokio::task::yield_now().await;
             }
+            let summary = result.get_scan_summary();
+            self.load.add_coverage("pages from read caches", summary.read_cache_request_count);
+            self.load.add_coverage("pages filtered locally after a refusal", summary.fallback_request_count);
+            self.load.add_coverage("pages repeated after a failure", summary.retry_count);
             Ok(Reply::Answered { version: get_version(&result)?, answer, row_id_checksum: row_ids.checksum })
         };
         self.record_operation(Request::Query(query.clone()), call).await
@@ -170,6 +178,21 @@ pub(super) async fn run_interactive_queries(mut worker: Worker) {
         if worker.random.random_bool(0.02) {
             worker.client = worker.load.create_worker(&worker.name).client;
         }
+    }
+}
+
+/// Overloads the replicas of one container, so that queries are refused, or go to read caches or to the client.
+pub(super) async fn run_bursts(mut worker: Worker) {
+    while worker.wait_for_next_request(MEAN_BURST_INTERVAL_MS).await {
+        let batch = worker.random.random_range(0..2);
+        let create_query = |_| Query {
+            filter: Filter::BatchRange(batch, batch),
+            output: Output::Groups,
+            ..worker.choose_query()
+        };
+        let queries: Vec<_> = (0..BURST_QUERY_COUNT).map(create_query).collect();
+        let run_query = |query| worker.run_query(query, BURST_TIMEOUT, Duration::ZERO).map(drop);
+        futures::stream::iter(queries).for_each_concurrent(BURST_QUERY_COUNT / 2, run_query).await;
     }
 }
 

@@ -45,10 +45,21 @@ pub(super) async fn run_organizer(mut worker: Worker) {
         let call = async {
             let report =
                 worker.client.with_timeout(REQUEST_TIMEOUT).organize(&worker.load.table, &options).await?;
-            let results = report.steps.into_iter().filter_map(|step| Some(step.outcome?.result));
-            let results =
-                results.filter(|result| !matches!(result, Err(Error { kind: ErrorKind::Conflict, .. })));
-            Ok(Reply::Organized { commit_count: results.collect::<Result<Vec<_>>>()?.len() })
+            let results: Vec<_> =
+                report.steps.into_iter().filter_map(|step| Some(step.outcome?.result)).collect();
+            worker.load.add_coverage("commits of the organizer", results.iter().flatten().count() as u64);
+            let errors = results.into_iter().filter_map(Result::err);
+            // These kinds are always permitted, so they must not hide another.
+            let is_permitted = |error: &Error| {
+                matches!(
+                    error.kind,
+                    ErrorKind::Conflict
+                        | ErrorKind::Unavailable
+                        | ErrorKind::OutcomeUnknown
+                        | ErrorKind::Overloaded
+                )
+            };
+            errors.min_by_key(is_permitted).map_or(Ok(Reply::Done), Err)
         };
         _ = worker.record_operation(Request::Organize, call).await;
     }

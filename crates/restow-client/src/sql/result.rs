@@ -59,9 +59,14 @@ impl SqlResult {
         &self.schema
     }
 
+    /// Returns the cost of all the statement's scans so far.
+    pub fn get_scan_summary(&self) -> crate::ScanSummary {
+        self.query.sum_statistics(None).unwrap_or_default()
+    }
+
     /// The counts are final once the stream has ended.
     pub fn get_statistics(&self) -> SqlStatistics {
-        let summary = self.query.sum_statistics(None).unwrap_or_default();
+        let summary = self.get_scan_summary();
         SqlStatistics {
             version: self.query.get_version(),
             rows_scanned: summary.scan.rows_scanned,

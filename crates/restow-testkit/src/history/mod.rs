@@ -50,6 +50,8 @@ pub enum Event {
     Healed,
     /// A failure that no reply shows: a node crashed, or the cluster did not recover.
     Problem(String),
+    /// How often the run took each path that its replies do not show. No check uses it.
+    Coverage(std::collections::BTreeMap<String, usize>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -130,9 +132,6 @@ pub enum Reply {
     Listed {
         names: Vec<String>,
     },
-    Organized {
-        commit_count: usize,
-    },
     Done,
     /// `container_versions` is indexed by container.
     Verified {
@@ -160,7 +159,7 @@ impl Reply {
             | Self::Counted { version, .. }
             | Self::VersionRead { version }
             | Self::Verified { version, .. } => Some(*version),
-            Self::Listed { .. } | Self::Organized { .. } | Self::Done => None,
+            Self::Listed { .. } | Self::Done => None,
         }
     }
 }

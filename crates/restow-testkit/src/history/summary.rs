@@ -23,6 +23,7 @@ struct Stall {
 pub struct Summary {
     /// The count of each outcome, by role. An outcome is `ok` or an error kind.
     pub outcome_counts: BTreeMap<String, BTreeMap<String, usize>>,
+    pub coverage: BTreeMap<String, usize>,
     pub fault_counts: BTreeMap<String, usize>,
     /// The longest stall of each second and role, longest first.
     stalls: Vec<Stall>,
@@ -43,6 +44,7 @@ impl Summary {
                     active_faults.push(name.as_str());
                     episodes.insert(*time_us, active_faults.join(" + "));
                 }
+                Event::Coverage(counts) => summary.coverage = counts.clone(),
                 Event::Healed => active_faults.clear(),
                 _ => {}
             }
@@ -95,6 +97,7 @@ impl fmt::Display for Summary {
         for (role, counts) in &self.outcome_counts {
             writeln!(formatter, "{role}: {}", format_counts(counts))?;
         }
+        writeln!(formatter, "coverage: {}", format_counts(&self.coverage))?;
         for role in INTERACTIVE_ROLES {
             let longest = self.stalls.iter().find(|stall| get_role(&stall.client) == role);
             writeln!(
