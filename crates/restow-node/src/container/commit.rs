@@ -87,6 +87,10 @@ impl Leadership {
                     Ok(added) => {
                         (CommitKind::Reorganization { base_version, removed_blocks }, request_digest, added)
                     }
+                    // A new leader has closed the upload, so its blocks were freed while they were being read.
+                    Err(_) if self.replica.storage.state.read().is_upload_closed(upload) => {
+                        return Ok(Err(Refusal::UploadClosed(upload)));
+                    }
                     // A rival that committed meanwhile can be the cause.
                     Err(error) => return find_decision().ok_or(error),
                 }
