@@ -47,6 +47,33 @@ lone, fast client to 250 queries a second, so the leader serves 32 connections i
 Hashing 16 region names onto 16 streams leaves about six streams empty and puts distant regions together. A routing key
 that is a stream's number now selects that stream.
 
+## First run: 12 machines
+
+Commit `63ab22f` (less the SQL and text-file changes just before it). Twelve one-core virtual machines with 4 GiB, two
+eight-core load generators, 200 clients, TLS, a 2 ms round trip. A userspace tunnel carries all traffic and takes about
+half of a busy node's core. `restow-bench scale` with its default data: 1.13 billion rows, 3,978 containers, 16 region
+streams, about 6 GB per node. One run; all 26,408 answers were right.
+
+| Step | Result |
+|---|---|
+| Load | 383 s |
+| Arrival order, 48 concurrent queries, 264,000 rows appended a second | 6 to 9 queries/s. A lookup scans 1.1 billion rows in 16 s or more. |
+| The same, after about 6 minutes of self-organization | 68 queries/s. A lookup scans 2.6 million rows; a region query still scans 2.2 million. |
+| `restow organize --jobs 8` on both generators | 533 s, at about 1.5 of their 8 cores |
+| Then 100 concurrent queries, 26,400 rows appended a second | 388 queries/s, p99 1.2 s, 12.6 ms of node CPU each. A region query scans 125,000 rows for 2,959, and a lookup 300,000 for 243. |
+
+No node stood out: the table log's leader used 0.41 cores against a median of 0.40.
+
+What this shows, in the order to fix it:
+
+1. **Slow queries earn a layout slowly.** A container is indexed after about 275 lookups and cut after 500 region
+   queries. At 7 queries a second, the newest containers are replaced before they earn a cut, so no layout is learned.
+   Evidence should be pooled across containers with the same predicates.
+2. **`restow organize` waits on the network.** Eight jobs kept under two cores busy, and the nodes were half idle.
+3. **Rows scanned are 40 times rows matched** after organizing. The newest containers were cut by `shipment_id` first,
+   and had seen only 16 to 104 queries. Why the others scan so much was not examined.
+4. **Node CPU per query is nine times that of the 30-container benchmark.** It was not profiled.
+
 ## Known, and not yet done
 
 - Every node that leads a container keeps a whole table snapshot, only to learn the schema, the layout and one entry.
