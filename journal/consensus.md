@@ -36,8 +36,26 @@ as idle, and the group then leaves the set that is ticked: 3,000 idle groups use
 
 The price is that nobody notices the death of an idle leader. A client that finds no leader asks a follower, which
 wakes. At first each such group then waited a full election timeout, one after another, so a query over several
-groups paid it several times. The silence is now tracked per node. The first commit after a leader's death takes
+groups paid it several times. The silence is now tracked per node. The first commit after a leader's death then took
 0.83 s in an active group and 0.82 s in an idle one (medians of 6; at most 1.06 s).
+
+## Failover under load
+
+A failover of about 1 s looked safely under the 2 s target. At 70% of the peak rate it was not: queries queue during
+the election, and the slowest one takes about twice as long as an append, which waits only for the election.
+`restow-bench node-failure`, six nodes on 8 cores, with the table log's leader as the victim:
+
+| Slowest query (slowest append) | SIGKILL | SIGSTOP |
+|---|---|---|
+| Timeout of 0.8 to 1.3 s | 1.85 s (1.05 s); 2.15 s in another trial of that run | 2.08 s (1.16 s), at 1,190 queries/s |
+| Election on a closed connection, and a timeout of 0.6 to 0.9 s | 1.13 to 1.51 s (0.41 to 0.58 s) | 1.98 to 2.34 s (0.94 to 1.03 s), at 1,570 queries/s |
+
+The two changes were measured together; the first can affect only SIGKILL, where it makes the second irrelevant. The
+SIGSTOP runs found different peak rates, so they do not show what the shorter timeout gains; without load it took a
+failover from 0.83 s to 0.76 s. A shorter timeout still would trade against elections on starved nodes, and is not
+the whole cost: the directory's leader, whose loss stalls no version read by itself, also gave 2.08 s. The likely
+rest is that each query sent to the silent node waits 0.4 s before it leaves, and then adds to the backlog; that was
+not isolated.
 
 ## Asking only a quorum in a read round: dropped
 

@@ -45,5 +45,9 @@ peer has applied it. Wiring the witness into the nodes meant finding everything 
   the version, so even a repeated publication is refused.
 - **Queries** needed no change, because they already name a version with its hash.
 
+One gap remains, which needs three faults at once. A replica whose lost entries closed an upload still calls that
+upload's blocks garbage until its state is replaced. A peer that asks it for them in that window, because their source
+has failed, goes on without them.
+
 The witness does nothing for the table log itself. With five replicas it survives one dead node plus one restart;
 with three (clusters of three or four nodes) it does not.

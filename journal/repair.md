@@ -26,6 +26,10 @@ a busy machine), the state is 1.5 MB, a placement takes 61 to 75 µs, and a plan
 node is 120 moves, all at once on different targets. Thirty dead nodes are 3,613 moves in three rounds, and the slowest
 plan takes 100 to 130 ms.
 
+On 24 real nodes with 3,000 nearly empty containers, on a busy machine, a dead node's 375 replicas were rebuilt within
+8 s of the repair delay, and balancing gave it 357 back in about 20 s. Five idle nodes used 26 to 29 ms of CPU a second
+with 3,000 containers and 32 ms with none.
+
 ## The order of a move
 
 - **Raft's own test of "caught up" is not enough.** It accepts a learner within 32 entries of the commit index, and a
