@@ -80,6 +80,7 @@ pub struct PageOptions {
     /// The size of the output in memory.
     pub max_bytes: u64,
     pub max_group_count: u64,
+    /// CPU time. The limit on wall time is five times as much.
     pub max_duration: Duration,
     /// From [`crate::ResultMerger::get_top_k_bound`]: rows that sort after it may be left out.
     pub top_k_bound: Option<TopKBound>,

@@ -1,9 +1,10 @@
 //! Scans one page: the targets in order, and the steps of each, until the page is full.
 
 use std::ops::Bound::{Excluded, Unbounded};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use restow_format::{SOURCE_BLOCK_COLUMN, ValueSet};
+use restow_scheduler::read_thread_cpu_time;
 use restow_types::{ColumnId, ColumnType, ContainerId, Error, MAX_CONTAINER_ROWS, Result, Value};
 
 use crate::access_path::{AccessPath, ContainerPlan, Step, plan_container};
@@ -15,6 +16,9 @@ use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
 use crate::zone::Zone;
 use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatistics, ScanTarget};
 
+/// A page that waits for a core or for the disk may last this many times its `max_duration`.
+const MAX_WALL_TIME_FACTOR: u32 = 5;
+
 /// The page being built.
 pub(crate) struct PageState<'a> {
     pub output: OutputBuffer,
@@ -23,6 +27,7 @@ pub(crate) struct PageState<'a> {
     pub row_index: Option<u32>,
     options: &'a PageOptions,
     start_time: Instant,
+    start_cpu_time: Duration,
 }
 
 impl PageState<'_> {
@@ -40,7 +45,15 @@ impl PageState<'_> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.is_output_full() || self.start_time.elapsed() >= self.options.max_duration
+        self.is_output_full() || self.is_out_of_time()
+    }
+
+    /// By wall time alone, a busy machine would cut short queries into pages, each of which adds work.
+    fn is_out_of_time(&self) -> bool {
+        let (elapsed, limit) = (self.start_time.elapsed(), self.options.max_duration);
+        elapsed >= limit
+            && (elapsed / MAX_WALL_TIME_FACTOR >= limit
+                || read_thread_cpu_time().saturating_sub(self.start_cpu_time) >= limit)
     }
 }
 
@@ -78,6 +91,7 @@ impl CompiledScan {
             row_index,
             options,
             start_time: Instant::now(),
+            start_cpu_time: read_thread_cpu_time(),
         };
         let mut cursors: Vec<_> = targets.iter().map(|target| Some(target.cursor)).collect();
         let mut target_row_counts = Vec::with_capacity(targets.len());

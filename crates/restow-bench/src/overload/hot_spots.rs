@@ -28,7 +28,8 @@ pub async fn run_hot_block(fixture: &Fixture) -> Result<Vec<String>> {
 }
 
 pub async fn run_hot_container(fixture: &Fixture) -> Result<Vec<String>> {
-    let duration = fixture.options.duration;
+    // The first half warms the caches.
+    let (start, end) = (fixture.options.duration, fixture.options.duration * 2);
     let (mut lines, mut replica_rate) = (Vec::new(), None);
     for (name, use_read_caches, has_pushdown) in [
         ("replicas alone", false, true),
@@ -40,8 +41,9 @@ pub async fn run_hot_container(fixture: &Fixture) -> Result<Vec<String>> {
             (0..HOT_CONTAINER_CLIENT_COUNT).map(|_| fixture.create_client().with_overflow_policy(policy));
         let analysts = Analysts::new(fixture, clients, QUERY_TIMEOUT);
         let analysts = if has_pushdown { analysts } else { analysts.without_pushdown() };
-        let outcomes = analysts.run_closed_loop(HOT_CONTAINER_CONCURRENCY, duration).await?;
-        let rate = outcomes.compute_answer_rate(Duration::ZERO..duration);
+        let outcomes = analysts.run_closed_loop(HOT_CONTAINER_CONCURRENCY, end).await?;
+        let rate = outcomes.compute_answer_rate(start..end);
+        let outcomes = outcomes.select_sent_within(start..end);
         let ratio = rate / *replica_rate.get_or_insert(rate);
         lines.push(format!("{name}: {rate:.0} queries/s ({ratio:.2}x); {outcomes}"));
     }

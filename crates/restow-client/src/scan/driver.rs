@@ -13,7 +13,9 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use restow_protocol::messages::query::{MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, ScanTask};
+use restow_protocol::messages::query::{
+    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, ScanTask,
+};
 use restow_scan::{PageOptions, ResultMerger};
 use restow_scheduler::get_core_count;
 use restow_types::{Error, ErrorKind, Result};
@@ -27,6 +29,8 @@ const MAX_RUNNING_REQUESTS: usize = 256;
 /// A scan that needs more than one page is divided until it has this many requests. Without pushdown, it is
 /// also the limit of running requests, since each takes a thread.
 const LONG_SCAN_PARALLELISM: usize = 16;
+/// A node with a longer queue has no idle core, so dividing a short query there would only add requests.
+const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const MAX_STRIPE_COUNT: u32 = 64;
 /// Divided among a scan's requests, so that a reader that stops holds about this much.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
@@ -151,7 +155,9 @@ impl ScanDriver {
             }
         }
         self.queue_tasks(refused_tasks, retry)?;
-        self.continue_tasks(unfinished_tasks)
+        let may_divide =
+            self.service_time >= LONG_SCAN_SERVICE_TIME || page.response.load.queue_delay < BUSY_QUEUE_DELAY;
+        self.continue_tasks(unfinished_tasks, may_divide)
     }
 
     /// A scan that has received a page always retries, since giving up would waste that work.
@@ -167,7 +173,7 @@ impl ScanDriver {
     }
 
     /// Queues the next page. A scan starts narrow because most need one page, and widens as it proves long.
-    fn continue_tasks(&mut self, mut tasks: Vec<ScanTask>) -> Result<()> {
+    fn continue_tasks(&mut self, mut tasks: Vec<ScanTask>, may_divide: bool) -> Result<()> {
         if let Some(bound) = self.merger.as_ref().and_then(ResultMerger::get_top_k_bound) {
             let PageReader { view, compiled, .. } = &*self.reader;
             tasks.retain(|task| {
@@ -178,7 +184,7 @@ impl ScanDriver {
                 )
             });
         }
-        if self.get_request_count() + 2 <= LONG_SCAN_PARALLELISM {
+        if may_divide && self.get_request_count() + 2 <= LONG_SCAN_PARALLELISM {
             if let [task] = tasks[..]
                 && task.stripe.count < MAX_STRIPE_COUNT
             {

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use restow_protocol::ClusterConfig;
+use restow_protocol::messages::query::LONG_SCAN_SERVICE_TIME;
 use restow_scheduler::{Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count};
 use restow_types::{Error, NodeId, Result};
 
 use crate::memory::count_nodes_on_host;
 
-/// A query that has used this much CPU time is a long scan.
-const LONG_SCAN_SERVICE_TIME: Duration = Duration::from_millis(40);
 /// The longest expected wait of a new query. It is also about how long a backlog outlasts the load that caused it.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 /// Replaces that limit for a connection with few pages here. Its caller is not the cause of the backlog, and

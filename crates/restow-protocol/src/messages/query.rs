@@ -25,6 +25,8 @@ use crate::{Access, Channel, Request, Right};
 pub const MAX_SCAN_TASKS: usize = 4096;
 /// Only a scan of at most this many containers makes them hot, and goes to read caches.
 pub const MAX_HOT_SCAN_TASKS: usize = 4;
+/// A query whose pages have used this much CPU time is a long scan, which has its own queue.
+pub const LONG_SCAN_SERVICE_TIME: Duration = Duration::from_millis(40);
 /// The limit of [`ReadBlockRanges::ranges`].
 pub const MAX_READ_RANGES: usize = 1 << 16;
 /// The limit of the total length of [`ReadBlockRanges::ranges`].
