@@ -15,8 +15,9 @@ const MAX_BACKOFF: Duration = Duration::from_millis(250);
 /// or partitioned one is given up, and overload causes no duplicate work.
 const PING_DELAY: Duration = Duration::from_millis(150);
 const PING_TIMEOUT: Duration = Duration::from_millis(250);
-/// Below this queue delay on its best replica, a hot container gains nothing from read caches.
-const MIN_READ_CACHE_QUEUE_DELAY: Duration = Duration::from_millis(1);
+/// While its best replica costs less, a hot container gains nothing from read caches. The client's own reads in
+/// flight count too, because a replica that its network limits reports no queue.
+const MIN_BUSY_REPLICA_COST: Duration = Duration::from_millis(4);
 /// A read cache must be this many times better than the replica, to pay for its misses.
 const READ_CACHE_COST_FACTOR: u32 = 2;
 /// The number of consecutive nodes of the cluster file among which a container's read caches are.
@@ -96,9 +97,9 @@ impl Client {
     ) -> Option<NodeId> {
         let (loads, nodes, now) =
             (&self.shared.scan_resources.loads, self.shared.pool.get_listed_nodes(), Instant::now());
-        let replica_state = loads.get_state(best_replica);
+        let replica_cost = loads.get_state(best_replica).estimate_cost(now);
         if !self.overflow_policy.use_read_caches
-            || replica_state.estimate_queue_delay(now) < MIN_READ_CACHE_QUEUE_DELAY
+            || replica_cost < MIN_BUSY_REPLICA_COST
             || !loads.is_container_hot(key, now)
             // After one read cache has failed, the replicas decide.
             || retry.round_count > 0
@@ -106,7 +107,7 @@ impl Client {
         {
             return None;
         }
-        let max_cost = replica_state.estimate_cost(now) / READ_CACHE_COST_FACTOR;
+        let max_cost = replica_cost / READ_CACHE_COST_FACTOR;
         let first_index = (key.table.0 as usize).wrapping_add(key.container.0 as usize).wrapping_mul(7919);
         let offsets = 0..nodes.len().min(MAX_READ_CACHE_NODES);
         offsets.map(|offset| nodes[first_index.wrapping_add(offset) % nodes.len()].id).find(|node| {
