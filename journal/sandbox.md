@@ -49,9 +49,8 @@ they trip would depend on the batch. The rewrite adds its own counter instead, c
 loop headers and reset per row. A program with no loop and no call has no counter at all. A process that loads,
 compiles and runs an endless loop exits after 12 ms.
 
-Open: 5 million steps × 4,096 rows is seconds of uninterruptible work per zone. A lower limit would refuse
-reasonable work on long strings. The fix is a cancellation check between chunks, which may delay or refuse a
-query (P5) but must never be reported as the program's fault.
+5 million steps × 4,096 rows was seconds of uninterruptible work per zone, and a lower limit would refuse reasonable
+work on long strings. The batch loop now pauses between rows; see [overload](overload.md#slow-programs).
 
 ## Bounding compile time
 

@@ -12,6 +12,7 @@ mod main_job;
 mod many_containers;
 mod organize;
 mod overload;
+mod overload_benchmark;
 mod random_operations;
 mod reorganize;
 mod repair;
