@@ -1,0 +1,117 @@
+# Overload
+
+The tool is `restow-bench overload`. Unless stated, three nodes and the load generator ran on 8 cores of a shared 32-core
+AMD EPYC virtual machine whose other cores had a load average of 50 to 300. The runs are of 3 to 5 s, one each, and
+the idle append p99 alone ranged from 12 to 300 ms. Treat differences under 2 times as unproven.
+[docs/overload.md](../docs/overload.md#measurements) has the final figures.
+
+## Problem
+
+One queue held 4,096 pages in arrival order, at nice 5, with a thread per core on every node. Clients retried for 30 s.
+
+| Before | Shared cores | One core per node |
+|---|---|---|
+| Append p99 under 300 and 3,000 filters, times idle | 6.1, 10.0 | 2.0, 15.9 |
+| Goodput at 5 times the peak | 13% | 31% |
+| One user's p99 beside another's 300 and 3,000 queries, times alone | 7.9, 123 | 15.6, 241 |
+| Append p99 beside 40 splitting clients, times idle | 15.6 | 24.1 |
+
+## Priorities
+
+I expected a lower nice value to settle append latency. On shared cores it does not: a third of the CPU time goes to the
+network threads of the nodes and of the flooding clients, at nice 0.
+
+| Scan threads per node | Policy | Append p50, p99 under 300 filters (ms) | Other user's p50, p99 (ms) | Flood's queries/s |
+|---|---|---|---|---|
+| 8 | nice 5 | 29, 67 | 17, 70 | 6,519 |
+| 3 | nice 5 | 18, 59 | 6.1, 41 | 9,006 |
+| 3 | nice 5, a 10 ms slice through `sched_setattr` | 14, 45 | 7.0, 41 | 7,812 |
+| 3 | nice 19 | 12, 38 | 5.4, 28 | 8,005 |
+| 3 | `SCHED_IDLE` | 9, 21 | 3.4, 17 | 4,966 |
+| | Idle cluster | 9, 17 | 3.3, 7 | |
+
+`SCHED_IDLE` protects latency best, but lost a quarter to a half of the throughput in all four comparisons. The likely
+cause is that network threads preempt at once and so batch nothing. It and nice 19 would also stop queries beside any
+busy program on the machine. I chose nice 10, which was not in this table, and run an idle node's pages at nice 0.
+
+Dividing the cores between the nodes of a host gained more than any priority (first two rows). With 24 threads on
+8 cores, the kernel and not the fair queue decided who ran.
+
+## Huge pages
+
+A profile showed 11% of the time in the kernel's zeroing of pages. Without transparent huge pages, a node's peak memory
+under 300 filters fell from 262 to 115 MiB and from 240 to 112 MiB, and its throughput rose by 14 to 36% in four pairs
+of runs. A flood of the main job's queries showed no consistent change. Nodes now turn them off. The effect on a node
+with a chunk cache of many gigabytes was not measured.
+
+## Goodput
+
+| Step | Goodput on shared cores |
+|---|---|
+| Before | 13% |
+| Refusal by expected wait, a retry budget, and a client limit that refusals set | 39%, 42% (92% with one core per node) |
+| The limit also falls when a query takes half its timeout; the node allows a quarter of the timeout, not half; nice 10 | 95%, 94% |
+
+Wrong guess: that nodes see every overload. A query costs its client about as much as its node, so on shared cores the
+queue formed in the client, and 23% of the queries timed out without a refusal.
+
+A limit of 500 ms for everyone would refuse most of 3,000 analysts who each wait for one answer, and their retries cost more
+than their place in a queue. Hence the longer limit for a client with few pages. Last in, first out would serve fresh
+queries fastest, but starves such analysts; it was not built.
+
+## Slow programs
+
+| Option | Verdict |
+|---|---|
+| A cancellation check between chunks | Frees the thread only for a query that is given up. |
+| Suspend the thread and start another | Holds a thread and a sandbox per query, so 3,000 filters must be refused. |
+| wasmtime's epochs | A check in every loop of every program, and a timer thread. |
+| A row number in the cursor | Chosen. The node still keeps nothing between pages. |
+
+The batch loop already counted steps per row. It now sums them, and returns after 4 million in a chunk. The scan then
+discards that page once and goes on 2 to 64 rows at a time. Programs without loops, calls or stores are compiled as before.
+
+## Page length
+
+A page ended after 10 ms of wall time, so one that lost its core was cut, and the client divided its query into up to 16
+requests. Pages now end by CPU time, and a busy node's short queries are not divided. With a slow program, two pairs of
+runs gave 38 and 38 ms of CPU time per answer, against 48 and 46 ms before, set-up included.
+
+## Shared reads and decoding
+
+A shared pass, in which waiting filters join one reader of a block, would delay the first of them and tie their slices
+together. Filters also run on encoded chunks, and each decodes different rows. So they share a cache instead. The CPU
+seconds of the nodes for 1,000 arithmetic filters in one second on 250,000 rows:
+
+| No cache | Verified chunks | Also decoded values |
+|---|---|---|
+| 2.45, 2.51 | 2.58, 2.40 | 2.24, 2.42 |
+
+That is at most 6%, because the page cache already shared the reads. The main job at 10 million rows showed no
+difference beyond its noise (3,642 and 4,534 queries/s without, 4,641 and 3,559 with). The chunk cache stays because it is
+also the read cache and the cache of local filtering, which saved a second mechanism.
+
+## Read caches and local filtering
+
+Queries a second on one container of 1 million rows:
+
+| Set-up | Replicas alone | Local filtering alone | Read caches |
+|---|---|---|---|
+| 12 one-core machines, an 8-core client | 1,839 | 8,314 | 2,141 |
+| The same, with a slow program in 10% of the queries | 715 | 2,194 | 1,754 |
+| 7 one-core nodes, a one-core client with cold caches, the slow program | 1,202 | 140 | 2,042 |
+
+Local filtering wins when the client has idle cores and the hot rows fit its cache. It loses badly when it has neither,
+and every client must fetch its own copy. So read caches stay the first resort, and local filtering follows a refusal. A
+client that measured both and chose would do better in the first two rows; that is not built.
+
+The first row exposed a mistake. Network tunnels took half of each node's core, so responses waited in sockets, the scan
+queues were probably short, and clients saw no reason to leave the replicas. A client now also counts its own requests
+in flight. That change has not been measured on those machines.
+
+## Memory
+
+A limit per connection does not bound 300 connections, and a fixed total lets a few stopped readers take it all. Each
+connection may hold an eighth of what is free, and pages shrink to fit. The payload carries its own charge, so the
+transport needed no accounting. Requests have three budgets, because one queue would put a small append behind a 24 MiB
+block.
