@@ -4,6 +4,7 @@ mod administration;
 mod append;
 mod catalog;
 mod client;
+mod history;
 mod organize;
 mod reorganize;
 mod replicas;
@@ -16,6 +17,7 @@ mod upload;
 pub use administration::RecoveryPlan;
 pub use append::AppendOptions;
 pub use client::{Client, ClientOptions};
+pub use history::{CommitDetails, HistoryEntry};
 pub use organize::{
     AdvisorOptions, MeasuredGain, OrganizeOptions, OrganizeReport, OrganizeStep, OrganizeTotals, Policy,
 };
@@ -23,6 +25,7 @@ pub use reorganize::{
     BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,
     ReorganizeOptions, ReorganizeReport, get_container_path,
 };
+pub use restow_advisor::{LayoutMap, MapCell, get_coordinate_scale};
 pub use restow_format::quad_tree::BoundingBox;
 pub use restow_protocol::messages::table::PublishedVersion;
 pub use restow_protocol::messages::token::TokenInfo;
@@ -31,6 +34,6 @@ pub use restow_state::directory::NodeState;
 pub use restow_state::table::{ContainerEntry, SchemaChange, TableCut, TableOptions, TableSnapshot};
 pub use restow_types::{Error, ErrorKind, Result};
 pub use scan::{OverflowPolicy, RemoteBlockStore, ScanOptions, ScanStream, ScanSummary, TableView};
-pub use sql::{SqlOptions, SqlResult, SqlStatistics};
-pub use status::NodeReport;
+pub use sql::{SqlOptions, SqlParameter, SqlResult, SqlStatistics, StatementDescription};
+pub use status::{DiskSummary, NodeReport, NodeSummary};
 pub use upload::{OpenOutcome, Receipt, ReorganizationRequest, Upload};

@@ -114,7 +114,8 @@ async fn start_services(
     VersionRelay::new(Arc::clone(&node)).register_handlers(&mut router);
     let containers = ContainerService::new(Arc::clone(&node))?;
     containers.register_handlers(&mut router);
-    QueryService::new(&node, Arc::clone(&containers)).register_handlers(&mut router);
+    let queries = QueryService::new(&node, Arc::clone(&containers));
+    queries.register_handlers(&mut router);
     KeySummaryService::new(Arc::clone(&node), memory_limit.get_share(MemoryUse::KeySummaries))
         .register_handlers(&mut router);
 
@@ -122,7 +123,8 @@ async fn start_services(
     let disk = Arc::clone(&node.disk);
     let replicas = ReplicaManager::start(node, directory, table_logs, containers, record_directory)?;
     replicas.register_handlers(&mut router);
-    let status = Arc::new(StatusService { start_time: Instant::now(), replicas, disk, memory_limit });
+    let status =
+        Arc::new(StatusService { start_time: Instant::now(), replicas, disk, memory_limit, queries });
     router.register(&status, async |status, _: GetNodeStatus| Result::<_>::Ok(status.get_status()));
     router.register(&status, async |_, _: Ping| Result::<()>::Ok(()));
     let http = Arc::new(HttpService { authenticator, get_status: Box::new(move || status.get_status()) });
@@ -159,6 +161,7 @@ struct StatusService {
     replicas: Arc<ReplicaManager>,
     disk: Arc<Disk>,
     memory_limit: MemoryLimit,
+    queries: Arc<QueryService>,
 }
 
 impl StatusService {
@@ -173,6 +176,7 @@ impl StatusService {
             replicas: self.replicas.list_replicas(),
             disk: self.disk.get_status(),
             memory: self.memory_limit.read_status(),
+            queue: self.queries.get_queue_status(),
         }
     }
 }

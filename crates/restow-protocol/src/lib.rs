@@ -26,7 +26,9 @@ pub use pool::ConnectionPool;
 pub use request::{CallError, Channel, HandlerError, Request};
 pub use restow_state::directory::{Permissions, Right};
 pub use router::{Authenticated, HandlerInput, Router};
-pub use security::{Access, AccessSnapshot, Authenticator, AuthorityKey, Caller, TlsSettings, Token};
+pub use security::{
+    Access, AccessSnapshot, Authenticator, AuthorityKey, Caller, TlsSettings, Token, create_crypto_provider,
+};
 pub use table_handle::TableHandle;
 #[cfg(feature = "fuzzing")]
 pub use transport::fuzzing;

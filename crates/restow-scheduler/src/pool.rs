@@ -83,6 +83,10 @@ impl WorkerPool {
         Backlog { jobs, owner_delay: self.estimate_delay(&state, waiting_count) }
     }
 
+    pub fn count_waiting_jobs(&self) -> usize {
+        self.shared.state.lock().queue.waiting_count
+    }
+
     /// Returns the time until every job that waits now has started.
     pub fn estimate_total_delay(&self) -> Duration {
         let state = self.shared.state.lock();

@@ -6,6 +6,7 @@ mod cluster;
 mod cluster_init;
 mod completions;
 mod demo;
+mod gateway;
 mod generate;
 mod history;
 mod inspect;
@@ -34,6 +35,8 @@ pub enum Command {
     Cluster(cluster::Command),
     /// Run one storage node
     Node(node::Arguments),
+    /// Serve Arrow Flight SQL and the web console
+    Gateway(gateway::Arguments),
     /// Create, list and revoke tokens
     Token(token::Arguments),
     /// Append files to a table, each as one atomic commit
@@ -78,6 +81,7 @@ impl Command {
             Self::Cluster(cluster::Command::Membership(command)) => membership::run(command).await,
             Self::Cluster(cluster::Command::Recover(arguments)) => recover::run(arguments).await,
             Self::Node(arguments) => node::run(arguments).await,
+            Self::Gateway(arguments) => gateway::run(arguments).await,
             Self::Append(arguments) => append::run(arguments).await,
             Self::History(arguments) => history::run(arguments).await,
             Self::Inspect(arguments) => inspect::run(arguments).await,

@@ -42,9 +42,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             std::process::exit(0);
         });
     }
-    // Each connection and each container takes a descriptor, and the usual soft limit is 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    raise_descriptor_limit();
 
     let options = NodeOptions {
         config,
@@ -55,8 +53,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     run_node(options).await
 }
 
+/// Each connection and each container takes a descriptor, and the usual soft limit is 1,024.
+pub(super) fn raise_descriptor_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
 /// Logs to stderr. `RESTOW_LOG` overrides `log_filter`.
-fn start_logging(settings: &NodeSettings) -> Result<()> {
+pub(super) fn start_logging(settings: &NodeSettings) -> Result<()> {
     let filter = std::env::var("RESTOW_LOG").unwrap_or_else(|_| settings.log_filter.clone());
     let filter = EnvFilter::try_new(&filter)
         .map_err(|error| Error::invalid_input(format!("the log filter {filter:?} is invalid: {error}")))?;

@@ -1,6 +1,7 @@
 //! Self-organization: applies what the advisor recommends, once, continuously or in the background.
 
 mod background;
+mod layout_map;
 mod learned_layout;
 mod review;
 mod watch;

@@ -10,6 +10,7 @@ mod explain;
 mod general;
 mod options;
 mod ordered_scan;
+mod parameters;
 mod parse;
 #[cfg(test)]
 mod planning_time;
@@ -32,6 +33,7 @@ use self::direct::{DirectPlan, SimpleSelect};
 use self::general::GeneralPlan;
 pub(crate) use self::general::parse_predicate;
 pub use self::options::SqlOptions;
+pub use self::parameters::{SqlParameter, StatementDescription};
 use self::query::{QueryContext, QueryTable};
 use self::result::BatchStream;
 pub use self::result::{SqlResult, SqlStatistics};
@@ -47,7 +49,7 @@ impl Client {
     pub async fn sql(&self, statement: &str, options: &SqlOptions) -> Result<SqlResult> {
         let permit = self.admit_query()?;
         let context = QueryContext::new(self, options);
-        match parse::parse_statement(statement)? {
+        match parameters::bind_parameters(parse::parse_statement(statement)?, &options.parameters)? {
             Statement::Query(query) => {
                 let (plan, batches) = self.run_until_deadline(start_query(&query, &context)).await?;
                 Ok(SqlResult::new(plan.get_schema(), Box::pin(permit.attach_to(batches)), context))

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use restow_sandbox::{MAX_FILE_BYTES, Program, convert_to_binary};
 use restow_types::{Error, Result, TableVersion};
 
+use super::SqlParameter;
+
 #[derive(Clone, Debug, Default)]
 pub struct SqlOptions {
     /// Filter programs, each with the name by which SQL calls it. A program hides a built-in function of the
@@ -19,6 +21,8 @@ pub struct SqlOptions {
     pub no_index: bool,
     /// Reads this version of every table in the statement.
     pub at_version: Option<TableVersion>,
+    /// The values of the placeholders, which are `?` in order, or `$1`, `$2` and so on.
+    pub parameters: Vec<SqlParameter>,
 }
 
 impl SqlOptions {

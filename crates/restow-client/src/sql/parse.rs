@@ -14,7 +14,8 @@ const MAX_OPERATOR_COUNT: usize = 8192;
 const MAX_NESTING_DEPTH: usize = 50;
 pub(super) const MAX_SELECT_ITEMS: usize = 4096;
 
-pub(super) fn parse_statement(text: &str) -> Result<Statement> {
+/// Returns the statement and the number of parameters that it takes.
+pub(super) fn parse_statement(text: &str) -> Result<(Statement, usize)> {
     if text.len() > MAX_STATEMENT_BYTES {
         return Err(Error::invalid_input(format!(
             "the statement has {} bytes; the limit is {MAX_STATEMENT_BYTES}",
@@ -22,7 +23,7 @@ pub(super) fn parse_statement(text: &str) -> Result<Statement> {
         )));
     }
     let dialect = GenericDialect {};
-    let tokens = Tokenizer::new(&dialect, text)
+    let mut tokens = Tokenizer::new(&dialect, text)
         .tokenize_with_location()
         .map_err(|error| convert_parser_error(error.into()))?;
     let operator_count = tokens.iter().filter(|token| is_operator(&token.token)).count();
@@ -35,11 +36,12 @@ pub(super) fn parse_statement(text: &str) -> Result<Statement> {
     if count_adjacent_brackets(&tokens) > MAX_NESTING_DEPTH {
         return Err(convert_parser_error(ParserError::RecursionLimitExceeded));
     }
+    let parameter_count = super::parameters::number_placeholders(&mut tokens)?;
     let mut parser =
         Parser::new(&dialect).with_recursion_limit(MAX_NESTING_DEPTH).with_tokens_with_locations(tokens);
     let mut statements = parser.parse_statements().map_err(convert_parser_error)?;
     match statements.len() {
-        1 => Ok(statements.swap_remove(0)),
+        1 => Ok((statements.swap_remove(0), parameter_count)),
         count => Err(Error::invalid_input(format!("expected one SQL statement, found {count}"))),
     }
 }

@@ -56,7 +56,9 @@ async fn measure_planning_time() {
         ),
     ] {
         println!("{text}");
-        let Ok(Statement::Query(query)) = parse::parse_statement(&text) else { panic!("expected a query") };
+        let Ok((Statement::Query(query), _)) = parse::parse_statement(&text) else {
+            panic!("expected a query")
+        };
         print_median_time("parse", async || parse::parse_statement(&text).unwrap()).await;
         let plan_directly =
             async || direct::plan_select(&SimpleSelect::recognize_query(&query).unwrap(), &table).unwrap();

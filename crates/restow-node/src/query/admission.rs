@@ -55,6 +55,13 @@ impl ScanPools {
         self.interactive.estimate_total_delay() + self.read_cache.estimate_total_delay()
     }
 
+    pub fn count_waiting_pages(&self) -> usize {
+        [&self.light, &self.interactive, &self.long, &self.read_cache]
+            .map(WorkerPool::count_waiting_jobs)
+            .iter()
+            .sum()
+    }
+
     pub fn admit_page(&self, demand: &PageDemand) -> Result<&WorkerPool> {
         let pool = match demand {
             PageDemand { uses_read_cache: true, .. } => &self.read_cache,

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use restow_format::{BlockCache, BlockSource, BlockStore, KeyFilterSlice};
 use restow_protocol::messages::key_summary::ReadKeyFilters;
+use restow_protocol::messages::node::QueueStatus;
 use restow_protocol::messages::query::{
     MAX_HOT_SCAN_TASKS, MAX_READ_BYTES, MAX_READ_RANGES, MAX_SCAN_TASKS, ManifestReference, NodeLoad,
     ReadBlockRanges, ReadManifest, ScanPage, ScanPageResponse, encode_batches,
@@ -67,6 +68,11 @@ impl QueryService {
             raw_reads: WorkerPool::new("raw read", Priority::Low, thread_count),
             responses: ResponseBudget::new(memory.get_share(MemoryUse::Responses)),
         })
+    }
+
+    pub fn get_queue_status(&self) -> QueueStatus {
+        let delay_ms = self.scans.estimate_queue_delay().as_secs_f64() * 1e3;
+        QueueStatus { waiting_count: self.scans.count_waiting_pages(), delay_ms }
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {

@@ -35,6 +35,15 @@ pub struct NodeStatus {
     pub replicas: Vec<ReplicaStatus>,
     pub disk: DiskStatus,
     pub memory: MemoryStatus,
+    pub queue: QueueStatus,
+}
+
+/// The pages of scans that wait for a thread.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct QueueStatus {
+    pub waiting_count: usize,
+    /// The estimated time until the waiting pages of short queries have started.
+    pub delay_ms: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -9,6 +9,6 @@ pub use access::{Access, Caller};
 pub(crate) use authenticator::TokenRefusal;
 pub use authenticator::{AccessSnapshot, Authenticator};
 pub(crate) use tls::{AcceptedStream, ClientTls, ServerTls};
-pub use tls::{AuthorityKey, TlsSettings};
+pub use tls::{AuthorityKey, TlsSettings, create_crypto_provider};
 pub use token::Token;
 pub(crate) use token::is_client_key_valid;

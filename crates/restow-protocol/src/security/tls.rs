@@ -76,7 +76,7 @@ fn get_server_name(node: NodeId) -> String {
 
 /// The fastest algorithms come first. The defaults begin with AES-256 and P-384.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with only a C compiler")]
-fn create_provider() -> Arc<CryptoProvider> {
+pub fn create_crypto_provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
@@ -102,7 +102,7 @@ impl ClientTls {
             let pem = settings.ca_certificate.as_ref().ok_or("it is missing")?;
             let mut roots = RootCertStore::empty();
             roots.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
-            let builder = ClientConfig::builder_with_provider(create_provider())
+            let builder = ClientConfig::builder_with_provider(create_crypto_provider())
                 .with_safe_default_protocol_versions()?;
             Ok(Arc::new(builder.with_root_certificates(roots).with_no_client_auth()).into())
         };
@@ -164,7 +164,7 @@ impl ServerTls {
             let node_key = generate_key_pair()?;
             let certificate = parameters
                 .signed_by(&node_key, &Issuer::new(create_authority_parameters(), authority_key))?;
-            let builder = ServerConfig::builder_with_provider(create_provider())
+            let builder = ServerConfig::builder_with_provider(create_crypto_provider())
                 .with_safe_default_protocol_versions()?;
             Ok(builder.with_no_client_auth().with_single_cert(vec![certificate.into()], node_key.into())?)
         };

@@ -65,7 +65,7 @@ pub struct Arguments {
     stats: Option<PathBuf>,
 }
 
-fn parse_program_argument(argument: &str) -> Result<(String, PathBuf), &'static str> {
+pub(super) fn parse_program_argument(argument: &str) -> Result<(String, PathBuf), &'static str> {
     match argument.split_once('=') {
         Some((name, path)) if !name.is_empty() && !path.is_empty() => Ok((name.to_owned(), path.into())),
         _ => Err("expected NAME=FILE, such as is_warm=warm.wat"),

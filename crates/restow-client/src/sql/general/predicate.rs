@@ -29,7 +29,7 @@ pub(crate) fn parse_predicate(schema: &TableSchema, text: &str) -> Result<Option
 
 fn parse_expression(text: &str) -> Result<ast::Expr> {
     let create_error = || Error::invalid_input("expected one boolean expression");
-    let Statement::Query(mut query) = parse_statement(&format!("SELECT 1 WHERE (\n{text}\n)"))? else {
+    let (Statement::Query(mut query), _) = parse_statement(&format!("SELECT 1 WHERE (\n{text}\n)"))? else {
         return Err(create_error());
     };
     shape::check_query_shape(&query)?;

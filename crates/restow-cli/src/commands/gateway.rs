@@ -1,0 +1,73 @@
+//! `restow gateway`: Arrow Flight SQL and the web console.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::path::PathBuf;
+
+use restow_client::{ClientOptions, ClusterFile, SqlOptions};
+use restow_gateway::{Gateway, GatewayOptions, TlsFiles};
+use restow_protocol::NodeSettings;
+use restow_testkit::run_until_signal;
+use restow_types::Result;
+
+use super::node::{raise_descriptor_limit, start_logging};
+use super::sql::parse_program_argument;
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A cluster file. Its token is not used, because each caller sends their own
+    #[arg(long, value_name = "FILE", env = "RESTOW_CLUSTER", default_value = "restow-data/cluster.json")]
+    cluster: PathBuf,
+    /// The port of Arrow Flight SQL; 0 selects a free one
+    #[arg(long, value_name = "PORT", default_value_t = 8815)]
+    flight_port: u16,
+    /// The port of the web console; 0 selects a free one
+    #[arg(long, value_name = "PORT", default_value_t = 8816)]
+    http_port: u16,
+    /// The IP address to bind. One that is not a loopback address needs --tls-certificate
+    #[arg(long, value_name = "ADDRESS", default_value_t = Ipv4Addr::LOCALHOST.into())]
+    listen: IpAddr,
+    /// Serve both ports with TLS, with this certificate chain in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The certificate's private key in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
+    /// Make the filter program in FILE (.wasm or .wat) callable as NAME; may be repeated
+    #[arg(long = "program", value_name = "NAME=FILE", value_parser = parse_program_argument)]
+    programs: Vec<(String, PathBuf)>,
+    /// Do not reorganize the tables that callers query
+    #[arg(long)]
+    no_organize: bool,
+}
+
+pub async fn run(arguments: Arguments) -> Result<()> {
+    start_logging(&NodeSettings::default())?;
+    raise_descriptor_limit();
+    let mut sql = SqlOptions::default();
+    for (name, path) in &arguments.programs {
+        sql.add_program_file(name, path)?;
+    }
+    let tls = arguments.tls_certificate.zip(arguments.tls_key);
+    let options = GatewayOptions {
+        cluster: ClusterFile::read(&arguments.cluster)?,
+        client: if arguments.no_organize {
+            ClientOptions::without_organizing()
+        } else {
+            ClientOptions::default()
+        },
+        sql,
+        listen_address: arguments.listen,
+        flight_port: arguments.flight_port,
+        http_port: arguments.http_port,
+        tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
+    };
+    let gateway = Gateway::bind(options).await?;
+    let serve = async {
+        print_line(format_args!("Flight SQL: {}", gateway.get_flight_url()))?;
+        print_line(format_args!("Console: {}", gateway.get_console_url()))?;
+        gateway.serve().await;
+        Ok(())
+    };
+    run_until_signal(serve).await?.unwrap_or(Ok(()))
+}

@@ -1,0 +1,33 @@
+//! Reads what a map of one container's layout needs.
+
+use restow_advisor::{LayoutMap, create_layout_map};
+use restow_types::{ContainerId, Error, Result};
+
+use crate::Client;
+use crate::reorganize::run_blocking;
+
+impl Client {
+    /// Projects the blocks and zones of `container` on two columns, which it chooses if `axis_names` is `None`.
+    ///
+    /// The error beside the map says why it has no heat, which needs the organizer right.
+    pub async fn read_layout_map(
+        &self,
+        table: &str,
+        container: ContainerId,
+        axis_names: Option<[String; 2]>,
+    ) -> Result<(LayoutMap, Option<Error>)> {
+        let snapshot = self.get_table_snapshot(table).await?;
+        let entry = snapshot
+            .get_container(container)
+            .ok_or_else(|| Error::invalid_input(format!("table {table:?} has no container {container}")))?;
+        let base = self.open_container(&snapshot, container, entry.publication.version).await?;
+        let samples = self.collect_samples(&snapshot, container, false).await;
+        run_blocking(move || {
+            let cut_columns = base.table.layout.cuts.as_ref().map_or(&[][..], |cuts| &cuts.columns);
+            let recorded = samples.as_deref().unwrap_or_default();
+            let map = create_layout_map(&base.get_view(), recorded, axis_names.as_ref(), cut_columns)?;
+            Ok((map, samples.err()))
+        })
+        .await
+    }
+}

@@ -1,0 +1,135 @@
+//! The web console: static files, which are public, and a read-only JSON API, which needs a token.
+
+mod api;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::body::Incoming;
+use hyper::header::{CONTENT_TYPE, HeaderValue, WWW_AUTHENTICATE};
+use hyper::http::request::Parts;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper::{Method, Request, StatusCode};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use restow_client::{Error, ErrorKind};
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use crate::clients::ClientCache;
+use crate::listener::ByteStream;
+
+const MAX_REQUEST_BYTES: usize = 16 << 10;
+const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
+const API_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_CONCURRENT_API_REQUESTS: usize = 64;
+
+const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
+/// The path, the content type and the content.
+const FILES: [(&str, &str, &str); 8] = [
+    ("/", "text/html; charset=utf-8", include_str!("../../assets/index.html")),
+    ("/console.css", "text/css; charset=utf-8", include_str!("../../assets/console.css")),
+    ("/icon.svg", "image/svg+xml", include_str!("../../assets/icon.svg")),
+    ("/main.js", SCRIPT_TYPE, include_str!("../../assets/main.js")),
+    ("/elements.js", SCRIPT_TYPE, include_str!("../../assets/elements.js")),
+    ("/map.js", SCRIPT_TYPE, include_str!("../../assets/map.js")),
+    ("/nodes.js", SCRIPT_TYPE, include_str!("../../assets/nodes.js")),
+    ("/timeline.js", SCRIPT_TYPE, include_str!("../../assets/timeline.js")),
+];
+
+/// With Trusted Types required and no policy allowed, the browser refuses to parse any string as HTML.
+const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+const COMMON_HEADERS: [(&str, &str); 4] = [
+    ("content-security-policy", CONTENT_SECURITY_POLICY),
+    ("x-content-type-options", "nosniff"),
+    ("referrer-policy", "no-referrer"),
+    ("cache-control", "no-store"),
+];
+
+type Response = hyper::Response<Full<Bytes>>;
+
+pub(crate) struct ConsoleServer {
+    clients: Arc<ClientCache>,
+    api_requests: Semaphore,
+}
+
+impl ConsoleServer {
+    pub fn new(clients: Arc<ClientCache>) -> Self {
+        Self { clients, api_requests: Semaphore::new(MAX_CONCURRENT_API_REQUESTS) }
+    }
+
+    pub async fn serve_connection(self: Arc<Self>, stream: Box<dyn ByteStream>) -> hyper::Result<()> {
+        let service = service_fn(move |request: Request<Incoming>| {
+            let server = self.clone();
+            async move { Ok::<_, Infallible>(server.route_request(request.into_parts().0).await) }
+        });
+        let connection = http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(HEADER_TIMEOUT)
+            .max_buf_size(MAX_REQUEST_BYTES)
+            .serve_connection(TokioIo::new(stream), service);
+        connection.await
+    }
+
+    async fn route_request(&self, request: Parts) -> Response {
+        let path = request.uri.path();
+        if request.method != Method::GET {
+            return create_error_response(StatusCode::METHOD_NOT_ALLOWED, Error::invalid_input("use GET"));
+        }
+        if let Some((_, content_type, content)) = FILES.into_iter().find(|file| file.0 == path) {
+            return create_response(StatusCode::OK, content_type, content);
+        }
+        let Some(endpoint) = path.strip_prefix("/api/") else {
+            return create_error_response(StatusCode::NOT_FOUND, Error::invalid_input("the console is at /"));
+        };
+        let client = match self.clients.authenticate_caller(&request.headers).await {
+            Ok(client) => client.with_timeout(API_TIMEOUT),
+            Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                let mut response = create_error_response(StatusCode::UNAUTHORIZED, error);
+                response.headers_mut().insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+                return response;
+            }
+            Err(error) => return create_error_response(get_status_code(error.kind), error),
+        };
+        let answer = async {
+            let _permit = self.api_requests.try_acquire().map_err(|_| {
+                Error::overloaded(format!("{MAX_CONCURRENT_API_REQUESTS} requests are running; retry later"))
+            })?;
+            api::answer_request(&client, endpoint, request.uri.query().unwrap_or_default()).await
+        };
+        match client.run_until_deadline(answer).await {
+            Ok(value) => create_response(StatusCode::OK, "application/json", value.to_string()),
+            Err(error) => create_error_response(get_status_code(error.kind), error),
+        }
+    }
+}
+
+fn get_status_code(kind: ErrorKind) -> StatusCode {
+    match kind {
+        ErrorKind::InvalidInput => StatusCode::BAD_REQUEST,
+        ErrorKind::PermissionDenied => StatusCode::FORBIDDEN,
+        ErrorKind::Conflict | ErrorKind::VersionExpired => StatusCode::CONFLICT,
+        ErrorKind::Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        ErrorKind::Unavailable | ErrorKind::OutcomeUnknown => StatusCode::SERVICE_UNAVAILABLE,
+        ErrorKind::Corruption | ErrorKind::Internal => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}
+
+fn create_error_response(status: StatusCode, error: Error) -> Response {
+    create_response(status, "application/json", json!({ "error": error }).to_string())
+}
+
+fn create_response(status: StatusCode, content_type: &'static str, body: impl Into<Bytes>) -> Response {
+    let mut response = Response::new(Full::new(body.into()));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    for (name, value) in COMMON_HEADERS {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}

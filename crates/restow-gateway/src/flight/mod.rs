@@ -1,0 +1,108 @@
+//! Arrow Flight SQL over HTTP/2. Every call is authenticated here, before its body is read.
+
+mod catalog;
+mod results;
+mod service;
+mod statement;
+mod upload;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use arrow_flight::flight_service_server::FlightServiceServer;
+use http_body_util::BodyExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http2;
+use hyper::service::{Service, service_fn};
+use hyper::{Request, Response};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use restow_client::{Error, ErrorKind, SqlOptions};
+use tonic::body::Body;
+use tonic::{Code, Status};
+
+use self::service::SqlService;
+use crate::clients::ClientCache;
+use crate::listener::ByteStream;
+
+const MAX_REQUEST_MESSAGE_BYTES: usize = 64 << 20;
+const MAX_CALLS_PER_CONNECTION: u32 = 64;
+const WINDOW_BYTES: u32 = 4 << 20;
+/// A connection without an authenticated call is closed after this long.
+const AUTHENTICATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// Finds a caller whose machine has gone, and so cancels its queries.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// A status travels in a header, and gRPC clients refuse more than 8 KiB of those. Escaping can triple its size.
+const MAX_STATUS_MESSAGE_BYTES: usize = 2000;
+
+pub(crate) struct FlightServer {
+    clients: Arc<ClientCache>,
+    service: TowerToHyperService<FlightServiceServer<SqlService>>,
+}
+
+impl FlightServer {
+    pub fn new(clients: Arc<ClientCache>, options: SqlOptions) -> Self {
+        let service = FlightServiceServer::new(SqlService { options });
+        let service = TowerToHyperService::new(service.max_decoding_message_size(MAX_REQUEST_MESSAGE_BYTES));
+        Self { clients, service }
+    }
+
+    pub async fn serve_connection(self: Arc<Self>, stream: Box<dyn ByteStream>) -> hyper::Result<()> {
+        let is_authenticated = Arc::new(AtomicBool::new(false));
+        let flag = is_authenticated.clone();
+        let service = service_fn(move |request| self.clone().serve_call(request, flag.clone()));
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+            .initial_stream_window_size(WINDOW_BYTES)
+            .initial_connection_window_size(4 * WINDOW_BYTES)
+            .max_send_buf_size(WINDOW_BYTES as usize)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = std::pin::pin!(connection);
+        match tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
+            Ok(result) => result,
+            Err(_) if is_authenticated.load(Ordering::Relaxed) => connection.await,
+            Err(_) => Ok(()),
+        }
+    }
+
+    async fn serve_call(
+        self: Arc<Self>,
+        mut request: Request<Incoming>,
+        is_authenticated: Arc<AtomicBool>,
+    ) -> Result<Response<Body>, Infallible> {
+        let client = match self.clients.authenticate_caller(request.headers()).await {
+            Ok(client) => client,
+            Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                return Ok(Status::unauthenticated(error.message).into_http());
+            }
+            Err(error) => return Ok(convert_error(error).into_http()),
+        };
+        is_authenticated.store(true, Ordering::Relaxed);
+        request.extensions_mut().insert(client);
+        // tonic reports a cancelled request stream as a complete one, which would commit part of an ingest.
+        let convert_body_error =
+            |error: hyper::Error| Status::aborted(format!("the request is incomplete: {error}"));
+        let request = request.map(|body| Body::new(body.map_err(convert_body_error)));
+        self.service.call(request).await
+    }
+}
+
+/// The message starts with the kind, because several kinds share a code.
+fn convert_error(error: Error) -> Status {
+    let code = match error.kind {
+        ErrorKind::InvalidInput => Code::InvalidArgument,
+        ErrorKind::Conflict | ErrorKind::VersionExpired => Code::Aborted,
+        ErrorKind::Overloaded => Code::ResourceExhausted,
+        ErrorKind::Unavailable => Code::Unavailable,
+        ErrorKind::OutcomeUnknown => Code::Unknown,
+        ErrorKind::PermissionDenied => Code::PermissionDenied,
+        ErrorKind::Corruption => Code::DataLoss,
+        ErrorKind::Internal => Code::Internal,
+    };
+    let message = &error.message[..error.message.floor_char_boundary(MAX_STATUS_MESSAGE_BYTES)];
+    Status::new(code, format!("{:?}: {message}", error.kind))
+}

@@ -1,0 +1,234 @@
+//! The Flight SQL methods. `GetFlightInfo` only returns a ticket, and `DoGet` runs the statement.
+
+use arrow::array::RecordBatch;
+use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
+use arrow_flight::sql::{
+    ActionClosePreparedStatementRequest, ActionCreatePreparedStatementRequest,
+    ActionCreatePreparedStatementResult, CommandGetCatalogs, CommandGetDbSchemas, CommandGetSqlInfo,
+    CommandGetTableTypes, CommandGetTables, CommandPreparedStatementQuery, CommandPreparedStatementUpdate,
+    CommandStatementIngest, CommandStatementQuery, CommandStatementUpdate, DoPutPreparedStatementResult,
+    ProstMessageExt, TicketStatementQuery,
+};
+use arrow_flight::{
+    Action, FlightDescriptor, FlightEndpoint, FlightInfo, HandshakeRequest, HandshakeResponse, Ticket,
+};
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use prost::Message;
+use restow_client::{Client, Result, SqlOptions};
+use tonic::{Request, Response, Status, Streaming};
+
+use super::results::{MessageStream, stream_batches};
+use super::statement::Statement;
+use super::{catalog, convert_error, upload};
+use crate::clients::find_token;
+
+type Reply<T> = Result<Response<T>, Status>;
+type Upload = Request<PeekableFlightDataStream>;
+
+pub(super) struct SqlService {
+    pub options: SqlOptions,
+}
+
+fn get_client<T>(request: &Request<T>) -> Result<Client, Status> {
+    request.extensions().get().cloned().ok_or_else(|| Status::unauthenticated("the call has no token"))
+}
+
+/// The schema is left out, because the table can change before the ticket is used.
+fn create_flight_info(
+    command: impl ProstMessageExt,
+    request: Request<FlightDescriptor>,
+) -> Reply<FlightInfo> {
+    let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(command.as_any().encode_to_vec()));
+    let mut descriptor = request.into_inner();
+    // The ticket holds the statement already, and a second copy could exceed the caller's message limit.
+    descriptor.cmd.clear();
+    Ok(Response::new(FlightInfo::new().with_endpoint(endpoint).with_descriptor(descriptor)))
+}
+
+fn send_batch(batch: Result<RecordBatch>) -> Reply<MessageStream> {
+    let batch = batch.map_err(convert_error)?;
+    Ok(Response::new(stream_batches(batch.schema(), stream::iter([Ok(batch)]))))
+}
+
+async fn bind_statement(handle: &[u8], request: Upload) -> Result<Statement> {
+    let mut statement = Statement::from_handle(handle)?;
+    if let Some(parameters) = upload::read_parameters(request.into_inner()).await? {
+        statement.parameters = parameters;
+    }
+    Ok(statement)
+}
+
+#[tonic::async_trait]
+impl FlightSqlService for SqlService {
+    type FlightService = Self;
+
+    /// Returns the password of a Basic header as the bearer token of later calls.
+    async fn do_handshake(
+        &self,
+        request: Request<Streaming<HandshakeRequest>>,
+    ) -> Reply<BoxStream<'static, Result<HandshakeResponse, Status>>> {
+        let token = find_token(&request.into_parts().0.into_headers());
+        let header = token.and_then(|token| format!("Bearer {}", token.0).parse().ok());
+        let header = header.ok_or_else(|| Status::unauthenticated("the call has no token"))?;
+        let mut response = Response::new(stream::iter([Ok(HandshakeResponse::default())]).boxed());
+        response.metadata_mut().insert("authorization", header);
+        Ok(response)
+    }
+
+    async fn get_flight_info_statement(
+        &self,
+        command: CommandStatementQuery,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        let statement_handle = Statement::new(command.query).to_handle().map_err(convert_error)?;
+        create_flight_info(TicketStatementQuery { statement_handle }, request)
+    }
+
+    async fn get_flight_info_prepared_statement(
+        &self,
+        command: CommandPreparedStatementQuery,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        create_flight_info(
+            TicketStatementQuery { statement_handle: command.prepared_statement_handle },
+            request,
+        )
+    }
+
+    async fn do_get_statement(
+        &self,
+        ticket: TicketStatementQuery,
+        request: Request<Ticket>,
+    ) -> Reply<MessageStream> {
+        let statement = Statement::from_handle(&ticket.statement_handle).map_err(convert_error)?;
+        let result = statement.execute(&get_client(&request)?, &self.options).await.map_err(convert_error)?;
+        Ok(Response::new(stream_batches(result.get_schema().clone(), result)))
+    }
+
+    async fn do_put_statement_update(
+        &self,
+        command: CommandStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        let client = get_client(&request)?;
+        Statement::new(command.query).execute_update(&client, &self.options).await.map_err(convert_error)
+    }
+
+    async fn do_put_statement_ingest(
+        &self,
+        command: CommandStatementIngest,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        let client = get_client(&request)?;
+        upload::ingest_rows(&client, command, request.into_inner()).await.map_err(convert_error)
+    }
+
+    async fn do_action_create_prepared_statement(
+        &self,
+        command: ActionCreatePreparedStatementRequest,
+        request: Request<Action>,
+    ) -> Result<ActionCreatePreparedStatementResult, Status> {
+        Statement::new(command.query)
+            .prepare(&get_client(&request)?, &self.options)
+            .await
+            .map_err(convert_error)
+    }
+
+    async fn do_action_close_prepared_statement(
+        &self,
+        _: ActionClosePreparedStatementRequest,
+        _: Request<Action>,
+    ) -> Result<(), Status> {
+        Ok(())
+    }
+
+    async fn do_put_prepared_statement_query(
+        &self,
+        command: CommandPreparedStatementQuery,
+        request: Upload,
+    ) -> Result<DoPutPreparedStatementResult, Status> {
+        let statement = bind_statement(&command.prepared_statement_handle, request).await;
+        let handle = statement.and_then(|statement| statement.to_handle()).map_err(convert_error)?;
+        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) })
+    }
+
+    async fn do_put_prepared_statement_update(
+        &self,
+        command: CommandPreparedStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
+        let client = get_client(&request)?;
+        let statement =
+            bind_statement(&command.prepared_statement_handle, request).await.map_err(convert_error)?;
+        statement.execute_update(&client, &self.options).await.map_err(convert_error)
+    }
+
+    async fn get_flight_info_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        create_flight_info(command, request)
+    }
+
+    async fn do_get_catalogs(&self, command: CommandGetCatalogs, _: Request<Ticket>) -> Reply<MessageStream> {
+        send_batch(catalog::list_catalogs(command))
+    }
+
+    async fn get_flight_info_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        create_flight_info(command, request)
+    }
+
+    async fn do_get_schemas(&self, command: CommandGetDbSchemas, _: Request<Ticket>) -> Reply<MessageStream> {
+        send_batch(catalog::list_schemas(command))
+    }
+
+    async fn get_flight_info_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        create_flight_info(command, request)
+    }
+
+    async fn do_get_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<Ticket>,
+    ) -> Reply<MessageStream> {
+        send_batch(catalog::list_tables(&get_client(&request)?, command).await)
+    }
+
+    async fn get_flight_info_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        create_flight_info(command, request)
+    }
+
+    async fn do_get_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        _: Request<Ticket>,
+    ) -> Reply<MessageStream> {
+        send_batch(catalog::list_table_types(command))
+    }
+
+    async fn get_flight_info_sql_info(
+        &self,
+        command: CommandGetSqlInfo,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
+        create_flight_info(command, request)
+    }
+
+    async fn do_get_sql_info(&self, command: CommandGetSqlInfo, _: Request<Ticket>) -> Reply<MessageStream> {
+        send_batch(catalog::get_sql_info(command))
+    }
+}

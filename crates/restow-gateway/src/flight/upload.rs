@@ -1,0 +1,115 @@
+//! Reads the rows that a caller sends: the parameters of a statement, or a bulk ingest.
+
+use arrow::array::RecordBatch;
+use arrow_flight::FlightData;
+use arrow_flight::decode::{DecodedPayload, FlightDataDecoder};
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::server::PeekableFlightDataStream;
+use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future};
+use restow_client::{AppendOptions, Client, Error, Result, SqlParameter, TableOptions};
+use restow_types::TableSchema;
+use tonic::Status;
+
+/// The size limit of a message does not bound the memory of compressed buffers.
+fn refuse_compression(message: FlightData) -> Result<FlightData, Status> {
+    let header = arrow::ipc::root_as_message(&message.data_header).ok();
+    let batch = header.and_then(|header| {
+        header.header_as_record_batch().or_else(|| header.header_as_dictionary_batch()?.data())
+    });
+    if batch.is_some_and(|batch| batch.compression().is_some()) {
+        return Err(Status::invalid_argument("compressed record batches are not accepted"));
+    }
+    Ok(message)
+}
+
+fn decode_messages(messages: PeekableFlightDataStream) -> BoxStream<'static, Result<DecodedPayload>> {
+    // The first message can hold only the command.
+    let messages = messages.try_filter(|message| future::ready(!message.data_header.is_empty()));
+    let messages = messages.map(|message| message.and_then(refuse_compression).map_err(FlightError::from));
+    let convert_error = |error| match error {
+        FlightError::Tonic(status) => Error::invalid_input(status.message()),
+        error => Error::invalid_input(format!("cannot decode the uploaded rows: {error}")),
+    };
+    FlightDataDecoder::new(messages).map_ok(|message| message.payload).map_err(convert_error).boxed()
+}
+
+fn select_batches(
+    payloads: BoxStream<'static, Result<DecodedPayload>>,
+) -> BoxStream<'static, Result<RecordBatch>> {
+    let select_batch = |payload| match payload {
+        DecodedPayload::RecordBatch(batch) if batch.num_rows() > 0 => future::ok(Some(batch)),
+        _ => future::ok(None),
+    };
+    payloads.try_filter_map(select_batch).boxed()
+}
+
+/// Returns the values of the only row, or `None` if there is no row.
+pub(super) async fn read_parameters(messages: PeekableFlightDataStream) -> Result<Option<Vec<SqlParameter>>> {
+    let mut batches = select_batches(decode_messages(messages));
+    let Some(batch) = batches.try_next().await? else { return Ok(None) };
+    if batch.num_rows() > 1 || batches.try_next().await?.is_some() {
+        return Err(Error::invalid_input(
+            "several rows of parameters are bound; execute the statement once for each",
+        ));
+    }
+    batch.columns().iter().map(|column| SqlParameter::from_array(column, 0)).collect::<Result<_>>().map(Some)
+}
+
+/// Appends all rows as one commit, and returns their number.
+pub(super) async fn ingest_rows(
+    client: &Client,
+    command: CommandStatementIngest,
+    messages: PeekableFlightDataStream,
+) -> Result<i64> {
+    let options = convert_ingest_options(&command)?;
+    let mut payloads = decode_messages(messages);
+    let Some(DecodedPayload::Schema(schema)) = payloads.try_next().await? else {
+        return Err(Error::invalid_input("the ingest has no schema"));
+    };
+    let (table, definition) = (&command.table, command.table_definition_options.unwrap_or_default());
+    let may_create = definition.if_not_exist() == TableNotExistOption::Create;
+    match (client.find_table_snapshot(table).await?, definition.if_exists()) {
+        (Some(_), TableExistsOption::Replace) => {
+            return Err(Error::invalid_input(format!(
+                "table {table:?} exists, and replacing it would not be atomic; run DROP TABLE first"
+            )));
+        }
+        (Some(_), TableExistsOption::Fail) => {
+            return Err(Error::invalid_input(format!("table {table:?} already exists; use the mode append")));
+        }
+        (None, TableExistsOption::Append) if may_create => {
+            client
+                .create_table_if_missing(table, TableSchema::from_arrow(&schema)?, TableOptions::default())
+                .await?;
+        }
+        (None, _) if may_create => {
+            client.create_table(table, TableSchema::from_arrow(&schema)?, TableOptions::default()).await?;
+        }
+        _ => {}
+    }
+    Ok(client.append(table, select_batches(payloads), &options).await?.row_count as i64)
+}
+
+fn convert_ingest_options(command: &CommandStatementIngest) -> Result<AppendOptions> {
+    let is_qualified = [&command.catalog, &command.schema].into_iter().flatten().any(|name| !name.is_empty());
+    if command.temporary || command.transaction_id.is_some() || is_qualified {
+        return Err(Error::invalid_input(
+            "there are no temporary tables, transactions, catalogs or schemas; give only the table's name",
+        ));
+    }
+    let mut options = AppendOptions::default();
+    for (name, value) in &command.options {
+        match name.as_str() {
+            "id" => options.id = value.clone(),
+            "routing_key" => options.routing_key = Some(value.clone()),
+            _ => {
+                return Err(Error::invalid_input(format!(
+                    "the ingest option {name:?} is unknown; the options are id and routing_key"
+                )));
+            }
+        }
+    }
+    Ok(options)
+}

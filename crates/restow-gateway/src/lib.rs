@@ -1,0 +1,70 @@
+//! Serves Arrow Flight SQL and the web console. docs/gateway.md is the manual.
+//!
+//! The gateway has no rights of its own. It calls the cluster with each caller's token, so the nodes enforce
+//! rights and revocation.
+
+mod clients;
+mod console;
+mod flight;
+mod listener;
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use restow_client::{ClientOptions, ClusterFile, Result, SqlOptions};
+
+use crate::clients::ClientCache;
+use crate::console::ConsoleServer;
+use crate::flight::FlightServer;
+use crate::listener::Listener;
+pub use crate::listener::TlsFiles;
+
+pub struct GatewayOptions {
+    /// Its token is discarded.
+    pub cluster: ClusterFile,
+    /// The options of each caller's client.
+    pub client: ClientOptions,
+    /// Holds the filter programs that every statement can call.
+    pub sql: SqlOptions,
+    pub listen_address: IpAddr,
+    pub flight_port: u16,
+    pub http_port: u16,
+    /// Required unless `listen_address` is a loopback address.
+    pub tls: Option<TlsFiles>,
+}
+
+pub struct Gateway {
+    flight_listener: Listener,
+    console_listener: Listener,
+    flight: Arc<FlightServer>,
+    console: Arc<ConsoleServer>,
+}
+
+impl Gateway {
+    pub async fn bind(options: GatewayOptions) -> Result<Self> {
+        let get_address = |port| SocketAddr::new(options.listen_address, port);
+        let tls = options.tls.as_ref();
+        let flight_listener = Listener::bind(get_address(options.flight_port), tls, b"h2").await?;
+        let console_listener = Listener::bind(get_address(options.http_port), tls, b"http/1.1").await?;
+        let clients = Arc::new(ClientCache::new(&options.cluster, options.client));
+        let flight = Arc::new(FlightServer::new(clients.clone(), options.sql));
+        Ok(Self { flight_listener, console_listener, flight, console: Arc::new(ConsoleServer::new(clients)) })
+    }
+
+    pub fn get_flight_url(&self) -> String {
+        self.flight_listener.format_url("grpc", "grpc+tls")
+    }
+
+    pub fn get_console_url(&self) -> String {
+        self.console_listener.format_url("http", "https")
+    }
+
+    /// Accepts connections until the future is dropped.
+    pub async fn serve(&self) {
+        let (flight, console) = (self.flight.clone(), self.console.clone());
+        tokio::join!(
+            self.flight_listener.serve(move |stream| flight.clone().serve_connection(stream)),
+            self.console_listener.serve(move |stream| console.clone().serve_connection(stream)),
+        );
+    }
+}

@@ -1,0 +1,192 @@
+"""The web console: its API over HTTP, and its page in headless Chromium."""
+
+import json
+import os
+import random
+import shutil
+import urllib.error
+import urllib.parse
+import urllib.request
+
+import pyarrow as pa
+import pytest
+from gateway import create_token, get_root_token, revoke_token, start_gateway, wait_until
+from selenium import webdriver
+from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
+
+TABLE_NAME = "<img src=x onerror=alert(1)>&#?"
+X_NAME, Y_NAME = "<b>x", "<script>alert(2)</script>"
+ROW_COUNT = 100_000
+TABLE_ENDPOINTS = ["table", "map", "history"]
+CHROMIUM_FLAGS = "--headless --disable-gpu --disable-quic --no-first-run --disable-background-networking \
+    --disable-component-update --disable-sync --disable-dev-shm-usage --window-size=1400,1100"
+
+
+@pytest.fixture(scope="module")
+def gateway(cluster):
+    """Serves a table that was queried at low values of x, organized, and queried again."""
+    generator = random.Random(1)
+    columns = {name: [generator.uniform(0, 100) for _ in range(ROW_COUNT)] for name in [X_NAME, Y_NAME]}
+    cluster.append_rows(TABLE_NAME, pa.table(columns))
+    query = f'SELECT count(*) FROM "{TABLE_NAME}" WHERE "{X_NAME}" BETWEEN ? AND ?'
+    with start_gateway(cluster, "--no-organize") as gateway:
+        with gateway.connect(get_root_token(cluster)) as connection, connection.cursor() as cursor:
+
+            def run_queries():
+                for start in range(20):
+                    cursor.execute(query, (start, start + 1)).fetchall()
+
+            run_queries()
+            cluster.run_command("organize", TABLE_NAME, "--recurrence", 100_000)
+            run_queries()
+        yield gateway
+
+
+@pytest.fixture
+def browser(tmp_path):
+    browser_path, driver_path = shutil.which("chromium"), shutil.which("chromedriver")
+    if not (browser_path and driver_path):
+        assert not os.environ.get("CI"), "CI must install chromium and chromedriver"
+        pytest.skip("chromium and chromedriver are not on PATH")
+    options = webdriver.ChromeOptions()
+    options.binary_location = browser_path
+    options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
+    root_flags = ["--no-sandbox"] if os.geteuid() == 0 else []
+    for flag in [*CHROMIUM_FLAGS.split(), f"--user-data-dir={tmp_path}", *root_flags]:
+        options.add_argument(flag)
+    with webdriver.Chrome(options, webdriver.ChromeService(driver_path)) as driver:
+        yield driver
+
+
+def call_api(gateway, endpoint, token, method="GET", **parameters):
+    """Returns the status code and the answer."""
+    query = urllib.parse.urlencode({"table": TABLE_NAME, "container": 0, **parameters})
+    headers = {"Authorization": f"Bearer {token}"} if token else {}
+    request = urllib.request.Request(
+        f"{gateway.console_url}/api/{endpoint}?{query}", None, headers, method=method
+    )
+    try:
+        with urllib.request.urlopen(request) as response:
+            return response.status, json.load(response)
+    except urllib.error.HTTPError as error:
+        return error.code, json.load(error)
+
+
+def get_text(browser, element_id):
+    """Reads in one step, so that a reload cannot come between finding the element and reading it."""
+    script = """const element = document.getElementById(arguments[0]);
+        return element?.checkVisibility() ? element.innerText : ''"""
+    return browser.execute_script(script, element_id)
+
+
+def sign_in(browser, gateway, token):
+    browser.get(gateway.console_url)
+    browser.find_element(By.ID, "token").send_keys(token + "\n")
+
+
+@pytest.mark.parametrize("endpoint", ["status", *TABLE_ENDPOINTS])
+def test_no_endpoint_answers_without_a_valid_token(cluster, gateway, endpoint):
+    for token in [None, "wrong", create_token(cluster, "ada") + "0"]:
+        status, answer = call_api(gateway, endpoint, token)
+        assert (status, list(answer)) == (401, ["error"])
+    assert call_api(gateway, endpoint, None, authorization=get_root_token(cluster))[0] == 401
+    assert call_api(gateway, endpoint, get_root_token(cluster), "POST")[0] == 405
+
+
+def test_a_token_that_no_node_knows_yet_gets_no_data(gateway):
+    status, answer = call_api(gateway, "status", "restow_999999_wrong")
+    assert (status, list(answer)) == (503, ["error"])
+
+
+def test_a_table_needs_the_reader_right(cluster, gateway):
+    token = create_token(cluster, "ada", "admin:another")
+    assert call_api(gateway, "status", token)[1]["tables"] == []
+    assert [call_api(gateway, endpoint, token)[0] for endpoint in TABLE_ENDPOINTS] == [403] * 3
+
+
+def test_heat_and_gains_need_the_organizer_right(cluster, gateway):
+    reader, organizer = (create_token(cluster, "ada", right) for right in ["reader", "organizer"])
+    answer = call_api(gateway, "map", reader)[1]
+    assert answer["heat_error"]["kind"] == "PermissionDenied"
+    assert {zone["heat"] for zone in answer["map"]["zones"]} == {0}
+    assert "measured_gain" not in call_api(gateway, "history", reader)[1]["reorganizations"][0]
+
+    zones = call_api(gateway, "map", organizer, x=X_NAME, y=Y_NAME)[1]["map"]["zones"]
+    assert sum(zone["row_count"] for zone in zones) == ROW_COUNT
+    assert {(zone["bounds"][0][0] <= 20, zone["heat"] > 0) for zone in zones} == {
+        (True, True),
+        (False, False),
+    }
+    gain = call_api(gateway, "history", organizer)[1]["reorganizations"][0]["measured_gain"]
+    assert gain["rows_scanned_after"] < gain["rows_scanned_before"] / 5
+
+
+@pytest.mark.parametrize(
+    "parameters", [{"container": -1}, {"container": 99}, {"x": "a", "y": "b"}, {"x": X_NAME}]
+)
+def test_invalid_parameters_are_refused(cluster, gateway, parameters):
+    assert call_api(gateway, "map", get_root_token(cluster), **parameters)[0] == 400
+
+
+def test_the_page_shows_hostile_names_as_text_until_the_token_is_revoked(cluster, gateway, browser):
+    token = create_token(cluster, "grace", f"organizer:{TABLE_NAME}")
+    sign_in(browser, gateway, token)
+    wait_until(lambda: get_text(browser, "map-summary") and get_text(browser, "timeline"))
+    assert get_text(browser, "health") == "3 of 3 nodes healthy"
+    assert [option.text for option in Select(browser.find_element(By.ID, "table")).options] == [TABLE_NAME]
+    assert [option.text for option in Select(browser.find_element(By.ID, "x-axis")).options] == [
+        X_NAME,
+        Y_NAME,
+    ]
+    assert all(text in get_text(browser, "timeline") for text in [X_NAME, "root", "fewer rows"])
+    webdriver.ActionChains(browser).move_to_element(browser.find_element(By.ID, "map")).perform()
+    assert Y_NAME in wait_until(lambda: get_text(browser, "map-tooltip"))
+    assert browser.find_elements(By.CSS_SELECTOR, "main :is(img, b, script)") == []
+    assert browser.get_log("browser") == []
+    urls = browser.execute_script(
+        "return performance.getEntriesByType('resource').map((entry) => entry.name)"
+    )
+    assert all(
+        url.startswith(gateway.console_url) and token not in url for url in [browser.current_url, *urls]
+    )
+
+    revoke_token(cluster, token)
+    wait_until(lambda: get_text(browser, "sign-in-error"))
+    assert "onerror" not in browser.page_source
+
+
+def test_the_policy_refuses_markup_from_strings(gateway, browser):
+    browser.get(gateway.console_url)
+    script = "try { document.body.innerHTML = '<b>'; } catch (error) { return error.name; }"
+    assert browser.execute_script(script) == "TypeError"
+
+
+def test_the_page_renders_120_nodes_4000_containers_and_a_hostile_author(cluster, gateway, browser):
+    """Real answers are enlarged and replayed, because the cluster refuses such a user name."""
+    token = create_token(cluster, "grace", f"organizer:{TABLE_NAME}")
+    answers = {endpoint: call_api(gateway, endpoint, token)[1] for endpoint in ["status", *TABLE_ENDPOINTS]}
+    nodes = [{**answers["status"]["nodes"][0], "name": f"<b>{index}"} for index in range(120)]
+    nodes[77] |= {"state": "unreachable", "problems": ["<b>problem"] * 100}
+    answers["status"]["nodes"] = nodes
+    answers["table"]["containers"] = [
+        {**answers["table"]["containers"][0], "id": index} for index in range(4000)
+    ]
+    answers["map"]["map"]["zones"] = answers["map"]["map"]["zones"][:1] * 20_000
+    answers["history"]["reorganizations"] = [
+        {**answers["history"]["reorganizations"][0], "author": "<b>eve"}
+    ] * 1000
+    browser.get(gateway.console_url)
+    browser.execute_script(
+        "window.fetch = async (url) => Response.json(arguments[0][url.split(/[/?]/)[1]])", answers
+    )
+    browser.find_element(By.ID, "token").send_keys("token\n")
+
+    assert "20,000 zones" in wait_until(lambda: get_text(browser, "map-summary"))
+    assert wait_until(lambda: get_text(browser, "timeline")).count("<b>eve") == 1000
+    assert get_text(browser, "health") == "119 of 120 nodes healthy"
+    assert get_text(browser, "nodes").startswith("<b>77\tunreachable")
+    assert browser.find_element(By.ID, "container").get_property("value") == "3999"
+    assert browser.find_elements(By.TAG_NAME, "b") == []
+    browser.find_element(By.ID, "node-filter").send_keys(">11")
+    assert len(browser.find_elements(By.CSS_SELECTOR, "#nodes tr")) == 11
