@@ -31,6 +31,10 @@ class Cluster:
             time.sleep(0.1)
         self.node_ids = [node["pid"] for node in json.loads(cluster_file.read_text())["nodes"]]
 
+    def stop(self) -> None:
+        self.process.terminate()
+        self.process.wait()
+
     def run_command(self, *arguments: str) -> None:
         subprocess.run([self.binary, *arguments], cwd=self.directory, check=True, capture_output=True)
 
@@ -87,5 +91,4 @@ if __name__ == "__main__":
         try:
             measure_costs(local_cluster)
         finally:
-            local_cluster.process.terminate()
-            local_cluster.process.wait()
+            local_cluster.stop()

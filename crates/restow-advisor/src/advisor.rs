@@ -27,6 +27,7 @@ const MIN_WASTED_SHARE: f64 = 0.25;
 const WORST_BLOCK_FACTOR: f64 = 3.0;
 /// Leaves room for the error of estimated sizes.
 pub const INDEX_BUDGET_MARGIN: f64 = 0.95;
+const PROVEN_RECURRENCE: f64 = 4.0;
 const FREE_INDEX_SPACE_SHARE: f64 = 0.25;
 /// One container may have this many times the table's share of indexes.
 const MAX_INDEX_CONCENTRATION: f64 = 2.5;
@@ -80,9 +81,18 @@ pub struct ContainerContext {
     pub table_size: StoredSize,
     /// The row offset from which its leader gives new rows the learned layout.
     pub first_maintained_row: Option<u64>,
+    /// Whether cuts have paid off on any container of the table.
+    pub has_learned_cuts: bool,
 }
 
 impl ContainerContext {
+    /// Once a workload has repaid one container, it is expected to last, and the others need not each wait as long.
+    /// That does not apply to a container that was rewritten lately, so it does not speed up alternation.
+    fn get_recurrence_factor(&self) -> f64 {
+        let is_untouched = self.replaced_bytes < self.size.data_bytes / 2;
+        if self.has_learned_cuts && is_untouched { PROVEN_RECURRENCE } else { 1.0 }
+    }
+
     /// Returns the index bytes per data byte that the container may have. The budget is the table's, so that a
     /// busy container can exceed it. Each takes only a part of what is free, since others decide at the same time.
     fn allot_index_share(&self, max_table_share: f64) -> f64 {
@@ -97,7 +107,7 @@ impl ContainerContext {
 
 pub struct Advisor<'a> {
     view: &'a ContainerView<'a>,
-    options: &'a AdvisorOptions,
+    options: AdvisorOptions,
     queries: Vec<Query>,
     context: ContainerContext,
 }
@@ -107,8 +117,11 @@ impl<'a> Advisor<'a> {
         view: &'a ContainerView<'a>,
         samples: &[QuerySample],
         context: ContainerContext,
-        options: &'a AdvisorOptions,
+        options: &AdvisorOptions,
     ) -> Self {
+        let recurrence =
+            options.recurrence.max(options.recurrence.min(1.0) * context.get_recurrence_factor());
+        let options = AdvisorOptions { recurrence, ..options.clone() };
         Self { view, options, queries: prepare_queries(view.schema, samples), context }
     }
 
@@ -180,7 +193,7 @@ impl<'a> Advisor<'a> {
                 self.context.allot_index_share(self.options.max_index_share),
             )?;
             advice =
-                Designer::new(self.view, &selection, self.options)?.advise(self.context.replaced_bytes)?;
+                Designer::new(self.view, &selection, &self.options)?.advise(self.context.replaced_bytes)?;
             if matches!(advice, Advice::Reorganize(_)) {
                 break;
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use restow_types::{Manifest, QuerySample, QueryShape};
+use restow_types::{ContainerVersion, Manifest, QuerySample, QueryShape};
 
 const MAX_SAMPLE_COUNT: usize = 256;
 const THINNED_SAMPLE_COUNT: usize = 192;
@@ -46,7 +46,9 @@ pub struct WorkloadSummary {
     /// The importance below which the last thinning dropped samples.
     threshold: f64,
     thinning_time: Instant,
-    row_count: u64,
+    /// The row count and version of the latest page, and of the one before the last review.
+    position: (u64, ContainerVersion),
+    reviewed_position: (u64, ContainerVersion),
     /// The rows scanned in vain since the last review.
     unreviewed_rows: u64,
     review_count: u32,
@@ -63,7 +65,8 @@ impl WorkloadSummary {
             samples: Vec::new(),
             threshold: 0.0,
             thinning_time: now,
-            row_count: 0,
+            position: Default::default(),
+            reviewed_position: Default::default(),
             unreviewed_rows: 0,
             review_count: 0,
             review_time: None,
@@ -78,7 +81,11 @@ impl WorkloadSummary {
         random: &mut impl Rng,
         describe_query: impl FnOnce() -> Arc<QueryShape>,
     ) {
-        self.row_count = page.manifest.row_count;
+        self.position = (page.manifest.row_count, page.manifest.version);
+        // A reorganization can be the first of several, so reviews start to back off again after it.
+        if self.position.0 == self.reviewed_position.0 && self.position.1 > self.reviewed_position.1 {
+            (self.review_count, self.reviewed_position) = (0, self.position);
+        }
         if page.is_prunable {
             self.unreviewed_rows += page.rows_scanned.saturating_sub(page.rows_matched);
         }
@@ -122,7 +129,7 @@ impl WorkloadSummary {
 
     /// Returns the rows scanned in vain since the last review, if they justify another.
     pub fn find_due_rows(&self, now: Instant) -> Option<u64> {
-        let threshold = (FIRST_REVIEW_SCAN_COUNT * self.row_count.clamp(1, MAX_REVIEW_ROWS))
+        let threshold = (FIRST_REVIEW_SCAN_COUNT * self.position.0.clamp(1, MAX_REVIEW_ROWS))
             << self.review_count.min(MAX_REVIEW_DOUBLINGS);
         (self.is_rested(now) && self.unreviewed_rows >= threshold).then_some(self.unreviewed_rows)
     }
@@ -130,7 +137,7 @@ impl WorkloadSummary {
     /// Records that one client reviews the container, so that no other is asked to.
     pub fn start_review(&mut self, now: Instant) {
         self.review_count = self.review_count.saturating_add(self.is_rested(now).into());
-        (self.unreviewed_rows, self.review_time) = (0, Some(now));
+        (self.unreviewed_rows, self.review_time, self.reviewed_position) = (0, Some(now), self.position);
     }
 
     fn is_rested(&self, now: Instant) -> bool {

@@ -1,7 +1,7 @@
 //! Organizes the tables that a long-lived client queries.
 //!
-//! The work runs on detached low-priority threads, with a runtime and connections of their own. So it is never
-//! queued in front of the client's queries, and neither the end of the process nor that of its runtime waits.
+//! A detached thread drives the work, with a runtime and connections of its own, and low-priority threads compute.
+//! So nothing is queued in front of the client's queries, and neither its runtime nor its process waits at the end.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -19,9 +19,6 @@ use super::review::Reviewer;
 use super::{OrganizeOptions, OrganizeTotals};
 use crate::{Client, ClientOptions};
 
-/// A thread then gets about a third of the CPU time of a normal thread that competes with it.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 5;
 /// A table is watched for this long after the client's last query on it.
 const WATCH_PERIOD: Duration = Duration::from_secs(60);
 const SHUTDOWN_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -51,9 +48,6 @@ impl BackgroundOrganizer {
         let (sender, receiver) = mpsc::unbounded_channel();
         let (cluster, options, shared) = (self.cluster.clone(), self.options.clone(), self.shared.clone());
         let run = move || {
-            // On Linux this changes only the calling thread, and the threads that it starts.
-            #[cfg(target_os = "linux")]
-            let _ = rustix::process::nice(NICENESS);
             let mut builder = tokio::runtime::Builder::new_current_thread();
             if let Ok(runtime) = builder.enable_all().thread_name("organizer").build() {
                 _ = runtime.block_on(organize_tables(cluster, options, &shared, receiver));

@@ -14,7 +14,7 @@ use restow_types::{BlockDescriptor, ContainerId, Error, ErrorKind, QuerySample, 
 use tokio::sync::Semaphore;
 
 use super::{DESCRIPTION_PREFIX, OrganizeOptions, OrganizeStep};
-use crate::reorganize::run_blocking;
+use crate::reorganize::REWRITE_THREADS;
 use crate::{Client, ContainerOutcome, ContainerSnapshot, ReorganizationRequest};
 
 /// One change can enable the next, as when blocks need two indexes.
@@ -112,6 +112,7 @@ impl Reviewer {
             replaced_bytes: statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0),
             size: entry.publication.size,
             table_size: snapshot.sum_sizes(),
+            has_learned_cuts: snapshot.layout.cuts.is_some(),
             first_maintained_row: (snapshot.layout.cuts.is_some() && !entry.publication.is_sealed)
                 .then_some(if first_container == container { first_row } else { 0 }),
         };
@@ -125,7 +126,7 @@ impl Reviewer {
     ) -> Result<OrganizeStep> {
         let _permit = self.jobs.acquire().await;
         let (base, cache) = (evidence.base.clone(), self.cache.clone());
-        let advise = run_blocking(move || {
+        let advise = REWRITE_THREADS.run_job(move || {
             let view = evidence.base.get_view();
             let advice = evidence.create_advisor(&view).advise(&part, &cache)?;
             let plan = match &advice {

@@ -11,7 +11,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{Client, OpenOutcome, Receipt, RemoteBlockStore, ReorganizationRequest, TableSnapshot, Upload};
 
 /// Rewrites yield to this process's appends and queries, and to nodes on the same machine. Callers bound their number.
-static REWRITE_THREADS: LazyLock<WorkerPool> =
+pub(crate) static REWRITE_THREADS: LazyLock<WorkerPool> =
     LazyLock::new(|| WorkerPool::new("rewrite", Priority::Low, 512));
 
 /// One version of one container. It stays readable for the version retention period after it is replaced.

@@ -15,6 +15,7 @@ use restow_rewrite::{Plan, Reorganization, RewriteOptions, plan_reorganization};
 use restow_types::{ContainerId, ContainerVersion, ContentHash, Error, Result, TableVersion};
 
 pub use backup::{BackupSummary, get_container_path};
+pub(crate) use container::REWRITE_THREADS;
 pub use container::{ContainerOutcome, ContainerSnapshot};
 pub use operations::Operation;
 pub use transfer::{ExportedContainer, ImportOutcome};
@@ -204,9 +205,7 @@ impl Client {
     }
 }
 
-pub(crate) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T> + Send + 'static,
-) -> Result<T> {
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(Error::internal)?
 }
 

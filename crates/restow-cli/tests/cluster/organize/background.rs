@@ -3,7 +3,8 @@
 use std::process::Stdio;
 
 use futures::future::join_all;
-use restow_client::{ClientOptions, OrganizeOptions};
+use restow_client::{Client, ClientOptions, ClusterFile, ErrorKind, OrganizeOptions, OrganizeTotals};
+use restow_state::directory::{Permissions, Right};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::fixture::{Fixture, Query};
@@ -31,7 +32,7 @@ async fn of_many_organizing_clients_one_rewrites_and_none_wastes_a_byte() {
     options.advisor.recurrence = 500.0;
     let clients: Vec<_> = (0..12).map(|_| fixture.cluster.create_client()).collect();
     let reports = join_all(clients.iter().map(|client| client.organize("t", &options))).await;
-    let mut totals = restow_client::OrganizeTotals::default();
+    let mut totals = OrganizeTotals::default();
     reports.into_iter().flat_map(|report| report.unwrap().steps).for_each(|step| totals.add_step(&step));
     assert_eq!((totals.commit_count, totals.failure_count, totals.bytes_wasted), (1, 0, 0), "{totals:?}");
 }
@@ -55,4 +56,23 @@ async fn watch_organizes_for_other_clients_and_ends_on_a_signal() {
     let output = watcher.wait_with_output().await.unwrap();
     assert_exit_code(&output, 0);
     assert!(parse_json(&output)["bytes_written"].as_u64().unwrap() > 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_without_the_organizer_right_only_queries() {
+    let fixture = Fixture::start(ROW_COUNT).await;
+    let token = fixture.client.create_token("ada", Permissions::for_all_tables(Right::Reader)).await.unwrap();
+    let cluster_file = ClusterFile::read(&fixture.cluster.get_cluster_file()).unwrap().with_token(token);
+    let mut options = OrganizeOptions::default();
+    options.advisor.recurrence = 500.0;
+    let reader = Client::with_options(
+        cluster_file,
+        ClientOptions { organize: Some(options.clone()), ..Default::default() },
+    );
+    fixture.run_queries(&reader, Query::FirstBox, 60).await;
+    let error = reader.watch_and_organize("t", &options, drop).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::PermissionDenied);
+    fixture.run_queries(&reader, Query::FirstBox, 60).await;
+    assert_eq!(reader.get_organize_totals(), OrganizeTotals::default());
+    assert_eq!(fixture.organize(&[]).await["row_count"], ROW_COUNT, "its queries count for others");
 }
