@@ -81,6 +81,21 @@ At first, organizers also took the appended blocks of the last two seconds. They
 committed changes of 12,000 rows, and had 4 conflicts in 12 attempts. They now leave
 small young blocks alone.
 
+## Converging on a large table
+
+With 100 million rows, the main job reached 1,342 queries a second after 220 s, against 54 in arrival order and
+2,136 with the layout made by hand. Only 60 million rows had been rewritten. A cold container must waste its own
+rewrite's worth, and a dozen of them together took most of the scan time. Reviews made that worse: the index phase
+had used up their doublings, so the next came only after about as much waste again.
+
+Two changes followed, and neither has been measured on 100 million rows. Reviews stop backing off after a commit.
+And once cuts have paid off anywhere in the table, a container that was not rewritten lately needs a quarter of the
+waste. The price is a worse bound for a workload that stops at the wrong moment.
+
+A herd of 600 closed-loop clients in one process, on cores at a load average above 120, wasted 18.7% of 46 MB.
+Queries took 12 s there, and two further runs ended in timeouts. I did not find the cause. A reservation that lapsed
+after 5 s without a renewal would explain it, and the thread that renews then had niceness 5; it no longer has.
+
 ## Not done
 
 - Index space is not taken back from a cold container for a hot one.

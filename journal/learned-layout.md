@@ -1,0 +1,49 @@
+# The learned layout: cuts against a quad-tree
+
+## Problem
+
+The advisor knows a few hundred predicates, on any columns of any type. It must order millions of rows so that
+*future* queries, with fresh constants, read few zones, and it must be able to give new rows the same order.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Fixed quad splits on the two numeric columns that queries test most | Built, and kept as `--policy quad-tree`. It needs such a pair, and ignores every other test. |
+| Cuts only at the recorded predicates' edges | Not built. A day has 3,000 zones and the sample 600 queries, and a time window never recurs at the same position. |
+| A Hilbert curve over the tested columns | Exists as `recluster --curve`. It divides all columns equally, whatever the queries' widths. |
+| **Greedy cuts by expected cost** | Chosen. Each cut minimizes rows times the chance of being read, as a bounding volume hierarchy does. That chance adds the recorded queries at their own positions, with a quarter of the weight, to queries of the same widths at any position. I did not tune the quarter. |
+
+`bench/compare_policies.py` records 40 queries on one day of 3.3 million telemetry rows, organizes, and counts the
+mean rows that 40 other queries scan. The quad-tree has purely spatial tiles, as in the benchmark's manual layout.
+
+| Queries | Cuts | Quad-tree |
+|---|---|---|
+| A box of 0.3° | 5,274 | 10,145 |
+| A box of 2°, and one hour | 5,786 | 40,561 |
+
+Part of the first gain is the zone size: the advisor may choose 1,024 rows for cuts, and the quad-tree has 4,096.
+The script's other two workloads were cut off by a time limit on a saturated machine.
+
+Nothing stores the k-d tree. Zone and block bounds already prune at least as well, so there is no new index to
+verify, and an appender can use the same recipe, since an appended block may store a permutation of its offsets.
+
+## Memory
+
+The existing reclusters sort decoded rows and spill. Cuts need only the key columns to find the order, so the input
+stays encoded and each output block decodes just its own rows. Rewriting 3.3 million rows with a covering index
+peaked at 556 MiB. The profile is flat, with fresh pages, copying and the choice of float encodings at about 8% each.
+
+## New rows
+
+| Option | Outcome |
+|---|---|
+| Appenders sort each batch | Needed for large appends, and useless for one of 500 rows, which is one zone. |
+| Organizers absorb new rows | Works only while some client organizes, and races with the leader's merges. |
+| **The leader's merges apply the layout** | No extra write, since those rows were being merged anyway. |
+
+Each level of merging rewrites the indexes too, so the number of levels decides the write amplification. A merge
+of 20,000 rows with a secondary index on nearly unique keys wrote 32 bytes per row, against 21 appended. With a
+covering index there, or with a third level, the total would exceed 3 times. So there are two levels, and the first has
+only the secondary index. The cost is that a query on the newest rows reads a zone or two of each small run, and
+all of the last two seconds' appends.
