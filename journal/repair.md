@@ -75,7 +75,9 @@ every container would hide that, at the cost of code that runs almost never. The
 
 ## Wrong guesses
 
-- With a load average of 200, live nodes missed the 300 ms probe, tied with a dead node, and a new container was
-  placed on the dead one. When too few nodes answer, only those whose connection has failed now count as unavailable.
+- A new container was placed on a dead node. The first guess was that live nodes had missed the 300 ms probe under
+  load. The test failed again, on a disk with about 8 GiB free: every node had reported too little space for a
+  replica, tied with the dead one, and took no repair. Slow and full nodes are now avoided only while enough others
+  remain, and the threshold is 2 GiB.
 - The log line of a finished move never appeared: the coordinator saw the new state and aborted the task before the
   task got its reply.

@@ -239,7 +239,11 @@ impl DirectoryService {
         if unavailable.len() + replica_count > active_node_count {
             unavailable.retain(|node| pool.is_suspected(*node));
         }
-        Ok(unavailable.into_iter().chain(full).collect())
+        // The same holds for a node that is low on disk space.
+        if unavailable.len() + full.len() + replica_count <= active_node_count {
+            unavailable.extend(full);
+        }
+        Ok(unavailable.into_iter().collect())
     }
 }
 

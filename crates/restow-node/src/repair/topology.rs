@@ -9,9 +9,9 @@ use restow_types::Result;
 
 use crate::Node;
 
-/// A node takes no replica unless a tenth of its disk is free, or enough for a container of the default size.
+/// A node takes no replica unless a tenth of its disk is free, or 2 GiB, as for a reorganization.
 const MIN_FREE_SPACE_DIVISOR: u64 = 10;
-const SUFFICIENT_FREE_BYTES: u64 = 8 << 30;
+const SUFFICIENT_FREE_BYTES: u64 = 2 << 30;
 
 pub fn start_topology_service(node: &Arc<Node>, path: PathBuf, router: &mut Router) {
     // The other nodes have the same facts, so a damaged file only delays this one.
