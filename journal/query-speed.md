@@ -42,3 +42,18 @@ With a hand-made layout and the baseline's code, the main job's profile was 54% 
 kernel), 20% client, and 26% transport and consensus. No function of the scan engine is above 1%: the cost is in the number of chunks touched, each with its
 own parse, buffers and cache misses. The next steps are fewer chunks per query (zones of the newest rows are wide),
 and writing selected values straight into the response, which is now copied three times.
+
+## The self-organized table
+
+The first comparison on a self-organized table of 100 million rows was worse than these figures suggest, for two reasons.
+
+- The layout had not converged. With 70 s of queries and the default policy, the client had rewritten 27 million rows,
+  and a region query still scanned 365,000. After 170 s of starved queries and `restow organize`, it scanned 111,000.
+  The layouts were designed from few queries, and the write budget then refused to refine one of the newest days.
+- A table scan fell to 54 to 81 million rows a second and core, below both peers. Zones of 1,024 rows make four times as
+  many chunks, and each is a separate entry of the chunk cache. Its profile: cache lookups 12%, `share_values` and its
+  clock 3%, and 17% in the first functions to touch a chunk's bytes (`read_unsigned`, `parse_validity` and the
+  unpacking of a partial group, which is the whole of such a chunk if it has a null).
+
+The next experiments are to let long scans bypass the chunk cache and read each column's contiguous chunks at once, to
+prefetch the cached chunks of a group, and to charge small zones for table scans in the advisor. None is built.
