@@ -18,6 +18,7 @@ use datafusion::physical_optimizer::combine_partial_final_agg::CombinePartialFin
 use datafusion::physical_optimizer::ensure_coop::EnsureCooperative;
 use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
+use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
@@ -55,6 +56,7 @@ pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Sen
         Arc::new(LimitPushdown::new()),
         Arc::new(NodeRule { name: "stabilize_sort", rewrite_node: stabilize_sort }),
         Arc::new(EnsureCooperative::new()),
+        Arc::new(NodeRule { name: "yield_after_join", rewrite_node: yield_after_join }),
     ]
 }
 
@@ -64,6 +66,12 @@ fn concatenate_partitions(plan: Plan) -> Result<Plan> {
     } else {
         plan
     })
+}
+
+/// DataFusion yields only when it reads a table, and a join can turn one batch into billions of rows. Until its
+/// task yields, a query notices neither a cancellation nor its deadline.
+fn yield_after_join(plan: Plan) -> Result<Plan> {
+    Ok(if plan.name().ends_with("JoinExec") { Arc::new(CooperativeExec::new(plan)) } else { plan })
 }
 
 fn add_required_sorts(plan: Plan) -> Result<Plan> {
