@@ -3,13 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use restow_client::Client;
+use restow_client::{CLUSTER_FILE_VARIABLE, Client, DEFAULT_CLUSTER_FILE};
 use restow_types::Result;
 
 #[derive(clap::Args)]
 pub struct ClientOptions {
     /// The cluster file that `restow cluster up` wrote
-    #[arg(long, value_name = "FILE", env = "RESTOW_CLUSTER", default_value = "restow-data/cluster.json")]
+    #[arg(long, value_name = "FILE", env = CLUSTER_FILE_VARIABLE, default_value = DEFAULT_CLUSTER_FILE)]
     pub cluster: PathBuf,
     /// The time limit of the whole command, such as 5s [default: none, but 30s without a leader is an error]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]

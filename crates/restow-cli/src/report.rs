@@ -1,5 +1,6 @@
 //! The outcome of a command that commits once per file or container: its text, its JSON and its exit code.
 
+use restow_client::Client;
 use restow_types::{Error, ErrorKind, Result, TableVersion};
 use serde_json::{Value, json};
 
@@ -71,9 +72,7 @@ impl Report {
         let item_errors =
             self.items.iter().filter_map(|item| Some(item.outcome.clone().err()?.with_context(&item.name)));
         let errors: Vec<_> = item_errors.chain(result.err()).collect();
-        let error = errors
-            .iter()
-            .min_by_key(|error| (error.kind != ErrorKind::OutcomeUnknown, error.kind != ErrorKind::Conflict));
+        let error = Client::select_error(&errors);
         if self.is_json {
             print_json(&self.build_json(error))?;
         } else {

@@ -7,12 +7,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use restow_protocol::{ClusterFile, ConnectionPool, Credentials, Request, TableHandle};
-use restow_types::{Error, Result, TableId};
+use restow_types::{Error, ErrorKind, Result, TableId};
 
 use crate::OrganizeOptions;
 use crate::organize::BackgroundOrganizer;
 use crate::scan::{OverflowPolicy, ScanResources};
 
+/// The environment variable that names the cluster file when the user passes none.
+pub const CLUSTER_FILE_VARIABLE: &str = "RESTOW_CLUSTER";
+/// The cluster file when [`CLUSTER_FILE_VARIABLE`] is unset too.
+pub const DEFAULT_CLUSTER_FILE: &str = "restow-data/cluster.json";
 /// Without a deadline, one call to a leader is retried for this long.
 const DEFAULT_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -114,6 +118,13 @@ impl Client {
         let Some(deadline) = self.deadline else { return operation.await };
         let result = tokio::time::timeout_at(deadline.into(), operation).await;
         result.map_err(|_| Error::unavailable("timed out; retry with a longer timeout"))?
+    }
+
+    /// Returns the error to report for several commits: `OutcomeUnknown`, else `Conflict`, else the first.
+    pub fn select_error<'a>(errors: impl IntoIterator<Item = &'a Error>) -> Option<&'a Error> {
+        let get_rank =
+            |error: &&Error| (error.kind != ErrorKind::OutcomeUnknown, error.kind != ErrorKind::Conflict);
+        errors.into_iter().min_by_key(get_rank)
     }
 
     /// Returns the connections, for calls below the level of this API.

@@ -16,7 +16,7 @@ mod upload;
 
 pub use administration::RecoveryPlan;
 pub use append::AppendOptions;
-pub use client::{Client, ClientOptions};
+pub use client::{CLUSTER_FILE_VARIABLE, Client, ClientOptions, DEFAULT_CLUSTER_FILE};
 pub use history::{CommitDetails, HistoryEntry};
 pub use organize::{
     AdvisorOptions, MeasuredGain, OrganizeOptions, OrganizeReport, OrganizeStep, OrganizeTotals, Policy,

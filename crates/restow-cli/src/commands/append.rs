@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use restow_client::{AppendOptions, Client, Receipt, TableOptions, TableSnapshot};
 use restow_input::InputFile;
-use restow_types::{Error, ErrorKind, Result, TableSchema};
+use restow_types::{Error, Result, TableSchema};
 
 use crate::options::ClientOptions;
 use crate::output::print_diagnostic;
@@ -92,12 +92,7 @@ async fn resolve_table(
         return Ok(snapshot);
     }
     let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None).await?);
-    let schema = TableSchema::from_arrow(input.get_schema())?;
-    match client.create_table_if_missing(&arguments.table, schema, options).await {
-        // Whether or not the table now exists, no file has been submitted.
-        Err(error) if error.kind == ErrorKind::OutcomeUnknown => Err(error.with_kind(ErrorKind::Unavailable)),
-        result => result,
-    }
+    client.create_table_for_append(&arguments.table, input.get_schema(), options).await
 }
 
 async fn open_input(

@@ -1,7 +1,5 @@
 //! `restow organize`: applies what the advisor recommends.
 
-use std::time::Duration;
-
 use restow_client::{Client, OrganizeOptions, OrganizeStep, Policy};
 use restow_testkit::run_until_signal;
 use restow_types::{ErrorKind, Result};
@@ -10,10 +8,6 @@ use serde_json::{Value, json};
 use crate::options::ClientOptions;
 use crate::output::{print_diagnostic, print_line};
 use crate::report::{Item, Report};
-
-/// Whoever runs the command expects the queries to go on. With this, two or three queries that would each gain a
-/// whole scan justify a rewrite.
-const ONE_SHOT_RECURRENCE: f64 = 500.0;
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum PolicyName {
@@ -59,12 +53,8 @@ pub struct Arguments {
 
 impl Arguments {
     fn create_options(&self) -> OrganizeOptions {
-        let mut options =
-            OrganizeOptions { job_count: self.jobs, is_dry_run: self.dry_run, ..Default::default() };
-        if !self.watch {
-            (options.advisor.recurrence, options.max_write_rate) = (ONE_SHOT_RECURRENCE, 1e15);
-            options.advisor.merge_period = Duration::ZERO;
-        }
+        let defaults = if self.watch { OrganizeOptions::default() } else { OrganizeOptions::for_one_shot() };
+        let mut options = OrganizeOptions { job_count: self.jobs, is_dry_run: self.dry_run, ..defaults };
         options.advisor.recurrence = self.recurrence.unwrap_or(options.advisor.recurrence);
         options.max_write_rate = self.max_write_rate.map_or(options.max_write_rate, |rate| rate * 1e6);
         options.advisor.max_index_share = self.max_index_share;

@@ -6,15 +6,15 @@ mod segments;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use restow_format::{EncodedBlock, StoredColumn};
-use restow_types::{Error, Result, TableLayout, TableVersion};
+use restow_types::{Error, ErrorKind, Result, TableLayout, TableSchema, TableVersion};
 
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
 use self::segments::{Segment, SegmentBuilder};
-use crate::{Client, Receipt, TableSnapshot};
+use crate::{Client, Receipt, TableOptions, TableSnapshot};
 
 /// Each thread holds one segment, so the limit bounds the memory of an append.
 static ENCODING_THREAD_COUNT: LazyLock<usize> =
@@ -45,6 +45,22 @@ impl Default for AppendOptions {
 }
 
 impl Client {
+    /// Creates a missing table with the columns of an append's input.
+    pub async fn create_table_for_append(
+        &self,
+        table: &str,
+        input: &Schema,
+        options: TableOptions,
+    ) -> Result<Arc<TableSnapshot>> {
+        match self.create_table_if_missing(table, TableSchema::from_arrow(input)?, options).await {
+            // Whether or not the table now exists, no row has been submitted.
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
+                Err(error.with_kind(ErrorKind::Unavailable))
+            }
+            result => result,
+        }
+    }
+
     /// Appends all of `batches` or nothing. An error in the stream aborts the append.
     ///
     /// Columns match by name, in any order and letter case, and values are converted only without loss. The

@@ -31,6 +31,9 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Starts the description of each commit of an organizer.
 const DESCRIPTION_PREFIX: &str = "organize: ";
 const MAX_BACKGROUND_JOBS: usize = 4;
+/// Whoever asks for one pass expects the queries to go on. With this, two or three queries that would each gain a
+/// whole scan justify a rewrite.
+const ONE_SHOT_RECURRENCE: f64 = 500.0;
 
 #[derive(Clone, Debug)]
 pub struct OrganizeOptions {
@@ -59,6 +62,13 @@ impl Default for OrganizeOptions {
 }
 
 impl OrganizeOptions {
+    /// The defaults of a single pass that a user has asked for and waits for.
+    pub fn for_one_shot() -> Self {
+        let mut options = Self { job_count: MAX_BACKGROUND_JOBS, max_write_rate: 1e15, ..Self::default() };
+        (options.advisor.recurrence, options.advisor.merge_period) = (ONE_SHOT_RECURRENCE, Duration::ZERO);
+        options
+    }
+
     fn validate_limits(&self) -> Result<()> {
         let AdvisorOptions { recurrence, max_index_share, .. } = self.advisor;
         for (name, value, min) in [
