@@ -3,12 +3,16 @@
 import shutil
 
 import duckdb
+import pyarrow as pa
 import pytest
 
 pytest.register_assert_rewrite("cluster", "comparison")
 
 from cluster import start_cluster  # noqa: E402
+from python_package import stage_package  # noqa: E402
 from sample_data import generate_rows  # noqa: E402
+
+stage_package()
 
 APPEND_COUNT = 6
 APPEND_ROWS = 5000
@@ -33,6 +37,21 @@ def cluster(tmp_path_factory):
     with start_cluster(directory) as running_cluster:
         yield running_cluster
     shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="session")
+def client(cluster):
+    """Does not organize, so that each table keeps its layout."""
+    import restow
+
+    with restow.connect(cluster.cluster_file, organize=False) as python_client:
+        yield python_client
+
+
+@pytest.fixture(scope="session")
+def numbers(cluster):
+    """Creates the table `numbers`, whose column `n` counts a million rows."""
+    cluster.append_rows("numbers", pa.table({"n": range(1_000_000)}))
 
 
 @pytest.fixture(scope="session")

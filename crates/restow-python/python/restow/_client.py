@@ -1,0 +1,284 @@
+"""The operations of a client."""
+
+import os
+import uuid
+import warnings
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from functools import partial
+from typing import Any, Self
+
+from restow import _native
+from restow._input import AppendData, FilePath, TextOptions, export_streams
+from restow._reports import Advice, ContainerOutcome, OrganizeTotals, Receipt, Report
+from restow._result import QueryResult
+from restow.errors import InvalidInputError, OutcomeUnknownError, RestowError
+
+
+def connect(
+    cluster_file: FilePath | None = None, *, organize: bool = True, timeout: float | None = None
+) -> "Client":
+    """Reads the cluster file and returns a client, whose connections open on first use.
+
+    `cluster_file` defaults to $RESTOW_CLUSTER, else restow-data/cluster.json. With `organize`, the client
+    reorganizes the tables that it queries, in the background. `timeout` is the default time limit of each
+    operation, in seconds. Without one, 30 seconds without a leader is an error.
+    """
+    return Client(_native.Connection(cluster_file, organize), organize, timeout)
+
+
+class Client:
+    """A handle to one cluster, which threads may share. `connect` creates it."""
+
+    def __init__(self, connection: _native.Connection, organize: bool, timeout: float | None) -> None:
+        self._connection = connection
+        self._organize = organize
+        self._timeout = timeout
+
+    def sql(
+        self,
+        query: str,
+        *,
+        programs: Mapping[str, FilePath | bytes] | None = None,
+        no_pushdown: bool = False,
+        no_index: bool = False,
+        at_version: int | None = None,
+        timeout: float | None = None,
+    ) -> QueryResult:
+        """Starts one statement. `CREATE`, `ALTER` and `DROP` have committed when it returns.
+
+        `programs` maps function names to .wasm or .wat files, or to their contents as bytes. `no_pushdown`
+        filters in this process, and `no_index` turns off all pruning. `timeout` includes reading the rows.
+        """
+        check_unsigned("at_version", at_version)
+        request = {
+            "statement": query,
+            "no_pushdown": no_pushdown,
+            "no_index": no_index,
+            "at_version": at_version,
+        }
+        sources = list(programs.items()) if programs else []
+        return QueryResult(self._connection.sql(request, sources, self._resolve_timeout(timeout)))
+
+    def append(
+        self,
+        table: str,
+        data: AppendData,
+        *,
+        id: str | None = None,
+        routing_key: str | None = None,
+        create: bool = False,
+        container_rows: int | None = None,
+        write_streams: int | None = None,
+        text_options: TextOptions | None = None,
+        timeout: float | None = None,
+    ) -> Receipt:
+        """Appends all rows of `data` or none. A retry with the same `id` returns the first receipt.
+
+        `data` is a table of pyarrow, pandas, Polars or DuckDB, any other Arrow C stream, an iterable of
+        those, or the path of a Parquet, Arrow, CSV or JSON Lines file. `routing_key` selects the write
+        stream. `create` makes a missing table from the schema of `data`, with `container_rows` and
+        `write_streams`.
+        """
+        for name, value in [("container_rows", container_rows), ("write_streams", write_streams)]:
+            check_unsigned(name, value)
+            if value is not None and not create:
+                raise InvalidInputError(f"{name} applies only to a new table; pass create=True")
+        timeout = self._resolve_timeout(timeout)
+        with track_commit(id) as id:
+            request = {
+                "table": table,
+                "id": id,
+                "routing_key": routing_key,
+                "create": create,
+                "container_rows": container_rows,
+                "write_streams": write_streams,
+            }
+            if not isinstance(data, str | os.PathLike):
+                if text_options is not None:
+                    raise InvalidInputError("text_options applies only to a file; pass a path as data")
+                return Receipt(id, *self._connection.append_streams(request, export_streams(data), timeout))
+            fields, notes = self._connection.append_file(
+                request, data, text_options or TextOptions(), timeout
+            )
+            for note in notes:
+                warnings.warn(f"{os.fspath(data)}: {note}", stacklevel=2)
+            return Receipt(id, *fields)
+
+    def list_tables(self, *, timeout: float | None = None) -> list[str]:
+        """Returns the sorted names of the tables."""
+        return self._connection.list_tables(self._resolve_timeout(timeout))
+
+    def split(
+        self,
+        table: str,
+        columns: Sequence[str],
+        box: Sequence[float],
+        *,
+        where: str | None = None,
+        base_version: int | None = None,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Report:
+        """Splits the quad-tree leaves that intersect `box`. A container with no tree gets one instead.
+
+        `columns` is (x, y), and `box` is (x_min, y_min, x_max, y_max), which wraps if x_min > x_max.
+
+        In every reorganization, the SQL predicate `where` selects the blocks whose bounds may match, and
+        `base_version` plans against that version's layout. A retry with the same `id` reports the first
+        outcome. Containers commit separately; if one fails, the exception's `report` has every outcome.
+        """
+        operation = {"columns": check_length("columns", columns, 2), "box": check_length("box", box, 4)}
+        return self._reorganize(table, operation, where, base_version, id, timeout)
+
+    def absorb(
+        self,
+        table: str,
+        columns: Sequence[str],
+        *,
+        where: str | None = None,
+        base_version: int | None = None,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Report:
+        """Moves newly appended blocks into the leaves of the quad-tree on `columns`. See `split`."""
+        operation = {"tree_columns": check_length("columns", columns, 2)}
+        return self._reorganize(table, operation, where, base_version, id, timeout)
+
+    def recluster(
+        self,
+        table: str,
+        by: str | Sequence[str],
+        *,
+        curve: bool = False,
+        where: str | None = None,
+        base_version: int | None = None,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Report:
+        """Orders rows by each column in turn or, with `curve`, along a Hilbert curve. See `split`."""
+        operation = {"by": list_columns(by), "curve": curve}
+        return self._reorganize(table, operation, where, base_version, id, timeout)
+
+    def index(
+        self,
+        table: str,
+        column: str,
+        *,
+        include: str | Sequence[str] = (),
+        drop: bool = False,
+        where: str | None = None,
+        base_version: int | None = None,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Report:
+        """Adds or drops a secondary index or, with `include`, a covering index. See `split`."""
+        operation = {"column": column, "include": list_columns(include), "drop": drop}
+        return self._reorganize(table, operation, where, base_version, id, timeout)
+
+    def merge(
+        self,
+        table: str,
+        *,
+        where: str | None = None,
+        base_version: int | None = None,
+        id: str | None = None,
+        timeout: float | None = None,
+    ) -> Report:
+        """Merges small blocks. See `split`."""
+        return self._reorganize(table, None, where, base_version, id, timeout)
+
+    def organize(
+        self,
+        table: str,
+        *,
+        dry_run: bool = False,
+        recurrence: float | None = None,
+        timeout: float | None = None,
+    ) -> Report:
+        """Applies what the advisor recommends until nothing more pays off. `dry_run` only returns the advice.
+
+        The recorded queries are expected to recur `recurrence` times, by default 500.
+        """
+        fields, advice = self._connection.organize(table, dry_run, recurrence, self._resolve_timeout(timeout))
+        return check_report(None, fields, tuple(Advice(*entry) for entry in advice))
+
+    def get_organize_totals(self) -> OrganizeTotals:
+        """Returns what this client has done in the background."""
+        return OrganizeTotals(*self._connection.get_organize_totals())
+
+    def close(self) -> None:
+        """Closes the connections and stops background work, as soon as no result of this client is left."""
+        self._connection.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """Pickles the path of the cluster file, and not its token."""
+        reconnect = partial(connect, organize=self._organize, timeout=self._timeout)
+        return reconnect, (self._connection.cluster_file,)
+
+    def __repr__(self) -> str:
+        return f"<restow.Client {self._connection.cluster_file}>"
+
+    def _resolve_timeout(self, timeout: float | None) -> float | None:
+        return self._timeout if timeout is None else timeout
+
+    def _reorganize(
+        self,
+        table: str,
+        operation: Mapping[str, object] | None,
+        where: str | None,
+        base_version: int | None,
+        id: str | None,
+        timeout: float | None,
+    ) -> Report:
+        check_unsigned("base_version", base_version)
+        with track_commit(id) as id:
+            request = {"table": table, "id": id, "predicate": where, "base_version": base_version}
+            return check_report(
+                id, self._connection.reorganize(request, operation, self._resolve_timeout(timeout))
+            )
+
+
+@contextmanager
+def track_commit(id: str | None) -> Iterator[str]:
+    """Yields `id` or a random one, and names it in every exception after which the caller may retry."""
+    id = uuid.uuid4().hex if id is None else id
+    try:
+        yield id
+    except (RestowError, KeyboardInterrupt) as error:
+        if isinstance(error, RestowError):
+            error.id = id
+        if isinstance(error, OutcomeUnknownError | KeyboardInterrupt):
+            error.add_note(f"the commit may have succeeded; retry with id={id!r}")
+        raise
+
+
+def check_report(id: str | None, fields: "_native.ReportFields", advice: tuple[Advice, ...] = ()) -> Report:
+    report = Report(
+        id, fields["version"], tuple(ContainerOutcome(**item) for item in fields["items"]), advice
+    )
+    if (error := fields["error"]) is not None:
+        error.report = report
+        raise error
+    return report
+
+
+def check_unsigned(name: str, value: int | None) -> None:
+    if value is not None and not 0 <= value < 2**64:
+        raise InvalidInputError(f"{name} is {value}; pass an integer from 0 to 2**64 - 1")
+
+
+def check_length(name: str, values: Sequence[object], length: int) -> list[object]:
+    if isinstance(values, str) or len(values) != length:
+        raise InvalidInputError(f"{name} is {values!r}; pass a sequence of {length} values")
+    return list(values)
+
+
+def list_columns(names: str | Sequence[str]) -> list[str]:
+    return [names] if isinstance(names, str) else list(names)

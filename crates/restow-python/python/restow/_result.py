@@ -1,0 +1,98 @@
+"""The result of a statement."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, Self
+
+import pyarrow as pa
+
+from restow import _native
+
+if TYPE_CHECKING:
+    import pandas
+    import polars
+
+
+@dataclass(frozen=True)
+class QueryStatistics:
+    """The fields of `restow sql --stats`, as attributes or by name. `rows_scanned` counts whole zones."""
+
+    version: int | None
+    rows_scanned: int
+    rows_returned: int
+    bytes_received: int
+
+    def __getitem__(self, name: str) -> int | None:
+        value: int | None = vars(self)[name]
+        return value
+
+
+class QueryResult:
+    """The rows of a running statement, which are complete only if reading them raises no exception.
+
+    `to_arrow`, `to_pandas` and `to_polars` keep the rows, so any read may follow them. Iteration and
+    `__arrow_c_stream__` keep none, so a second read raises `InvalidInputError`. Closing or dropping the
+    result cancels the query.
+    """
+
+    def __init__(self, query: _native.Query) -> None:
+        self._query = query
+        self._table: pa.Table | None = None
+
+    @property
+    def schema(self) -> pa.Schema:
+        return pa.schema(self)
+
+    @property
+    def version(self) -> int | None:
+        """The version of the first table that the statement names, or None without a table."""
+        return self.stats.version
+
+    @property
+    def stats(self) -> QueryStatistics:
+        """The work done so far. It is final once every row has been read."""
+        return QueryStatistics(*self._query.get_statistics())
+
+    def to_arrow(self) -> pa.Table:
+        if self._table is None:
+            self._table = pa.RecordBatchReader.from_stream(self._query.open_reader().read_all()).read_all()
+        return self._table
+
+    def to_pandas(self, **options: Any) -> "pandas.DataFrame":
+        """Passes `options` to `pyarrow.Table.to_pandas`, such as `types_mapper=pandas.ArrowDtype`."""
+        return self.to_arrow().to_pandas(**options)
+
+    def to_polars(self) -> "polars.DataFrame":
+        import polars
+
+        frame = polars.from_arrow(self.to_arrow(), rechunk=False)
+        assert isinstance(frame, polars.DataFrame)
+        return frame
+
+    def close(self) -> None:
+        """Cancels the query. Any thread may call it."""
+        self._query.close()
+
+    def __iter__(self) -> Iterator[pa.RecordBatch]:
+        if self._table is not None:
+            yield from self._table.to_batches()
+            return
+        reader = self._query.open_reader()
+        while (batches := reader.read_next()) is not None:
+            yield pa.RecordBatchReader.from_stream(batches).read_next_batch()
+
+    def __arrow_c_schema__(self) -> object:
+        return self._query.export_schema()
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        """Ignores `requested_schema`, as the protocol allows."""
+        return self._query.export_stream() if self._table is None else self._table.__arrow_c_stream__()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<restow.QueryResult version={self.version} columns={self.schema.names}>"

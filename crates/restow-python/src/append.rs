@@ -1,0 +1,167 @@
+//! Appends Arrow streams and files.
+
+use std::path::PathBuf;
+use std::str::FromStr;
+
+use arrow::array::{RecordBatch, RecordBatchReader};
+use futures::future::{Either, select};
+use futures::{StreamExt, TryStreamExt, stream};
+use pyo3::prelude::*;
+use pyo3::types::PyIterator;
+use restow_client::{AppendOptions, Client, Receipt, TableOptions};
+use restow_input::{InputFile, TextOptions};
+use restow_types::{Error, Result};
+use tokio::sync::mpsc;
+
+use crate::arrow_stream::{convert_input_error, import_stream};
+use crate::error::CallResult;
+use crate::runtime::{spawn_task, wait_interruptibly};
+
+/// The batches that the caller may read ahead of the upload.
+const QUEUE_LENGTH: usize = 2;
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+pub struct AppendRequest {
+    table: String,
+    id: String,
+    routing_key: Option<String>,
+    create: bool,
+    container_rows: Option<u64>,
+    write_streams: Option<u32>,
+}
+
+impl AppendRequest {
+    fn create_options(&self) -> Result<(AppendOptions, TableOptions)> {
+        let defaults = TableOptions::default();
+        let table_options = TableOptions {
+            container_rows: self.container_rows.unwrap_or(defaults.container_rows),
+            write_streams: self.write_streams.unwrap_or(defaults.write_streams),
+            ..defaults
+        };
+        table_options.validate()?;
+        Ok((AppendOptions { id: self.id.clone(), routing_key: self.routing_key.clone() }, table_options))
+    }
+
+    async fn needs_table(&self, client: &Client) -> Result<bool> {
+        Ok(self.create && client.find_table_snapshot(&self.table).await?.is_none())
+    }
+}
+
+/// Appends the streams in `capsules` as one commit. They are read on the calling thread, because a producer may
+/// run Python code.
+pub fn append_streams(
+    client: Client,
+    request: AppendRequest,
+    capsules: Bound<'_, PyIterator>,
+) -> CallResult<Receipt> {
+    let py = capsules.py();
+    let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
+    let mut upload = Box::pin(spawn_task(upload_batches(client, request, receiver))?);
+    for capsule in capsules {
+        let mut reader = import_stream(&capsule?)?;
+        // An empty batch carries the schema of a stream that has no rows.
+        let mut next_batch = Some(RecordBatch::new_empty(reader.schema()));
+        while let Some(batch) = next_batch {
+            let send = std::pin::pin!(sender.send(Some(batch)));
+            match wait_interruptibly(py, select(send, &mut upload))? {
+                Either::Left((Ok(()), _)) => {}
+                // The upload ends early only with an error.
+                Either::Left((Err(_), upload)) => return Ok(wait_interruptibly(py, upload)??),
+                Either::Right((result, _)) => return Ok(result?),
+            }
+            next_batch = py.detach(|| reader.next()).transpose().map_err(convert_input_error)?;
+        }
+    }
+    Ok(wait_interruptibly(py, async {
+        _ = sender.send(None).await;
+        upload.await
+    })??)
+}
+
+/// Commits only after a `None`, so a caller that fails and drops its sender appends nothing.
+async fn upload_batches(
+    client: Client,
+    request: AppendRequest,
+    receiver: mpsc::Receiver<Option<RecordBatch>>,
+) -> Result<Receipt> {
+    let (options, table_options) = request.create_options()?;
+    let mut batches = Box::pin(stream::try_unfold(receiver, |mut receiver| async move {
+        let batch = receiver.recv().await.ok_or_else(|| Error::invalid_input("the append was cancelled"))?;
+        Ok(batch.map(|batch| (batch, receiver)))
+    }));
+    let first_batch = client.run_until_deadline(batches.try_next()).await?.ok_or_else(|| {
+        Error::invalid_input("data is an empty iterable, which has no schema; pass at least one table")
+    })?;
+    if request.needs_table(&client).await? {
+        client.create_table_for_append(&request.table, &first_batch.schema(), table_options).await?;
+    }
+    let batches = stream::iter([Ok(first_batch)]).chain(batches);
+    client.append(&request.table, batches, &options).await
+}
+
+/// Also returns the reader's notes about a text file.
+pub async fn append_file(
+    client: Client,
+    request: AppendRequest,
+    path: PathBuf,
+    text_options: TextOptions,
+) -> Result<(Receipt, Vec<String>)> {
+    let (options, table_options) = request.create_options()?;
+    let schema = match request.needs_table(&client).await? {
+        true => None,
+        false => Some(client.get_table_snapshot(&request.table).await?.schema.clone()),
+    };
+    let needs_table = schema.is_none();
+    let task = tokio::task::spawn_blocking(move || InputFile::open(&path, schema.as_deref(), &text_options));
+    let input = client.run_until_deadline(async { task.await.map_err(Error::internal)? }).await?;
+    if needs_table {
+        let schema = input.get_schema().clone();
+        client.create_table_for_append(&request.table, &schema, table_options).await?;
+    }
+    let notes = input.get_notes().to_vec();
+    Ok((client.append_reader(&request.table, input, &options).await?, notes))
+}
+
+/// The attributes of `restow.TextOptions`.
+#[derive(FromPyObject)]
+pub struct TextArguments {
+    delimiter: Option<String>,
+    header_line: Option<u64>,
+    decimal_mark: Option<String>,
+    date_order: Option<String>,
+    time_zone: Option<String>,
+    null_values: Vec<String>,
+    text_columns: Vec<String>,
+    total_row: Option<String>,
+    ignore_unknown_columns: bool,
+    allow_leading_zeros: bool,
+}
+
+impl TextArguments {
+    pub fn into_options(self) -> Result<TextOptions> {
+        let parse_delimiter = |text: String| match text.as_bytes() {
+            [delimiter] => Ok(*delimiter),
+            _ => Err(Error::invalid_input(format!("delimiter is {text:?}; expected one ASCII character"))),
+        };
+        Ok(TextOptions {
+            delimiter: self.delimiter.map(parse_delimiter).transpose()?,
+            header_line: self.header_line,
+            decimal_mark: parse_option("decimal_mark", self.decimal_mark)?,
+            date_order: parse_option("date_order", self.date_order)?,
+            time_zone: parse_option("time_zone", self.time_zone)?,
+            null_values: self.null_values,
+            text_columns: self.text_columns,
+            total_row: parse_option("total_row", self.total_row)?,
+            ignore_unknown_columns: self.ignore_unknown_columns,
+            allow_leading_zeros: self.allow_leading_zeros,
+        })
+    }
+}
+
+fn parse_option<T: FromStr<Err: std::fmt::Display>>(name: &str, text: Option<String>) -> Result<Option<T>> {
+    let parse_text = |text: String| {
+        text.parse().map_err(|error| Error::invalid_input(format!("{name} is {text:?}; {error}")))
+    };
+    text.map(parse_text).transpose()
+}

@@ -1,0 +1,207 @@
+//! The operations of `restow.Client`, which documents them and supplies their defaults.
+
+use std::path::PathBuf;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::PyIterator;
+use restow_client::{
+    CLUSTER_FILE_VARIABLE, Client, ClientOptions, ClusterFile, DEFAULT_CLUSTER_FILE, Operation,
+    OrganizeOptions, Receipt, ReorganizeOptions, SqlOptions,
+};
+use restow_types::{Error, ErrorKind, Result, TableVersion};
+
+use crate::append::{AppendRequest, TextArguments, append_file, append_streams};
+use crate::error::CallResult;
+use crate::query::Query;
+use crate::reorganize::{OperationArguments, ReportFields, convert_outcomes};
+use crate::runtime::{ProcessLocal, get_runtime, run_task};
+
+/// The table version, the rows appended and the bytes uploaded.
+type ReceiptFields = (u64, u64, u64);
+/// The container, whether a change is recommended, and the explanation.
+type AdviceFields = (u32, bool, String);
+
+#[derive(FromPyObject)]
+enum ProgramSource {
+    Contents(Vec<u8>),
+    File(PathBuf),
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct SqlRequest {
+    statement: String,
+    no_pushdown: bool,
+    no_index: bool,
+    at_version: Option<u64>,
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct ReorganizeRequest {
+    table: String,
+    id: String,
+    predicate: Option<String>,
+    base_version: Option<u64>,
+}
+
+#[pyclass(frozen, module = "restow._native")]
+pub struct Connection {
+    #[pyo3(get)]
+    cluster_file: PathBuf,
+    cluster: ClusterFile,
+    options: ClientOptions,
+    /// Created by the first operation, so that a process may connect and then fork. `None` once closed.
+    client: ProcessLocal<Mutex<Option<OnceLock<Client>>>>,
+}
+
+impl Connection {
+    fn get_client(&self, timeout: Option<f64>) -> Result<Client> {
+        let _context = get_runtime()?.enter();
+        let client = self.client.get()?.lock();
+        let client = client
+            .as_ref()
+            .ok_or_else(|| Error::invalid_input("the client is closed; call restow.connect() again"))?
+            .get_or_init(|| Client::with_options(self.cluster.clone(), self.options.clone()));
+        let Some(seconds) = timeout else { return Ok(client.clone()) };
+        if seconds.is_nan() || seconds <= 0.0 {
+            return Err(Error::invalid_input(format!(
+                "timeout is {seconds}; pass a positive number of seconds"
+            )));
+        }
+        Ok(client.with_timeout(Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX)))
+    }
+}
+
+fn convert_receipt(receipt: Receipt) -> ReceiptFields {
+    (receipt.version.0, receipt.row_count, receipt.bytes_written)
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(cluster_file: Option<PathBuf>, organize: bool) -> CallResult<Self> {
+        let cluster_file = cluster_file
+            .or_else(|| std::env::var_os(CLUSTER_FILE_VARIABLE).map(PathBuf::from))
+            .unwrap_or_else(|| DEFAULT_CLUSTER_FILE.into());
+        Ok(Self {
+            cluster: ClusterFile::read(&cluster_file)?,
+            cluster_file: std::path::absolute(&cluster_file).unwrap_or(cluster_file),
+            options: if organize { ClientOptions::default() } else { ClientOptions::without_organizing() },
+            client: ProcessLocal::new(Mutex::new(Some(OnceLock::new()))),
+        })
+    }
+
+    fn close(&self) {
+        if let Ok(client) = self.client.get() {
+            client.lock().take();
+        }
+    }
+
+    fn list_tables(&self, py: Python<'_>, timeout: Option<f64>) -> CallResult<Vec<String>> {
+        let client = self.get_client(timeout)?;
+        run_task(py, async move { client.list_tables().await })
+    }
+
+    fn sql(
+        &self,
+        py: Python<'_>,
+        request: SqlRequest,
+        programs: Vec<(String, ProgramSource)>,
+        timeout: Option<f64>,
+    ) -> CallResult<Query> {
+        let client = self.get_client(timeout)?;
+        let SqlRequest { statement, no_pushdown, no_index, at_version } = request;
+        let at_version = at_version.map(TableVersion);
+        Query::start(py, client.get_deadline(), async move {
+            let mut options = SqlOptions { no_pushdown, no_index, at_version, ..SqlOptions::default() };
+            for (name, source) in programs {
+                match source {
+                    ProgramSource::Contents(bytes) => options.add_program(&name, &bytes)?,
+                    ProgramSource::File(path) => options.add_program_file(&name, &path)?,
+                }
+            }
+            client.sql(&statement, &options).await
+        })
+    }
+
+    fn append_streams(
+        &self,
+        request: AppendRequest,
+        capsules: Bound<'_, PyIterator>,
+        timeout: Option<f64>,
+    ) -> CallResult<ReceiptFields> {
+        append_streams(self.get_client(timeout)?, request, capsules).map(convert_receipt)
+    }
+
+    fn append_file(
+        &self,
+        py: Python<'_>,
+        request: AppendRequest,
+        path: PathBuf,
+        text: TextArguments,
+        timeout: Option<f64>,
+    ) -> CallResult<(ReceiptFields, Vec<String>)> {
+        let append = append_file(self.get_client(timeout)?, request, path.clone(), text.into_options()?);
+        let (receipt, notes) =
+            run_task(py, async move { append.await.map_err(|error| error.with_context(path.display())) })?;
+        Ok((convert_receipt(receipt), notes))
+    }
+
+    fn reorganize<'py>(
+        &self,
+        py: Python<'py>,
+        request: ReorganizeRequest,
+        operation: Option<OperationArguments>,
+        timeout: Option<f64>,
+    ) -> CallResult<ReportFields<'py>> {
+        let client = self.get_client(timeout)?;
+        let operation = operation.map_or(Operation::Merge, Operation::from);
+        let ReorganizeRequest { table, id, predicate, base_version } = request;
+        let base_version = base_version.map(TableVersion);
+        let options =
+            ReorganizeOptions { id: Some(id), predicate, base_version, ..ReorganizeOptions::default() };
+        let report = run_task(py, async move { client.reorganize(&table, &operation, &options).await })?;
+        Ok(convert_outcomes(py, report.table_version.0, &report.outcomes)?)
+    }
+
+    fn organize<'py>(
+        &self,
+        py: Python<'py>,
+        table: String,
+        dry_run: bool,
+        recurrence: Option<f64>,
+        timeout: Option<f64>,
+    ) -> CallResult<(ReportFields<'py>, Vec<AdviceFields>)> {
+        let client = self.get_client(timeout)?;
+        let mut options = OrganizeOptions { is_dry_run: dry_run, ..OrganizeOptions::for_one_shot() };
+        options.advisor.recurrence = recurrence.unwrap_or(options.advisor.recurrence);
+        let report = run_task(py, async move { client.organize(&table, &options).await })?;
+        let (mut advice, mut outcomes) = (Vec::new(), Vec::new());
+        for step in report.steps {
+            advice.push((step.container.0, step.is_recommended, step.explanation));
+            outcomes.extend(step.outcome);
+        }
+        // A conflict is no failure here, because whoever has the blocks is organizing them.
+        outcomes
+            .retain(|outcome| !outcome.result.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict));
+        Ok((convert_outcomes(py, report.table_version.0, &outcomes)?, advice))
+    }
+
+    /// The fields of `restow.OrganizeTotals`, in order.
+    fn get_organize_totals(&self) -> CallResult<[u64; 7]> {
+        let totals = self.get_client(None)?.get_organize_totals();
+        Ok([
+            totals.review_count,
+            totals.commit_count,
+            totals.conflict_count,
+            totals.failure_count,
+            totals.rows_rewritten,
+            totals.bytes_written,
+            totals.bytes_wasted,
+        ])
+    }
+}

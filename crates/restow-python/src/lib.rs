@@ -1,0 +1,28 @@
+//! `restow._native`, the module under the Python package in `python/restow`.
+//!
+//! Every operation is a task on one tokio runtime. The calling thread only waits, without the GIL, and no
+//! runtime thread runs Python code.
+
+// A test executable would have to link libpython. The tests are in `tests/test_python_*.py`.
+#![cfg(not(test))]
+
+mod append;
+mod arrow_stream;
+mod connection;
+mod error;
+mod query;
+mod reorganize;
+mod runtime;
+
+#[pyo3::pymodule]
+mod _native {
+    #[pymodule_export]
+    use crate::arrow_stream::Batches;
+    #[pymodule_export]
+    use crate::connection::Connection;
+    #[pymodule_export]
+    use crate::query::{Query, QueryReader};
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

@@ -1,0 +1,258 @@
+//! A running statement, and the reader of its rows.
+
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::thread::{self, ThreadId};
+use std::time::Instant;
+
+use arrow::array::{RecordBatch, RecordBatchIterator};
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use pyo3::prelude::*;
+use pyo3::types::PyCapsule;
+use restow_client::{SqlResult, SqlStatistics};
+use restow_types::{Error, Result};
+use tokio::sync::{mpsc, oneshot};
+use tokio::task::JoinHandle;
+
+use crate::arrow_stream::{Batches, export_schema, export_stream};
+use crate::error::{CallError, CallResult, get_class_name};
+use crate::runtime::{ProcessLocal, get_runtime, wait_interruptibly, wait_without_signals};
+
+/// The batches that a query may produce ahead of its reader.
+const PREFETCH_BATCH_COUNT: usize = 4;
+
+/// `Ok(None)` ends a complete result. A channel that closes without it never reads as one.
+type Message = Result<Option<RecordBatch>>;
+
+#[derive(Default)]
+struct Progress {
+    statistics: SqlStatistics,
+    /// Why the rows are incomplete. It is kept for readers that follow a consumer of the C stream.
+    error: Option<Error>,
+}
+
+struct QueryState {
+    task: JoinHandle<()>,
+    deadline: Option<Instant>,
+    progress: Arc<Mutex<Progress>>,
+    /// Taken by the first reader.
+    receiver: Mutex<Option<mpsc::Receiver<Message>>>,
+}
+
+impl Drop for QueryState {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+#[pyclass(frozen, module = "restow._native")]
+#[derive(Clone)]
+pub struct Query {
+    schema: SchemaRef,
+    state: Arc<ProcessLocal<QueryState>>,
+}
+
+impl Query {
+    /// Waits until `statement` is planned. One task then goes on to read the rows, without another handoff.
+    pub fn start(
+        py: Python<'_>,
+        deadline: Option<Instant>,
+        statement: impl Future<Output = Result<SqlResult>> + Send + 'static,
+    ) -> CallResult<Self> {
+        let (schema_sender, schema_receiver) = oneshot::channel();
+        let (sender, receiver) = mpsc::channel(PREFETCH_BATCH_COUNT);
+        let progress = Arc::<Mutex<Progress>>::default();
+        let task = get_runtime()?.spawn(run_statement(statement, schema_sender, sender, progress.clone()));
+        let state = QueryState { task, deadline, progress, receiver: Mutex::new(Some(receiver)) };
+        let schema = wait_interruptibly(py, schema_receiver)?.map_err(|_| create_panic_error())??;
+        Ok(Self { schema, state: Arc::new(ProcessLocal::new(state)) })
+    }
+}
+
+async fn run_statement(
+    statement: impl Future<Output = Result<SqlResult>>,
+    schema_sender: oneshot::Sender<Result<SchemaRef>>,
+    sender: mpsc::Sender<Message>,
+    progress: Arc<Mutex<Progress>>,
+) {
+    let mut result = match statement.await {
+        Ok(result) => result,
+        Err(error) => return drop(schema_sender.send(Err(error))),
+    };
+    progress.lock().statistics = result.get_statistics();
+    _ = schema_sender.send(Ok(result.get_schema().clone()));
+    loop {
+        let message = result.try_next().await;
+        progress.lock().statistics = result.get_statistics();
+        let is_last = !matches!(message, Ok(Some(_)));
+        if sender.send(message).await.is_err() || is_last {
+            return;
+        }
+    }
+}
+
+fn create_panic_error() -> Error {
+    Error::internal("the query's task panicked; report the message on stderr")
+}
+
+#[pymethods]
+impl Query {
+    /// Fails if another reader has taken rows, which this one would silently lack.
+    fn open_reader(&self) -> CallResult<QueryReader> {
+        let state = self.state.get()?;
+        if let Some(error) = &state.progress.lock().error {
+            return Err(error.clone().into());
+        }
+        let receiver = state.receiver.lock().take().ok_or_else(|| {
+            Error::invalid_input(
+                "the result has already been read as a stream; run the query again, or call to_arrow() first \
+                 to keep the rows",
+            )
+        })?;
+        Ok(QueryReader { query: self.clone(), receiver: Some(receiver) })
+    }
+
+    fn export_schema<'py>(&self, py: Python<'py>) -> CallResult<Bound<'py, PyCapsule>> {
+        export_schema(py, &self.schema)
+    }
+
+    /// The stream takes the rows only at its first read, since DuckDB exports one just for the schema.
+    fn export_stream<'py>(&self, py: Python<'py>) -> CallResult<Bound<'py, PyCapsule>> {
+        let state = self.state.get()?;
+        if state.receiver.lock().is_none() || state.progress.lock().error.is_some() {
+            self.open_reader()?;
+        }
+        let batches = ExportedRows { query: self.clone(), reader: None, thread: thread::current().id() };
+        Ok(export_stream(py, RecordBatchIterator::new(batches, self.schema.clone()))?)
+    }
+
+    fn get_statistics(&self) -> CallResult<(Option<u64>, u64, u64, u64)> {
+        let SqlStatistics { version, rows_scanned, rows_returned, bytes_received } =
+            self.state.get()?.progress.lock().statistics;
+        Ok((version.map(|version| version.0), rows_scanned, rows_returned, bytes_received))
+    }
+
+    fn close(&self) {
+        let Ok(state) = self.state.get() else { return };
+        let create_error = || Error::invalid_input("the query was cancelled; run it again");
+        state.progress.lock().error.get_or_insert_with(create_error);
+        state.task.abort();
+        state.receiver.lock().take();
+    }
+}
+
+/// Dropping it cancels the query.
+#[pyclass(module = "restow._native")]
+pub struct QueryReader {
+    query: Query,
+    /// `None` after the last batch.
+    receiver: Option<mpsc::Receiver<Message>>,
+}
+
+impl QueryReader {
+    async fn receive_batch(&mut self) -> Message {
+        let QueryState { task, deadline, progress, .. } = self.query.state.get()?;
+        let Some(receiver) = &mut self.receiver else { return Ok(None) };
+        // A task that computes without yielding notices neither its deadline nor an abort.
+        let poll_message = |context: &mut Context<'_>| {
+            if let Some(error) = &progress.lock().error {
+                return Poll::Ready(Err(error.clone()));
+            }
+            match receiver.poll_recv(context) {
+                Poll::Pending if deadline.is_some_and(|deadline| Instant::now() >= deadline) => {
+                    task.abort();
+                    Poll::Ready(Err(Error::unavailable("timed out; retry with a longer timeout")))
+                }
+                poll => poll.map(|message| message.unwrap_or_else(|| Err(create_panic_error()))),
+            }
+        };
+        let message = poll_fn(poll_message).await;
+        match message {
+            Ok(Some(_)) => {}
+            Ok(None) => self.receiver = None,
+            Err(error) => return Err(progress.lock().error.get_or_insert(error).clone()),
+        }
+        message
+    }
+
+    /// A signal cancels the query at once, since the exception's traceback can keep the reader alive.
+    fn wait_for_batch(&mut self, py: Python<'_>) -> CallResult<Option<RecordBatch>> {
+        let result = wait_interruptibly(py, self.receive_batch());
+        Ok(result.inspect_err(|_| self.query.close())??)
+    }
+
+    fn wrap_batches(&self, batches: Vec<RecordBatch>) -> Batches {
+        Batches { schema: self.query.schema.clone(), batches }
+    }
+}
+
+#[pymethods]
+impl QueryReader {
+    fn read_next(&mut self, py: Python<'_>) -> CallResult<Option<Batches>> {
+        Ok(self.wait_for_batch(py)?.map(|batch| self.wrap_batches(vec![batch])))
+    }
+
+    fn read_all(&mut self, py: Python<'_>) -> CallResult<Batches> {
+        let mut batches = Vec::new();
+        let result = wait_interruptibly(py, async {
+            while let Some(batch) = self.receive_batch().await? {
+                batches.push(batch);
+            }
+            Ok::<_, Error>(())
+        });
+        result.inspect_err(|_| self.query.close())??;
+        Ok(self.wrap_batches(batches))
+    }
+}
+
+impl Drop for QueryReader {
+    fn drop(&mut self) {
+        match self.query.state.get() {
+            Ok(state) => state.task.abort(),
+            Err(_) => std::mem::forget(self.receiver.take()),
+        }
+    }
+}
+
+/// The rows behind `__arrow_c_stream__`, which a consumer may read on any thread.
+struct ExportedRows {
+    query: Query,
+    reader: Option<QueryReader>,
+    /// The Python thread that exported the stream.
+    thread: ThreadId,
+}
+
+impl ExportedRows {
+    fn read_batch(&mut self) -> CallResult<Option<RecordBatch>> {
+        let reader = match &mut self.reader {
+            Some(reader) => reader,
+            empty => empty.insert(self.query.open_reader()?),
+        };
+        // On another thread, taking the GIL could deadlock with a consumer that holds it and waits.
+        if thread::current().id() == self.thread {
+            return Python::attach(|py| reader.wait_for_batch(py));
+        }
+        Ok(wait_without_signals(reader.receive_batch())?)
+    }
+}
+
+impl Iterator for ExportedRows {
+    type Item = Result<RecordBatch, ArrowError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let batch = self.read_batch();
+        let convert_error = |error| {
+            let message = match error {
+                CallError::Client(error) => format!("restow.{}: {error}", get_class_name(&error)),
+                CallError::Python(error) => error.to_string(),
+            };
+            // The C interface passes a message as a C string.
+            ArrowError::ExternalError(message.replace('\0', "\\0").into())
+        };
+        batch.map_err(convert_error).transpose()
+    }
+}

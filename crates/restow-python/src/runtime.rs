@@ -1,0 +1,129 @@
+//! The process's tokio runtime, and waiting for it without the GIL.
+
+use std::pin::{Pin, pin};
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use pyo3::prelude::*;
+use restow_types::{Error, Result};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
+
+use crate::error::CallResult;
+
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// With the id of the process that has its threads. It is never dropped, so exit waits for no task.
+static RUNTIME: OnceLock<(u32, std::io::Result<Runtime>)> = OnceLock::new();
+
+/// Returns whether this process is a fork of one that had started the runtime.
+///
+/// Such a process inherits locks and wait queues of threads that it lacks, including the process-wide ones of
+/// parking_lot and rayon, so even a new runtime could deadlock.
+fn is_forked() -> bool {
+    RUNTIME.get().is_some_and(|(process_id, _)| *process_id != std::process::id())
+}
+
+/// Starts the runtime at the first call.
+pub fn get_runtime() -> Result<&'static Runtime> {
+    check_process()?;
+    let start_runtime = || Builder::new_multi_thread().enable_all().thread_name("restow").build();
+    let (_, runtime) = RUNTIME.get_or_init(|| (std::process::id(), start_runtime()));
+    runtime.as_ref().map_err(|error| Error::internal(format!("cannot start the client's threads: {error}")))
+}
+
+fn check_process() -> Result<()> {
+    if is_forked() {
+        return Err(Error::invalid_input(
+            "this process was forked after its parent had used restow, whose threads do not survive a fork; \
+             start workers with multiprocessing.get_context(\"spawn\"), or fork before the first operation",
+        ));
+    }
+    Ok(())
+}
+
+/// A value that belongs to the runtime. A forked process can neither use nor drop it.
+pub struct ProcessLocal<T>(Option<T>);
+
+impl<T> ProcessLocal<T> {
+    pub fn new(value: T) -> Self {
+        Self(Some(value))
+    }
+
+    pub fn get(&self) -> Result<&T> {
+        check_process()?;
+        Ok(self.0.as_ref().expect("only drop takes the value"))
+    }
+}
+
+impl<T> Drop for ProcessLocal<T> {
+    fn drop(&mut self) {
+        if is_forked() {
+            std::mem::forget(self.0.take());
+        }
+    }
+}
+
+/// Starts a task, which is cancelled if the returned future is dropped.
+pub fn spawn_task<T: Send + 'static>(
+    operation: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<impl Future<Output = Result<T>> + Send> {
+    let mut tasks = JoinSet::new();
+    tasks.spawn_on(operation, get_runtime()?.handle());
+    Ok(async move { tasks.join_next().await.expect("a task was spawned").map_err(Error::internal)? })
+}
+
+/// Runs `operation` as a task, so that a computation that does not yield cannot delay a signal handler.
+pub fn run_task<T: Send + 'static>(
+    py: Python<'_>,
+    operation: impl Future<Output = Result<T>> + Send + 'static,
+) -> CallResult<T> {
+    Ok(wait_interruptibly(py, spawn_task(operation)?)??)
+}
+
+/// Waits for `future` without the GIL, and drops it if a signal handler raises an exception.
+///
+/// `future` is polled outside the runtime, so it may only wait for tasks and channels. It is polled at least
+/// every [`SIGNAL_POLL_INTERVAL`].
+pub fn wait_interruptibly<T: Send>(py: Python<'_>, future: impl Future<Output = T> + Send) -> PyResult<T> {
+    let mut future = pin!(future);
+    loop {
+        py.check_signals()?;
+        if let Poll::Ready(output) = py.detach(|| poll_until_timeout(future.as_mut())) {
+            return Ok(output);
+        }
+    }
+}
+
+/// Like [`wait_interruptibly`], for a thread that may not take the GIL.
+pub fn wait_without_signals<F: Future>(future: F) -> F::Output {
+    let mut future = pin!(future);
+    loop {
+        if let Poll::Ready(output) = poll_until_timeout(future.as_mut()) {
+            return output;
+        }
+    }
+}
+
+/// Uses no timer of the runtime, which would not fire while all workers compute.
+fn poll_until_timeout<F: Future>(mut future: Pin<&mut F>) -> Poll<F::Output> {
+    let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
+    let deadline = Instant::now() + SIGNAL_POLL_INTERVAL;
+    loop {
+        let poll = future.as_mut().poll(&mut Context::from_waker(&waker));
+        match deadline.checked_duration_since(Instant::now()) {
+            Some(remaining) if poll.is_pending() => thread::park_timeout(remaining),
+            _ => return poll,
+        }
+    }
+}
+
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}

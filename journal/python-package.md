@@ -1,0 +1,39 @@
+# The Python package
+
+The package must add almost nothing to a query, cancel on Ctrl-C, and never return a partial result as a whole one.
+
+## Who polls the query
+
+| Option | Outcome |
+|---|---|
+| The Python thread calls `block_on` with a 50 ms timeout | Rejected without a measurement. A computation that does not yield blocks the timeout, and so Ctrl-C. |
+| One task for planning, and another for each read | Rejected without a measurement. A tiny query pays four thread handoffs. |
+| One task plans and reads 4 batches ahead; the Python thread parks on a channel | Chosen. One handoff each way, and conversion overlaps the scan. |
+
+The waiting thread uses `thread::park_timeout` and not a tokio timer, which needs an idle worker. It also checks the
+deadline and `close()` itself.
+
+The Ctrl-C test needed an endless query, which exposed that DataFusion yields only when it reads a table: a cross join
+turns one batch into billions of rows, and kept running after its task was aborted. Joins now yield between output
+batches. A nested-loop join in which nothing matches has no output, and still finishes its current batch.
+
+## Errors in a stream
+
+The Arrow C stream interface reduces an error to a string. So `to_arrow` and iteration read batches in Rust and export
+only finished ones, and an append iterates a pyarrow reader in Python. Both channels end with an explicit marker: a closed
+channel is an error, never the end of the rows, so an interrupted append cannot commit a prefix.
+
+DuckDB exports a stream just to read its schema. An exported stream therefore claims the rows at its first read, and a
+second reader gets an error instead of an empty table.
+
+## Fork
+
+The first plan was a new runtime in the child. It was dropped by reasoning, not by experiment: tokio's workers park in
+parking_lot's process-wide table, so the child inherits queue entries that point into the stacks of threads that it lacks,
+and rayon's global pool has no threads there. A rare deadlock is worse than an error that names the remedy. The runtime
+starts at the first operation, so a process that only connects may still fork.
+
+## Build
+
+pyo3's `abi3` and `extension-module` features let `cargo build --workspace` build the library without Python, and the
+tests import that debug library, so they need no second build of DataFusion. The library keeps the system allocator.

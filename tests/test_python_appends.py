@@ -1,0 +1,183 @@
+"""Appends and reorganizations through the Python package."""
+
+import sqlite3
+import time
+
+import pandas
+import polars
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+import restow
+from cluster import TIMEOUT_SECONDS
+from comparison import assert_same_bits, assert_same_values
+
+ROWS = pa.table({"n": [1, 2, None], "label": ["a", None, "é" * 20]})
+
+
+def read_table(client, table_name):
+    return client.sql(f"SELECT * FROM {table_name} ORDER BY _row_id").to_arrow()
+
+
+def test_every_column_type_round_trips(client, sample_rows, table_name):
+    rows = sample_rows.slice(3, 5000)
+    receipt = client.append(table_name, rows, id="first", create=True)
+    assert (receipt.id, receipt.row_count) == ("first", 5000) and receipt.bytes_written > 0
+    assert_same_bits(read_table(client, table_name), rows, table_name)
+
+
+@pytest.mark.parametrize(
+    "kind", ["batch", "reader", "iterable", "pandas", "polars", "categorical", "duckdb", "result", "parquet"]
+)
+def test_each_kind_of_input_gives_the_same_rows(client, engine, table_name, tmp_path, kind):
+    pyarrow.parquet.write_table(ROWS, tmp_path / "rows.parquet")
+    client.append("python_source", ROWS, id="once", create=True)
+    frame = polars.from_arrow(ROWS)
+    inputs = {
+        "batch": lambda: ROWS.to_batches()[0],
+        "reader": lambda: ROWS.to_reader(max_chunksize=1),
+        "iterable": lambda: (part for part in [ROWS.slice(0, 1), frame[1:]]),
+        "pandas": lambda: ROWS.to_pandas(types_mapper=pandas.ArrowDtype),
+        "polars": lambda: frame,
+        "categorical": lambda: frame.cast({"label": polars.Categorical}),
+        "duckdb": lambda: engine.from_arrow(ROWS),
+        "result": lambda: client.sql("SELECT * FROM python_source ORDER BY _row_id"),
+        "parquet": lambda: tmp_path / "rows.parquet",
+    }
+    assert client.append(table_name, inputs[kind](), create=True).row_count == 3
+    assert read_table(client, table_name) == ROWS
+
+
+def test_a_polars_column_of_nulls_fits_any_type(client, table_name):
+    client.append(table_name, ROWS.slice(0, 0), create=True)
+    client.append(table_name, polars.DataFrame({"n": [1], "label": [None]}))
+    assert read_table(client, table_name).to_pylist() == [{"n": 1, "label": None}]
+
+
+def test_only_a_named_pandas_index_is_a_column(client, table_name):
+    frame = pandas.DataFrame({"n": [5, 1, 7, 8], "label": list("abcd")})
+    client.append(table_name, frame[frame.n > 2], create=True)
+    client.append(table_name, frame[frame.n < 2].set_index("n"))
+    assert read_table(client, table_name).to_pydict() == {"n": [5, 7, 8, 1], "label": list("acdb")}
+
+
+def test_a_text_file_reads_as_on_the_command_line(cluster, client, table_name, tmp_path):
+    path = tmp_path / "rows.csv"
+    path.write_text("Monthly report\nday;amount;code\n03/04/2026;1,5;N/A\n05/06/2026;2,5;x\n")
+    with pytest.raises(restow.InvalidInputError, match="rows.csv"):
+        client.append(table_name, path, create=True)
+    options = restow.TextOptions(date_order="dmy", null_values=["N/A"])
+    with pytest.warns(UserWarning, match="rows.csv"):
+        client.append(table_name, str(path), create=True, text_options=options)
+    cluster.run_command("append", table_name, path, "--date-order", "dmy", "--null-value", "N/A")
+    rows = read_table(client, table_name)
+    assert rows.slice(0, 2) == rows.slice(2) and rows["amount"].to_pylist() == [1.5, 2.5] * 2
+
+
+def test_a_retry_with_the_same_id_adds_no_rows(client, table_name):
+    first, retry = (client.append(table_name, ROWS, id="a", routing_key="k", create=True) for _ in range(2))
+    assert first.version == retry.version and read_table(client, table_name) == ROWS
+    with pytest.raises(restow.InvalidInputError) as failure:
+        client.append(table_name, ROWS.slice(1), id="a", routing_key="k")
+    assert failure.value.id == "a"
+
+
+@pytest.mark.parametrize("exception", [ZeroDivisionError, KeyboardInterrupt])
+def test_an_exception_in_the_input_appends_nothing(client, table_name, exception):
+    def generate_batches():
+        yield from ROWS.to_batches() * 20
+        raise exception
+
+    client.append(table_name, ROWS, create=True)
+    for data in [generate_batches(), pa.RecordBatchReader.from_batches(ROWS.schema, generate_batches())]:
+        with pytest.raises(exception):
+            client.append(table_name, data)
+    client.append(table_name, ROWS)
+    assert len(read_table(client, table_name)) == 2 * len(ROWS)
+
+
+def test_the_input_is_read_on_the_calling_thread(client, table_name):
+    # SQLite refuses a cursor on another thread.
+    cursor = sqlite3.connect(":memory:").execute("VALUES (1), (2), (3)")
+    assert client.append(table_name, (pa.table({"n": row}) for row in cursor), create=True).row_count == 3
+
+
+@pytest.mark.parametrize(
+    ("data", "options", "exception", "message"),
+    [
+        (ROWS, {}, restow.InvalidInputError, "does not exist"),
+        (ROWS, {"container_rows": 5}, restow.InvalidInputError, "create=True"),
+        (ROWS, {"create": True, "write_streams": 0}, restow.InvalidInputError, "write_streams"),
+        (ROWS, {"create": True, "timeout": -1}, restow.InvalidInputError, "timeout is -1"),
+        (pa.table({"nested": [[1]]}), {"create": True}, restow.InvalidInputError, "nested"),
+        (pandas.DataFrame({"mixed": [1, "a"]}), {"create": True}, restow.InvalidInputError, "mixed"),
+        (ROWS["n"], {"create": True}, restow.InvalidInputError, "as a table"),
+        ([], {"create": True}, restow.InvalidInputError, "no schema"),
+        ("missing.csv", {"create": True}, restow.InvalidInputError, "missing.csv"),
+        ({"n": [1]}, {"create": True}, TypeError, "pyarrow.table"),
+        (None, {"create": True}, TypeError, "NoneType"),
+    ],
+)
+def test_bad_input_is_refused(client, data, options, exception, message):
+    with pytest.raises(exception, match=message):
+        client.append("python_refused", data, **options)
+    assert "python_refused" not in client.list_tables()
+
+
+def test_reorganizations_keep_the_rows(client, sample_rows, table_name):
+    rows = sample_rows.select(["id", "lon", "lat", "i32"])
+    for batch in rows.slice(0, 20000).to_batches(5000):
+        client.append(table_name, batch, create=True)
+    assert client.merge(table_name).row_count == 20000
+    assert client.split(table_name, ("lon", "lat"), (-180, -90, 180, 90)).row_count == 20000
+    client.append(table_name, rows.slice(20000))
+    assert client.absorb(table_name, ["lon", "lat"]).row_count >= 10000
+    added = client.index(table_name, "i32", include="id", id="covering")
+    assert added.bytes_written > 0
+    assert client.index(table_name, "i32", include="id", id="covering").version == added.version
+    assert client.index(table_name, "i32", include=["id"], drop=True).version > added.version
+    assert client.recluster(table_name, "i32", where="id < 0").items == ()
+    assert client.recluster(table_name, ["lon", "lat"], curve=True).row_count == len(rows)
+    assert_same_values(read_table(client, table_name), rows, table_name)
+    with pytest.raises(restow.InvalidInputError, match="box"):
+        client.split(table_name, ("lon", "lat"), (0, 1))
+
+
+def test_a_stale_plan_is_a_conflict_with_a_report(client, sample_rows, table_name):
+    base_version = client.append(table_name, sample_rows.select(["id", "i32"]), create=True).version
+    client.recluster(table_name, "i32")
+    with pytest.raises(restow.ConflictError) as failure:
+        client.recluster(table_name, "id", base_version=base_version)
+    (item,) = failure.value.report.items
+    assert item.version is None and isinstance(item.error, restow.ConflictError)
+
+
+def create_unordered_table(client, engine, table_name):
+    rows = engine.sql("SELECT range * 7919 % 200000 AS key, range AS n FROM range(200000)")
+    client.append(table_name, rows, create=True)
+
+
+def count_scanned_rows(client, table_name):
+    for key in range(0, 200000, 10000):
+        result = client.sql(f"SELECT n FROM {table_name} WHERE key = {key}")
+        assert len(result.to_arrow()) == 1
+    return result.stats.rows_scanned
+
+
+def test_organize_speeds_up_the_recorded_queries(client, engine, table_name):
+    create_unordered_table(client, engine, table_name)
+    initial_row_count = count_scanned_rows(client, table_name)
+    plan = client.organize(table_name, dry_run=True)
+    assert plan.items == () and any(advice.is_recommended for advice in plan.advice)
+    assert client.organize(table_name).bytes_written > 0
+    assert count_scanned_rows(client, table_name) < initial_row_count / 2
+    assert client.get_organize_totals().review_count == 0
+
+
+def test_a_default_client_organizes_in_the_background(cluster, engine, table_name):
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    with restow.connect(cluster.cluster_file) as client:
+        create_unordered_table(client, engine, table_name)
+        while client.get_organize_totals().commit_count == 0:
+            count_scanned_rows(client, table_name)
+            assert time.monotonic() < deadline
