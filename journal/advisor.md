@@ -95,6 +95,11 @@ waste. The price is a worse bound for a workload that stops at the wrong moment.
 A herd of 600 closed-loop clients in one process, on cores at a load average above 120, wasted 18.7% of 46 MB.
 Queries took 12 s there, and two further runs ended in timeouts. I did not find the cause. A reservation that lapsed
 after 5 s without a renewal would explain it, and the thread that renews then had niceness 5; it no longer has.
+The same binary on 8 cores of its own wasted nothing.
+
+On the schema with string keys, a lookup in arrival order took 1.6 s for 30 million rows, many times the model's
+price, so indexes came late: 2.1 times the throughput after 45 s, and 55 times after 90 s. The samples should carry
+the measured time of each page, and scale the model by it. That is not built.
 
 ## Not done
 
