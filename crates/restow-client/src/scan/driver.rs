@@ -138,6 +138,7 @@ impl ScanDriver {
                 Ok(Some(cursor)) => unfinished_tasks.push(ScanTask { cursor, ..task }),
                 Err(error) => {
                     retry.record_failure(node, error)?;
+                    retry.has_response = true;
                     refused_tasks.push(task);
                 }
             }

@@ -18,6 +18,8 @@ const PING_TIMEOUT: Duration = Duration::from_millis(250);
 /// While its best replica costs less, a hot container gains nothing from read caches. The client's own reads in
 /// flight count too, because a replica that its network limits reports no queue.
 const MIN_BUSY_REPLICA_COST: Duration = Duration::from_millis(4);
+/// Enough to outlast an election.
+const MAX_SILENCE_DETECTION_ROUNDS: u32 = 5;
 /// A read cache must be this many times better than the replica, to pay for its misses.
 const READ_CACHE_COST_FACTOR: u32 = 2;
 /// The number of consecutive nodes of the cluster file among which a container's read caches are.
@@ -29,6 +31,8 @@ pub(super) struct RetryState {
     /// The nodes that failed in this round. A round ends when a container has no replica left.
     failures: Vec<(NodeId, Error)>,
     round_count: u32,
+    /// Whether a node has answered with a refusal, which shows that the network works.
+    pub has_response: bool,
     deadline: Option<Instant>,
 }
 
@@ -120,7 +124,8 @@ impl Client {
         })
     }
 
-    /// Gives up on a silent node only in the first round, so that a read also succeeds on a slow network.
+    /// Gives up on a silent node only in the first round, so that a read also succeeds on a slow network. While
+    /// other replicas answer that they lag, as they do until a dead leader is replaced, it does so for a few more.
     pub(super) async fn call_replica<R: Request>(
         &self,
         node: NodeId,
@@ -129,10 +134,11 @@ impl Client {
     ) -> Result<(R::Response, Bytes)> {
         let loads = &self.shared.scan_resources.loads;
         let _read = loads.add_read(node);
+        let detection_round_count = if retry.has_response { MAX_SILENCE_DETECTION_ROUNDS } else { 1 };
         let response = tokio::select! {
             biased;
             result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => result?,
-            error = self.detect_silence(node), if retry.round_count == 0 => return Err(error),
+            error = self.detect_silence(node), if retry.round_count < detection_round_count => return Err(error),
         };
         loads.update_state(node, |state| state.response_time = Some(Instant::now()));
         Ok(response)
