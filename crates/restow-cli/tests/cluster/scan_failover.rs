@@ -52,3 +52,26 @@ async fn a_scan_outlives_one_killed_and_one_paused_replica() {
         assert_eq!(counts.iter().position(|count| *count != 1), None, "no_pushdown: {no_pushdown}");
     }
 }
+
+#[test]
+fn a_raw_read_that_waits_for_paused_replicas_ends_with_its_runtime() {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let (cluster, container) = runtime.block_on(async {
+        let cluster = start_cluster().await;
+        let client = cluster.create_client();
+        create_table(&client, 100).await;
+        let receipt = append_values(&client, 0..10).await.unwrap();
+        let table = client.get_table_snapshot(TABLE).await.unwrap();
+        (cluster, client.open_container(&table, receipt.container, receipt.container_version).await.unwrap())
+    });
+    (0..3).for_each(|index| cluster.pause_node(index).unwrap());
+    let (sender, receiver) = std::sync::mpsc::channel();
+    runtime.spawn_blocking(move || {
+        sender.send(container.get_view().open_data_block(&container.manifest.blocks[0]).map(drop))
+    });
+    // Outlasts the first round of replicas, after which no timer of the read is running.
+    std::thread::sleep(std::time::Duration::from_millis(1500));
+    runtime.shutdown_background();
+    let error = receiver.recv_timeout(std::time::Duration::from_secs(120)).unwrap().unwrap_err();
+    assert_eq!(error.kind, restow_client::ErrorKind::Unavailable, "{error}");
+}

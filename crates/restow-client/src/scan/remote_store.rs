@@ -10,7 +10,7 @@ use restow_format::{BlockSource, BlockStore};
 use restow_protocol::messages::container::ReportDamage;
 use restow_protocol::messages::query::{ManifestReference, ReadBlockRanges, ReadManifest};
 use restow_types::{
-    BlockDescriptor, BlockId, ContainerId, ContainerKey, ContainerVersion, Manifest, NodeId, Result,
+    BlockDescriptor, BlockId, ContainerId, ContainerKey, ContainerVersion, Error, Manifest, NodeId, Result,
 };
 use tokio::runtime::Handle;
 
@@ -92,6 +92,17 @@ impl Client {
     }
 }
 
+impl RemoteContainer {
+    /// Runs `call` as a task, which the runtime's shutdown cancels. Awaited on this thread, it would never end,
+    /// and the shutdown would wait for this thread.
+    fn wait_for_call<T: Send + 'static>(
+        &self,
+        call: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.runtime.block_on(self.runtime.spawn(call)).map_err(Error::unavailable)?
+    }
+}
+
 impl RemoteBlockStore {
     pub fn get_received_bytes(&self) -> u64 {
         self.0.received_bytes.load(Ordering::Relaxed)
@@ -115,8 +126,7 @@ impl BlockStore for RemoteBlockStore {
 
 impl BlockSource for RemoteBlock {
     fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>> {
-        let RemoteContainer { client, runtime, key, version, replicas, current_node, received_bytes } =
-            &*self.container;
+        let RemoteContainer { key, version, current_node, received_bytes, .. } = &*self.container;
         let request = ReadBlockRanges {
             container: *key,
             version: *version,
@@ -124,19 +134,27 @@ impl BlockSource for RemoteBlock {
             ranges: ranges.to_vec(),
         };
         let preferred_node = *current_node.lock();
-        let (node, (), payload) =
-            runtime.block_on(client.call_any_replica(*key, replicas, preferred_node, &request))?;
+        let container = self.container.clone();
+        let (request, node, payload) = self.container.wait_for_call(async move {
+            let RemoteContainer { client, key, replicas, .. } = &*container;
+            let (node, (), payload) =
+                client.call_any_replica(*key, replicas, preferred_node, &request).await?;
+            Ok((request, node, payload))
+        })?;
         *current_node.lock() = Some(node);
         received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         request.split_payload(payload)
     }
 
     fn report_damage(&self) -> bool {
-        let RemoteContainer { client, runtime, key, replicas, current_node, .. } = &*self.container;
+        let RemoteContainer { client, key, replicas, current_node, .. } = &*self.container;
         let Some(node) = *current_node.lock() else { return false };
         let request = ReportDamage { key: *key, block: self.block };
         // The node's scrub finds the block too, so a lost report only delays its repair.
-        let _ = runtime.block_on(client.call_replica(node, &request, &Default::default()));
+        let client = client.clone();
+        let _ = self
+            .container
+            .wait_for_call(async move { client.call_replica(node, &request, &Default::default()).await });
         let mut damaged_nodes = self.damaged_nodes.lock();
         let is_first_failure = !damaged_nodes.contains(&node);
         damaged_nodes.push(node);
