@@ -29,6 +29,12 @@ None lost an acknowledged commit or gave a wrong answer.
 | A reorganization failed with `Corruption` although two replicas were intact. | The client's raw reads did not change replica after a bad checksum. Once they did, the leader's verification still failed on its own damaged copy. | Both report the block, and retry. |
 | After a partition had healed, a node could not reach the table log's leader for the remaining 120 s (3 nodes, seed 27). On five machines with real power loss, appends stalled for 130 to 165 s. | A node is suspected until a new connection to it succeeds, and the probe reopened only the connection for small calls. If that one was idle and survived while the bulk connection failed, the suspicion never ended, and calls went round the followers. | The probe reopens the channel that failed. |
 | An append in flight to a paused or isolated leader stalled for 2.1 to 2.4 s. | The client waited for the transport's timeout, although a new leader was ready after about 1 s. | A waiting upload asks the other replicas for a later term every 200 ms. |
+| A reorganization got `VersionExpired` 3.2 s into a retention of 4 s (5 nodes, seed 230). | Its leader was deposed while verifying it. The new term closed the upload, and the staged blocks were freed under the verification. | A verification that fails after its upload was closed asks the client to upload again. |
+| Queries stalled for exactly 2.0 s when one node lost power or was paused. | Inferred from the code: the two live replicas refused a version that they had not applied, and from its second round a scan waited for the transport's timeout on the third. | A scan that has had a refusal detects silence for five rounds. |
+| A process hung at exit after a scan without pushdown. The test of a scan that outlives its blocks found it, on two busy cores. | A blocking thread awaited a replica's reply. The runtime's shutdown dropped the connection's task, and then waited for that thread. | The read runs as a task, which the shutdown cancels. |
+
+With one node of five failing at a time, the longest stall was 2.15 s before the silence fix and 1.27 s after it. The
+election timeout was shortened in between, so that is not the gain of the fix alone.
 
 The third bug showed two gaps in the harness. Recovery was declared once any ten appends succeeded, so one stuck client
 went unnoticed: every appender and reader must now succeed before the next fault. And SIGKILL closes connections, which
@@ -42,3 +48,5 @@ a power loss does not: the proxy now leaves them half-open.
   spare node, and wait until the dead one is drained. The harness now drains it, as `restow cluster remove` does.
 - **Any faults can be combined with one lost disk.** With fewer than five nodes, a table log has three replicas and no
   witness, so a destroyed node plus a restart needs a forced recovery. There, the harness destroys a node only by itself.
+- **A failed run is the product's fault.** Three runs at once failed to drain a node while the machine's own disk had
+  under 2 GB free. Nodes accept no moved replica below 8 GiB. The same seeds were clean on another file system.
