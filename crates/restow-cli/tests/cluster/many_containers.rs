@@ -37,7 +37,7 @@ async fn a_lookup_skips_the_sealed_containers_that_lack_its_key() {
 
     let operation = Operation::AddIndex { column: "value".to_owned(), included: Vec::new() };
     let report = client.reorganize(TABLE, &operation, &ReorganizeOptions::default()).await.unwrap();
-    assert!(report.outcomes.iter().all(|outcome| outcome.result.is_ok()));
+    assert_eq!(report.into_receipts().unwrap().len(), CONTAINER_COUNT as usize);
     // A sealed container without an index, and an open one, are never excluded.
     append_values(&client, [-1, 7, KEY_COUNT]).await.unwrap();
     append_values(&client, [7, 500]).await.unwrap();
