@@ -26,7 +26,7 @@ const REPAIR_TIMEOUT: Duration = Duration::from_secs(3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Victim {
+pub enum FailureTarget {
     TableLogLeader,
     DirectoryLeader,
     /// The leader of the container that takes the appends
@@ -40,8 +40,8 @@ pub struct Options {
     #[command(flatten)]
     pub main_job: main_job::Options,
     /// The nodes that fail, in order. Each returns, and is balanced again, before the next fails
-    #[arg(long, value_enum, help_heading = "Failure", value_delimiter = ',', default_values_t = [Victim::TableLogLeader, Victim::DirectoryLeader, Victim::AppendLeader])]
-    pub victims: Vec<Victim>,
+    #[arg(long, value_enum, help_heading = "Failure", value_delimiter = ',', default_values_t = [FailureTarget::TableLogLeader, FailureTarget::DirectoryLeader, FailureTarget::AppendLeader])]
+    pub targets: Vec<FailureTarget>,
     /// Send SIGSTOP instead of SIGKILL, so that no connection is closed, as after a loss of power
     #[arg(long, help_heading = "Failure")]
     pub pause: bool,
@@ -81,8 +81,8 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let healthy = trial.run().await?;
 
     let (client, mut failures) = (cluster.create_client(), Vec::new());
-    for &victim in &options.victims {
-        let index = find_victim(&cluster, &client, &job.table, victim).await?;
+    for &target in &options.targets {
+        let index = find_target(&cluster, &client, &job.table, target).await?;
         let node = cluster.get_nodes()[index].id;
         let (container_count, byte_count) = measure_replicas(&client, &job.table, node).await?;
         let earlier_failure_count = trial.harness.get_append_failure_count();
@@ -97,7 +97,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         };
         let (load, (detection, copy)) = tokio::try_join!(trial.run(), fail_node)?;
         let failure = FailureReport {
-            victim: get_value_name(&victim),
+            target: get_value_name(&target),
             load,
             failed_append_count: trial.harness.get_append_failure_count() - earlier_failure_count,
             container_count,
@@ -136,17 +136,17 @@ async fn find_peak_rate(subject: &Subject) -> Result<f64> {
         .ok_or_else(|| Error::unavailable("no trial was within --latency-limit, so there is no peak rate"))
 }
 
-async fn find_victim(
+async fn find_target(
     cluster: &ProcessCluster,
     client: &Client,
     table: &str,
-    victim: Victim,
+    target: FailureTarget,
 ) -> Result<usize> {
     wait_for(async || {
         let snapshot = client.get_table_snapshot(table).await?;
-        let group = match (victim, snapshot.containers.iter().next_back()) {
-            (Victim::DirectoryLeader, _) => GroupId::Directory,
-            (Victim::AppendLeader, Some(open)) => {
+        let group = match (target, snapshot.containers.iter().next_back()) {
+            (FailureTarget::DirectoryLeader, _) => GroupId::Directory,
+            (FailureTarget::AppendLeader, Some(open)) => {
                 GroupId::Container(snapshot.get_container_key(open.definition.id))
             }
             _ => GroupId::Table(snapshot.id),

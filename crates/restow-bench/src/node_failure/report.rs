@@ -12,7 +12,7 @@ use crate::report::TrialReport;
 
 #[derive(Debug, Serialize)]
 pub struct FailureReport {
-    pub victim: String,
+    pub target: String,
     pub load: TrialReport,
     /// The errors that appends returned. The benchmark repeated those appends.
     pub failed_append_count: u64,
@@ -54,9 +54,9 @@ impl Report {
                     > limit.as_secs_f64() * 1e3
         };
         let Some(failure) = self.failures.iter().find(has_missed) else { return Ok(()) };
-        let (victim, errors) = (&failure.victim, &failure.load.first_errors);
+        let (target, errors) = (&failure.target, &failure.load.first_errors);
         Err(Error::unavailable(format!(
-            "with the {victim} down, a request failed or took longer than {limit:?}; errors: {errors:?}"
+            "with the {target} down, a request failed or took longer than {limit:?}; errors: {errors:?}"
         )))
     }
 }
@@ -71,11 +71,11 @@ fn describe_latencies(load: &TrialReport) -> String {
 
 impl fmt::Display for FailureReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { victim, failed_append_count, container_count, detection_seconds, copy_seconds, .. } = self;
+        let Self { target, failed_append_count, container_count, detection_seconds, copy_seconds, .. } = self;
         let megabytes = self.byte_count as f64 / 1e6;
         write!(
             formatter,
-            "{victim}: {}; {} queries and {failed_append_count} appends failed\n  declared dead after \
+            "{target}: {}; {} queries and {failed_append_count} appends failed\n  declared dead after \
              {detection_seconds:.1} s; {container_count} containers, {megabytes:.0} MB, had three replicas \
              {copy_seconds:.2} s later ({:.0} MB/s)",
             describe_latencies(&self.load),

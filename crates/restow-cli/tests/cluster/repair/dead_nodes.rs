@@ -86,7 +86,7 @@ async fn a_move_to_a_node_that_dies_is_cancelled_and_repeated_elsewhere() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn benchmark_loses_no_request_with_the_leader_of_the_table_log() {
-    let arguments = "node-failure --nodes 5 --victims table-log-leader --rows 100000 --container-rows 20000 \
+    let arguments = "node-failure --nodes 5 --targets table-log-leader --rows 100000 --container-rows 20000 \
                      --duration 1s --rate 100 --concurrency 2 --repair-delay 1s --latency-limit 2m \
                      --query-timeout 2m --stall-limit 2m --restow-binary";
     let options =
