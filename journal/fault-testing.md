@@ -40,6 +40,27 @@ The third bug showed two gaps in the harness. Recovery was declared once any ten
 went unnoticed: every appender and reader must now succeed before the next fault. And SIGKILL closes connections, which
 a power loss does not: the proxy now leaves them half-open.
 
+## Runs
+
+About 100 runs of 80 to 150 s, on 3, 4, 5 and 7 nodes, checked about 320,000 answers while the code changed. The
+machine's load average was 70 to 325 on 32 cores. Commit 00e6f9e ran seeds 500 to 505: five were clean, and seed 500
+hit the open bug below. Most of the six used TLS.
+
+## An open bug
+
+After bits flip on one node, a reorganization still sometimes fails with `Corruption` although two replicas are
+intact: twice in the last 31 runs (7 nodes, seed 447; 5 nodes, seed 500). Nothing is committed or lost. The suspected
+cause is `RemoteBlock::report_damage`. It blames the container's `current_node`, which concurrent reads overwrite, and it
+gives up when it blames one node twice. The node that served a read should be kept with that read.
+
+## An open gap
+
+[recovery-gate.md](recovery-gate.md) notes that a replica with lost entries can call a live block garbage. By reading
+the code, not by a test: its lost entry must close an upload whose commit survives, so the entry is of a later term
+than that commit, and a majority stored it without the commit. The commit was therefore never acknowledged, and losing
+the entry took a bad disk. If the block's source also fails, the commit can then complete with one copy of the block.
+Losing it takes a second bad disk. No run has shown it.
+
 ## Wrong expectations
 
 - **A node must start on any disk.** With every write or sync failing, it exits with an error that names the disk.
