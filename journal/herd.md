@@ -40,4 +40,5 @@ Not tried: moving dictionary codes through the sort without decoding strings, an
 from the previous zone (7% of encoding).
 
 Appends never failed, but their p99 rose from 21 to 44 ms to 300 to 590 ms. The appenders are processes that compete
-with 40 busy ones for 8 cores. This was measured before rewrites moved to threads of low priority.
+with 40 busy ones for 8 cores. With rewrites on threads of low priority, and 10-second phases, it rose from 23 ms to 123 to
+130 ms, and the disjoint rate was 52 to 54 against 22 to 28 for Lance.

@@ -81,3 +81,10 @@ every container would hide that, at the cost of code that runs almost never. The
   remain, and the threshold is 2 GiB.
 - The log line of a finished move never appeared: the coordinator saw the new state and aborted the task before the
   task got its reply.
+
+## A silent node, with admission control
+
+The first SIGSTOP run failed no request, but its slowest queries took 1.69 to 2.34 s, at a peak of 2,248 queries/s. At
+commit 4837484, on a busier machine, three of five failures instead refused 62 to 256 queries: "this client has no retries
+left: the scan would wait 698ms and the limit is 500ms". The backlog of a failover looks like overload to the nodes. Not
+yet tried: letting a query wait until its deadline when the client has just lost a node.
