@@ -44,14 +44,15 @@ a power loss does not: the proxy now leaves them half-open.
 
 About 100 runs of 80 to 150 s, on 3, 4, 5 and 7 nodes, checked about 320,000 answers while the code changed. The
 machine's load average was 70 to 325 on 32 cores. Commit 00e6f9e ran seeds 500 to 505: five were clean, and seed 500
-hit the open bug below. Most of the six used TLS.
+hit the bug below. Most of the six used TLS.
 
-## An open bug
+## `Corruption` with two intact replicas
 
-After bits flip on one node, a reorganization still sometimes fails with `Corruption` although two replicas are
-intact: twice in the last 31 runs (7 nodes, seed 447; 5 nodes, seed 500). Nothing is committed or lost. The suspected
-cause is `RemoteBlock::report_damage`. It blames the container's `current_node`, which concurrent reads overwrite, and it
-gives up when it blames one node twice. The node that served a read should be kept with that read.
+After bits flip on one node, a reorganization sometimes failed with `Corruption` although two replicas were
+intact: twice in the last 31 runs (7 nodes, seed 447; 5 nodes, seed 500). Nothing was committed or lost. In seed 500
+the nodes were being killed at that moment. The read failed over back to the damaged replica, and `report_damage` gave up
+when it blamed one node twice. It also blamed the container's last node, which concurrent reads overwrite. A read now
+waits for a replica that is not known to be damaged, and each thread remembers the node that served it.
 
 ## An open gap
 

@@ -1,8 +1,10 @@
 //! Reads manifests and block bytes from a container's replicas.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::{self, ThreadId};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -36,6 +38,8 @@ struct RemoteBlock {
     block: BlockId,
     /// The replicas whose copy has failed a checksum.
     damaged_nodes: Mutex<Vec<NodeId>>,
+    /// The replica that served each thread's last read, which is the one that its report of damage is about.
+    last_nodes: Mutex<HashMap<ThreadId, NodeId>>,
 }
 
 fn get_replicas(snapshot: &TableSnapshot, container: ContainerId) -> &[NodeId] {
@@ -66,6 +70,7 @@ impl Client {
                 snapshot.get_container_key(container),
                 get_replicas(snapshot, container),
                 None,
+                &[],
                 &request,
             )
             .await?;
@@ -120,6 +125,7 @@ impl BlockStore for RemoteBlockStore {
             container: self.0.clone(),
             block: block.id,
             damaged_nodes: Mutex::default(),
+            last_nodes: Mutex::default(),
         }))
     }
 }
@@ -134,21 +140,23 @@ impl BlockSource for RemoteBlock {
             ranges: ranges.to_vec(),
         };
         let preferred_node = *current_node.lock();
-        let container = self.container.clone();
+        let (container, damaged_nodes) = (self.container.clone(), self.damaged_nodes.lock().clone());
         let (request, node, payload) = self.container.wait_for_call(async move {
             let RemoteContainer { client, key, replicas, .. } = &*container;
             let (node, (), payload) =
-                client.call_any_replica(*key, replicas, preferred_node, &request).await?;
+                client.call_any_replica(*key, replicas, preferred_node, &damaged_nodes, &request).await?;
             Ok((request, node, payload))
         })?;
         *current_node.lock() = Some(node);
+        self.last_nodes.lock().insert(thread::current().id(), node);
         received_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
         request.split_payload(payload)
     }
 
     fn report_damage(&self) -> bool {
-        let RemoteContainer { client, key, replicas, current_node, .. } = &*self.container;
-        let Some(node) = *current_node.lock() else { return false };
+        let RemoteContainer { client, key, replicas, .. } = &*self.container;
+        let Some(node) = self.last_nodes.lock().remove(&thread::current().id()) else { return false };
+        let replicas = client.list_latest_replicas(*key, replicas);
         let request = ReportDamage { key: *key, block: self.block };
         // The node's scrub finds the block too, so a lost report only delays its repair.
         let client = client.clone();
@@ -156,10 +164,9 @@ impl BlockSource for RemoteBlock {
             .container
             .wait_for_call(async move { client.call_replica(node, &request, &Default::default()).await });
         let mut damaged_nodes = self.damaged_nodes.lock();
-        let is_first_failure = !damaged_nodes.contains(&node);
-        damaged_nodes.push(node);
-        let next_node = replicas.iter().copied().find(|replica| !damaged_nodes.contains(replica));
-        *current_node.lock() = next_node;
-        is_first_failure && next_node.is_some()
+        if !damaged_nodes.contains(&node) {
+            damaged_nodes.push(node);
+        }
+        replicas.iter().any(|replica| !damaged_nodes.contains(replica))
     }
 }

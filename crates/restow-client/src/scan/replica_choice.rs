@@ -171,20 +171,24 @@ impl Client {
     }
 
     /// Calls replicas, starting with `preferred_node`, until one answers. Returns that node too.
-    /// A later version's list of replicas takes the place of `replicas`.
+    /// A later version's list of replicas replaces `replicas`. `damaged_nodes` are used only if no other is left.
     pub(super) async fn call_any_replica<R: Request>(
         &self,
         key: ContainerKey,
         replicas: &[NodeId],
         mut preferred_node: Option<NodeId>,
+        damaged_nodes: &[NodeId],
         request: &R,
     ) -> Result<(NodeId, R::Response, Bytes)> {
         let mut retry = RetryState::default();
         loop {
-            let latest = self.get_cached_snapshot(key.table);
-            let entry = latest.as_ref().and_then(|latest| latest.get_container(key.container));
-            let replicas = entry.map_or(replicas, |entry| &entry.replicas);
-            let Some(node) = preferred_node.take().or_else(|| self.choose_replica(replicas, &retry)) else {
+            let mut candidates = self.list_latest_replicas(key, replicas);
+            // An intact replica that is down is worth waiting for.
+            if candidates.iter().any(|node| !damaged_nodes.contains(node)) {
+                candidates.retain(|node| !damaged_nodes.contains(node));
+            }
+            let preferred_node = preferred_node.take().filter(|node| !damaged_nodes.contains(node));
+            let Some(node) = preferred_node.or_else(|| self.choose_replica(&candidates, &retry)) else {
                 let backoff = retry.start_next_round(self)?;
                 self.refresh_replicas(key.table);
                 tokio::time::sleep(backoff).await;
@@ -195,5 +199,12 @@ impl Client {
                 Err(error) => retry.record_failure(node, error)?,
             }
         }
+    }
+
+    /// Returns the replicas in the newest snapshot that this client has, or else `replicas`.
+    pub(super) fn list_latest_replicas(&self, key: ContainerKey, replicas: &[NodeId]) -> Vec<NodeId> {
+        let latest = self.get_cached_snapshot(key.table);
+        let entry = latest.as_ref().and_then(|latest| latest.get_container(key.container));
+        entry.map_or(replicas, |entry| &entry.replicas).to_vec()
     }
 }

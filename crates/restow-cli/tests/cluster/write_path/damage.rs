@@ -3,6 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use restow_format::BlockStore as _;
 use restow_protocol::messages::node::DiskStatus;
 
 use super::replication::verify_table;
@@ -107,6 +108,33 @@ async fn reorganization_commits_although_the_leader_verifies_it_against_a_damage
         verify_table(&fixture).await;
         run_restow_json(&fixture.cluster, &["index", TABLE, "--column", "value", "--drop"]).await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_is_unavailable_and_not_corrupt_while_the_intact_replicas_are_down() {
+    let mut fixture = start_fixture(None).await;
+    let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
+    let (container, version) = (fixture.key.container, snapshot.containers[0].publication.version);
+    let manifest = fixture.client.get_manifest(&snapshot, container, version).await.unwrap();
+    flip_byte(&fixture.get_file_path(0), find_block_offset(&fixture, 0));
+    fixture.cluster.kill_node(1);
+    fixture.cluster.kill_node(2);
+
+    let store =
+        fixture.client.with_timeout(Duration::from_secs(3)).open_remote_store(&snapshot, container, version);
+    let read_block = move || {
+        let expected = encode_block(0..ROW_COUNT).bytes;
+        let range = 0..expected.len() as u64;
+        restow_format::read_verified_ranges(&*store.open_block(&manifest.blocks[0])?, &[range], |buffers| {
+            if buffers[0] == expected {
+                Ok(())
+            } else {
+                Err(restow_types::Error::corruption("a byte differs"))
+            }
+        })
+    };
+    let error = tokio::task::spawn_blocking(read_block).await.unwrap().unwrap_err();
+    assert_eq!(error.kind, restow_client::ErrorKind::Unavailable, "{error}");
 }
 
 #[tokio::test]
