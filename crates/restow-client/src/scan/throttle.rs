@@ -18,8 +18,13 @@ const GAIN_PER_PAGE: f64 = 0.05;
 const LIMIT_PERIOD: Duration = Duration::from_secs(1);
 /// With fewer running queries, a slow one is no sign that the client runs too many.
 const MIN_CONGESTED_QUERY_COUNT: u32 = 64;
+/// Queries pile up while a failed node is replaced, and then reach the others at once. That backlog ends by itself,
+/// so for this long its refusals only delay the queries.
+const FAILOVER_PERIOD: Duration = Duration::from_secs(3);
 
 struct State {
+    /// When a node last missed a ping, or lost its connection during a read.
+    node_failure_time: Option<Instant>,
     retry_tokens: f64,
     query_count: u32,
     /// The limit on `query_count`, and when it ends.
@@ -37,7 +42,12 @@ pub(crate) struct QueryPermit {
 
 impl Throttle {
     pub fn new() -> Arc<Self> {
-        Arc::new(Self(Mutex::new(State { retry_tokens: MAX_RETRY_TOKENS, query_count: 0, limit: None })))
+        Arc::new(Self(Mutex::new(State {
+            node_failure_time: None,
+            retry_tokens: MAX_RETRY_TOKENS,
+            query_count: 0,
+            limit: None,
+        })))
     }
 
     pub fn record_page(&self) {
@@ -46,9 +56,16 @@ impl Throttle {
         state.limit.iter_mut().for_each(|(limit, _)| *limit += GAIN_PER_PAGE);
     }
 
+    pub fn record_node_failure(&self, now: Instant) {
+        self.0.lock().node_failure_time = Some(now);
+    }
+
     /// Returns whether a refused query may be sent again. If not, the client runs more than the nodes accept.
     pub fn try_spend_retry(&self, now: Instant) -> bool {
         let mut state = self.0.lock();
+        if state.node_failure_time.is_some_and(|time| now < time + FAILOVER_PERIOD) {
+            return true;
+        }
         if state.retry_tokens >= 1.0 {
             state.retry_tokens -= 1.0;
             return true;
@@ -119,6 +136,15 @@ mod tests {
         assert_eq!(count_retries(), MAX_RETRY_TOKENS as usize);
         (0..210).for_each(|_| throttle.record_page());
         assert_eq!(count_retries(), 10);
+    }
+
+    #[test]
+    fn retries_are_free_only_during_a_failover() {
+        let (throttle, now) = (Throttle::new(), Instant::now());
+        let count_retries = |time| (0..1000).filter(|_| throttle.try_spend_retry(time)).count();
+        throttle.record_node_failure(now);
+        assert_eq!(count_retries(now), 1000);
+        assert_eq!(count_retries(now + FAILOVER_PERIOD), MAX_RETRY_TOKENS as usize);
     }
 
     #[test]
