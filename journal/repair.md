@@ -86,5 +86,11 @@ every container would hide that, at the cost of code that runs almost never. The
 
 The first SIGSTOP run failed no request, but its slowest queries took 1.69 to 2.34 s, at a peak of 2,248 queries/s. At
 commit 4837484, on a busier machine, three of five failures instead refused 62 to 256 queries: "this client has no retries
-left: the scan would wait 698ms and the limit is 500ms". The backlog of a failover looks like overload to the nodes. Not
-yet tried: letting a query wait until its deadline when the client has just lost a node.
+left: the scan would wait 698ms and the limit is 500ms". The backlog of a failover looks like overload to the nodes. A second
+run refused 63 to 261 queries in four of five failures, and a SIGKILL run refused 14 in one.
+
+Retries are now free for 3 s after a client loses a node. SIGSTOP then failed no query, with the slowest at 2.25 s, and
+goodput at five times the peak stayed at 105%. But SIGKILL still refused 314 queries in three of five failures, in a run
+whose p99 was 185 ms before any failure. These runs do not isolate the change: the measured peak ranged from 703 to 2,248
+queries/s with the machine's other load, and a killed node's cores go to the survivors. The next measurement needs
+nodes with their own cores.
