@@ -54,6 +54,13 @@ the nodes were being killed at that moment. The read failed over back to the dam
 when it blamed one node twice. It also blamed the container's last node, which concurrent reads overwrite. A read now
 waits for a replica that is not known to be damaged, and each thread remembers the node that served it.
 
+After that fix, commit 6de2f81 ran 22 times for 80 s in a release build, with no violation in 147,842 answers: seeds 500
+and 447 as before, and 9101 to 9120. At the old rate of 2 in 31, that supports the fix without proving it.
+
+The review of those runs found what the harness does not check. It always permits `Unavailable` and `Overloaded`, so it
+cannot show that a move or a failover fails no request. Local filtering after a refusal ran on no page. Reorganizations
+have no check of progress. It also noted that a node that keeps failing renews a client's free retries without limit.
+
 ## An open gap
 
 [recovery-gate.md](recovery-gate.md) notes that a replica with lost entries can call a live block garbage. By reading
