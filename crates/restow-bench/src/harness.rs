@@ -33,6 +33,7 @@ pub struct Sample {
     pub rows_returned: u64,
     pub rows_scanned: u64,
     pub bytes_received: u64,
+    pub request_count: u64,
 }
 
 /// Wall time and CPU time. A CPU time is `None` if it cannot be read on this machine.
@@ -76,6 +77,10 @@ impl Harness {
 
     pub fn get_row_count(&self) -> u64 {
         self.row_count.load(Ordering::SeqCst)
+    }
+
+    pub fn get_acknowledged_version(&self) -> u64 {
+        self.acknowledged_version.load(Ordering::SeqCst)
     }
 
     pub fn get_append_failure_count(&self) -> u64 {
@@ -159,7 +164,7 @@ impl Harness {
         send_time: Instant,
         timeout: Duration,
     ) -> Result<Sample> {
-        let min_version = self.acknowledged_version.load(Ordering::SeqCst);
+        let min_version = self.get_acknowledged_version();
         let answer = tokio::time::timeout_at((send_time + timeout).into(), system.run_query(&query)).await;
         let latency = send_time.elapsed();
         let answer = answer.map_err(|_| Error::unavailable(format!("no answer within {timeout:?}")))??;
@@ -176,6 +181,7 @@ impl Harness {
             rows_returned: digest.row_count,
             rows_scanned: answer.rows_scanned,
             bytes_received: answer.bytes_received,
+            request_count: answer.request_count,
         })
     }
 

@@ -81,7 +81,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Scale(options) => {
             let report = scale::run_benchmark(*options).await?;
             write_report(&report, report.options.json.as_deref())?;
-            report.verification.check_answers()
+            report.check_outcome()
         }
         Command::Organize(options) => {
             write_report(&organize::run_benchmark(&options).await?, options.json.as_deref())

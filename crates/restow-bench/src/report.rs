@@ -24,6 +24,7 @@ pub struct Summary {
     pub mean_rows_returned: f64,
     pub mean_rows_scanned: f64,
     pub mean_bytes_received: f64,
+    pub mean_request_count: f64,
 }
 
 impl Summary {
@@ -48,6 +49,7 @@ impl Summary {
             mean_rows_returned: get_mean(|sample| sample.rows_returned),
             mean_rows_scanned: get_mean(|sample| sample.rows_scanned),
             mean_bytes_received: get_mean(|sample| sample.bytes_received),
+            mean_request_count: get_mean(|sample| sample.request_count),
         }
     }
 }

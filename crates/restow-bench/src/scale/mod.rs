@@ -7,12 +7,13 @@ mod exchange;
 mod options;
 mod receipts;
 mod report;
+mod stress;
 mod system;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use restow_client::{Client, ClientOptions, TableOptions};
 use restow_protocol::ClusterFile;
 use restow_testkit::{TelemetryGenerator, TelemetryOptions};
@@ -28,6 +29,7 @@ use exchange::Exchange;
 pub use options::Options;
 pub use report::Report;
 use report::{ClusterTrial, GeneratorTrial};
+pub use stress::StressReport;
 use system::RoutedSystem;
 
 /// A container is loaded in about this many appends, so it exceeds its row limit by about an eighth.
@@ -57,20 +59,13 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let container_count = client.get_table_snapshot(&options.table).await?.containers.len();
     system.connect_clients().await?;
 
-    let share = options.generators as f64;
-    let closed_loops =
-        options.concurrency.iter().map(|count| Pacing::Closed { concurrency: options.get_share(*count) });
-    let open_loops = options.rate.iter().map(|rate| Pacing::Open { rate: rate / share });
-    let mut trials = Vec::new();
-    for (index, pacing) in closed_loops.chain(open_loops).enumerate() {
-        let trial = generator.run_trial(index, pacing).await?;
-        print_progress(&trial);
-        trials.push(trial);
-    }
+    exchange.gather("connected", &()).await?;
+    let (trials, stress) = tokio::try_join!(generator.run_trials(), generator.run_stress().map(Ok))?;
+    let stress = exchange.gather("stress", &stress).await?.concat();
 
     receipts::share_receipts(&generator, "trials").await?;
     let verifications = exchange.gather("verification", &harness.verify_answers().await?).await?;
-    Ok(Report::new(options.clone(), container_count, trials, verifications))
+    Ok(Report::new(options.clone(), container_count, trials, stress, verifications))
 }
 
 impl Generator {
@@ -106,6 +101,10 @@ impl Generator {
     /// Generates on every core, and appends in arrival order.
     async fn load_rows(&self) -> Result<()> {
         let Options { rows, container_rows, partitions, .. } = self.options;
+        if self.options.get_share(partitions) == 0 {
+            self.harness.allocate_rows(rows);
+            return Ok(());
+        }
         let batch_rows = (container_rows * partitions as u64).div_ceil(APPENDS_PER_CONTAINER);
         let batches = stream::iter((0..rows).step_by(batch_rows as usize)).map(|start| {
             let (harness, row_indexes) =
@@ -120,6 +119,21 @@ impl Generator {
             self.harness.append_batch(&*self.system, row_indexes, rows, Instant::now()).await?;
         }
         Ok(())
+    }
+
+    async fn run_trials(&self) -> Result<Vec<ClusterTrial>> {
+        let options = &self.options;
+        let closed_loops =
+            options.concurrency.iter().map(|count| Pacing::Closed { concurrency: options.get_share(*count) });
+        let open_loops =
+            options.rate.iter().map(|rate| Pacing::Open { rate: rate / options.generators as f64 });
+        let mut trials = Vec::new();
+        for (index, pacing) in closed_loops.chain(open_loops).enumerate() {
+            let trial = self.run_trial(index, pacing).await?;
+            print_progress(&trial);
+            trials.push(trial);
+        }
+        Ok(trials)
     }
 
     async fn run_trial(&self, index: usize, pacing: Pacing) -> Result<ClusterTrial> {

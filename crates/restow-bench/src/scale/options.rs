@@ -69,6 +69,14 @@ pub struct Options {
     #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 0.0, value_parser = parse_rate)]
     pub scan_rate: f64,
 
+    /// Start a slow scan this long after the first trial starts, then a herd of splits, then 300 filters on one block
+    #[arg(long, value_name = "DURATION", help_heading = "Load", value_parser = humantime::parse_duration)]
+    pub stress_delay: Option<Duration>,
+    /// How long that scan takes. The herd and the filters each take a twentieth of it
+    #[arg(long, value_name = "DURATION", help_heading = "Load", default_value = "20m", value_parser = parse_duration)]
+    #[serde(serialize_with = "serialize_duration")]
+    pub scan_duration: Duration,
+
     /// Run one closed-loop trial with each of these numbers of concurrent queries, over all generators
     #[arg(long, value_name = "N,...", help_heading = "Measurement", value_delimiter = ',')]
     pub concurrency: Vec<usize>,

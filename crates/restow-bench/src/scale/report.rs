@@ -5,12 +5,13 @@ use std::fmt;
 use std::time::Duration;
 
 use restow_client::NodeReport;
-use restow_types::GroupId;
+use restow_types::{GroupId, Result};
 use serde::{Deserialize, Serialize};
 
-use super::Options;
+use super::{Options, StressReport};
 use crate::oracle::Verification;
 use crate::report::{Summary, TrialReport};
+use crate::systems::ReorganizationCost;
 use crate::trial::Pacing;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +48,7 @@ pub struct GeneratorTrial {
     client_busy_cores: f64,
     interactive: Summary,
     operations: BTreeMap<String, Summary>,
+    reorganization: ReorganizationCost,
     first_errors: BTreeMap<String, String>,
     nodes: Vec<NodeLoad>,
 }
@@ -64,6 +66,7 @@ impl GeneratorTrial {
             client_busy_cores: report.usage.client_cpu_seconds.unwrap_or(f64::NAN) / report.usage.seconds,
             interactive: report.interactive.clone(),
             operations: report.iter_operations().map(|(name, summary)| (name, summary.clone())).collect(),
+            reorganization: report.reorganization,
             first_errors: report.first_errors.clone(),
             nodes,
         }
@@ -79,6 +82,8 @@ fn merge_summaries(total: &mut Summary, added: &Summary) {
     total.mean_rows_returned += (added.mean_rows_returned - total.mean_rows_returned) * weight;
     total.mean_rows_scanned += (added.mean_rows_scanned - total.mean_rows_scanned) * weight;
     total.mean_bytes_received += (added.mean_bytes_received - total.mean_bytes_received) * weight;
+    total.mean_request_count += (added.mean_request_count - total.mean_request_count) * weight;
+    total.max_ms = total.max_ms.max(added.max_ms);
     total.count += added.count;
     total.miss_count += added.miss_count;
     total.p50_ms = total.p50_ms.max(added.p50_ms);
@@ -97,6 +102,7 @@ impl ClusterTrial {
             for (name, summary) in result.operations {
                 merge_summaries(total.operations.entry(name).or_default(), &summary);
             }
+            total.reorganization += result.reorganization;
             total.first_errors.extend(result.first_errors);
             total.nodes.extend(result.nodes);
         }
@@ -122,6 +128,13 @@ impl fmt::Display for ClusterTrial {
             formatter,
             self.0.operations.iter().map(|(name, summary)| (name.clone(), summary)),
         )?;
+        write!(formatter, "  scan requests per query:")?;
+        for (name, summary) in
+            self.0.operations.iter().filter(|(_, summary)| summary.mean_request_count > 0.0)
+        {
+            write!(formatter, " {name} {:.1}", summary.mean_request_count)?;
+        }
+        writeln!(formatter, "\n  reorganized by clients: {}", self.0.reorganization)?;
         let node_busy_cores: f64 = nodes.iter().map(|node| node.busy_cores).sum();
         write!(
             formatter,
@@ -150,14 +163,25 @@ pub struct Report {
     /// Before the trials.
     pub container_count: usize,
     pub trials: Vec<ClusterTrial>,
+    pub stress: Vec<StressReport>,
     pub verification: Verification,
 }
 
 impl Report {
+    /// Fails if an answer was wrong, or if a load beside the trials failed.
+    pub fn check_outcome(&self) -> Result<()> {
+        self.verification.check_answers()?;
+        self.stress.iter().try_for_each(|report| match report {
+            StressReport::Failure(error) => Err(error.clone()),
+            _ => Ok(()),
+        })
+    }
+
     pub(super) fn new(
         options: Options,
         container_count: usize,
         trials: Vec<ClusterTrial>,
+        stress: Vec<StressReport>,
         verifications: Vec<Verification>,
     ) -> Self {
         let verification = Verification {
@@ -165,13 +189,14 @@ impl Report {
             wrong_count: verifications.iter().map(|verification| verification.wrong_count).sum(),
             problems: verifications.into_iter().flat_map(|verification| verification.problems).collect(),
         };
-        Self { options, container_count, trials, verification }
+        Self { options, container_count, trials, stress, verification }
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.trials.iter().try_for_each(|trial| writeln!(formatter, "{trial}\n"))?;
+        self.stress.iter().try_for_each(|report| writeln!(formatter, "{report}"))?;
         let Verification { checked_count, wrong_count, .. } = self.verification;
         write!(
             formatter,

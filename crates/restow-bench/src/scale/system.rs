@@ -24,6 +24,7 @@ const CONNECTING_CLIENT_COUNT: usize = 4;
 type PartitionVersions = Vec<(usize, u64)>;
 
 pub struct RoutedSystem {
+    cluster: ClusterFile,
     table: String,
     analysts: Vec<(Client, RestowSystem)>,
     query_count: AtomicUsize,
@@ -39,10 +40,11 @@ impl RoutedSystem {
         let create_analyst = |_| {
             let organize = (!options.no_organize).then(OrganizeOptions::default);
             let client =
-                Client::with_options(cluster.clone(), ClientOptions { organize, ..ClientOptions::default() });
+                Client::with_options(cluster.clone(), ClientOptions { organize, use_filter_cache: false });
             Ok((client.clone(), RestowSystem::open(client, &options.table)?))
         };
         Ok(Self {
+            cluster: cluster.clone(),
             table: options.table.clone(),
             analysts: (0..options.get_share(options.clients).max(1))
                 .map(create_analyst)
@@ -62,6 +64,11 @@ impl RoutedSystem {
     pub async fn connect_clients(&self) -> Result<()> {
         let reads = stream::iter(&self.analysts).map(|(client, _)| client.get_table_snapshot(&self.table));
         reads.buffer_unordered(CONNECTING_CLIENT_COUNT).try_for_each(async |_| Ok(())).await
+    }
+
+    /// Returns a new client that does not organize.
+    pub fn create_plain_client(&self) -> Client {
+        Client::with_options(self.cluster.clone(), ClientOptions::without_organizing())
     }
 
     pub fn take_versions(&self) -> HashMap<String, PartitionVersions> {
@@ -97,6 +104,12 @@ impl System for RoutedSystem {
 
     async fn maintain_layout(&self) -> Result<ReorganizationCost> {
         self.analysts[0].1.maintain_layout().await
+    }
+
+    fn take_background_cost(&self) -> ReorganizationCost {
+        let mut total = ReorganizationCost::default();
+        self.analysts.iter().for_each(|(_, system)| total += system.take_background_cost());
+        total
     }
 
     async fn run_query(&self, query: &Query) -> Result<Answer> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use restow_types::{Error, ErrorKind, Result};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::workload::Query;
 pub use peer::{PeerOptions, PeerSystem};
@@ -23,9 +23,10 @@ pub struct Answer {
     pub later_version_count: u64,
     pub rows_scanned: u64,
     pub bytes_received: u64,
+    pub request_count: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ReorganizationCost {
     pub commit_count: u64,
     /// Commits that lost to another reorganization.

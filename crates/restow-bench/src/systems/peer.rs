@@ -180,6 +180,7 @@ impl System for PeerSystem {
             version,
             later_version_count,
             rows_scanned: 0,
+            request_count: 1,
             bytes_received: bytes_received as u64,
         })
     }

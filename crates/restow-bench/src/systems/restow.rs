@@ -162,6 +162,7 @@ impl System for RestowSystem {
             later_version_count: 0,
             rows_scanned: statistics.rows_scanned,
             bytes_received: statistics.bytes_received,
+            request_count: result.get_scan_summary().request_count,
         })
     }
 

@@ -95,7 +95,7 @@ impl Workload {
     }
 
     /// The window ends up to an hour after `newest_row`, so that the newest windows include appends in flight.
-    fn draw_window(&self, random: &mut ChaCha8Rng, newest_row: u64, day_count: i64) -> Window {
+    pub fn draw_window(&self, random: &mut ChaCha8Rng, newest_row: u64, day_count: i64) -> Window {
         let region = self.regions[draw_zipf_index(random, self.regions.len() as u64, 1.0) as usize];
         let mut draw_jitter = || region.radius * random.random_range(-MAX_JITTER..MAX_JITTER);
         let (lat, lon) = (region.lat + draw_jitter(), region.lon + draw_jitter());
