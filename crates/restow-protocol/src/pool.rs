@@ -19,7 +19,7 @@ use crate::{CallError, Channel, Credentials, NodeEntry, Request};
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const CHANNEL_COUNT: usize = Channel::Bulk as usize + 1;
 
-/// One connection per node and [`Channel`], reopened on demand.
+/// One connection per node and [`Channel`], opened on demand and closed when it is idle.
 ///
 /// A call has no timeout of its own: it waits while the node is alive, and fails within about 2 seconds once
 /// the node is dead, paused or partitioned. Dropping its future cancels it.
@@ -141,23 +141,33 @@ impl ConnectionPool {
             run_connection(Arc::clone(&connection), Arc::clone(peer), channel, Arc::clone(&self.credentials));
         let handler = self.consensus_failure_handler.get().filter(|_| channel == Channel::Consensus).cloned();
         let node = peer.entry.id;
-        let task = task.map(move |()| handler.into_iter().for_each(|handler| handler(node)));
+        let task =
+            task.map(move |has_failed| handler.filter(|_| has_failed).inspect(|handler| handler(node)));
         *slot = Some((Arc::clone(&connection), self.runtime.spawn(task).abort_handle()));
         connection
     }
 }
 
+/// Returns whether the connection failed, as opposed to being retired.
 async fn run_connection(
     connection: Arc<Connection>,
     peer: Arc<Peer>,
     channel: Channel,
     credentials: Arc<Credentials>,
-) {
+) -> bool {
     let NodeEntry { id, name, address, .. } = &peer.entry;
     let clear_suspicion = || *peer.failed_channel.lock() = None;
-    let cause = connection.run(address, *id, &credentials, clear_suspicion).await;
+    // Callers get the connection only under the slot's lock, and hold it until their frame is queued.
+    let try_retire = || {
+        let mut slot = peer.connections[channel as usize].lock();
+        Arc::strong_count(&connection) <= 2 && !connection.is_waiting() && slot.take().is_some()
+    };
+    let Some(cause) = connection.run(address, *id, &credentials, clear_suspicion, try_retire).await else {
+        return false;
+    };
     *peer.failed_channel.lock() = Some(channel);
     connection.close(cause.with_context(format_args!("node {name} at {address}")));
+    true
 }
 
 impl Drop for ConnectionPool {

@@ -115,7 +115,12 @@ impl Authenticator {
         Ok((create_caller(&entry.user, entry.permissions.clone()), entry.verifier))
     }
 
-    pub(crate) fn is_revoked(&self, caller: &Caller) -> bool {
+    pub(crate) async fn wait_for_revocation(&self, caller: &Caller) {
+        let mut tokens = self.tokens.subscribe();
+        while !self.is_revoked(caller) && tokens.changed().await.is_ok() {}
+    }
+
+    fn is_revoked(&self, caller: &Caller) -> bool {
         caller.token_id.is_some_and(|id| id != TokenId::ROOT && self.tokens.borrow().get_token(id).is_none())
     }
 }

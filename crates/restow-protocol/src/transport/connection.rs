@@ -11,10 +11,13 @@ use restow_types::{Error, ErrorKind, NodeId, deserialize, serialize};
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 use tokio::time::Instant;
 
+use super::activity::ActivityFlag;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::Stream;
 use super::outbox::Outbox;
-use super::{Credentials, HEARTBEAT_INTERVAL, MAX_CALLS_IN_FLIGHT, create_heartbeat_timer, handshake};
+use super::{
+    Credentials, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, create_heartbeat_timer, handshake,
+};
 use crate::request::compute_method_id;
 use crate::{CallError, HandlerError, Request};
 
@@ -31,6 +34,8 @@ pub struct Connection {
     call_slots: Semaphore,
     /// Whether a frame was queued since the last tick in which the node sent something.
     expects_heartbeat: AtomicBool,
+    /// Whether a frame was queued since the last tick.
+    has_sent: ActivityFlag,
     /// Whether the handshake succeeded.
     is_established: SetOnce<bool>,
     failure: SetOnce<(Error, Instant)>,
@@ -45,24 +50,28 @@ impl Connection {
             next_call_id: AtomicU64::new(0),
             call_slots: Semaphore::new(MAX_CALLS_IN_FLIGHT),
             expects_heartbeat: AtomicBool::new(false),
+            has_sent: ActivityFlag::default(),
             is_established: SetOnce::new(),
             failure: SetOnce::new(),
         }
     }
 
     /// Connects, and transfers frames until the connection fails. Returns the cause for [`Self::close`].
+    ///
+    /// After each `IDLE_TIMEOUT` without use it calls `try_retire`, and returns `None` if that succeeds.
     pub async fn run(
         &self,
         address: &str,
         target: NodeId,
         credentials: &Credentials,
         on_established: impl FnOnce(),
-    ) -> Error {
-        let has_received = AtomicBool::new(false);
+        try_retire: impl Fn() -> bool,
+    ) -> Option<Error> {
+        let has_received = ActivityFlag::default();
         let transfer = async {
             let Stream { reader: read_half, writer: write_half } =
                 handshake::connect(address, target, credentials).await?;
-            has_received.store(true, Ordering::Relaxed);
+            has_received.set();
             on_established();
             let _ = self.is_established.set(true);
             tokio::select! {
@@ -74,8 +83,8 @@ impl Connection {
         };
         tokio::select! {
             biased;
-            Err(error) = transfer => error,
-            () = self.detect_silence(&has_received) => Error::unavailable(format!("no response for {SILENCE_TIMEOUT:?}")),
+            Err(error) = transfer => Some(error),
+            error = self.monitor_node(&has_received, try_retire) => error,
         }
     }
 
@@ -128,6 +137,7 @@ impl Connection {
         self.waiters.lock().as_mut().ok_or_else(|| self.create_unreachable_error())?.insert(call_id, sender);
         let cancel_guard = CancelGuard { connection: self, call_id };
         self.outbox.push(&frame, permit);
+        self.has_sent.set();
         drop(frame);
 
         let response = receiver.await.map_err(|_| {
@@ -145,7 +155,7 @@ impl Connection {
     /// Queues `message` if the queue has capacity, and returns whether it did.
     pub fn send_consensus_message(&self, message: Bytes) -> bool {
         let frame = Frame { payload: message, ..Frame::new(FrameKind::Consensus, 0) };
-        self.expects_heartbeat.store(true, Ordering::Relaxed);
+        self.expect_heartbeat();
         frame.check_limits().is_ok() && self.outbox.try_push(&frame)
     }
 
@@ -169,19 +179,45 @@ impl Connection {
         }
     }
 
-    async fn detect_silence(&self, has_received: &AtomicBool) {
-        let mut timer = create_heartbeat_timer();
-        let mut silence = Duration::ZERO;
-        while silence < SILENCE_TIMEOUT {
-            timer.tick().await;
-            let is_waiting = !self.is_established.initialized()
-                || self.expects_heartbeat.load(Ordering::Relaxed)
-                || self.waiters.lock().as_ref().is_some_and(|waiters| !waiters.is_empty());
-            if has_received.swap(false, Ordering::Relaxed) {
-                self.expects_heartbeat.store(false, Ordering::Relaxed);
-                silence = Duration::ZERO;
-            } else if is_waiting {
-                silence += HEARTBEAT_INTERVAL;
+    fn expect_heartbeat(&self) {
+        self.expects_heartbeat.store(true, Ordering::Relaxed);
+        self.has_sent.set();
+    }
+
+    /// Returns whether the node owes a handshake, a response or a heartbeat.
+    pub fn is_waiting(&self) -> bool {
+        !self.is_established.initialized()
+            || self.expects_heartbeat.load(Ordering::Relaxed)
+            || self.waiters.lock().as_ref().is_some_and(|waiters| !waiters.is_empty())
+    }
+
+    /// Returns an error once the node is silent, or `None` once the connection is retired.
+    async fn monitor_node(
+        &self,
+        has_received: &ActivityFlag,
+        try_retire: impl Fn() -> bool,
+    ) -> Option<Error> {
+        loop {
+            let (mut timer, mut silence) = (create_heartbeat_timer(), Duration::ZERO);
+            loop {
+                timer.tick().await;
+                self.has_sent.take();
+                if has_received.take() {
+                    self.expects_heartbeat.store(false, Ordering::Relaxed);
+                    silence = Duration::ZERO;
+                } else {
+                    silence += HEARTBEAT_INTERVAL;
+                }
+                if !self.is_waiting() {
+                    break;
+                } else if silence >= SILENCE_TIMEOUT {
+                    return Some(Error::unavailable(format!("no response for {SILENCE_TIMEOUT:?}")));
+                }
+            }
+            while tokio::time::timeout(IDLE_TIMEOUT, self.has_sent.wait_for_activity()).await.is_err() {
+                if try_retire() {
+                    return None;
+                }
             }
         }
     }
@@ -197,7 +233,7 @@ impl Drop for CancelGuard<'_> {
     fn drop(&mut self) {
         if self.connection.remove_waiter(self.call_id).is_some() {
             // Without this, a caller that hedges and cancels every call would never detect a paused node.
-            self.connection.expects_heartbeat.store(true, Ordering::Relaxed);
+            self.connection.expect_heartbeat();
             self.connection.outbox.try_push(&Frame::new(FrameKind::Cancel, self.call_id));
         }
     }

@@ -1,12 +1,12 @@
 //! The wire format: a fixed header, a postcard message and a raw payload.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Buf, BufMut, Bytes};
 use restow_types::{Error, Result};
 use tokio::io::{AsyncReadExt, BufReader};
 
+use super::activity::ActivityFlag;
 use super::handshake::ReadHalf;
 
 pub const MAX_MESSAGE_BYTES: usize = 64 << 20;
@@ -96,18 +96,18 @@ impl FrameHeader {
 pub struct FrameReader<'a> {
     stream: BufReader<ReadHalf>,
     /// Set on every read, so that a large frame on a slow link counts as activity before it is complete.
-    has_received: &'a AtomicBool,
+    has_received: &'a ActivityFlag,
 }
 
 impl<'a> FrameReader<'a> {
-    pub fn new(stream: ReadHalf, has_received: &'a AtomicBool) -> Self {
+    pub fn new(stream: ReadHalf, has_received: &'a ActivityFlag) -> Self {
         Self { stream: BufReader::with_capacity(READ_BUFFER_BYTES, stream), has_received }
     }
 
     pub async fn read_header(&mut self) -> io::Result<FrameHeader> {
         let mut bytes = [0; HEADER_BYTES];
         self.stream.read_exact(&mut bytes).await?;
-        self.has_received.store(true, Ordering::Relaxed);
+        self.has_received.set();
         let mut bytes = &bytes[..];
         let code = bytes.get_u8();
         let header = FrameHeader {
@@ -144,7 +144,7 @@ impl<'a> FrameReader<'a> {
             if tokio::time::timeout(super::STALL_TIMEOUT, read).await?? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
-            self.has_received.store(true, Ordering::Relaxed);
+            self.has_received.set();
         }
         Ok(bytes)
     }

@@ -3,8 +3,9 @@
 //! After the handshake, each side of a connection has one reader and one writer, which sends every queued
 //! frame in one system call. While a server is receiving or executing a connection's requests, it sends a
 //! heartbeat in each [`HEARTBEAT_INTERVAL`]. A caller can thus tell a slow handler from a paused or partitioned
-//! node without a per-call timeout, and an idle connection sends nothing.
+//! node without a per-call timeout. An idle connection sends nothing and runs no timer until [`IDLE_TIMEOUT`].
 
+mod activity;
 mod connection;
 mod frame;
 #[cfg(feature = "fuzzing")]
@@ -26,6 +27,10 @@ pub use server::serve;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A caller closes a connection that it has not used for this long, so that a node's connections follow its current
+/// peers and not the size of the cluster. A node waits longer, for callers that have vanished.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(if cfg!(test) { 3 } else { 60 });
 
 /// A node disconnects a caller that for this long reads nothing of a response, or sends nothing of a large frame
 /// that it has begun. That frees the memory that the caller holds.

@@ -16,15 +16,19 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
+use super::activity::ActivityFlag;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::{Protocol, Stream};
 use super::outbox::Outbox;
-use super::{MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake};
+use super::{
+    IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake,
+};
 use crate::router::Route;
-use crate::{Authenticator, Caller, HandlerError, Router};
+use crate::{Caller, HandlerError, Router};
 
 const MAX_CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const ABANDONMENT_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_mul(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connection is not read while its running requests are this large. A larger request runs alone.
 const MAX_RUNNING_REQUEST_BYTES: usize = 128 << 20;
@@ -80,17 +84,18 @@ pub(super) async fn serve_stream(
         caller: Arc::new(caller),
         outbox: Outbox::new(),
         running_calls: Mutex::default(),
+        owes_heartbeat: ActivityFlag::default(),
         is_waiting_for_memory: AtomicBool::new(false),
         request_bytes: Arc::new(Semaphore::new(MAX_RUNNING_REQUEST_BYTES)),
     });
     let _close_guard = CloseGuard(&session);
-    let has_received = AtomicBool::new(false);
     tokio::select! {
         biased;
         // It comes first, so that a caller cannot postpone a revocation by keeping the connection busy.
-        () = session.send_heartbeats_until_revoked(&has_received, &identity.authenticator) => Err(io::Error::other("the token was revoked")),
+        () = identity.authenticator.wait_for_revocation(&session.caller) => Err(io::Error::other("the token was revoked")),
+        () = session.send_heartbeats() => Err(io::Error::other("the caller is idle")),
         result = session.outbox.write_frames(write_half, STALL_TIMEOUT) => result,
-        result = session.read_requests(FrameReader::new(read_half, &has_received)) => result,
+        result = session.read_requests(FrameReader::new(read_half, &session.owes_heartbeat)) => result,
     }
 }
 
@@ -101,6 +106,8 @@ struct Session {
     /// By call id. Only read-only calls have a handle.
     running_calls: Mutex<HashMap<u64, Option<AbortHandle>>>,
     request_bytes: Arc<Semaphore>,
+    /// Whether bytes have arrived since the last response or heartbeat was queued.
+    owes_heartbeat: ActivityFlag,
     is_waiting_for_memory: AtomicBool,
 }
 
@@ -207,6 +214,7 @@ impl Session {
         }
         self.running_calls.lock().remove(&call_id);
         if let Some(permit) = permit {
+            self.owes_heartbeat.take();
             self.outbox.push(&response, permit);
         }
     }
@@ -217,15 +225,17 @@ impl Session {
         }
     }
 
-    async fn send_heartbeats_until_revoked(&self, has_received: &AtomicBool, authenticator: &Authenticator) {
-        let mut timer = create_heartbeat_timer();
-        while !authenticator.is_revoked(&self.caller) {
+    /// Returns once the connection has been idle for `ABANDONMENT_TIMEOUT`.
+    async fn send_heartbeats(&self) {
+        while timeout(ABANDONMENT_TIMEOUT, self.owes_heartbeat.wait_for_activity()).await.is_ok() {
+            let mut timer = create_heartbeat_timer();
             timer.tick().await;
-            if has_received.swap(false, Ordering::Relaxed)
+            while self.owes_heartbeat.take()
                 || self.is_waiting_for_memory.load(Ordering::Relaxed)
                 || !self.running_calls.lock().is_empty()
             {
                 self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0));
+                timer.tick().await;
             }
         }
     }

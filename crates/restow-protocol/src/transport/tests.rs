@@ -1,7 +1,6 @@
 //! The server's limits, tested with frames that [`super::Connection`] never sends.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use restow_types::{ErrorKind, NodeId, Result, deserialize, serialize};
@@ -9,12 +8,18 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 
+use super::activity::ActivityFlag;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::Stream;
 use super::server::RESPONSE_QUEUE_TIMEOUT;
-use super::{Credentials, MAX_CALLS_IN_FLIGHT, ServerIdentity, handshake, serve};
+use super::{
+    Credentials, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, ServerIdentity, handshake, serve,
+};
 use crate::request::compute_method_id;
-use crate::{Access, AccessSnapshot, ClusterConfig, HandlerError, Request, Router};
+use crate::{
+    Access, AccessSnapshot, Authenticated, ClusterConfig, ConnectionPool, HandlerError, NodeEntry, Request,
+    Router,
+};
 
 /// Returns a payload of this size, or never responds.
 #[derive(Serialize, Deserialize)]
@@ -59,7 +64,7 @@ fn encode_requests(call_ids: impl IntoIterator<Item = u64>, message: &[u8]) -> V
 
 /// Returns the error kind of each of the next `count` responses, or `None` for a success.
 async fn read_outcomes(stream: Stream, count: usize) -> Vec<Option<ErrorKind>> {
-    let has_received = AtomicBool::new(false);
+    let has_received = ActivityFlag::default();
     let mut reader = FrameReader::new(stream.reader, &has_received);
     let mut outcomes = Vec::new();
     while outcomes.len() < count {
@@ -117,4 +122,60 @@ async fn responses_that_the_caller_does_not_read_are_released() {
     let outcomes = read_outcomes(stream, 16).await;
     let refused_count = outcomes.iter().filter(|outcome| **outcome == Some(ErrorKind::Overloaded)).count();
     assert!((12..16).contains(&refused_count), "{outcomes:?}");
+}
+
+#[derive(Serialize, Deserialize)]
+struct GetConnectionId;
+
+impl Request for GetConnectionId {
+    const METHOD: &'static str = "get_connection_id";
+    const IS_READ_ONLY: bool = true;
+    type Response = u64;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
+}
+
+#[tokio::test]
+async fn an_idle_connection_is_replaced_without_a_failure() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let node = NodeEntry {
+        id: NodeId(1),
+        address: listener.local_addr().unwrap().to_string(),
+        ..NodeEntry::default()
+    };
+    let config = ClusterConfig::generate(Vec::new()).unwrap();
+    let mut router = Router::default();
+    router.register(&Arc::new(()), async |_, input: Authenticated<GetConnectionId>| {
+        Result::<_>::Ok(input.caller.connection_id)
+    });
+    tokio::spawn(serve(
+        listener,
+        ServerIdentity::new(&config, node.id, AccessSnapshot::default()).unwrap(),
+        router,
+    ));
+    let pool = ConnectionPool::new(Credentials::for_client(&config.cluster), std::slice::from_ref(&node));
+
+    let first_id = pool.call(node.id, &GetConnectionId).await.unwrap();
+    assert_eq!(pool.call(node.id, &GetConnectionId).await, Ok(first_id));
+    while pool.call(node.id, &GetConnectionId).await.unwrap() == first_id {
+        tokio::time::sleep(IDLE_TIMEOUT + 4 * HEARTBEAT_INTERVAL).await;
+        assert!(!pool.is_suspected(node.id));
+    }
+}
+
+#[tokio::test]
+async fn a_response_replaces_the_heartbeat() {
+    let mut stream = connect_to_new_server().await;
+    stream.writer.write_all(&encode_requests([0], &serialize(&Read(Some(0))))).await.unwrap();
+    let has_received = ActivityFlag::default();
+    let mut reader = FrameReader::new(stream.reader, &has_received);
+    loop {
+        let header = reader.read_header().await.unwrap();
+        if reader.read_body(header).await.unwrap().kind == FrameKind::Response {
+            break;
+        }
+    }
+    assert!(tokio::time::timeout(4 * HEARTBEAT_INTERVAL, reader.read_header()).await.is_err());
 }
