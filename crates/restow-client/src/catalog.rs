@@ -117,7 +117,7 @@ impl Client {
         let mut poll_interval = MIN_PLACEMENT_POLL_INTERVAL;
         loop {
             let snapshot = self.refresh_table_snapshot(table).await?;
-            let Some(unplaced) = snapshot.containers.iter().find(|entry| entry.needs_placement()) else {
+            let Some(unplaced) = snapshot.containers.iter_unplaced().next().cloned() else {
                 return Ok(snapshot);
             };
             if Instant::now() + poll_interval >= deadline {

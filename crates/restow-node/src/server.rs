@@ -26,7 +26,7 @@ use crate::repair::start_topology_service;
 use crate::replicas::ReplicaManager;
 use crate::table_log::TableLogService;
 use crate::tokens::{read_access_snapshot, synchronize_access};
-use crate::version_relay::VersionRelay;
+use crate::version_relay::relay_table_read;
 
 const LISTEN_BACKLOG: u32 = 4096;
 /// A killed predecessor can release its port slightly after its lock.
@@ -111,7 +111,7 @@ async fn start_services(
     directory.register_handlers(&mut router);
     let table_logs = TableLogService::new(Arc::clone(&node));
     table_logs.register_handlers(&mut router);
-    VersionRelay::new(Arc::clone(&node)).register_handlers(&mut router);
+    router.register(&node, relay_table_read);
     let containers = ContainerService::new(Arc::clone(&node))?;
     containers.register_handlers(&mut router);
     let queries = QueryService::new(&node, Arc::clone(&containers));

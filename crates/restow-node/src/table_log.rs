@@ -10,12 +10,13 @@ use restow_consensus::{GroupHandle, GroupOptions};
 use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
 use restow_protocol::messages::table::{
     AlterTable, DropTable, FindTableVersion, ListPublications, Publish, PublishResponse, PublishedVersion,
-    ReadTable, ReadTableCut, RestoreTable, RewindContainer, SetReplicas, TableUpdate, UpdateWitness,
+    ReadContainerEntry, ReadTable, ReadTableCut, ReadTableHeader, RestoreTable, RewindContainer, SetReplicas,
+    TableHeader, TableUpdate, UpdateWitness,
 };
 use restow_protocol::messages::workload::SetTableLayout;
 use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::TableEntry;
-use restow_state::table::{TableCommand, TableCut, TableState};
+use restow_state::table::{ContainerEntry, TableCommand, TableCut, TableState};
 use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion, WitnessRecord};
 
 use crate::Node;
@@ -58,6 +59,8 @@ impl TableLogService {
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
         router.register(self, Self::read_table);
+        router.register(self, Self::read_table_header);
+        router.register(self, Self::read_container_entry);
         router.register(self, Self::read_table_cut);
         router.register(self, Self::find_table_version);
         router.register(self, Self::list_publications);
@@ -108,6 +111,23 @@ impl TableLogService {
                 .map_or_else(|| TableUpdate::new(snapshot, request.known_version), TableUpdate::Relay)
         })
         .await
+    }
+
+    async fn read_table_header(
+        self: Arc<Self>,
+        ReadTableHeader { table, known_version }: ReadTableHeader,
+    ) -> Result<Option<TableHeader>, HandlerError> {
+        self.read_unless_dropped(table, |state| TableHeader::new(state.get_snapshot(), known_version)).await
+    }
+
+    async fn read_container_entry(
+        self: Arc<Self>,
+        ReadContainerEntry { table, container }: ReadContainerEntry,
+    ) -> Result<Option<Arc<ContainerEntry>>, HandlerError> {
+        Ok(self
+            .read_unless_dropped(table, |state| state.get_container(container).cloned())
+            .await?
+            .transpose()?)
     }
 
     async fn read_table_cut(
@@ -287,12 +307,7 @@ async fn run_leader_tasks(node: Arc<Node>, table: TableId, log: Arc<TableLog>) -
 }
 
 fn iter_unplaced_containers(state: &TableState) -> impl Iterator<Item = ContainerId> {
-    state
-        .get_snapshot()
-        .containers
-        .iter()
-        .filter(|entry| entry.needs_placement())
-        .map(|entry| entry.definition.id)
+    state.get_snapshot().containers.iter_unplaced().map(|entry| entry.definition.id)
 }
 
 /// The chosen nodes create their replicas when they see the placement in the directory.

@@ -3,16 +3,16 @@
 //! The leader serves a few readers itself and names a relay to the others. A relay answers each request with a read
 //! that it sent to the leader after the request arrived, which keeps promise P3.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
+use restow_protocol::Caller;
 use restow_protocol::messages::table::{RelayTableRead, TableUpdate};
-use restow_protocol::{Caller, Router};
 use restow_state::table::TableSnapshot;
-use restow_types::{NodeId, Result, TableId};
+use restow_types::{NodeId, Result};
 
 use crate::Node;
 use crate::node::CALL_TIMEOUT;
@@ -22,7 +22,7 @@ const MAX_DIRECT_READER_COUNT: usize = 32;
 const READER_WINDOW: Duration = Duration::from_secs(1);
 /// With `MIN_READ_INTERVAL`, this bounds a table's relayed reads at 8,000 a second.
 const MAX_RELAY_COUNT: usize = 32;
-const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
+pub const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 
 /// The connections that have read versions from this node lately.
 pub struct DirectReaders(Mutex<(Instant, HashSet<u64>)>);
@@ -55,46 +55,8 @@ impl DirectReaders {
     }
 }
 
-struct RelayedRead {
-    send_time: Instant,
-    /// `None` for a dropped table.
-    snapshot: Option<Arc<TableSnapshot>>,
-}
-
-pub struct VersionRelay {
-    node: Arc<Node>,
-    latest_reads: Mutex<HashMap<TableId, Arc<tokio::sync::Mutex<Option<RelayedRead>>>>>,
-}
-
-impl VersionRelay {
-    pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node, latest_reads: Mutex::default() })
-    }
-
-    pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
-        router.register(self, Self::relay_table_read);
-    }
-
-    async fn relay_table_read(self: Arc<Self>, request: RelayTableRead) -> Result<Option<TableUpdate>> {
-        let snapshot = self.read_snapshot(request.table).await?;
-        Ok(snapshot.map(|snapshot| TableUpdate::new(&snapshot, request.known_version)))
-    }
-
-    async fn read_snapshot(&self, table: TableId) -> Result<Option<Arc<TableSnapshot>>> {
-        let arrival_time = Instant::now();
-        let handle = self.node.get_table(table)?;
-        let latest_read = self.latest_reads.lock().entry(table).or_default().clone();
-        let mut latest_read = latest_read.lock().await;
-        match &*latest_read {
-            Some(read) if read.send_time > arrival_time => return Ok(read.snapshot.clone()),
-            Some(read) if read.send_time.elapsed() < MIN_READ_INTERVAL => {
-                tokio::time::sleep_until((read.send_time + MIN_READ_INTERVAL).into()).await;
-            }
-            _ => {}
-        }
-        let send_time = Instant::now();
-        let snapshot = handle.read_snapshot_unless_dropped(send_time + CALL_TIMEOUT).await?;
-        *latest_read = Some(RelayedRead { send_time, snapshot: snapshot.clone() });
-        Ok(snapshot)
-    }
+pub async fn relay_table_read(node: Arc<Node>, request: RelayTableRead) -> Result<Option<TableUpdate>> {
+    let snapshot =
+        node.get_table(request.table)?.read_snapshot_unless_dropped(Instant::now() + CALL_TIMEOUT).await?;
+    Ok(snapshot.map(|snapshot| TableUpdate::new(&snapshot, request.known_version)))
 }

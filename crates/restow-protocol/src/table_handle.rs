@@ -7,10 +7,12 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use restow_state::table::{ContainerEntry, TableSnapshot};
-use restow_types::{Error, ErrorKind, GroupId, NodeId, Result, TableVersion};
+use restow_types::{ContainerId, Error, ErrorKind, GroupId, NodeId, Result, TableVersion};
 
 use crate::messages::directory::TableLocation;
-use crate::messages::table::{ReadTable, RelayTableRead, TableUpdate};
+use crate::messages::table::{
+    ReadContainerEntry, ReadTable, ReadTableHeader, RelayTableRead, TableHeader, TableUpdate,
+};
 use crate::{ConnectionPool, Request};
 
 /// After this long the client asks the leader again, which may have become quiet.
@@ -28,22 +30,35 @@ pub struct TableHandle {
     pool: Arc<ConnectionPool>,
     location: TableLocation,
     cached_snapshot: Mutex<Option<Arc<TableSnapshot>>>,
+    cached_header: Mutex<Option<TableHeader>>,
+    min_read_interval: Duration,
     /// The read that has not been sent yet.
     next_read: Mutex<Option<WeakShared<ReadFuture>>>,
-    /// Held while a read is in flight.
-    read_lock: tokio::sync::Mutex<()>,
+    /// The earliest time for the next read. It is locked while a read is in flight.
+    next_read_time: tokio::sync::Mutex<Instant>,
     /// The relay that the leader named, and when it did.
     relay: Mutex<Option<(NodeId, Instant)>>,
 }
 
 impl TableHandle {
     pub fn new(pool: Arc<ConnectionPool>, location: TableLocation) -> Arc<Self> {
+        Self::with_min_read_interval(pool, location, Duration::ZERO)
+    }
+
+    /// Like [`Self::new`], but snapshots are read at most once in `min_read_interval`, so that more callers share each.
+    pub fn with_min_read_interval(
+        pool: Arc<ConnectionPool>,
+        location: TableLocation,
+        min_read_interval: Duration,
+    ) -> Arc<Self> {
         Arc::new(Self {
             pool,
             location,
             cached_snapshot: Mutex::default(),
             next_read: Mutex::default(),
-            read_lock: tokio::sync::Mutex::default(),
+            cached_header: Mutex::default(),
+            min_read_interval,
+            next_read_time: Instant::now().into(),
             relay: Mutex::default(),
         })
     }
@@ -87,6 +102,38 @@ impl TableHandle {
         }
     }
 
+    /// Returns the result of the last [`Self::read_header`], which may be stale.
+    pub fn get_cached_header(&self) -> Option<TableHeader> {
+        self.cached_header.lock().clone()
+    }
+
+    /// Returns the current header, with its layout. Only nodes may call this.
+    pub async fn read_header(&self, deadline: Instant) -> Result<TableHeader> {
+        let known = self.get_cached_header();
+        let request = ReadTableHeader {
+            table: self.location.id,
+            known_version: known.as_ref().map(|known| known.version),
+        };
+        let mut header =
+            self.call_leader(&request, deadline).await?.ok_or_else(|| self.create_dropped_error())?;
+        header.layout = header.layout.or_else(|| known?.layout);
+        let mut cached_header = self.cached_header.lock();
+        if cached_header.as_ref().is_none_or(|cached| cached.version < header.version) {
+            *cached_header = Some(header.clone());
+        }
+        Ok(header)
+    }
+
+    /// Returns the current entry of `container`. Only nodes may call this.
+    pub async fn read_container_entry(
+        &self,
+        container: ContainerId,
+        deadline: Instant,
+    ) -> Result<Arc<ContainerEntry>> {
+        let request = ReadContainerEntry { table: self.location.id, container };
+        self.call_leader(&request, deadline).await?.ok_or_else(|| self.create_dropped_error())
+    }
+
     pub fn create_dropped_error(&self) -> Error {
         Error::invalid_input(format!("table {:?} has been dropped", self.location.name))
     }
@@ -102,7 +149,11 @@ impl TableHandle {
     }
 
     async fn send_read(self: Arc<Self>, deadline: Instant) -> Result<Option<Arc<TableSnapshot>>> {
-        let _read_guard = self.read_lock.lock().await;
+        let mut next_read_time = self.next_read_time.lock().await;
+        if *next_read_time > Instant::now() {
+            tokio::time::sleep_until((*next_read_time).into()).await;
+        }
+        *next_read_time = Instant::now() + self.min_read_interval;
         *self.next_read.lock() = None;
         let known = self.get_cached_snapshot();
         let known_version = known.as_ref().map(|known| known.version);

@@ -6,7 +6,7 @@ use std::time::Instant;
 use restow_protocol::messages::container::{AppendRecordPage, ReadAppendRecords};
 use restow_state::container::ContainerCommand;
 use restow_state::table::ContainerEntry;
-use restow_types::{ContainerId, ContainerKey, Error, ErrorKind, GroupId, Result};
+use restow_types::{ContainerId, ContainerKey, ErrorKind, GroupId, Result};
 
 use super::ContainerService;
 use super::leadership::{Leadership, READINESS_TIMEOUT, get_call_deadline};
@@ -28,16 +28,14 @@ impl Leadership {
     async fn copy_append_records(&self, predecessor: ContainerId) -> Result<()> {
         let node = &self.replica.shared.node;
         let key = ContainerKey { table: self.replica.key.table, container: predecessor };
-        let snapshot = node.get_table(key.table)?.read_snapshot(get_call_deadline()).await?;
-        let entry = snapshot.get_container(predecessor);
-        if entry.is_some_and(|entry| entry.expired_at.is_some()) {
+        let entry = node.get_table(key.table)?.read_container_entry(predecessor, get_call_deadline()).await?;
+        if entry.expired_at.is_some() {
             // Data retention has removed the predecessor's rows, and its ids go with them.
             let command = ContainerCommand::Inherit { records: Vec::new(), clock_ms: 0, is_last_page: true };
             self.propose_command(&command).await??;
             return Ok(());
         }
-        let ContainerEntry { replicas, publication, .. } =
-            &**entry.ok_or_else(|| Error::internal(format!("the table log lacks {key}")))?;
+        let ContainerEntry { replicas, publication, .. } = &*entry;
         let (version, manifest_hash) = (publication.version, publication.manifest_hash);
         let mut request = ReadAppendRecords { key, version, manifest_hash, after: None };
         loop {

@@ -134,14 +134,14 @@ impl ContainerReplica {
     /// Returns the table's current schema, with a linearizable read.
     pub(super) async fn read_schema(&self) -> Result<Arc<TableSchema>> {
         let table = self.shared.node.get_table(self.key.table)?;
-        Ok(table.read_snapshot(get_call_deadline()).await?.schema.clone())
+        Ok(table.read_header(get_call_deadline()).await?.schema)
     }
 
     /// Returns a schema with `column_count` columns or more, if the table has that many. Columns are only
     /// added and renamed, so an older schema validates the blocks that were written under it.
     pub(super) async fn get_schema_with_columns(&self, column_count: usize) -> Result<Arc<TableSchema>> {
-        match self.shared.node.get_table(self.key.table)?.get_cached_snapshot() {
-            Some(snapshot) if snapshot.schema.columns.len() >= column_count => Ok(snapshot.schema.clone()),
+        match self.shared.node.get_table(self.key.table)?.get_cached_header() {
+            Some(header) if header.schema.columns.len() >= column_count => Ok(header.schema),
             _ => self.read_schema().await,
         }
     }

@@ -42,10 +42,10 @@ impl ContainerReplica {
         if !self.storage.state.read().is_sealed() {
             _ = self.read_schema().await;
         }
-        let snapshot = table.get_cached_snapshot()?;
+        let header = table.get_cached_header()?;
         let layout =
-            Some(&snapshot.layout).filter(|layout| layout.cuts.is_some() || !layout.indexes.is_empty())?;
-        if 100.0 * snapshot.sum_sizes().get_index_share() < f64::from(layout.max_index_percent) {
+            header.layout.as_ref().filter(|layout| layout.cuts.is_some() || !layout.indexes.is_empty())?;
+        if 100.0 * header.size.get_index_share() < f64::from(layout.max_index_percent) {
             return Some(layout.clone());
         }
         Some(Arc::new(TableLayout { indexes: layout.list_secondary_indexes(), ..TableLayout::clone(layout) }))

@@ -127,9 +127,8 @@ impl ReplicaManager {
     }
 
     async fn read_definition(&self, key: ContainerKey) -> Result<ContainerDefinition> {
-        let snapshot = self.node.get_table(key.table)?.read_snapshot(Instant::now() + CALL_TIMEOUT).await?;
-        let entry = snapshot.get_container(key.container);
-        Ok(entry.ok_or_else(|| Error::internal("the table log lacks the container"))?.definition)
+        let table = self.node.get_table(key.table)?;
+        Ok(table.read_container_entry(key.container, Instant::now() + CALL_TIMEOUT).await?.definition)
     }
 
     async fn open_replica(&self, record: &ReplicaRecord) -> Result<GroupHandle> {

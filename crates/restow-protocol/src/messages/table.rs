@@ -1,11 +1,14 @@
 //! Requests to the leader of a table log. Reads are linearizable, and return `None` for a dropped table.
 
+use std::sync::Arc;
+
 use restow_state::table::{
-    ContainerPosition, Publication, RestoreStep, SchemaChange, TableCut, TableDelta, TableSnapshot,
-    WitnessUpdate,
+    ContainerEntry, ContainerPosition, Publication, RestoreStep, SchemaChange, TableCut, TableDelta,
+    TableSnapshot, WitnessUpdate,
 };
 use restow_types::{
-    ContainerId, ContainerVersion, LogPosition, NodeId, TableId, TableVersion, WitnessRecord,
+    ContainerId, ContainerVersion, LogPosition, NodeId, StoredSize, TableId, TableLayout, TableSchema,
+    TableVersion, WitnessRecord,
 };
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +64,61 @@ impl Request for RelayTableRead {
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.table, Right::Reader)
+    }
+}
+
+/// Reads what a node needs to know of a table. Its size does not depend on the number of containers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTableHeader {
+    pub table: TableId,
+    /// The version of the header that the caller holds.
+    pub known_version: Option<TableVersion>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TableHeader {
+    pub version: TableVersion,
+    pub schema: Arc<TableSchema>,
+    /// A response omits a layout that has not changed since the request's `known_version`.
+    pub layout: Option<Arc<TableLayout>>,
+    /// The sum over all containers.
+    pub size: StoredSize,
+}
+
+impl TableHeader {
+    pub fn new(snapshot: &TableSnapshot, known_version: Option<TableVersion>) -> Self {
+        Self {
+            version: snapshot.version,
+            schema: snapshot.schema.clone(),
+            layout: (Some(snapshot.layout_version) > known_version).then(|| snapshot.layout.clone()),
+            size: snapshot.sum_sizes(),
+        }
+    }
+}
+
+impl Request for ReadTableHeader {
+    const METHOD: &'static str = "table.read_header";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableHeader>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadContainerEntry {
+    pub table: TableId,
+    pub container: ContainerId,
+}
+
+impl Request for ReadContainerEntry {
+    const METHOD: &'static str = "table.read_container_entry";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<Arc<ContainerEntry>>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
     }
 }
 

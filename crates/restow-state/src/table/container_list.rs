@@ -4,10 +4,11 @@
 //! pruning it all skip the containers that are unchanged or out of range.
 
 use std::hash::{Hash, Hasher};
+use std::iter::Sum;
 use std::ops::{Index, Range};
 use std::sync::{Arc, OnceLock};
 
-use restow_types::{Statistics, TableVersion};
+use restow_types::{Statistics, StoredSize, TableVersion};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::ContainerEntry;
@@ -28,6 +29,28 @@ pub struct ContainerChunk {
     /// The greatest `changed_at` of `entries`.
     changed_at: TableVersion,
     statistics: OnceLock<Statistics>,
+    totals: OnceLock<ContainerTotals>,
+}
+
+/// Sums over some containers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ContainerTotals {
+    pub row_count: u64,
+    pub size: StoredSize,
+    pub unplaced_count: usize,
+}
+
+impl Sum for ContainerTotals {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |total, part| Self {
+            row_count: total.row_count + part.row_count,
+            size: StoredSize {
+                data_bytes: total.size.data_bytes + part.size.data_bytes,
+                index_bytes: total.size.index_bytes + part.size.index_bytes,
+            },
+            unplaced_count: total.unplaced_count + part.unplaced_count,
+        })
+    }
 }
 
 impl ContainerChunk {
@@ -38,6 +61,15 @@ impl ContainerChunk {
             self.entries.iter().for_each(|entry| statistics.merge(&entry.publication.statistics));
             statistics
         })
+    }
+
+    fn get_totals(&self) -> ContainerTotals {
+        let describe_entry = |entry: &Arc<ContainerEntry>| ContainerTotals {
+            row_count: entry.publication.statistics.row_count,
+            size: entry.publication.size,
+            unplaced_count: entry.needs_placement().into(),
+        };
+        *self.totals.get_or_init(|| self.entries.iter().map(describe_entry).sum())
     }
 }
 
@@ -69,6 +101,15 @@ impl ContainerList {
         chunks.flat_map(|chunk| &chunk.entries).filter(move |entry| entry.changed_at > version)
     }
 
+    pub fn iter_unplaced(&self) -> impl Iterator<Item = &Arc<ContainerEntry>> {
+        let chunks = self.chunks.iter().filter(|chunk| chunk.get_totals().unplaced_count > 0);
+        chunks.flat_map(|chunk| &chunk.entries).filter(|entry| entry.needs_placement())
+    }
+
+    pub fn compute_totals(&self) -> ContainerTotals {
+        self.chunks.iter().map(|chunk| chunk.get_totals()).sum()
+    }
+
     /// Replaces the entry with the same container id, or else adds `entry` at the end.
     pub fn insert(&mut self, entry: Arc<ContainerEntry>) {
         let index = (entry.definition.id.0 as usize).min(self.len());
@@ -93,6 +134,7 @@ impl ContainerList {
         let chunk = Arc::make_mut(&mut self.chunks[index / CHUNK_LENGTH]);
         chunk.changed_at = chunk.changed_at.max(version);
         chunk.statistics.take();
+        chunk.totals.take();
         chunk
     }
 }

@@ -296,7 +296,7 @@ impl TableState {
         Ok(())
     }
 
-    fn get_container(&self, id: ContainerId) -> Result<&Arc<ContainerEntry>> {
+    pub fn get_container(&self, id: ContainerId) -> Result<&Arc<ContainerEntry>> {
         let entry = self.snapshot.get_container(id);
         entry.ok_or_else(|| Error::invalid_input(format!("table {} has no container {id}", self.snapshot.id)))
     }

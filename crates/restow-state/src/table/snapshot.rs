@@ -144,15 +144,11 @@ impl TableSnapshot {
     }
 
     pub fn sum_sizes(&self) -> StoredSize {
-        let sizes = || self.containers.iter().map(|entry| entry.publication.size);
-        StoredSize {
-            data_bytes: sizes().map(|size| size.data_bytes).sum(),
-            index_bytes: sizes().map(|size| size.index_bytes).sum(),
-        }
+        self.containers.compute_totals().size
     }
 
     pub fn get_row_count(&self) -> u64 {
-        self.containers.iter().map(|entry| entry.publication.statistics.row_count).sum()
+        self.containers.compute_totals().row_count
     }
 
     /// Returns the open container of the stream that `routing_key` selects.
