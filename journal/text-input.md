@@ -27,6 +27,16 @@ Otherwise a refused `1,234` would leave a `BIGINT` column, and the retry with `-
 On 318 MB of CSV the profile raises the client's CPU time from about 4 s to between 5.5 and 7 s. That is what a clean
 file for an existing table saves.
 
+## Serial dates
+
+A spreadsheet saves an unformatted date as `46052.84375`, and `--create` used to make that a `DOUBLE` without a word.
+
+| Option | Outcome |
+|---|---|
+| Refuse every column whose values are all in the range of serial dates | Rejected: postal codes, salaries and ids are in it too, so clean files would need an option. |
+| Convert by the column's name | Rejected: `day` may count days since 1970, and the file does not state whether the epoch is 1900 or 1904. |
+| Refuse only if the name and every value fit, and take an option | Chosen. A date under a name such as `shipped` still loads as a number, with every digit kept. |
+
 ## Libraries
 
 | Library | Why it is not used |

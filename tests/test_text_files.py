@@ -96,6 +96,20 @@ def test_a_saved_file_reads_like_a_clean_one(load_text, form):
         assert rows.rename_columns([name.lower() for name in rows.column_names]) == EXPECTED
 
 
+@pytest.mark.parametrize("columns", [None, "price BIGINT, ship_day DATE, seen_at TIMESTAMP"])
+def test_serial_dates_need_an_option(load_text, columns):
+    text = "price;ship_day;seen_at\n46052;46052;46052,84375\n46085;46085;46085\n"
+    rows, message = load_text(text, columns=columns, expected_code=INVALID_INPUT)
+    assert not rows and 'line 2, column "ship_day"' in message and "--serial-dates 1900" in message
+    expected = EXPECTED.select(["ship_day", "seen_at"]).add_column(0, "price", [[46052, 46085]])
+    assert load_text(text, "--serial-dates", "1900", columns=columns)[0] == expected
+
+
+def test_numbers_that_need_not_be_serial_dates_stay_numbers(load_text):
+    assert load_text("day,time\n46052,12\n", "--serial-dates", "none")[0]["day"].to_pylist() == [46052]
+    assert load_text("day,zip\n46052,46052\n3,46053\n")[0]["day"].to_pylist() == [46052, 3]
+
+
 def test_columns_match_in_any_order_and_spelling(load_text):
     rows, _ = load_text(
         "Weight Kg;extra;Ship-Day\n1,5;x;2026-01-30\n",

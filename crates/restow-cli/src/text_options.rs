@@ -1,7 +1,7 @@
 //! The options for reading CSV, TSV and JSON Lines.
 
 use arrow::array::timezone::Tz;
-use restow_input::{DateOrder, DecimalMark, TextOptions, TotalRow};
+use restow_input::{DateOrder, DecimalMark, SerialDates, TextOptions, TotalRow};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "CSV and JSON Lines")]
@@ -18,6 +18,9 @@ pub struct TextArguments {
     /// How to read a date such as 03/04/2026 [default: by each column's other values]
     #[arg(long, value_name = "dmy|mdy|ymd")]
     date_order: Option<DateOrder>,
+    /// Read numbers such as 46052 as dates of this spreadsheet date system, or with none as numbers [default: fail]
+    #[arg(long, value_name = "1900|1904|none")]
+    serial_dates: Option<SerialDates>,
     /// The zone of timestamps without an offset, such as Europe/Berlin
     #[arg(long, value_name = "ZONE")]
     time_zone: Option<Tz>,
@@ -45,6 +48,7 @@ impl TextArguments {
             header_line: self.header_line,
             decimal_mark: self.decimal_mark,
             date_order: self.date_order,
+            serial_dates: self.serial_dates,
             time_zone: self.time_zone,
             null_values: self.null_values.clone(),
             text_columns: self.text_columns.clone(),

@@ -15,7 +15,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use restow_types::{Error, Result, TableSchema};
 
-pub use self::options::{DateOrder, DecimalMark, TextOptions, TotalRow};
+pub use self::options::{DateOrder, DecimalMark, SerialDates, TextOptions, TotalRow};
 
 const MAGIC_BYTES: u64 = 8;
 

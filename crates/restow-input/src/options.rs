@@ -14,6 +14,8 @@ pub struct TextOptions {
     pub decimal_mark: Option<DecimalMark>,
     /// The default is taken from each column's unambiguous values.
     pub date_order: Option<DateOrder>,
+    /// How numbers in a column of dates are read. The default is an error.
+    pub serial_dates: Option<SerialDates>,
     /// The zone of timestamps without an offset. The default is UTC.
     pub time_zone: Option<Tz>,
     /// Values that are read as null, besides an empty field.
@@ -39,6 +41,15 @@ pub enum DateOrder {
     DayFirst,
     MonthFirst,
     YearFirst,
+}
+
+/// The date system of a spreadsheet that has saved its dates as numbers of days.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SerialDates {
+    Since1900,
+    Since1904,
+    /// No number is a date.
+    None,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,6 +79,19 @@ impl FromStr for DateOrder {
             "mdy" => Ok(Self::MonthFirst),
             "ymd" => Ok(Self::YearFirst),
             _ => Err("expected dmy, mdy or ymd"),
+        }
+    }
+}
+
+impl FromStr for SerialDates {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        match text {
+            "1900" => Ok(Self::Since1900),
+            "1904" => Ok(Self::Since1904),
+            "none" => Ok(Self::None),
+            _ => Err("expected 1900, 1904 or none"),
         }
     }
 }

@@ -4,7 +4,8 @@ use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, TimeUn
 use restow_types::{Error, Result, TableSchema};
 
 use super::profile::{ColumnProfile, Kind, KindSummary, NumberSummary, Profile};
-use crate::{DecimalMark, TextOptions};
+use super::serial_dates::is_date_name;
+use crate::{DecimalMark, SerialDates, TextOptions};
 
 const TYPED_KINDS: [(Kind, &str); 3] =
     [(Kind::Number, "numbers"), (Kind::Date, "dates"), (Kind::Boolean, "booleans")];
@@ -90,19 +91,38 @@ impl ColumnProfile {
             )));
         }
         Ok(match kind {
-            Kind::Number => {
-                self.numbers[self.decimal_mark.unwrap_or(DecimalMark::Point) as usize].infer_type()
-            }
-            Kind::Date if self.has_time => {
-                let unit = if self.has_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
-                DataType::Timestamp(
-                    unit,
-                    (self.has_offset || options.time_zone.is_some()).then(|| "UTC".into()),
-                )
-            }
-            Kind::Date => DataType::Date32,
+            Kind::Number => self.infer_number_type(options)?,
+            Kind::Date => self.infer_date_type(self.has_time, options),
             _ => DataType::Boolean,
         })
+    }
+
+    fn infer_number_type(&self, options: &TextOptions) -> Result<DataType> {
+        let numbers = &self.numbers[self.decimal_mark.unwrap_or(DecimalMark::Point) as usize];
+        let may_be_dates = !numbers.exceeds_serial_dates && !numbers.needs_float && is_date_name(&self.name);
+        match options.serial_dates {
+            None if may_be_dates => {
+                let KindSummary { line, example, .. } = self.get_kind(Kind::Number);
+                Err(Error::invalid_input(format!(
+                    "line {line}, column {:?}: {example:?} is ambiguous, because the column's name and all its \
+                     values fit spreadsheet serial dates; pass --serial-dates 1900 (or 1904, for a workbook in \
+                     that date system) to read dates, or --serial-dates none to read numbers",
+                    self.name
+                )))
+            }
+            Some(SerialDates::Since1900 | SerialDates::Since1904) if may_be_dates => {
+                Ok(self.infer_date_type(numbers.has_point, options))
+            }
+            _ => Ok(numbers.infer_type()),
+        }
+    }
+
+    fn infer_date_type(&self, has_time: bool, options: &TextOptions) -> DataType {
+        if !has_time {
+            return DataType::Date32;
+        }
+        let unit = if self.has_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
+        DataType::Timestamp(unit, (self.has_offset || options.time_zone.is_some()).then(|| "UTC".into()))
     }
 }
 

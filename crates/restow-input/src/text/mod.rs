@@ -12,6 +12,7 @@ mod inference;
 mod numbers;
 mod profile;
 mod records;
+mod serial_dates;
 mod value_error;
 mod values;
 

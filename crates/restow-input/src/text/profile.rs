@@ -7,6 +7,7 @@ use super::columns::find_key;
 use super::dates::split_timestamp;
 use super::numbers::{Number, find_decimal_mark, parse_special_float};
 use super::records::{Cell, Key, Origin, RecordSink};
+use super::serial_dates::is_plausible_serial;
 use crate::{DateOrder, DecimalMark, TextOptions};
 
 /// What spreadsheets and databases write for a missing or failed value.
@@ -44,6 +45,8 @@ pub(super) struct NumberSummary {
     pub needs_float: bool,
     pub exceeds_integer: bool,
     pub exceeds_float: bool,
+    /// A number is outside the usual range of spreadsheet serial dates.
+    pub exceeds_serial_dates: bool,
     pub integer_digit_count: usize,
     pub fraction_digit_count: usize,
 }
@@ -245,6 +248,7 @@ impl NumberSummary {
             exceeds_integer: is_long && number.text.parse::<i64>().is_err(),
             exceeds_float: is_long && count_significant_digits() > MAX_FLOAT_DIGITS
                 || number.is_inexact_integer(),
+            exceeds_serial_dates: !is_plausible_serial(number),
             integer_digit_count: integer.len(),
             fraction_digit_count: fraction.len(),
         }
@@ -255,6 +259,7 @@ impl NumberSummary {
         self.needs_float |= other.needs_float;
         self.exceeds_integer |= other.exceeds_integer;
         self.exceeds_float |= other.exceeds_float;
+        self.exceeds_serial_dates |= other.exceeds_serial_dates;
         self.integer_digit_count = self.integer_digit_count.max(other.integer_digit_count);
         self.fraction_digit_count = self.fraction_digit_count.max(other.fraction_digit_count);
     }

@@ -14,6 +14,7 @@ pub(super) enum ValueError {
     OtherDecimalMark(DecimalMark),
     AmbiguousDate,
     NoSuchDate(DateOrder),
+    SerialDate,
     UnexpectedOffset,
     MissingOffset,
     ClockChange,
@@ -69,6 +70,10 @@ impl ValueError {
             Self::NoSuchDate(order) => format!(
                 "{text} is not a date in the column's order, which is {} first; correct it, or pass --date-order",
                 ["day", "month", "year"][order as usize]
+            ),
+            Self::SerialDate => format!(
+                "{text} is a number, such as a spreadsheet's serial date; pass --serial-dates 1900 (or 1904, for a \
+                 workbook in that date system), or write it like 2026-01-30"
             ),
             Self::UnexpectedOffset => {
                 format!(

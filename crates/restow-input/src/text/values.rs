@@ -13,6 +13,7 @@ use restow_types::{ColumnType, Result, TimeUnit};
 use super::dates::split_timestamp;
 use super::numbers::{Number, is_number, parse_special_float};
 use super::records::{Cell, Origin};
+use super::serial_dates::{convert_serial, is_plausible_serial};
 use super::value_error::ValueError;
 use crate::{DateOrder, DecimalMark, TextOptions};
 
@@ -100,9 +101,9 @@ impl<'a> ColumnBuilder<'a> {
         match &mut self.values {
             Values::Boolean(builder) => builder.append_value(parse_boolean(text)?),
             Values::Signed(builder) => builder.append_value(match parser.column_type {
-                ColumnType::Date => parser.parse_date(text)?,
+                ColumnType::Date => parser.parse_date(text, origin)?,
                 ColumnType::Timestamp { unit, time_zone } => {
-                    parser.parse_timestamp(text, *unit, time_zone.as_deref())?
+                    parser.parse_timestamp(text, origin, *unit, time_zone.as_deref())?
                 }
                 _ => parser.parse_exact(text, origin)? as i64,
             }),
@@ -196,9 +197,27 @@ impl ValueParser<'_> {
         if is_exact { Ok(value) } else { Err(ValueError::Inexact) }
     }
 
+    fn parse_serial_date(&self, text: &str, origin: Origin) -> Result<NaiveDateTime, ValueError> {
+        let number = self.parse_number(text, origin).map_err(|error| match error {
+            ValueError::LeadingZero => ValueError::Malformed,
+            error => error,
+        })?;
+        match self.options.serial_dates {
+            Some(system) => convert_serial(&number, system).ok_or(ValueError::Malformed),
+            None if is_plausible_serial(&number) => Err(ValueError::SerialDate),
+            None => Err(ValueError::Malformed),
+        }
+    }
+
     /// Returns the wall-clock time and the offset that `text` states.
-    fn parse_local_time(&self, text: &str) -> Result<(NaiveDateTime, Option<i32>), ValueError> {
-        let timestamp = split_timestamp(text).ok_or(ValueError::Malformed)?;
+    fn parse_local_time(
+        &self,
+        text: &str,
+        origin: Origin,
+    ) -> Result<(NaiveDateTime, Option<i32>), ValueError> {
+        let Some(timestamp) = split_timestamp(text) else {
+            return Ok((self.parse_serial_date(text, origin)?, None));
+        };
         let order = match self.conventions.date_order {
             _ if timestamp.has_short_year() && self.options.date_order.is_none() => {
                 return Err(ValueError::AmbiguousDate);
@@ -209,8 +228,8 @@ impl ValueParser<'_> {
         Ok((timestamp.resolve_date(order).ok_or(ValueError::NoSuchDate(order))?, timestamp.offset_seconds))
     }
 
-    fn parse_date(&self, text: &str) -> Result<i64, ValueError> {
-        let (time, _) = self.parse_local_time(text)?;
+    fn parse_date(&self, text: &str, origin: Origin) -> Result<i64, ValueError> {
+        let (time, _) = self.parse_local_time(text, origin)?;
         if time.time() == NaiveTime::MIN {
             Ok(time.date().to_epoch_days().into())
         } else {
@@ -221,10 +240,11 @@ impl ValueParser<'_> {
     fn parse_timestamp(
         &self,
         text: &str,
+        origin: Origin,
         unit: TimeUnit,
         column_zone: Option<&str>,
     ) -> Result<i64, ValueError> {
-        let (time, offset_seconds) = self.parse_local_time(text)?;
+        let (time, offset_seconds) = self.parse_local_time(text, origin)?;
         let instant = match (offset_seconds, column_zone, self.options.time_zone) {
             (None | Some(0), None, _) | (None, Some("UTC" | "+00:00" | "Etc/UTC"), None) => time,
             (Some(_), None, _) => return Err(ValueError::UnexpectedOffset),

@@ -30,6 +30,7 @@ class TextOptions:
     header_line: int | None = None
     decimal_mark: Literal["point", "comma"] | None = None
     date_order: Literal["dmy", "mdy", "ymd"] | None = None
+    serial_dates: Literal["1900", "1904", "none"] | None = None
     time_zone: str | None = None
     null_values: Sequence[str] = ()
     text_columns: Sequence[str] = ()
