@@ -90,6 +90,20 @@ Checked calls exposed an older crash. `x * 1` used to be simplified away, which 
 projections of 240 operators each overflow the stack when DataFusion names the result (at about 700 levels). A filter
 that keeps every row now separates projections whose depths add up to more than 256.
 
+## Programs in correlated subqueries
+
+DataFusion moves a subquery's correlated conjuncts into a join above it, and leaves the rest below. So
+`EXISTS (SELECT 1 FROM b WHERE b.k = a.k AND p(b.x))` ran `p` on every row of `b`, and a trap on a row that matches no
+`a` failed the query. 13 of 16 test queries did.
+
+| Option | Outcome |
+|---|---|
+| Wrap the call in `CASE WHEN correlation`, so that it moves into the join | Not enough: a subquery with an aggregate can only be decorrelated on equalities, and a call can be in the select list. It is kept for calls with an outer argument. |
+| Filter the subquery's input by a semi join with a copy of the outer rows | Chosen. It covers `EXISTS`, `IN`, aggregates and `LATERAL` alike. The outer rows are read twice, and the program runs in the client. |
+
+Outer rows that depend on `random()`, a recursive work table or a further correlation cannot be copied. There the program
+still sees every row that passes the subquery's own predicates, which can fail a query but never changes an answer.
+
 ## Remaining gaps
 
 - An ordered scan of a reclustered container reads its row ids once per range.

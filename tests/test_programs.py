@@ -22,6 +22,31 @@ BAD_PROGRAMS = {
     "malformed": "(func",
 }
 
+# No row of `b` with a zero in `i16` matches a row of `a`.
+MATCHES = "FROM {t} b WHERE b.i16 = a.id + 1"
+CORRELATED_QUERIES = [
+    f"SELECT count(*) FROM {{t}} a WHERE {condition}"
+    for condition in [
+        f"EXISTS (SELECT 1 {MATCHES} AND p(b.i16))",
+        f"NOT EXISTS (SELECT 1 {MATCHES} AND p(b.i16))",
+        f"a.id = 99 OR EXISTS (SELECT 1 {MATCHES} AND p(b.i16))",
+        f"a.i8 IN (SELECT b.i8 {MATCHES} AND p(b.i16))",
+        f"(SELECT count(*) {MATCHES} AND p(b.i16)) > 1",
+        f"(SELECT sum(p(b.i16)::INT) {MATCHES}) > 1",
+        f"EXISTS (SELECT 1 {MATCHES} AND EXISTS (SELECT 1 FROM {{t}} c WHERE c.id = b.id AND p(c.i16)))",
+        "a.id > 0 AND EXISTS (SELECT 1 FROM {t} b WHERE b.i16 = a.id AND p(b.i16))",
+        "a.id < 9 AND EXISTS (SELECT 1 FROM {t} b WHERE b.i16 > a.id AND p(b.i16))",
+        "EXISTS (SELECT 1 FROM {t} b WHERE b.id + 1 = a.i16 AND p(a.i16))",
+        "EXISTS (SELECT 1 FROM {t} b, {t} c WHERE c.id = b.id AND b.i16 = a.id + 1 AND p(c.i16))",
+        "p(a.i16) AND EXISTS (SELECT 1 FROM {t} b WHERE b.id + 1 = a.i16)",
+        "p(a.i16) AND a.i16 IN (SELECT id + 1 FROM {t})",
+        "p(a.i16) AND (SELECT count(*) FROM {t} b WHERE b.id = a.i16 - 1) > 0",
+    ]
+] + [
+    f"SELECT sum(n) FROM (SELECT (SELECT count(*) {MATCHES} AND p(b.i16)) AS n FROM {{t}} a)",
+    f"SELECT count(*), sum(s.id) FROM {{t}} a, LATERAL (SELECT b.id {MATCHES} AND p(b.i16)) s",
+]
+
 
 def write_program(directory, body: str) -> tuple[str, str]:
     (directory / "program.wat").write_text(f"(module {body})")
@@ -68,6 +93,7 @@ def test_a_program_in_a_filter_runs_on_the_nodes(cluster, layouts):
         "SELECT count(*), count(b.id) FROM {t} a LEFT JOIN {t} b ON p(b.i16) AND a.id + 1 = b.i16",
         "SELECT count(*), count(a.id) FROM {t} a FULL JOIN {t} b ON p(b.i16) AND a.id + 1 = b.i16",
         "SELECT count(*) FROM {t} a LEFT JOIN {t} b ON a.id = b.id AND p(b.i16) WHERE a.i16 + b.i16 > 0",
+        *CORRELATED_QUERIES,
     ],
 )
 def test_a_trap_counts_only_on_a_row_that_passes_the_other_predicates(
@@ -79,6 +105,14 @@ def test_a_trap_counts_only_on_a_row_that_passes_the_other_predicates(
     for layout in layouts:
         assert tuple(cluster.run_query(query.format(t=layout), *program).to_pylist()[0].values()) == expected
     assert "zero" in cluster.get_refusal(f"SELECT count(*) FROM {layouts[0]} WHERE p(i16)", *program)
+
+
+def test_nested_correlated_programs_past_the_limit_are_refused(cluster, layouts):
+    query = f"SELECT id FROM {layouts[0]}"
+    for _ in range(12):
+        condition = f"EXISTS (SELECT 1 FROM {layouts[0]} b WHERE b.id = a.id AND is_warm(b.lat, 0))"
+        query = f"SELECT id FROM ({query}) a WHERE {condition}"
+    assert "more than 1024 steps" in cluster.get_refusal(query, *IS_WARM)
 
 
 @pytest.mark.parametrize("kind", BAD_PROGRAMS)

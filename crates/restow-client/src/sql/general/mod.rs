@@ -31,6 +31,7 @@ mod scan_exec;
 mod session;
 mod shape;
 mod sorted_aggregate;
+mod subquery_programs;
 mod wildcards;
 
 use std::collections::HashMap;
@@ -102,6 +103,7 @@ fn create_logical_plan(
     let plan = SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})?;
     let plan = expression::rewrite_expressions(plan, constants::prepare_for_folding)?;
     let plan = join_programs::defer_join_programs(plan, state)?;
+    let plan = subquery_programs::restrict_correlated_programs(plan)?;
     let (plan, _) = optimizer::separate_deep_projections(plan)?;
     let plan = SESSION.optimizer().optimize(plan, state, |_, _| {})?;
     let plan = pushdown::push_into_scans(plan)?;
