@@ -18,8 +18,10 @@ An idle node polls once in 2 s, so 1,000 nodes make 100 calls a second on each o
 measured). A change sends one delta to each node. Any replica answers, so the poll does not wake the directory's group.
 
 A token's id is the list version that created it. Without that, a node cannot tell a revoked token from one that it
-has yet to learn, and a lagging node would fail a new user with a final `PermissionDenied`. The price: a token of another
-cluster with a high id gets `Unavailable` on loopback. Off loopback the certificate fails first.
+has yet to learn, and a lagging node would fail a new user with a final `PermissionDenied`. At first an id that was never
+issued therefore got `Unavailable`, after the caller's retries. A node now settles such an id with a linearizable read of
+the list's version that starts after the id arrived; an earlier read could precede the token's creation. All waiting
+callers share one read, and reads are 100 ms apart, so a peer without a token still cannot load the directory.
 
 Rights name tables, so that a token can precede its table, but requests carry ids. A node's own replicas were not
 enough to map one to the other, because it forgets a dropped table and must still report the drop. So the poll also

@@ -87,16 +87,11 @@ def sign_in(browser, gateway, token):
 
 @pytest.mark.parametrize("endpoint", ["status", *TABLE_ENDPOINTS])
 def test_no_endpoint_answers_without_a_valid_token(cluster, gateway, endpoint):
-    for token in [None, "wrong", create_token(cluster, "ada") + "0"]:
+    for token in [None, "wrong", "restow_999999_wrong", create_token(cluster, "ada") + "0"]:
         status, answer = call_api(gateway, endpoint, token)
         assert (status, list(answer)) == (401, ["error"])
     assert call_api(gateway, endpoint, None, authorization=get_root_token(cluster))[0] == 401
     assert call_api(gateway, endpoint, get_root_token(cluster), "POST")[0] == 405
-
-
-def test_a_token_that_no_node_knows_yet_gets_no_data(gateway):
-    status, answer = call_api(gateway, "status", "restow_999999_wrong")
-    assert (status, list(answer)) == (503, ["error"])
 
 
 def test_a_table_needs_the_reader_right(cluster, gateway):

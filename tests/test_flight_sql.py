@@ -202,7 +202,7 @@ def test_each_right_is_enforced(cluster, gateway, table_name, right, allowed_cou
     assert codes == [AdbcStatusCode.OK] * allowed_count + [AdbcStatusCode.UNAUTHORIZED] * (4 - allowed_count)
 
 
-@pytest.mark.parametrize("header", [None, b"Bearer wrong", b"Basic ???"])
+@pytest.mark.parametrize("header", [None, b"Bearer wrong", b"Bearer restow_999999_wrong", b"Basic ???"])
 def test_no_method_answers_without_a_valid_token(gateway, header):
     options = flight.FlightCallOptions(headers=[(b"authorization", header)] if header else [])
     descriptor = flight.FlightDescriptor.for_command(b"")

@@ -2,10 +2,10 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use restow_protocol::messages::token::{
-    AccessUpdate, CreateToken, ListTokens, RevokeToken, TokenInfo, WatchAccess,
+    AccessUpdate, CreateToken, ListTokens, ReadTokenVersion, RevokeToken, TokenInfo, WatchAccess,
 };
 use restow_protocol::{
     AccessSnapshot, Authenticated, Authenticator, HandlerError, Router, read_json_file,
@@ -21,6 +21,8 @@ use crate::directory::DirectoryService;
 /// After an empty update a node asks the next replica, so a stale replica delays a revocation by this much.
 const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds the load that callers without a valid token can put on the directory through one node.
+const VERSION_READ_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_UPDATE_TABLE_NAMES: usize = 4096;
 
 impl DirectoryService {
@@ -28,6 +30,7 @@ impl DirectoryService {
         router.register(self, Self::create_token);
         router.register(self, Self::revoke_token);
         router.register(self, Self::list_tokens);
+        router.register(self, Self::read_token_version);
         router.register(self, Self::watch_access);
     }
 
@@ -64,6 +67,10 @@ impl DirectoryService {
         self.get_replica()?
             .read_linearizable(|state| state.get_tokens().iter_tokens().map(describe_token).collect())
             .await
+    }
+
+    async fn read_token_version(self: Arc<Self>, _: ReadTokenVersion) -> Result<u64, HandlerError> {
+        self.get_replica()?.read_linearizable(|state| state.get_tokens().get_version()).await
     }
 
     async fn watch_access(self: Arc<Self>, request: WatchAccess) -> Result<AccessUpdate> {
@@ -105,7 +112,22 @@ pub(crate) async fn synchronize_access(node: Arc<Node>, authenticator: Arc<Authe
             }
         }
     };
-    tokio::join!(follow_directory(&node, &authenticator, &has_changed), save_changes);
+    tokio::join!(
+        follow_directory(&node, &authenticator, &has_changed),
+        save_changes,
+        check_unknown_tokens(&node, &authenticator)
+    );
+}
+
+async fn check_unknown_tokens(node: &Node, authenticator: &Authenticator) {
+    loop {
+        authenticator.wait_for_unknown_token().await;
+        let started_at = Instant::now();
+        if let Ok(version) = node.call_directory(&ReadTokenVersion).await {
+            authenticator.record_directory_version(started_at, version);
+        }
+        tokio::time::sleep(VERSION_READ_INTERVAL).await;
+    }
 }
 
 async fn follow_directory(node: &Node, authenticator: &Authenticator, has_changed: &Notify) {

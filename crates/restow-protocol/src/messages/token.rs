@@ -60,6 +60,20 @@ impl Request for ListTokens {
     }
 }
 
+/// Returns the version of the token list, by a linearizable read. No token has a greater id.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadTokenVersion;
+
+impl Request for ReadTokenVersion {
+    const METHOD: &'static str = "token.read_version";
+    const IS_READ_ONLY: bool = true;
+    type Response = u64;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
 /// Waits up to 2 seconds for changes past what a node holds. Any replica of the directory answers.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct WatchAccess {

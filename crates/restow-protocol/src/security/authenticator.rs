@@ -1,12 +1,12 @@
 //! A node's copy of the token list, which decides who may connect without asking the directory.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use restow_state::directory::{Permissions, ROOT_USER, Right, TokenList, TokenVerifier};
 use restow_types::{Error, NodeId, Result, TokenId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::access::{Caller, TableNames};
 use super::token::{Token, is_client_key_valid};
@@ -48,6 +48,10 @@ pub struct Authenticator {
     node_verifier: TokenVerifier,
     tokens: watch::Sender<TokenList>,
     table_names: TableNames,
+    /// Notified when a caller presents an id that is newer than the copy.
+    unknown_token: Notify,
+    /// The start and the result of the latest linearizable read of the list's version.
+    directory_version: watch::Sender<Option<(Instant, u64)>>,
 }
 
 impl Authenticator {
@@ -57,6 +61,8 @@ impl Authenticator {
             node_verifier: node_token.compute_verifier(),
             tokens: watch::Sender::new(snapshot.tokens),
             table_names: Arc::new(snapshot.table_names.into()),
+            unknown_token: Notify::new(),
+            directory_version: watch::Sender::new(None),
         }
     }
 
@@ -74,6 +80,16 @@ impl Authenticator {
         if let Some(delta) = update.tokens {
             self.tokens.send_modify(|tokens| tokens.apply_delta(delta));
         }
+    }
+
+    /// Waits until a caller needs [`Self::record_directory_version`].
+    pub async fn wait_for_unknown_token(&self) {
+        self.unknown_token.notified().await;
+    }
+
+    /// Refuses the greater ids that were presented before `read_started_at`.
+    pub fn record_directory_version(&self, read_started_at: Instant, version: u64) {
+        self.directory_version.send_replace(Some((read_started_at, version)));
     }
 
     pub fn create_snapshot(&self) -> AccessSnapshot {
@@ -106,13 +122,27 @@ impl Authenticator {
                 self.root_verifier,
             ));
         }
-        let mut receiver = self.tokens.subscribe();
-        let is_known = receiver.wait_for(|tokens| tokens.get_version() >= id.0);
-        let Ok(Ok(tokens)) = tokio::time::timeout(NEW_TOKEN_TIMEOUT, is_known).await else {
-            return Err(TokenRefusal::NotYetKnown);
-        };
+        if self.tokens.borrow().get_version() < id.0 {
+            self.wait_for_token(id).await?;
+        }
+        let tokens = self.tokens.borrow();
         let entry = tokens.get_token(id).ok_or(TokenRefusal::Invalid)?;
         Ok((create_caller(&entry.user, entry.permissions.clone()), entry.verifier))
+    }
+
+    /// Waits until the copy has reached `id`, or the directory shows that it has not issued it.
+    async fn wait_for_token(&self, id: TokenId) -> Result<(), TokenRefusal> {
+        let presented_at = Instant::now();
+        let (mut tokens, mut reads) = (self.tokens.subscribe(), self.directory_version.subscribe());
+        self.unknown_token.notify_one();
+        let disproves_id = |read: &Option<(Instant, u64)>| {
+            read.is_some_and(|(started_at, version)| started_at > presented_at && version < id.0)
+        };
+        tokio::select! {
+            _ = tokens.wait_for(|tokens| tokens.get_version() >= id.0) => Ok(()),
+            _ = reads.wait_for(disproves_id) => Err(TokenRefusal::Invalid),
+            () = tokio::time::sleep(NEW_TOKEN_TIMEOUT) => Err(TokenRefusal::NotYetKnown),
+        }
     }
 
     pub(crate) async fn wait_for_revocation(&self, caller: &Caller) {

@@ -100,7 +100,8 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Node;
         container::PushBlock, container::FetchBlock, container::ReadAppendRecords, table::Publish,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::WatchAssignments,
-        token::WatchAccess, directory::ReleaseContainer, container::CheckDisk, container::FindGarbage, key_summary::ReadKeyFilters,
+        token::WatchAccess, token::ReadTokenVersion,
+        directory::ReleaseContainer, container::CheckDisk, container::FindGarbage, key_summary::ReadKeyFilters,
         table::ReadTableHeader, table::ReadContainerEntry, table::UpdateWitness, table::SetReplicas, table::RewindContainer,
         placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);
     let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };

@@ -60,6 +60,18 @@ async fn an_analyst_reads_and_organizes_until_the_token_is_revoked() {
 }
 
 #[tokio::test]
+async fn an_id_is_refused_until_it_is_issued() {
+    let fixture = Fixture::start(|_| {}).await;
+    for id in 1..=3 {
+        let unissued = fixture.connect_with_token(Token::generate().with_id(restow_types::TokenId(id)));
+        assert_eq!(get_error_kind(unissued.list_tables().await), Some(ErrorKind::PermissionDenied));
+        let token = fixture.root.create_token("ada", grant_on_table(Right::Reader)).await.unwrap();
+        assert_eq!(token.get_id().0, id);
+        assert_eq!(fixture.connect_with_token(token).list_tables().await.unwrap(), [TABLE]);
+    }
+}
+
+#[tokio::test]
 async fn a_restarted_node_decides_alone_while_the_directory_is_unreachable() {
     let mut fixture = Fixture::start(|_| {}).await;
     let revoked = fixture.root.create_token("eve", grant_on_table(Right::Reader)).await.unwrap();
