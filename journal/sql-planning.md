@@ -12,7 +12,7 @@ to plan and run a trivial query with its default session, so the planner alone w
 | DataFusion with a reduced set of rules | Built; it is the general planner. 127 to 362 µs, below. |
 | Cached plan templates: replace literals by placeholders, and look up the rest | Not built. It must still tokenize every query, and it can save at most the parsing in the table below. Its plan would depend on the literals: `x > 2.5` on an integer becomes `x > 2`, `x = 2.5` becomes a comparison that is never true, and the optimizer folds constants and merges ranges. It would also need a key that covers the schema and the programs, and a one-shot command never gets a hit. |
 | A direct planner from the syntax tree | Built and chosen. 5 to 14 µs with parsing, and no state. |
-| A hand-written parser for the direct shapes | Not built. It could save up to 12 µs, 4% of the budget, at the price of a second grammar. It is the next step if client CPU becomes the limit. |
+| A hand-written parser for the direct shapes | Not built. It could save up to 12 µs, 4% of the budget, at the price of a second grammar. Client CPU did become the limit, and syntax trees are now cached instead; see [query-cost.md](query-cost.md). |
 
 Medians of 2,000 repetitions, as the range over three runs, in a release build with the system allocator. The
 machine is a shared 32-core AMD EPYC whose load average was near 100, so small differences mean nothing.

@@ -1,8 +1,10 @@
 //! A digest of an answer that is cheap enough to compute during the timed run, and ignores row order.
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, RecordBatch};
+use arrow::buffer::{Buffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
+use multiversion::multiversion;
 use restow_types::{Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -15,6 +17,7 @@ const NULL_BITS: u64 = 0x7ff4_6e75_6c6c_0001;
 pub struct RowHash(u64);
 
 impl RowHash {
+    #[inline(always)]
     fn add_bits(self, bits: Option<u64>) -> Self {
         let bits = (self.0 ^ bits.unwrap_or(NULL_BITS)).wrapping_add(0x9e37_79b9_7f4a_7c15);
         let bits = (bits ^ (bits >> 32)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -71,33 +74,44 @@ impl Digest {
 }
 
 fn hash_column(hashes: &mut [RowHash], column: &ArrayRef, kind: QueryKind) -> Result<()> {
-    fn update_hashes<T>(
-        hashes: &mut [RowHash],
-        values: impl Iterator<Item = T>,
-        add: fn(RowHash, T) -> RowHash,
-    ) {
-        hashes.iter_mut().zip(values).for_each(|(hash, value)| *hash = add(*hash, value));
-    }
     match column.data_type() {
         DataType::Float64 if kind == QueryKind::Aggregate => {
-            let values = column.as_primitive::<Float64Type>().iter();
-            update_hashes(hashes, values.map(|value| value.map(convert_to_tenths)), RowHash::add_integer);
+            let tenths: Int64Array = column.as_primitive::<Float64Type>().unary(convert_to_tenths);
+            hash_words(hashes, tenths.values().inner(), tenths.nulls());
         }
-        DataType::Float32 | DataType::Float64 => {
-            let floats = cast(column, &DataType::Float64)?;
-            update_hashes(hashes, floats.as_primitive::<Float64Type>().iter(), RowHash::add_float)
+        DataType::Float64 => {
+            hash_words(hashes, column.as_primitive::<Float64Type>().values().inner(), column.nulls())
+        }
+        DataType::Float32 => return hash_column(hashes, &cast(column, &DataType::Float64)?, kind),
+        DataType::Int64 => {
+            hash_words(hashes, column.as_primitive::<Int64Type>().values().inner(), column.nulls())
         }
         data_type
             if data_type.is_integer() || matches!(data_type, DataType::Boolean | DataType::Timestamp(..)) =>
         {
-            let integers = cast(column, &DataType::Int64)?;
-            update_hashes(hashes, integers.as_primitive::<Int64Type>().iter(), RowHash::add_integer);
+            return hash_column(hashes, &cast(column, &DataType::Int64)?, kind);
         }
         DataType::Utf8 | DataType::Utf8View | DataType::LargeUtf8 | DataType::Dictionary(..) => {
             let strings = cast(column, &DataType::Utf8)?;
-            update_hashes(hashes, strings.as_string::<i32>().iter(), RowHash::add_string);
+            for (hash, value) in hashes.iter_mut().zip(strings.as_string::<i32>()) {
+                *hash = hash.add_string(value);
+            }
         }
         other => return Err(Error::internal(format!("a {kind} query returned a column of type {other}"))),
     }
     Ok(())
+}
+
+/// `values` holds 64 bits for each row. The loop has no branch, so that the compiler vectorizes it.
+#[allow(unsafe_code)]
+#[multiversion(targets = "simd")]
+fn hash_words(hashes: &mut [RowHash], values: &Buffer, nulls: Option<&NullBuffer>) {
+    let bit_chunks = nulls.map(|nulls| nulls.inner().bit_chunks());
+    let mut validity_words = bit_chunks.iter().flat_map(|chunks| chunks.iter_padded());
+    for (hashes, values) in hashes.chunks_mut(64).zip(values.typed_data::<u64>().chunks(64)) {
+        let validity = validity_words.next().unwrap_or(u64::MAX);
+        for (index, (hash, value)) in hashes.iter_mut().zip(values).enumerate() {
+            *hash = hash.add_bits((validity >> index & 1 == 1).then_some(*value));
+        }
+    }
 }

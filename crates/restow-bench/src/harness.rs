@@ -114,7 +114,11 @@ impl Harness {
         let appends = stream::iter((0..row_count).step_by(batch_rows as usize)).map(|start| {
             let row_indexes = self.allocate_rows(batch_rows.min(row_count - start));
             let (harness, system) = (self.clone(), system.clone());
-            tokio::spawn(async move { harness.append_rows(&*system, row_indexes, Instant::now()).await })
+            let runtime = tokio::runtime::Handle::current();
+            // Generating a batch of this size would block a worker for tens of milliseconds.
+            tokio::task::spawn_blocking(move || {
+                runtime.block_on(harness.append_rows(&*system, row_indexes, Instant::now()))
+            })
         });
         let results = appends.buffered(concurrency).map(|result| result.map_err(Error::internal)?);
         results.try_for_each(async |_| Ok(())).await

@@ -10,6 +10,7 @@ use restow_bench::{faults, herd, long_scan, main_job, node_failure, organize, sc
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
+use tokio::runtime::{Builder, Runtime};
 
 #[global_allocator]
 static ALLOCATOR: restow_allocator::Allocator = restow_allocator::Allocator;
@@ -100,9 +101,18 @@ async fn run_command(command: Command) -> Result<()> {
     }
 }
 
+/// The main job's load generator shares the cores with the system under test, and spare workers only wake each other.
+fn create_runtime(command: &Command) -> Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    if let Command::MainJob(_) | Command::Compare(_) = command {
+        builder.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(3));
+    }
+    builder.enable_all().build().map_err(Error::internal)
+}
+
 fn main() -> ExitCode {
     let command = Command::parse();
-    let result = tokio::runtime::Runtime::new().map_err(Error::internal).and_then(|runtime| {
+    let result = create_runtime(&command).and_then(|runtime| {
         let result = runtime.block_on(run_until_signal(run_command(command)));
         // After a signal, a schedule can still be running.
         runtime.shutdown_background();

@@ -22,6 +22,8 @@ use crate::workload::{Query, QueryKind, Workload};
 const MAX_LATE_FRACTION: f64 = 0.05;
 /// Past this, a scheduled query is counted as a miss and not sent.
 const MAX_QUERIES_IN_FLIGHT: usize = 50_000;
+/// Waking for each query would cost a tenth of the CPU time at high rates. The delay counts as latency.
+const MIN_WAKE_INTERVAL: Duration = Duration::from_micros(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case", tag = "loop")]
@@ -226,8 +228,12 @@ impl Trial {
     ) -> Result<Vec<Task::Output>> {
         let trial = Arc::new(self.clone());
         let tasks = tokio::task::spawn_blocking(move || {
+            let mut wake_time = start;
             let tasks = iter_send_times(start, trial.duration, offsets).map(|send_time| {
-                std::thread::sleep(send_time.saturating_duration_since(Instant::now()));
+                if send_time > wake_time {
+                    wake_time = send_time.max(wake_time + MIN_WAKE_INTERVAL);
+                    std::thread::sleep(wake_time.saturating_duration_since(Instant::now()));
+                }
                 tokio::spawn(create_task(trial.clone(), send_time))
             });
             tasks.collect::<Vec<_>>()

@@ -24,7 +24,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
-    let result = tokio::runtime::Runtime::new().map_err(restow_types::Error::internal).and_then(|runtime| {
+    let result = command.create_runtime().and_then(|runtime| {
         let result = runtime.block_on(command.run());
         // After a timeout, blocking work can still be running.
         runtime.shutdown_background();

@@ -21,4 +21,4 @@ mod version_relay;
 mod workload;
 
 pub use node::{Node, check_leadership, convert_consensus_error};
-pub use server::{NodeOptions, run_node};
+pub use server::{NodeOptions, get_network_thread_count, run_node};

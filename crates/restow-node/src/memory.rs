@@ -88,10 +88,8 @@ pub fn count_nodes_on_host(config: &ClusterConfig, id: NodeId) -> usize {
 /// and zeroing one stalls the thread that touches it. See journal/overload.md.
 pub fn disable_huge_pages() {
     #[cfg(target_os = "linux")]
-    #[allow(unsafe_code)]
-    // SAFETY: this option takes only integers, and changes how memory is backed but not its contents.
-    unsafe {
-        libc::prctl(libc::PR_SET_THP_DISABLE, 1_usize, 0_usize, 0_usize, 0_usize);
+    if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
+        tracing::debug!("cannot disable transparent huge pages: {error}");
     }
 }
 

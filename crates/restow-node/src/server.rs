@@ -20,7 +20,7 @@ use crate::directory::DirectoryService;
 use crate::disk::Disk;
 use crate::http::HttpService;
 use crate::key_summary::KeySummaryService;
-use crate::memory::{MemoryLimit, MemoryUse, disable_huge_pages};
+use crate::memory::{MemoryLimit, MemoryUse, count_nodes_on_host, disable_huge_pages};
 use crate::query::QueryService;
 use crate::repair::start_topology_service;
 use crate::replicas::ReplicaManager;
@@ -40,6 +40,14 @@ pub struct NodeOptions {
     /// This and the next override `config`.
     pub data_directory: Option<PathBuf>,
     pub listen_address: Option<String>,
+}
+
+/// Returns the number of workers for the runtime of node `name`: half of its share of the host's cores, and two
+/// where there are two cores. They only move messages, and more of them would mostly wake each other.
+pub fn get_network_thread_count(config: &ClusterConfig, name: &str) -> usize {
+    let entry = config.cluster.nodes.iter().find(|entry| entry.name == name);
+    let core_count = restow_scheduler::get_core_count();
+    (core_count / entry.map_or(1, |entry| count_nodes_on_host(config, entry.id)) / 2).max(2).min(core_count)
 }
 
 /// Runs a node on the current multi-threaded runtime, and returns only if it cannot start.

@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use crate::discovery::Discovery;
+use crate::read_pacing::ScanCount;
 use crate::transport::Connection;
 use crate::{CallError, Channel, Credentials, NodeEntry, Request};
 
@@ -30,6 +31,7 @@ pub struct ConnectionPool {
     pub(crate) discovery: Discovery,
     consensus_failure_handler: OnceLock<Arc<dyn Fn(NodeId) + Send + Sync>>,
     pub(crate) leader_hints: RwLock<HashMap<GroupId, NodeId>>,
+    pub(crate) scan_count: ScanCount,
 }
 
 pub(crate) struct Peer {
@@ -63,6 +65,7 @@ impl ConnectionPool {
             discovery: Discovery::new(nodes),
             consensus_failure_handler: OnceLock::new(),
             leader_hints: RwLock::default(),
+            scan_count: ScanCount::default(),
         }
     }
 
@@ -77,6 +80,7 @@ impl ConnectionPool {
         request: &R,
         payload: Bytes,
     ) -> Result<(R::Response, Bytes), CallError> {
+        let _scan = (R::CHANNEL == Channel::Scan).then(|| self.scan_count.add_scan());
         self.connect(node, R::CHANNEL).await?.call(request, payload).await
     }
 

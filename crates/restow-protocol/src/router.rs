@@ -11,7 +11,7 @@ use restow_types::{NodeId, deserialize, serialize};
 
 use crate::request::compute_method_id;
 use crate::transport::RequestBudget;
-use crate::{Caller, HandlerError, Request, Stream};
+use crate::{Caller, Channel, HandlerError, Request, Stream};
 
 /// Resolves to the encoded response and its payload.
 type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
@@ -19,6 +19,7 @@ type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
 pub(crate) struct Route {
     pub method: &'static str,
     pub is_read_only: bool,
+    pub channel: Channel,
     /// Takes the caller, the encoded request and its payload.
     pub handler: Box<Handler>,
 }
@@ -63,7 +64,7 @@ type Response<I> = <<I as HandlerInput>::Request as Request>::Response;
 /// The handlers of one node.
 ///
 /// Each call runs as a task on the tokio runtime, so a handler moves disk access and long computations to
-/// other threads. A handler that panics fails its own call with `Internal`.
+/// other threads. A call of [`Channel::Scan`] starts on its connection's task and ends on its job's thread. A handler that panics fails its own call with `Internal`.
 #[derive(Default)]
 pub struct Router {
     routes: HashMap<u32, Route>,
@@ -114,7 +115,12 @@ impl Router {
             }
             .boxed()
         });
-        let route = Route { method: I::Request::METHOD, is_read_only: I::Request::IS_READ_ONLY, handler };
+        let route = Route {
+            method: I::Request::METHOD,
+            is_read_only: I::Request::IS_READ_ONLY,
+            channel: I::Request::CHANNEL,
+            handler,
+        };
         if let Some(previous) = self.routes.insert(compute_method_id(I::Request::METHOD), route) {
             panic!("methods {:?} and {:?} have the same id; rename one", previous.method, I::Request::METHOD);
         }

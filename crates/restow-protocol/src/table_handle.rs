@@ -13,6 +13,7 @@ use crate::messages::directory::TableLocation;
 use crate::messages::table::{
     ReadContainerEntry, ReadTable, ReadTableHeader, RelayTableRead, TableHeader, TableUpdate,
 };
+use crate::read_pacing::ReadPacer;
 use crate::{ConnectionPool, Request};
 
 /// After this long the client asks the leader again, which may have become quiet.
@@ -36,6 +37,7 @@ pub struct TableHandle {
     next_read: Mutex<Option<WeakShared<ReadFuture>>>,
     /// The earliest time for the next read. It is locked while a read is in flight.
     next_read_time: tokio::sync::Mutex<Instant>,
+    pacer: ReadPacer,
     /// The relay that the leader named, and when it did.
     relay: Mutex<Option<(NodeId, Instant)>>,
 }
@@ -59,6 +61,7 @@ impl TableHandle {
             cached_header: Mutex::default(),
             min_read_interval,
             next_read_time: Instant::now().into(),
+            pacer: ReadPacer::default(),
             relay: Mutex::default(),
         })
     }
@@ -139,6 +142,7 @@ impl TableHandle {
     }
 
     fn join_next_read(self: &Arc<Self>, deadline: Instant) -> Shared<ReadFuture> {
+        self.pacer.add_caller(&self.pool.scan_count);
         let mut next_read = self.next_read.lock();
         if let Some(read) = next_read.as_ref().and_then(WeakShared::upgrade) {
             return read;
@@ -153,6 +157,7 @@ impl TableHandle {
         if *next_read_time > Instant::now() {
             tokio::time::sleep_until((*next_read_time).into()).await;
         }
+        self.pacer.wait_until_due(&self.pool.scan_count).await;
         *next_read_time = Instant::now() + self.min_read_interval;
         *self.next_read.lock() = None;
         let known = self.get_cached_snapshot();

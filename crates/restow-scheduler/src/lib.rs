@@ -4,10 +4,12 @@
 //! [`Priority`], which works on one core too, and between processes that share a machine. Within a pool,
 //! `fair_queue` divides the threads between users, and between each user's connections.
 
+mod continuation;
 mod fair_queue;
 mod pool;
 mod priority;
 
+pub use continuation::{is_continuing_job, start_continuable};
 pub use fair_queue::{JobCounts, Owner};
 pub use pool::{Backlog, JobOptions, WorkerPool};
 pub use priority::{Priority, get_core_count, read_thread_cpu_time};

@@ -8,6 +8,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use restow_types::{Error, Result};
 use tokio::sync::oneshot;
 
+use crate::continuation::deliver_and_continue;
 use crate::fair_queue::{FairQueue, JobCounts, JobKey};
 use crate::{Owner, Priority};
 
@@ -119,7 +120,14 @@ impl WorkerPool {
             }
             _ => job(),
         };
-        let key = self.push_job(options, Box::new(move || drop(sender.send(run_unless_late()))))?;
+        // A background thread can wait long for a core, and must not hold a connection's stream meanwhile.
+        let may_continue = self.priority != Priority::Background;
+        let run_and_deliver = move || {
+            let result = run_unless_late();
+            let deliver = || drop(sender.send(result));
+            if may_continue { deliver_and_continue(deliver) } else { deliver() }
+        };
+        let key = self.push_job(options, Box::new(run_and_deliver))?;
         let guard = CancelGuard(&self.shared, &options.owner, key);
         let result = receiver.await;
         std::mem::forget(guard);

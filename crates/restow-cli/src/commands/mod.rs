@@ -71,6 +71,16 @@ pub enum Command {
 }
 
 impl Command {
+    pub fn create_runtime(&self) -> Result<tokio::runtime::Runtime> {
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        if let Self::Node(arguments) = self
+            && let Some(worker_count) = arguments.get_worker_count()
+        {
+            builder.worker_threads(worker_count);
+        }
+        builder.enable_all().build().map_err(restow_types::Error::internal)
+    }
+
     pub async fn run(self) -> Result<()> {
         match self {
             Self::Demo(arguments) => demo::run(arguments).await,

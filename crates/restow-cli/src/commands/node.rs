@@ -4,7 +4,7 @@ use std::io::IsTerminal;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use restow_node::{NodeOptions, run_node};
+use restow_node::{NodeOptions, get_network_thread_count, run_node};
 use restow_protocol::{ClusterConfig, LogFormat, NodeSettings};
 use restow_types::{Error, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -30,6 +30,13 @@ pub struct Arguments {
     /// Exit at the end of stdin, so that the node cannot outlive the process that holds the pipe
     #[arg(long)]
     exit_on_stdin_close: bool,
+}
+
+impl Arguments {
+    /// Returns `None` if the configuration is invalid, which [`run`] reports.
+    pub fn get_worker_count(&self) -> Option<usize> {
+        Some(get_network_thread_count(&ClusterConfig::read(&self.config).ok()?, &self.name))
+    }
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {

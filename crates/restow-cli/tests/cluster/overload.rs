@@ -83,7 +83,7 @@ async fn create_first_page_request(client: &Client) -> ScanPage {
     let manifest = ManifestReference { container: entry.definition.id, version, hash };
     ScanPage {
         table: snapshot.id,
-        plan: Arc::new(create_plan(false)),
+        plan: restow_types::serialize(&create_plan(false)).into(),
         programs: Vec::new(),
         tasks: vec![ScanTask {
             manifest,

@@ -23,7 +23,7 @@ use quick_cache::sync::Cache;
 use restow_format::BlockCache;
 use restow_sandbox::Program;
 use restow_scan::{CompiledScan, ScanCache, ScanPlan, ScanStatistics};
-use restow_types::{ContentHash, Manifest, Result};
+use restow_types::{ContentHash, Manifest, Result, serialize};
 
 pub use remote_store::RemoteBlockStore;
 pub use table_view::TableView;
@@ -157,7 +157,7 @@ impl Client {
         let reader = PageReader {
             client: self.clone(),
             view: view.clone(),
-            plan: Arc::new(plan),
+            plan: serialize(&plan).into(),
             program_binaries,
             compiled,
             is_local: options.no_pushdown,

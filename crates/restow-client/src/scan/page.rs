@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use restow_protocol::messages::query::{ScanPage, ScanPageResponse, ScanTask, decode_batches};
-use restow_scan::{CompiledScan, PageOptions, ScanPlan};
+use restow_protocol::messages::page_payload::decode_batches;
+use restow_protocol::messages::query::{ScanPage, ScanPageResponse, ScanTask};
+use restow_scan::{CompiledScan, PageOptions};
 use restow_types::{Error, NodeId, Result};
 
 use tokio::sync::SemaphorePermit;
@@ -22,7 +23,7 @@ const LOCAL_PAGE_DURATION: Duration = Duration::from_millis(200);
 pub(super) struct PageReader {
     pub client: Client,
     pub view: TableView,
-    pub plan: Arc<ScanPlan>,
+    pub plan: Bytes,
     pub program_binaries: Vec<Bytes>,
     pub compiled: CompiledScan,
     pub is_local: bool,
@@ -95,7 +96,11 @@ impl PageReader {
                 now,
             );
         }
-        Ok(ReceivedPage { response, byte_count: payload.len() as u64, batches: decode_batches(payload)? })
+        Ok(ReceivedPage {
+            response,
+            byte_count: payload.len() as u64,
+            batches: decode_batches(self.compiled.get_page_schema(), payload)?,
+        })
     }
 
     async fn scan_locally(

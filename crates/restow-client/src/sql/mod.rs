@@ -29,7 +29,8 @@ use datafusion::sql::sqlparser::ast::{Query, Statement};
 use futures::{TryStreamExt, future};
 use restow_types::{Error, Result};
 
-use self::direct::{DirectPlan, SimpleSelect};
+use self::constant::Constant;
+use self::direct::{DirectPlan, SimpleSelect, TemplateQuery};
 use self::general::GeneralPlan;
 pub(crate) use self::general::parse_predicate;
 pub use self::options::SqlOptions;
@@ -44,14 +45,32 @@ enum Plan {
     General(GeneralPlan),
 }
 
+enum DirectStart {
+    Started(DirectPlan, BatchStream),
+    /// Has the table if it was opened, which the general planner must reuse.
+    Declined(Option<Arc<QueryTable>>),
+}
+
 impl Client {
     /// Runs one statement. A query reads one version of each table that it names.
     pub async fn sql(&self, statement: &str, options: &SqlOptions) -> Result<SqlResult> {
         let permit = self.admit_query()?;
         let context = QueryContext::new(self, options);
+        let mut table = None;
+        if let Some(TemplateQuery { query, literals }) =
+            options.parameters.is_empty().then(|| TemplateQuery::parse(statement)).flatten()
+        {
+            match self.run_until_deadline(start_directly(&query, &literals, &context)).await? {
+                DirectStart::Started(plan, batches) => {
+                    return Ok(SqlResult::new(plan.schema, Box::pin(permit.attach_to(batches)), context));
+                }
+                DirectStart::Declined(opened_table) => table = opened_table,
+            }
+        }
         match parameters::bind_parameters(parse::parse_statement(statement)?, &options.parameters)? {
             Statement::Query(query) => {
-                let (plan, batches) = self.run_until_deadline(start_query(&query, &context)).await?;
+                let (plan, batches) =
+                    self.run_until_deadline(Box::pin(start_query(&query, &context, table))).await?;
                 Ok(SqlResult::new(plan.get_schema(), Box::pin(permit.attach_to(batches)), context))
             }
             Statement::Explain { analyze, statement, format: None, options: None, .. } => {
@@ -89,19 +108,38 @@ impl Plan {
 /// Also returns the table that it opened, which the general planner must reuse.
 async fn plan_directly(
     query: &Query,
+    literals: &[Constant],
     context: &Arc<QueryContext>,
 ) -> Result<(Option<DirectPlan>, Option<Arc<QueryTable>>)> {
     let Some(select) = SimpleSelect::recognize_query(query) else { return Ok((None, None)) };
     let table = context.open_table(select.table_name).await?;
-    Ok((direct::plan_select(&select, &table), Some(table)))
+    Ok((direct::plan_select(&select, literals, &table), Some(table)))
 }
 
-async fn start_query(query: &Query, context: &Arc<QueryContext>) -> Result<(Plan, BatchStream)> {
-    let (direct_plan, table) = plan_directly(query, context).await?;
-    if let Some(plan) = direct_plan
-        && let Some(batches) = plan.execute().await?
-    {
-        return Ok((Plan::Direct(plan), batches));
+async fn start_directly(
+    query: &Query,
+    literals: &[Constant],
+    context: &Arc<QueryContext>,
+) -> Result<DirectStart> {
+    let (plan, table) = plan_directly(query, literals, context).await?;
+    let Some(plan) = plan else { return Ok(DirectStart::Declined(table)) };
+    Ok(plan
+        .execute()
+        .await?
+        .map_or(DirectStart::Declined(table), |batches| DirectStart::Started(plan, batches)))
+}
+
+/// `table` is given if the direct planner has opened it and declined already.
+async fn start_query(
+    query: &Query,
+    context: &Arc<QueryContext>,
+    mut table: Option<Arc<QueryTable>>,
+) -> Result<(Plan, BatchStream)> {
+    if table.is_none() {
+        match start_directly(query, &[], context).await? {
+            DirectStart::Started(plan, batches) => return Ok((Plan::Direct(plan), batches)),
+            DirectStart::Declined(opened_table) => table = opened_table,
+        }
     }
     let plan = Box::pin(general::plan_query(query, context, table)).await?;
     let batches = plan.execute()?;
@@ -110,13 +148,13 @@ async fn start_query(query: &Query, context: &Arc<QueryContext>) -> Result<(Plan
 
 async fn explain_query(query: &Query, analyze: bool, context: &Arc<QueryContext>) -> Result<Vec<String>> {
     if !analyze {
-        return Ok(match plan_directly(query, context).await? {
+        return Ok(match plan_directly(query, &[], context).await? {
             (Some(plan), _) => plan.describe_plan(),
             (None, table) => general::plan_query(query, context, table).await?.describe_plan(),
         });
     }
     let started_at = Instant::now();
-    let (plan, batches) = start_query(query, context).await?;
+    let (plan, batches) = start_query(query, context, None).await?;
     let row_count = batches.try_fold(0, |count, batch| future::ok(count + batch.num_rows())).await?;
     let mut lines = plan.describe_plan();
     lines.push(format!("Result: rows_returned={row_count} elapsed={:.1?}", started_at.elapsed()));

@@ -126,7 +126,7 @@ impl SqlParameter {
     }
 }
 
-fn parse_placeholder_number(name: &str) -> Result<usize> {
+pub(super) fn parse_placeholder_number(name: &str) -> Result<usize> {
     let number = name.strip_prefix('$').and_then(|digits| digits.parse().ok());
     number.filter(|number| (1..=MAX_PARAMETER_COUNT).contains(number)).ok_or_else(|| {
         Error::invalid_input(format!("placeholder {name} is invalid; use ?, or $1 to ${MAX_PARAMETER_COUNT}"))
@@ -193,7 +193,7 @@ impl Client {
             return Ok(StatementDescription { parameter_count, schema: None });
         };
         let context = QueryContext::new(self, options);
-        let schema = match plan_directly(&query, &context).await? {
+        let schema = match plan_directly(&query, &[], &context).await? {
             (Some(plan), _) => Some(plan.schema.clone()),
             (None, table) => match Box::pin(general::plan_query(&query, &context, table)).await {
                 Ok(plan) => Some(plan.schema),

@@ -11,15 +11,16 @@ use bytes::Bytes;
 use restow_format::{BlockCache, BlockSource, BlockStore, KeyFilterSlice};
 use restow_protocol::messages::key_summary::ReadKeyFilters;
 use restow_protocol::messages::node::QueueStatus;
+use restow_protocol::messages::page_payload::encode_batches;
 use restow_protocol::messages::query::{
     MAX_HOT_SCAN_TASKS, MAX_READ_BYTES, MAX_READ_RANGES, MAX_SCAN_TASKS, ManifestReference, NodeLoad,
-    ReadBlockRanges, ReadManifest, ScanPage, ScanPageResponse, encode_batches,
+    ReadBlockRanges, ReadManifest, ScanPage, ScanPageResponse,
 };
 use restow_protocol::{Authenticated, Caller, Router};
 use restow_sandbox::Program;
 use restow_scan::{CompiledScan, PageOptions, ScanCache, ScanCursor};
 use restow_scheduler::{JobOptions, Owner, Priority, WorkerPool, read_thread_cpu_time};
-use restow_types::{ContainerKey, Error, ErrorKind, Manifest, Result, TableId};
+use restow_types::{ContainerKey, Error, ErrorKind, Manifest, Result, TableId, deserialize};
 
 use crate::Node;
 use crate::container::{ContainerReplica, ContainerService};
@@ -165,7 +166,7 @@ impl QueryService {
         let start_cpu_time = read_thread_cpu_time();
         let options = limit_page_options(&request.options, self.responses.get_allowance(connection_id)?);
         let programs = request.programs.iter().map(|binary| Program::load(binary)).collect::<Result<_>>()?;
-        let scan = CompiledScan::new(&request.plan, programs)?;
+        let scan = CompiledScan::new(&deserialize(&request.plan)?, programs)?;
         let mut targets = Vec::with_capacity(versions.len());
         for (task, version) in request.tasks.iter().zip(versions) {
             if let Ok((store, manifest)) = version {
@@ -181,7 +182,7 @@ impl QueryService {
             Ok(_) => cursors.next().ok_or_else(|| Error::internal("the page has too few cursors")),
             Err(error) => Err(error.clone()),
         });
-        let payload = encode_batches(scan.get_page_schema(), &page.batches)?;
+        let payload = encode_batches(&page.batches)?;
         let response = ScanPageResponse {
             outcomes: outcomes.collect(),
             statistics: page.statistics,

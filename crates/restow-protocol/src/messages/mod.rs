@@ -4,6 +4,7 @@ pub mod container;
 pub mod directory;
 pub mod key_summary;
 pub mod node;
+pub mod page_payload;
 pub mod placement;
 pub mod query;
 pub mod table;

@@ -4,14 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::buffer::Buffer;
-use arrow::datatypes::Schema;
-use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use restow_format::BlockStore;
-use restow_scan::{PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget, Stripe};
+use restow_scan::{PageOptions, ScanCursor, ScanStatistics, ScanTarget, Stripe};
 use restow_state::table::ContainerEntry;
 use restow_types::{
     BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, NodeId, Result,
@@ -70,11 +65,12 @@ impl ScanTask {
     }
 }
 
-/// Scans until a limit of `options` is reached. The response's payload is from [`encode_batches`].
+/// Scans until a limit of `options` is reached. The response's payload is from [`super::page_payload`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanPage {
     pub table: TableId,
-    pub plan: Arc<ScanPlan>,
+    /// A serialized [`restow_scan::ScanPlan`]. The thread that scans decodes it, so a queued page stays small.
+    pub plan: Bytes,
     /// The binary modules that the plan calls, by index.
     pub programs: Vec<Bytes>,
     pub tasks: Vec<ScanTask>,
@@ -165,26 +161,4 @@ impl Request for ReadBlockRanges {
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.container.table, Right::Reader)
     }
-}
-
-/// Encodes `batches` as an Arrow IPC stream, or as no bytes if there are none.
-pub fn encode_batches(schema: &Schema, batches: &[RecordBatch]) -> Result<Bytes> {
-    const METADATA_BYTES_PER_COLUMN: usize = 256;
-    if batches.is_empty() {
-        return Ok(Bytes::new());
-    }
-    let metadata_bytes = (batches.len() + 1) * (schema.fields().len() + 1) * METADATA_BYTES_PER_COLUMN;
-    let data_bytes: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
-    let mut writer = StreamWriter::try_new(Vec::with_capacity(metadata_bytes + data_bytes), schema)?;
-    for batch in batches {
-        writer.write(batch)?;
-    }
-    Ok(writer.into_inner()?.into())
-}
-
-/// Decodes the output of [`encode_batches`]. The batches share the memory of `payload`.
-pub fn decode_batches(payload: Bytes) -> Result<Vec<RecordBatch>> {
-    let (mut decoder, mut buffer) = (StreamDecoder::new(), Buffer::from(payload));
-    let batches = std::iter::from_fn(|| decoder.decode(&mut buffer).transpose());
-    batches.collect::<Result<_, _>>().map_err(Error::from)
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
+use restow_scheduler::start_continuable;
 use restow_types::{Error, serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -24,7 +25,7 @@ use super::{
     IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake,
 };
 use crate::router::Route;
-use crate::{Caller, HandlerError, Router};
+use crate::{Caller, Channel, HandlerError, Router};
 
 const MAX_CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -153,7 +154,7 @@ impl Session {
 
     fn start_call(self: &Arc<Self>, request: Frame, permit: RequestPermits) -> Result<(), Error> {
         let Frame { call_id, method_id, message, payload, .. } = request;
-        let &Route { method, is_read_only, ref handler } =
+        let &Route { method, is_read_only, channel, ref handler } =
             self.router.find_route(method_id).ok_or_else(|| {
                 Error::invalid_input(format!(
                     "no method has id {method_id:#x}; use a client of the node's version"
@@ -192,7 +193,12 @@ impl Session {
             let response = response.unwrap_or_else(|error| create_failure_frame(call_id, error));
             session.finish_call(response, is_read_only).await;
         };
-        tokio::spawn(Abortable::new(call, abort_registration));
+        let call = Abortable::new(call, abort_registration).map(drop);
+        if channel == Channel::Scan {
+            start_continuable(call.boxed());
+        } else {
+            tokio::spawn(call);
+        }
         Ok(())
     }
 

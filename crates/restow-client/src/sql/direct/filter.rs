@@ -5,7 +5,6 @@ use restow_scan::{ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH};
 use restow_types::{Column, ColumnType, Value};
 
 use super::Scope;
-use super::literal::parse_literal;
 use super::syntax::recognize_call;
 use crate::sql::constant::Constant;
 
@@ -76,7 +75,7 @@ impl Scope<'_> {
             Expr::Like { negated, any: false, expr, pattern, escape_char: None } => {
                 let column =
                     self.resolve_column(expr).filter(|column| column.column_type == ColumnType::String)?;
-                let Constant::Text(pattern) = parse_literal(pattern)? else { return None };
+                let Constant::Text(pattern) = self.parse_literal(pattern)? else { return None };
                 let input = Box::new(Expression::Column(column.id));
                 negate_if(*negated, Expression::Like { input, pattern, ignore_case: false })
             }
@@ -129,7 +128,7 @@ impl Scope<'_> {
         if let Some(column) = self.resolve_column(argument) {
             return Some((Expression::Column(column.id), column.column_type.clone()));
         }
-        let (value, column_type) = match parse_literal(argument)? {
+        let (value, column_type) = match self.parse_literal(argument)? {
             Constant::Boolean(value) => (Value::Boolean(value), ColumnType::Boolean),
             Constant::Text(text) => (Value::Bytes(text.into()), ColumnType::String),
             Constant::Number(text) if text.contains(['.', 'e', 'E']) => {

@@ -8,19 +8,20 @@ use datafusion::sql::sqlparser::ast::{
 use super::Scope;
 use super::syntax::recognize_call;
 use crate::sql::constant::{Constant, get_interval_nanoseconds};
+use crate::sql::parameters::parse_placeholder_number;
 
 impl Scope<'_> {
     pub(super) fn parse_constant(&self, expr: &Expr) -> Option<Constant> {
         let Expr::BinaryOp { left, op, right } = expr else {
-            return parse_literal(expr).or_else(|| self.parse_timestamp(expr));
+            return self.parse_literal(expr).or_else(|| self.parse_timestamp(expr));
         };
         let (Constant::Instant(instant), Expr::Interval(interval)) = (self.parse_timestamp(left)?, &**right)
         else {
             return None;
         };
         match op {
-            BinaryOperator::Plus => Some(Constant::Instant(instant + parse_interval(interval)?)),
-            BinaryOperator::Minus => Some(Constant::Instant(instant - parse_interval(interval)?)),
+            BinaryOperator::Plus => Some(Constant::Instant(instant + self.parse_interval(interval)?)),
+            BinaryOperator::Minus => Some(Constant::Instant(instant - self.parse_interval(interval)?)),
             _ => None,
         }
     }
@@ -31,63 +32,70 @@ impl Scope<'_> {
             let is_now = name.eq_ignore_ascii_case("now") && query.options.find_program(name).is_none();
             return (is_now && arguments.is_empty()).then(|| Constant::from_time(query.started_at));
         }
-        match recognize_typed_string(expr)? {
-            (DataType::Timestamp(None, _), text) => Constant::parse_instant(text),
+        match self.recognize_typed_string(expr)? {
+            (DataType::Timestamp(None, _), text) => Constant::parse_instant(&text),
             _ => None,
         }
     }
-}
 
-/// Parses a number, a string, a boolean or a date.
-pub(super) fn parse_literal(expr: &Expr) -> Option<Constant> {
-    match expr {
-        Expr::Value(value) => match &value.value {
+    /// Parses a number, a string, a boolean or a date.
+    pub(super) fn parse_literal(&self, expr: &Expr) -> Option<Constant> {
+        match expr {
+            Expr::Value(value) => self.convert_value(&value.value),
+            Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
+                let Constant::Number(text) = self.parse_literal(expr)? else { return None };
+                Some(Constant::Number(format!("-{text}")))
+            }
+            _ => match self.recognize_typed_string(expr)? {
+                (DataType::Date, text) if text.len() == "YYYY-MM-DD".len() => Constant::parse_instant(&text),
+                _ => None,
+            },
+        }
+    }
+
+    fn convert_value(&self, value: &Value) -> Option<Constant> {
+        match value {
             Value::Number(text, _) => Some(Constant::Number(text.clone())),
             Value::SingleQuotedString(text) => Some(Constant::Text(text.clone())),
             Value::Boolean(value) => Some(Constant::Boolean(*value)),
+            Value::Placeholder(name) => self.literals.get(parse_placeholder_number(name).ok()? - 1).cloned(),
             _ => None,
-        },
-        Expr::UnaryOp { op: UnaryOperator::Minus, expr } if matches!(**expr, Expr::Value(_)) => {
-            let Constant::Number(text) = parse_literal(expr)? else { return None };
-            Some(Constant::Number(format!("-{text}")))
         }
-        _ => match recognize_typed_string(expr)? {
-            (DataType::Date, text) if text.len() == "YYYY-MM-DD".len() => Constant::parse_instant(text),
-            _ => None,
-        },
     }
-}
 
-/// Recognizes `type 'text'`, `'text'::type` and `CAST('text' AS type)`.
-fn recognize_typed_string(expr: &Expr) -> Option<(&DataType, &str)> {
-    let (data_type, value) = match expr {
-        Expr::TypedString(typed) => (&typed.data_type, &typed.value),
-        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
-            let Expr::Value(value) = &**expr else { return None };
-            (data_type, value)
-        }
-        _ => return None,
-    };
-    let Value::SingleQuotedString(text) = &value.value else { return None };
-    Some((data_type, text))
-}
+    /// Recognizes `type 'text'`, `'text'::type` and `CAST('text' AS type)`.
+    fn recognize_typed_string<'a>(&self, expr: &'a Expr) -> Option<(&'a DataType, String)> {
+        let (data_type, value) = match expr {
+            Expr::TypedString(typed) => (&typed.data_type, &typed.value),
+            Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+                let Expr::Value(value) = &**expr else { return None };
+                (data_type, value)
+            }
+            _ => return None,
+        };
+        let Constant::Text(text) = self.convert_value(&value.value)? else { return None };
+        Some((data_type, text))
+    }
 
-/// Returns the nanoseconds in `INTERVAL '3 days'` or `INTERVAL 3 DAY`.
-fn parse_interval(interval: &Interval) -> Option<i128> {
-    let Interval {
-        value,
-        leading_field,
-        leading_precision: None,
-        last_field: None,
-        fractional_seconds_precision: None,
-    } = interval
-    else {
-        return None;
-    };
-    let (Constant::Text(amount) | Constant::Number(amount)) = parse_literal(value)? else { return None };
-    let text = match leading_field {
-        Some(unit) => format!("{amount} {unit}"),
-        None => amount,
-    };
-    get_interval_nanoseconds(parse_interval_month_day_nano(&text).ok()?).map(i128::from)
+    /// Returns the nanoseconds in `INTERVAL '3 days'` or `INTERVAL 3 DAY`.
+    fn parse_interval(&self, interval: &Interval) -> Option<i128> {
+        let Interval {
+            value,
+            leading_field,
+            leading_precision: None,
+            last_field: None,
+            fractional_seconds_precision: None,
+        } = interval
+        else {
+            return None;
+        };
+        let (Constant::Text(amount) | Constant::Number(amount)) = self.parse_literal(value)? else {
+            return None;
+        };
+        let text = match leading_field {
+            Some(unit) => format!("{amount} {unit}"),
+            None => amount,
+        };
+        get_interval_nanoseconds(parse_interval_month_day_nano(&text).ok()?).map(i128::from)
+    }
 }

@@ -7,6 +7,7 @@ mod filter;
 mod literal;
 mod plan;
 mod syntax;
+mod template;
 
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ pub(super) use self::plan::DirectPlan;
 use self::plan::Term;
 pub(super) use self::syntax::SimpleSelect;
 use self::syntax::{parse_count, recognize_call};
+pub(super) use self::template::TemplateQuery;
 use super::constant::Constant;
 use super::query::QueryTable;
 use super::scan::parse_aggregate_function;
@@ -31,6 +33,8 @@ use super::time_bucket::convert_date_trunc;
 struct Scope<'a> {
     table: &'a QueryTable,
     qualifier: &'a str,
+    /// The values of the placeholders of a [`TemplateQuery`].
+    literals: &'a [Constant],
 }
 
 /// The select list, with `*` expanded.
@@ -40,10 +44,15 @@ struct Outputs {
     fields: Vec<Field>,
 }
 
-pub(super) fn plan_select(select: &SimpleSelect, table: &Arc<QueryTable>) -> Option<DirectPlan> {
-    let scope = Scope { table, qualifier: select.qualifier };
+pub(super) fn plan_select(
+    select: &SimpleSelect,
+    literals: &[Constant],
+    table: &Arc<QueryTable>,
+) -> Option<DirectPlan> {
+    let scope = Scope { table, qualifier: select.qualifier, literals: &[] };
     let filters = match select.filter {
-        Some(filter) => scope.convert_chain(filter, &BinaryOperator::And, 0)?,
+        // An output is named by its text, so it must have no placeholder.
+        Some(filter) => Scope { literals, ..scope }.convert_chain(filter, &BinaryOperator::And, 0)?,
         None => Vec::new(),
     };
     let outputs = scope.convert_select_list(select.items)?;
@@ -148,7 +157,7 @@ impl Scope<'_> {
                 Some((Term::Aggregate(Aggregate { function, argument }), result_type))
             }
             (None, [Some(field), Some(input)]) if name.eq_ignore_ascii_case("date_trunc") => {
-                let Constant::Text(field) = literal::parse_literal(field)? else { return None };
+                let Constant::Text(field) = self.parse_literal(field)? else { return None };
                 let column = self.resolve_column(input)?;
                 let bucket = convert_date_trunc(&field, Expression::Column(column.id), &column.column_type)?;
                 Some((Term::Scalar(bucket), column.column_type.clone()))

@@ -1,0 +1,58 @@
+# The cost of a query outside its scan
+
+The main job's queries on 30 million rows in the hand-made layout, in a closed loop without background work. Three nodes
+and the load generator shared 8 cores of a 32-core AMD EPYC virtual machine, whose other cores were compiling. A figure
+is CPU microseconds per query of one group of threads, from `/proc/PID/task/*/schedstat`, over 1.5 s after 4 s of
+warm-up. The same binary varied by up to 25% between runs, so a smaller difference in a total is a tie; the counts of
+context switches are stable.
+
+## Problem
+
+With 128 analysts a query cost 960 µs: 220 to 240 in the client, 150 to 160 on the nodes' network threads, 11 to 14 for
+consensus, and the rest on scan threads. A lone query cost 2,200 µs and 26 context switches. No function outside the
+scan was above 1.5% of the profile. Two things explained it:
+
+- A context switch costs 20 to 40 µs here, with the wake-up of an idle virtual core and the caches that it refills.
+- Code that runs once per query runs from cold caches. The SQL parser took 12 µs in a loop and 35 to 45 in this profile.
+
+So the changes remove hand-offs between threads, and code.
+
+## Changes
+
+Each row switches one change off in a binary that has the others, unless it says otherwise.
+
+| Change | Threads | Analysts | Without | With |
+|---|---|---|---|---|
+| One or two network workers per node instead of eight, alone | Network | 128 | 150 (2.7 switches) | 75 (0.8) |
+| Two workers in the load generator instead of eight | Client | 128 | 177 (0.64) | 119 (0.29) |
+| The scan thread writes the response | Network | 128 | 85 (0.76) | 55, 60 (0.42) |
+| | Network | 32 | 143 (1.30) | 99, 141 (0.94) |
+| Paced version reads | Consensus | 128 | 13 (0.34) | 8, 10 (0.19) |
+| | Network | 128 | 59 (0.67) | 55, 60 (0.42) |
+| Cached syntax trees | Client | 128 | 152 | 119, 128 |
+| Page buffers instead of Arrow IPC, by profile | Client and scan | 64 | 16 | 5 |
+| A vectorized digest in the load generator, by profile | Client | 64 | 29 | 4 |
+
+**Network workers.** tokio wakes a parked worker whenever a second task is ready, and that worker usually finds nothing.
+A node now takes half of its share of the host's cores, and at least two; one and two measured the same. The load
+generator takes a third of the cores, for Restow and the peers alike.
+
+**The scan thread writes the response.** A scan call was a task: spawned, woken by its job, and then waking the
+connection's task. It now starts on the connection's task, and its job's thread polls it to its end and writes to the
+socket if no other thread is writing. The write itself moves to the scan thread, so the total gains less than the row
+shows, and at 128 analysts it was a tie. What is certain is that a third to a half of the network threads' work and
+switches now runs at the scans' low priority, or not at all. Running pages on the network threads would remove one more
+hand-off, but also the fair queue and the priorities that protect appends; it was not built.
+
+**Paced version reads.** A read costs about 250 µs on three nodes, and a client that always had one in flight paid that
+for every five to eight queries. A fixed interval would cap a closed loop of four analysts at 2,600 queries a second.
+Instead a read waits until it has as many callers as the client has scans in flight, and at most 2 ms after the previous
+one. An idle client never waits. Leases would remove the read, and need a clock.
+
+**Cached syntax trees.** [sql-planning.md](sql-planning.md) rejected cached plans because a plan depends on its literals.
+A syntax tree does not. A small lexer replaces the literals of the `WHERE` clause by placeholders, and the direct planner
+resolves them. It declines whatever it might read differently from the real tokenizer, which a test checks on 200,000
+random fragments.
+
+**Page buffers.** Both sides know a page's schema from the plan, yet each page carried it as a flatbuffer, which the client
+verified. A page is now its buffers with their lengths; Arrow still validates every array.
