@@ -97,7 +97,7 @@ fn measure_column(column: &Column, batch: &RecordBatch) -> Result<[f64; 7]> {
         measure_each(&zones, read_chunk)?,
         measure_each(&chunks, |(chunk, ..)| chunk.decode_all())?,
         measure_each(&chunks, |(chunk, rows, _)| chunk.decode_rows(rows))?,
-        measure_each(&chunks, |(chunk, _, set)| chunk.filter_rows(set))?,
+        measure_each(&chunks, |(chunk, _, set)| chunk.as_view().filter_rows(set))?,
     ])
 }
 

@@ -7,7 +7,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use restow_types::{BlockDescriptor, ContentHash, Error, Result};
 
-use crate::chunk_cache::ChunkCache;
+use crate::chunk_cache::{ChunkCache, create_chunk_cache};
 use crate::{BlockKind, BlockStore, DataBlockMetadata, DataBlockReader};
 
 const ESTIMATED_ENTRY_BYTES: u64 = 16 << 10;
@@ -46,7 +46,7 @@ impl BlockCache {
 
     /// Makes the readers that this cache opens share their chunks, in another `capacity_bytes`.
     pub fn with_chunk_cache(self, capacity_bytes: u64) -> Self {
-        Self { chunks: Some(Arc::new(ChunkCache::new(capacity_bytes))), ..self }
+        Self { chunks: Some(Arc::new(create_chunk_cache(capacity_bytes))), ..self }
     }
 
     /// Returns the `T` of the block with `hash`, and calls `load` on a miss.
@@ -92,6 +92,6 @@ impl BlockCache {
     }
 
     pub fn get_used_bytes(&self) -> u64 {
-        self.entries.weight() + self.chunks.as_ref().map_or(0, |chunks| chunks.get_used_bytes())
+        self.entries.weight() + self.chunks.as_ref().map_or(0, |chunks| chunks.weight())
     }
 }

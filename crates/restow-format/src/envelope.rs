@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BlockSource, read_verified_ranges};
 
-pub const FORMAT_VERSION: u16 = 1;
+pub const FORMAT_VERSION: u16 = 2;
 pub const MAX_BLOCK_BYTES: usize = 64 << 20;
 
 const MAGIC: [u8; 4] = *b"RSTB";

@@ -2,7 +2,9 @@
 
 use restow_types::{ColumnId, ColumnStatistics, Error, Result};
 
-use crate::data_block::{Footer, assemble_block};
+use crate::data_block::{EncodedColumn, Footer, assemble_block};
+pub use crate::encoding::EncodedDictionary;
+use crate::encoding::decode_shared_dictionary;
 use crate::values::get_decoded_size;
 use crate::{BlockKind, Chunk, DataBlockReader, EncodedBlock, StoredColumn, compute_statistics};
 
@@ -19,6 +21,7 @@ pub struct BlockParts {
 #[derive(Clone, Debug)]
 pub struct ColumnParts {
     pub column: StoredColumn,
+    pub dictionary: Option<EncodedDictionary>,
     /// One per zone.
     pub chunks: Vec<ChunkParts>,
 }
@@ -34,7 +37,7 @@ impl BlockParts {
         let reader = DataBlockReader::from_block(block)?;
         let zones = 0..reader.get_zone_count();
         let mut columns = Vec::new();
-        for column in reader.get_columns() {
+        for (index, column) in reader.get_columns().iter().enumerate() {
             let chunks =
                 reader.read_chunks(&zones.clone().map(|zone| (zone, column.id)).collect::<Vec<_>>())?;
             let statistics = reader.get_zone_statistics(column.id)?;
@@ -42,7 +45,11 @@ impl BlockParts {
                 Some(ChunkParts { bytes: chunk?.bytes.to_vec(), statistics: statistics?.get_zone(zone) })
             };
             let chunks = chunks.into_iter().enumerate().filter_map(split_chunk).collect();
-            columns.push(ColumnParts { column: column.clone(), chunks });
+            columns.push(ColumnParts {
+                column: column.clone(),
+                dictionary: reader.read_dictionary(index)?,
+                chunks,
+            });
         }
         Ok(Self {
             kind: block.get_kind()?,
@@ -61,7 +68,11 @@ impl BlockParts {
     /// validation as different values. Fails if a chunk does not decode.
     pub fn recompute_statistics(&mut self) -> Result<()> {
         self.decoded_size = 0;
-        for ColumnParts { column, chunks } in &mut self.columns {
+        for ColumnParts { column, dictionary, chunks } in &mut self.columns {
+            let dictionary = dictionary
+                .as_ref()
+                .map(|encoded| decode_shared_dictionary(&column.column_type, encoded))
+                .transpose()?;
             for (parts, row_count) in chunks.iter_mut().zip(&self.zone_row_counts) {
                 if !(1..=crate::MAX_ZONE_ROWS).contains(&usize::from(*row_count)) {
                     return Err(Error::invalid_input(format!(
@@ -69,7 +80,7 @@ impl BlockParts {
                     )));
                 }
                 let chunk = Chunk {
-                    cached: None,
+                    dictionary: dictionary.clone(),
                     column_type: column.column_type.clone(),
                     row_count: usize::from(*row_count),
                     bytes: parts.bytes.clone().into(),
@@ -91,8 +102,13 @@ impl BlockParts {
             locations: Vec::new(),
             index_header: self.index_header.clone(),
         };
-        let get_chunks = |parts: &ColumnParts| {
-            parts.chunks.iter().map(|chunk| (chunk.bytes.clone(), chunk.statistics.clone())).collect()
+        let get_chunks = |parts: &ColumnParts| EncodedColumn {
+            dictionary: parts.dictionary.clone(),
+            chunks: parts
+                .chunks
+                .iter()
+                .map(|chunk| (chunk.bytes.clone(), chunk.statistics.clone()))
+                .collect(),
         };
         assemble_block(self.kind, footer, self.columns.iter().map(get_chunks).collect())
     }

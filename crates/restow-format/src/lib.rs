@@ -19,7 +19,9 @@ mod values;
 pub use cache::{BlockCache, CacheEntry};
 pub use container_file::{ContainerFile, StoredBlock};
 pub use data_block::*;
-pub use encoding::{Chunk, DictionaryChunk, collect_mapped, collect_zipped};
+pub use encoding::{
+    Bitmask, Chunk, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,
+};
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,
     read_footer, read_sections,

@@ -16,6 +16,11 @@ pub trait BlockSource: Send + Sync {
     /// A call can cost a round trip, so readers batch their ranges. Readers verify checksums.
     fn read_ranges(&self, ranges: &[Range<u64>]) -> Result<Vec<Bytes>>;
 
+    /// Returns true if reading a few more kilobytes than are needed costs next to nothing.
+    fn is_local(&self) -> bool {
+        false
+    }
+
     /// Reports that the last read failed its checksum, and returns whether the next one reads another copy.
     fn report_damage(&self) -> bool {
         false
@@ -48,6 +53,10 @@ impl BlockSource for Bytes {
             Ok(self.slice(range.start as usize..range.end as usize))
         };
         ranges.iter().map(read_range).collect()
+    }
+
+    fn is_local(&self) -> bool {
+        true
     }
 }
 

@@ -5,7 +5,6 @@
 
 use std::cell::OnceCell;
 
-use arrow::buffer::BooleanBuffer;
 use restow_format::{BlockKind, DataBlockReader, IndexHeader};
 use restow_types::{ColumnId, IndexDefinition, Result};
 
@@ -166,10 +165,10 @@ impl<'a> Planner<'a, '_> {
         }
         let reader =
             self.cache.blocks.open_columnar_block(self.target.store, &blocks[index.position], index.kind)?;
-        let zones: BooleanBuffer = ZoneBounds::load(&reader, index.key, 0)?.find_zones(&test.test);
-        let zone_count = zones.count_set_bits();
+        let zones = ZoneBounds::load(&reader, index.key, 0)?.find_zones(&test.test).map_set_bits(|zone| zone);
+        let zone_count = zones.len();
         if zone_count > ALWAYS_USED_ZONE_COUNT {
-            let entry_count: usize = zones.set_indices().map(|zone| reader.get_zone_rows(zone).len()).sum();
+            let entry_count: usize = zones.iter().map(|zone| reader.get_zone_rows(*zone).len()).sum();
             let data_blocks = sources.iter().filter_map(|source| blocks[source.position as usize].as_data());
             let row_count: u64 = data_blocks.map(|data| data.statistics.row_count).sum();
             let advantage =

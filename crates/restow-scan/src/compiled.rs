@@ -6,11 +6,11 @@ use std::sync::Arc;
 use arrow::datatypes::SchemaRef;
 use restow_format::KeyHash;
 use restow_sandbox::Program;
-use restow_types::{Column, ColumnId, ContainerId, ContentHash, Result, Statistics};
+use restow_types::{Column, ColumnId, ContainerId, Result, Statistics};
 
 use crate::columns::{ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Stage, check_limit};
-use crate::filter_cache::compute_filter_hash;
+use crate::filter_cache::FilterIdentity;
 use crate::index_lookup::IndexableTest;
 use crate::manifest_summary::KeyRange;
 use crate::output::{OutputKind, OutputPlan, TopKPlan};
@@ -24,15 +24,15 @@ pub struct CompiledScan {
     pub(crate) columns: Vec<Column>,
     pub(crate) use_pruning: bool,
     /// Identifies the filter in the filter cache.
-    pub(crate) filter_hash: Option<ContentHash>,
+    pub(crate) filter_identity: Option<FilterIdentity>,
     /// A row matches if it passes every predicate and then every residual conjunct.
     pub(crate) predicates: Vec<Predicate>,
     pub(crate) residual: Vec<Node>,
     pub(crate) output: Arc<OutputPlan>,
-    pub(crate) predicate_slots: Vec<Slot>,
+    pub(crate) predicate_columns: Vec<ColumnId>,
     pub(crate) residual_slots: Vec<Slot>,
     pub(crate) output_slots: Vec<Slot>,
-    /// The columns of all those slots.
+    /// The columns of the predicates and of those slots.
     pub(crate) read_columns: Vec<ColumnId>,
     /// A block can match only if its bounds overlap each of these ranges.
     pub(crate) key_ranges: Vec<(ColumnId, KeyRange)>,
@@ -69,9 +69,9 @@ impl CompiledScan {
         indexable_tests.sort_by_key(|indexable| indexable.test.column);
         Ok(Self {
             use_pruning: plan.use_pruning,
-            filter_hash: compute_filter_hash(plan, &programs),
+            filter_identity: FilterIdentity::new(plan, &programs),
             output: Arc::new(output),
-            predicate_slots: deduplicate_slots(predicate_slots),
+            predicate_columns: predicate_slots.into_iter().map(|slot| columns[slot].id).collect(),
             residual_slots: deduplicate_slots(residual_slots),
             output_slots,
             read_columns: read_slots.into_iter().map(|slot| columns[slot].id).collect(),

@@ -4,8 +4,8 @@
 //! filter with its column ids, its resolved constants and the hashes of its programs; no name is part of it. A
 //! zone is recorded only once every row of it has been tested by that filter and by nothing else.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -23,11 +23,20 @@ pub(crate) const MIN_CACHED_ZONE_COUNT: usize = 8;
 /// The filter's hash, the block's hash, and the `_row_id` of the block's local offset 0.
 type Key = (ContentHash, ContentHash, i64);
 
-/// Returns `None` for a plan that has no filter or must read every zone.
-pub(crate) fn compute_filter_hash(plan: &ScanPlan, programs: &[Arc<Program>]) -> Option<ContentHash> {
-    let filter = plan.filter.as_ref().filter(|_| plan.use_pruning)?;
-    let program_hashes: Vec<_> = programs.iter().map(|program| program.get_hash()).collect();
-    Some(ContentHash::compute(&serialize(&(filter, program_hashes))))
+/// The serialized filter and the hashes of its programs. Most scans never need their hash.
+pub(crate) struct FilterIdentity(Vec<u8>, OnceLock<ContentHash>);
+
+impl FilterIdentity {
+    /// Returns `None` for a plan that has no filter or must read every zone.
+    pub fn new(plan: &ScanPlan, programs: &[Arc<Program>]) -> Option<Self> {
+        let filter = plan.filter.as_ref().filter(|_| plan.use_pruning)?;
+        let program_hashes: Vec<_> = programs.iter().map(|program| program.get_hash()).collect();
+        Some(Self(serialize(&(filter, program_hashes)), OnceLock::new()))
+    }
+
+    pub fn get_hash(&self) -> ContentHash {
+        *self.1.get_or_init(|| ContentHash::compute(&self.0))
+    }
 }
 
 /// One bit for each zone of a block, set if the zone has no match.

@@ -4,15 +4,14 @@ use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 
-use arrow::array::{AsArray, UInt32Array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::AsArray;
 use arrow::datatypes::UInt32Type;
-use restow_format::{Chunk, DataBlockReader, KeyHash, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN};
-use restow_types::{Error, Result};
+use restow_format::{ColumnBuilder, DataBlockReader, KeyHash, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN};
+use restow_types::{ColumnType, Error, Result};
 
 use crate::ScanStatistics;
+use crate::block_columns::filter_chunk;
 use crate::predicate::ColumnTest;
-use crate::zone::filter_chunk;
 
 /// With more keys than this, a false positive is likely and probing the key filter does not pay.
 const MAX_FILTERED_KEY_COUNT: usize = 128;
@@ -42,7 +41,7 @@ pub(crate) struct IndexLookup<'a> {
     pub reader: DataBlockReader,
     pub test: &'a ColumnTest,
     /// The zones of the index that may have matching entries.
-    pub zones: BooleanBuffer,
+    pub zones: Vec<usize>,
     /// The matching zones of each source block.
     pub source_zones: OnceCell<BTreeMap<u32, BTreeSet<u32>>>,
 }
@@ -67,30 +66,33 @@ impl IndexLookup<'_> {
     fn read_entries(&self, statistics: &mut ScanStatistics) -> Result<BTreeMap<u32, BTreeSet<u32>>> {
         let columns = [self.test.column, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN];
         self.reader.load_columns(&columns)?;
+        let [Some(mut keys), Some(mut blocks), Some(mut zones)] = [
+            self.reader.open_column(columns[0])?,
+            self.reader.open_column(columns[1])?,
+            self.reader.open_column(columns[2])?,
+        ] else {
+            return Err(Error::corruption("an index block lacks the key or the source of its entries"));
+        };
         let mut source_zones: BTreeMap<u32, BTreeSet<u32>> = BTreeMap::new();
-        for zones in self.zones.set_indices().collect::<Vec<_>>().chunks(ZONES_PER_READ) {
-            let requests: Vec<_> =
-                zones.iter().flat_map(|zone| columns.map(|column| (*zone, column))).collect();
-            let chunks = self.reader.read_chunks(&requests)?;
-            for (zone, [keys, blocks, zones]) in zones.iter().zip(chunks.as_chunks().0) {
-                let entry_count = self.reader.get_zone_rows(*zone).len();
+        let mut sources = [(); 2].map(|()| ColumnBuilder::new(&ColumnType::UInt32));
+        for group in self.zones.chunks(ZONES_PER_READ) {
+            let mut readers = [&mut keys, &mut blocks, &mut zones];
+            readers.iter_mut().for_each(|reader| reader.release_chunks(group[0]));
+            self.reader.load_chunks(&mut readers, group)?;
+            for &zone in group {
+                let entry_count = self.reader.get_zone_rows(zone).len();
                 statistics.zones_read += 1;
                 statistics.rows_scanned += entry_count as u64;
-                let rows: Vec<u32> =
-                    filter_chunk(self.test, keys.as_ref(), entry_count)?.set_indices_u32().collect();
-                let (blocks, zones) =
-                    (decode_source_column(blocks, &rows)?, decode_source_column(zones, &rows)?);
-                for (block, zone) in blocks.values().iter().zip(zones.values()) {
-                    source_zones.entry(*block).or_default().insert(*zone);
-                }
+                let entries = filter_chunk(self.test, Some(&mut keys), zone, entry_count)?;
+                sources[0].append_chunk(blocks.get_chunk(zone)?, Some(&entries))?;
+                sources[1].append_chunk(zones.get_chunk(zone)?, Some(&entries))?;
+            }
+            let arrays = sources.each_mut().map(ColumnBuilder::take_array);
+            let [blocks, zones] = arrays.each_ref().map(|array| array.as_primitive::<UInt32Type>().values());
+            for (block, zone) in blocks.iter().zip(zones) {
+                source_zones.entry(*block).or_default().insert(*zone);
             }
         }
         Ok(source_zones)
     }
-}
-
-fn decode_source_column(chunk: &Option<Chunk>, rows: &[u32]) -> Result<UInt32Array> {
-    let array = chunk.as_ref().map(|chunk| chunk.decode_rows(rows)).transpose()?;
-    let array = array.and_then(|array| array.as_primitive_opt::<UInt32Type>().cloned());
-    array.ok_or_else(|| Error::corruption("an index block lacks the source columns of its entries"))
 }

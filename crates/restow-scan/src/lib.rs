@@ -3,11 +3,12 @@
 //! A [`ScanPlan`] is checked into a [`CompiledScan`]. [`CompiledScan::scan_page`] reads a bounded part of
 //! some containers and returns cursors for the rest, and a [`ResultMerger`] turns the pages into the result.
 //!
-//! A page goes through `scanner` (targets), `access_path` (blocks and indexes), `block_scan` (zones), `zone`
-//! (rows) and `output`.
+//! A page goes through `scanner` (targets), `access_path` (blocks and indexes), `block_scan` (zones),
+//! `block_columns` (chunks) and `output`.
 
 mod access_path;
 mod aggregate;
+mod block_columns;
 mod block_scan;
 mod cache;
 mod columns;
@@ -24,6 +25,7 @@ mod plan;
 mod predicate;
 mod query_shape;
 mod region;
+mod row_builder;
 mod scanner;
 mod slow_programs;
 mod zone;

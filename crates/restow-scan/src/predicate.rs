@@ -2,18 +2,18 @@
 //!
 //! That part prunes by statistics, drives index lookups and runs on encoded chunks.
 
+use std::borrow::Cow;
 use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
 
 use arrow::array::AsArray;
-use arrow::buffer::BooleanBuffer;
-use restow_format::ValueSet;
+use restow_format::{Bitmask, ValueSet};
 use restow_types::{
     Column, ColumnId, ColumnStatistics, ColumnType, ContainerId, DataBlockInfo, Result, Statistics, Value,
 };
 
-use crate::columns::Slot;
+use crate::columns::{Slot, deduplicate_slots};
 use crate::expression::compile::{Node, Operation, Stage};
-use crate::expression::evaluate::create_mask;
 
 /// A condition that is true or false for each row, never null.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub(crate) enum Predicate {
 pub(crate) struct ColumnTest {
     pub slot: Slot,
     pub column: ColumnId,
-    pub set: ValueSet,
+    pub set: Arc<ValueSet>,
     pub matches_null: bool,
 }
 
@@ -104,7 +104,7 @@ impl ColumnTest {
         } else {
             (left.set.to_union(&right.set), left.matches_null || right.matches_null)
         };
-        Self { set, matches_null, ..left }
+        Self { set: set.into(), matches_null, ..left }
     }
 }
 
@@ -155,23 +155,33 @@ impl Predicate {
     pub fn combine_masks(
         &self,
         length: usize,
-        evaluate_test: &mut impl FnMut(&ColumnTest) -> Result<BooleanBuffer>,
-    ) -> Result<BooleanBuffer> {
+        evaluate_test: &mut impl FnMut(&ColumnTest) -> Result<Bitmask>,
+    ) -> Result<Bitmask> {
         let (operands, is_conjunction) = match self {
             Self::Test(test) => return evaluate_test(test),
             Self::All(operands) => (operands, true),
             Self::Any(operands) => (operands, false),
         };
-        let mut combined = create_mask(length, is_conjunction);
+        let mut combined = Bitmask::new_filled(length, is_conjunction);
         for operand in operands {
             let mask = operand.combine_masks(length, evaluate_test)?;
-            if is_conjunction { combined &= &mask } else { combined |= &mask }
+            if is_conjunction { combined.intersect_with(&mask) } else { combined.unite_with(&mask) }
         }
         Ok(combined)
     }
 
     pub fn as_test(&self) -> Option<&ColumnTest> {
         if let Self::Test(test) = self { Some(test) } else { None }
+    }
+
+    /// Returns the distinct slots of the tested columns.
+    pub fn list_slots(&self) -> Cow<'_, [Slot]> {
+        if let Self::Test(test) = self {
+            return std::slice::from_ref(&test.slot).into();
+        }
+        let mut slots = Vec::new();
+        self.collect_slots(&mut slots);
+        deduplicate_slots(slots).into()
     }
 
     /// Appends the slots of the tested columns, possibly with repeats.
@@ -221,7 +231,7 @@ impl PredicateDeriver<'_> {
         let columns = self.columns;
         let create_test = |slot: Slot, set: ValueSet, matches_null: bool| {
             let set = if expected { set } else { set.to_complement() };
-            Predicate::Test(ColumnTest { slot, column: columns[slot].id, set, matches_null })
+            Predicate::Test(ColumnTest { slot, column: columns[slot].id, set: set.into(), matches_null })
         };
         Ok(match (&node.operation, input_slot) {
             (Operation::Literal(array), _) => {

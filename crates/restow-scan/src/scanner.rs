@@ -13,7 +13,7 @@ use crate::columns::{ROW_ID_SLOT, SOURCE_BLOCK_SLOT};
 use crate::manifest_summary::SourceBlock;
 use crate::output::OutputBuffer;
 use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
-use crate::zone::Zone;
+use crate::row_builder::RowBuilder;
 use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatistics, ScanTarget};
 
 /// A page that waits for a core or for the disk may last this many times its `max_duration`.
@@ -22,20 +22,17 @@ const MAX_WALL_TIME_FACTOR: u32 = 5;
 /// The page being built.
 pub(crate) struct PageState<'a> {
     pub output: OutputBuffer,
+    /// Collects the input of the residual conjuncts. It is empty between groups of zones.
+    pub residual_rows: RowBuilder,
     pub statistics: ScanStatistics,
     /// The row of the current zone at which to continue. `None` unless a program is slow.
     pub row_index: Option<u32>,
-    options: &'a PageOptions,
+    pub options: &'a PageOptions,
     start_time: Instant,
     start_cpu_time: Duration,
 }
 
 impl PageState<'_> {
-    pub fn add_zone(&mut self, zone: &Zone) -> Result<()> {
-        self.statistics.rows_matched += zone.get_selected_count() as u64;
-        self.output.add_zone(zone)
-    }
-
     pub fn is_inside_zone(&self) -> bool {
         self.row_index > Some(0)
     }
@@ -81,12 +78,13 @@ impl CompiledScan {
         options: &PageOptions,
         row_index: Option<u32>,
     ) -> Result<Page> {
-        let mut output = OutputBuffer::new(&self.output)?;
+        let mut output = OutputBuffer::new(self)?;
         if let Some(bound) = &options.top_k_bound {
             output.set_bound(bound)?;
         }
         let mut page = PageState {
             output,
+            residual_rows: RowBuilder::new(&self.residual_slots, &self.columns),
             statistics: ScanStatistics::default(),
             row_index,
             options,
@@ -181,8 +179,11 @@ impl StepScan<'_> {
             let is_partial = block.as_index().is_some_and(|index| sources.len() < index.covered_blocks.len());
             let source_predicate = is_partial.then(|| create_source_predicate(sources)).transpose()?;
             predicates.extend(&source_predicate);
-            return BlockScan { scan, reader, row_id_base: first_row_id, predicates, filter_cache: None }
-                .scan_zones(None, zone_position, page);
+            return BlockScan::new(scan, reader, first_row_id, predicates, None).scan_zones(
+                None,
+                zone_position,
+                page,
+            );
         }
         let data = block
             .as_data()
@@ -206,7 +207,7 @@ impl StepScan<'_> {
         let row_id_base = first_row_id + data.row_offset_base as i64;
         let filter_cache =
             page.options.use_filter_cache.then_some((&self.cache.filters, block.fingerprint.hash));
-        BlockScan { scan, reader, row_id_base, predicates, filter_cache }.scan_zones(
+        BlockScan::new(scan, reader, row_id_base, predicates, filter_cache).scan_zones(
             indexed_zones,
             zone_position,
             page,
@@ -226,7 +227,7 @@ fn create_row_limit_predicate(target: &ScanTarget) -> Result<Option<Predicate>> 
     Ok(Some(Predicate::Test(ColumnTest {
         slot: ROW_ID_SLOT,
         column: ColumnId::ROW_ID,
-        set,
+        set: set.into(),
         matches_null: false,
     })))
 }
@@ -239,7 +240,7 @@ fn create_source_predicate(sources: &[SourceBlock]) -> Result<Predicate> {
     Ok(Predicate::Test(ColumnTest {
         slot: SOURCE_BLOCK_SLOT,
         column: SOURCE_BLOCK_COLUMN,
-        set,
+        set: set.into(),
         matches_null: false,
     }))
 }

@@ -5,11 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use arrow::buffer::BooleanBuffer;
+use restow_format::Bitmask;
 use restow_types::Result;
 
 use crate::block_scan::BlockScan;
-use crate::expression::evaluate::evaluate_conjuncts;
 use crate::scanner::PageState;
 use crate::zone::Zone;
 
@@ -22,7 +21,7 @@ const SHORT_SLICE_DURATION: Duration = Duration::from_millis(1);
 impl BlockScan<'_> {
     /// Like [`Self::scan_zones`], from `page.row_index` of the first zone. Leaves the row to resume at there.
     pub fn scan_zones_in_slices(
-        &self,
+        &mut self,
         zone_list: &[usize],
         start_position: usize,
         page: &mut PageState,
@@ -34,23 +33,16 @@ impl BlockScan<'_> {
             }
             let positions = self.reader.get_zone_rows(index);
             let row_count = positions.len();
-            let mut zones = vec![Zone::new(index, position, &self.scan.columns, positions, self.row_id_base)];
-            for predicate in &self.predicates {
-                self.apply_predicate(predicate, &mut zones)?;
-            }
-            if let Some(zone) = zones.first_mut() {
-                self.read_chunks(&mut [&mut *zone], &self.scan.residual_slots)?;
-                self.read_chunks(&mut [&mut *zone], &self.scan.output_slots)?;
-                let rows =
-                    zone.get_selected_rows().map_or_else(|| (0..row_count as u32).collect(), <[u32]>::to_vec);
+            let mut zones = vec![Zone::new(index, position, positions)];
+            self.columns.release_chunks(index);
+            self.apply_predicates(&mut zones)?;
+            if let Some(zone) = zones.first() {
+                let rows = zone.map_selected_rows(|row| row as u32);
                 let mut start = rows.partition_point(|row| Some(*row) < page.row_index);
                 while start < rows.len() {
                     let (slice, start_time) = (start..rows.len().min(start + slice_rows), Instant::now());
-                    self.scan_slice(
-                        zone,
-                        BooleanBuffer::collect_bool(rows.len(), |row| slice.contains(&row)),
-                        page,
-                    )?;
+                    let is_in_slice = |row| (rows[slice.start]..=rows[slice.end - 1]).contains(&row);
+                    self.scan_slice(zone, Bitmask::from_values(&rows, is_in_slice), page)?;
                     if start_time.elapsed() < SHORT_SLICE_DURATION {
                         slice_rows = MAX_SLICE_ROWS.min(slice_rows * 2);
                     }
@@ -69,16 +61,12 @@ impl BlockScan<'_> {
     }
 
     /// `is_in_slice` has one bit per selected row of `zone`.
-    fn scan_slice(&self, zone: &Zone, is_in_slice: BooleanBuffer, page: &mut PageState) -> Result<()> {
-        let mut slice = zone.clone();
-        slice.retain_selected_rows(&is_in_slice);
+    fn scan_slice(&mut self, zone: &Zone, is_in_slice: Bitmask, page: &mut PageState) -> Result<()> {
+        let mut slices = vec![zone.clone()];
+        slices[0].retain_selected_rows(&is_in_slice, 0);
         if !self.scan.residual.is_empty() {
-            let rows = slice.decode_slots(&self.scan.residual_slots)?;
-            slice.retain_selected_rows(&evaluate_conjuncts(&self.scan.residual, &rows)?);
+            self.apply_residual(&mut slices, page)?;
         }
-        if slice.get_selected_count() > 0 {
-            page.add_zone(&slice)?;
-        }
-        Ok(())
+        self.output_zones(&slices, page).map(drop)
     }
 }

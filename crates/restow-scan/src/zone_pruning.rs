@@ -1,10 +1,10 @@
 //! Tests predicates against the zone statistics of one block.
 
-use arrow::buffer::BooleanBuffer;
-use restow_format::{DataBlockReader, ZoneStatistics};
+use restow_format::{Bitmask, DataBlockReader, ZoneStatistics};
 use restow_types::{ColumnId, ColumnStatistics, Result, Value};
 
 use crate::predicate::{ColumnTest, Predicate, create_row_id_statistics};
+use crate::zone::Zone;
 
 /// The statistics of one column in the zones of one block.
 pub(crate) struct ZoneBounds<'a> {
@@ -43,12 +43,19 @@ impl<'a> ZoneBounds<'a> {
     }
 
     /// Returns one bit per zone, set if a row of the zone may pass `test`.
-    pub fn find_zones(&self, test: &ColumnTest) -> BooleanBuffer {
+    pub fn find_zones(&self, test: &ColumnTest) -> Bitmask {
+        let mut candidates = Bitmask::new_filled(self.reader.get_zone_count(), true);
+        self.retain_zones(test, &mut candidates);
+        candidates
+    }
+
+    fn retain_zones(&self, test: &ColumnTest, candidates: &mut Bitmask) {
         match self.get_direct_statistics(test) {
-            Some(stored) => stored.find_overlapping_zones(&test.set),
-            None => BooleanBuffer::collect_bool(self.reader.get_zone_count(), |zone| {
-                test.may_match(&self.get_statistics(zone))
-            }),
+            Some(stored) => stored.retain_overlapping_zones(&test.set, candidates),
+            None => {
+                let verdicts = candidates.map_set_bits(|zone| test.may_match(&self.get_statistics(zone)));
+                candidates.deposit_bits(&Bitmask::from_values(&verdicts, |verdict| verdict), 0);
+            }
         }
     }
 
@@ -60,25 +67,43 @@ impl<'a> ZoneBounds<'a> {
     }
 }
 
-/// Returns one bit per zone, set if a row of the zone may pass `predicate`.
-pub(crate) fn find_zones(
+/// Clears the bit of each zone in which no row passes `predicate`.
+pub(crate) fn retain_zones(
     reader: &DataBlockReader,
     row_id_base: i64,
     predicate: &Predicate,
-) -> Result<BooleanBuffer> {
-    predicate.combine_masks(reader.get_zone_count(), &mut |test| {
-        Ok(ZoneBounds::load(reader, test.column, row_id_base)?.find_zones(test))
-    })
+    candidates: &mut Bitmask,
+) -> Result<()> {
+    let load_bounds = |test: &ColumnTest| ZoneBounds::load(reader, test.column, row_id_base);
+    match predicate.as_test() {
+        Some(test) => load_bounds(test)?.retain_zones(test, candidates),
+        None => {
+            candidates.intersect_with(&predicate.combine_masks(reader.get_zone_count(), &mut |test| {
+                Ok(load_bounds(test)?.find_zones(test))
+            })?)
+        }
+    }
+    Ok(())
 }
 
-/// Returns true if the statistics prove that every row of `zone` passes `predicate`.
-pub(crate) fn must_match_zone(
+/// Returns the index of each of `zones` whose statistics do not prove that every row passes `predicate`.
+pub(crate) fn list_undecided_zones(
     reader: &DataBlockReader,
     row_id_base: i64,
     predicate: &Predicate,
-    zone: usize,
-) -> bool {
-    predicate.combine_verdicts(&|test| {
-        ZoneBounds::load(reader, test.column, row_id_base).is_ok_and(|bounds| bounds.must_match(test, zone))
-    })
+    zones: &[Zone],
+) -> Result<Vec<usize>> {
+    let load_bounds = |test: &ColumnTest| ZoneBounds::load(reader, test.column, row_id_base);
+    let mut indexes: Vec<usize> = zones.iter().map(|zone| zone.index).collect();
+    if let Some(test) = predicate.as_test() {
+        let bounds = load_bounds(test)?;
+        indexes.retain(|zone| !bounds.must_match(test, *zone));
+    } else {
+        indexes.retain(|zone| {
+            !predicate.combine_verdicts(&|test| {
+                load_bounds(test).is_ok_and(|bounds| bounds.must_match(test, *zone))
+            })
+        });
+    }
+    Ok(indexes)
 }

@@ -93,6 +93,10 @@ impl BlockSource for StoredBlock {
         Ok(results)
     }
 
+    fn is_local(&self) -> bool {
+        true
+    }
+
     fn report_damage(&self) -> bool {
         self.damage_listener.get().inspect(|listener| listener(self.id));
         false

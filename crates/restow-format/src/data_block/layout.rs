@@ -5,9 +5,10 @@ use restow_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::EncodedDictionary;
 use crate::{
     BlockBuilder, BlockKind, EncodedBlock, MAX_BLOCK_DECODED_BYTES, MAX_BLOCK_ROWS, MAX_BLOCK_ZONES,
-    MAX_BOUND_BYTES, MAX_ZONE_ROWS, Section,
+    MAX_BOUND_BYTES, MAX_DICTIONARY_DECODED_BYTES, MAX_ZONE_ROWS, Section,
 };
 
 /// A table's columns, and a few more for row offsets and the entries of an index.
@@ -55,6 +56,14 @@ pub(crate) struct ColumnLocation {
     /// The chunks of a column are contiguous from this offset.
     pub chunks_offset: u32,
     pub directory: Section,
+    pub dictionary: Option<DictionaryLocation>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DictionaryLocation {
+    pub section: Section,
+    pub entry_count: u16,
+    pub decoded_size: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -93,6 +102,12 @@ impl Footer {
                 self.columns.len()
             ));
         }
+        let dictionaries = self.locations.iter().filter_map(|location| location.dictionary.as_ref());
+        if let Some(size) =
+            dictionaries.map(|dictionary| u64::from(dictionary.decoded_size)).reduce(|sum, size| sum + size)
+        {
+            check_count("bytes of shared dictionaries", size, MAX_DICTIONARY_DECODED_BYTES as u64)?;
+        }
         for column in &self.columns {
             column.column_type.validate().map_err(|error| format!("column {}: {error}", column.id))?;
             if column.id == ColumnId::ROW_ID && column.column_type != ColumnType::Int64 {
@@ -103,20 +118,31 @@ impl Footer {
     }
 }
 
-/// The chunks of one column, in zone order, with their statistics.
-pub(crate) type ColumnChunks = Vec<(Vec<u8>, ColumnStatistics)>;
+#[derive(Clone, Default)]
+pub(crate) struct EncodedColumn {
+    pub dictionary: Option<EncodedDictionary>,
+    /// In zone order.
+    pub chunks: Vec<(Vec<u8>, ColumnStatistics)>,
+}
 
 /// Lays out a block, with `footer.locations` filled in. Checks nothing but the size of the block.
 pub(crate) fn assemble_block(
     kind: BlockKind,
     mut footer: Footer,
-    columns: Vec<ColumnChunks>,
+    columns: Vec<EncodedColumn>,
 ) -> restow_types::Result<EncodedBlock> {
     let mut builder = BlockBuilder::new(kind);
-    let chunks = columns.iter().flatten();
-    builder.reserve_bytes(chunks.map(|(bytes, _)| bytes.len() + MAX_DIRECTORY_ENTRY_BYTES).sum());
+    let chunks = columns.iter().flat_map(|column| &column.chunks);
+    let dictionaries = columns.iter().filter_map(|column| column.dictionary.as_ref());
+    builder.reserve_bytes(
+        chunks.map(|(bytes, _)| bytes.len() + MAX_DIRECTORY_ENTRY_BYTES).sum::<usize>()
+            + dictionaries.map(|dictionary| dictionary.bytes.len()).sum::<usize>(),
+    );
     let mut directories = Vec::with_capacity(columns.len());
-    for chunks in columns {
+    for EncodedColumn { dictionary, chunks } in columns {
+        let dictionary = dictionary.map(|EncodedDictionary { bytes, entry_count, decoded_size }| {
+            DictionaryLocation { section: builder.add_section(&bytes), entry_count, decoded_size }
+        });
         let mut chunks_offset = None;
         let add_chunk = |(bytes, statistics): (Vec<u8>, ColumnStatistics)| {
             let section = builder.add_section(&bytes);
@@ -124,12 +150,13 @@ pub(crate) fn assemble_block(
             DirectoryEntry { length: section.length, checksum: section.checksum.to_le_bytes(), statistics }
         };
         let directory: Vec<_> = chunks.into_iter().map(add_chunk).collect();
-        directories.push((chunks_offset.unwrap_or(0), serialize(&directory)));
+        directories.push((chunks_offset.unwrap_or(0), serialize(&directory), dictionary));
     }
     footer.locations = (directories.into_iter())
-        .map(|(chunks_offset, directory)| ColumnLocation {
+        .map(|(chunks_offset, directory, dictionary)| ColumnLocation {
             chunks_offset,
             directory: builder.add_section(&directory),
+            dictionary,
         })
         .collect();
     builder.finish(&serialize(&footer))

@@ -10,10 +10,17 @@ use crate::{
     BlockKind, BlockSource, CacheEntry, Section, StoredColumn, ZoneStatistics, read_footer, read_sections,
 };
 
+/// The mean size of a segment is at most this, unless it has one chunk.
+const TARGET_SEGMENT_BYTES: u64 = 16 << 10;
+/// Applies to every segment of more than one chunk.
+const MAX_SEGMENT_BYTES: u64 = 256 << 10;
+
 /// One column's chunks, one per zone.
 pub(super) struct ColumnDirectory {
     pub chunks: Vec<Section>,
     pub statistics: ZoneStatistics,
+    /// A segment of a local block has `1 << segment_shift` zones.
+    pub segment_shift: u32,
 }
 
 /// The footer of a block and its lazily loaded zone statistics. It holds no source, so it can be cached.
@@ -51,11 +58,13 @@ impl DataBlockMetadata {
         self.zone_starts[self.get_zone_count()] as usize
     }
 
+    #[inline]
     pub fn get_zone_count(&self) -> usize {
         self.footer.zone_row_counts.len()
     }
 
     /// Returns the positions in the block of the rows of `zone`, which is below the zone count.
+    #[inline]
     pub fn get_zone_rows(&self, zone: usize) -> Range<usize> {
         self.zone_starts[zone] as usize..self.zone_starts[zone + 1] as usize
     }
@@ -157,8 +166,15 @@ impl DataBlockMetadata {
             section
         };
         let chunks = entries.iter().map(locate_chunk).collect();
+        let lengths = || entries.iter().map(|entry| u64::from(entry.length).max(1));
+        let segment_zones = (TARGET_SEGMENT_BYTES * zone_count as u64 / lengths().sum::<u64>())
+            .min(MAX_SEGMENT_BYTES / lengths().fold(1, u64::max));
         let zones = entries.into_iter().map(|entry| entry.statistics).collect();
-        Ok(ColumnDirectory { chunks, statistics: ZoneStatistics::new(&column.column_type, zones)? })
+        Ok(ColumnDirectory {
+            chunks,
+            statistics: ZoneStatistics::new(&column.column_type, zones)?,
+            segment_shift: segment_zones.max(1).ilog2(),
+        })
     }
 }
 

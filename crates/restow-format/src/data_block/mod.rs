@@ -1,8 +1,9 @@
-//! Data blocks: columns split into zones, each chunk decodable alone.
+//! Data blocks: columns split into zones, each chunk decodable with at most its column's dictionary.
 //!
 //! A block holds the chunks of each column in zone order, then one directory per column with the length,
 //! checksum and statistics of each chunk, then the footer. Index blocks can use the same layout.
 
+mod column_reader;
 mod layout;
 mod metadata;
 mod reader;
@@ -11,8 +12,9 @@ mod validation;
 mod writer;
 mod zone_statistics;
 
+pub use column_reader::ColumnReader;
 pub use layout::StoredColumn;
-pub(crate) use layout::{Footer, assemble_block};
+pub(crate) use layout::{EncodedColumn, Footer, assemble_block};
 pub use metadata::DataBlockMetadata;
 pub use reader::{DataBlockReader, DecodedZone};
 pub use stream_writer::{BlockStreamWriter, StreamOptions};
@@ -29,3 +31,5 @@ pub const MAX_ZONE_DECODED_BYTES: usize = 32 << 20;
 pub const MAX_BLOCK_DECODED_BYTES: u64 = 512 << 20;
 pub const MAX_BLOCK_ROWS: usize = 1 << 22;
 pub const MAX_BLOCK_ZONES: usize = 4096;
+/// The limit on the decoded size of all the shared dictionaries of a block.
+pub const MAX_DICTIONARY_DECODED_BYTES: usize = 16 << 20;

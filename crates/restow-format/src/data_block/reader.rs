@@ -1,14 +1,16 @@
 //! Reads the chunks of a data block.
 
 use std::ops::{Deref, Range};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Int64Type;
 use restow_types::{BlockFingerprint, ColumnId, ColumnType, ContentHash, Error, Result};
 
+use super::layout::DictionaryLocation;
 use crate::chunk_cache::ChunkCache;
+use crate::encoding::{EncodedDictionary, decode_shared_dictionary};
 use crate::{
     BlockKind, BlockSource, Chunk, DataBlockMetadata, EncodedBlock, Section, ZoneStatistics, read_sections,
 };
@@ -59,9 +61,11 @@ impl DecodedZone {
 #[derive(Clone)]
 pub struct DataBlockReader {
     metadata: Arc<DataBlockMetadata>,
-    source: Arc<dyn BlockSource>,
-    /// With the hash of the block.
-    chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>,
+    pub(super) source: Arc<dyn BlockSource>,
+    /// With the hash of the block. Only a [`crate::ColumnReader`] uses it.
+    pub(super) chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>,
+    /// The shared dictionary of each column, once it is decoded.
+    dictionaries: OnceLock<Arc<[OnceLock<ArrayRef>]>>,
 }
 
 impl Deref for DataBlockReader {
@@ -74,7 +78,7 @@ impl Deref for DataBlockReader {
 
 impl DataBlockReader {
     pub fn new(metadata: Arc<DataBlockMetadata>, source: Arc<dyn BlockSource>) -> Self {
-        Self { metadata, source, chunk_cache: None }
+        Self { metadata, source, chunk_cache: None, dictionaries: OnceLock::new() }
     }
 
     pub(crate) fn with_chunk_cache(self, chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>) -> Self {
@@ -135,19 +139,42 @@ impl DataBlockReader {
     }
 
     pub(super) fn read_stored_chunks(&self, chunks: &[(usize, usize)]) -> Result<Vec<Chunk>> {
-        let (source, sections) = (self.source.as_ref(), self.locate_chunks(chunks)?);
-        let build_chunk = |&(zone, index): &(usize, usize), bytes, cached| Chunk {
-            column_type: self.get_columns()[index].column_type.clone(),
-            row_count: self.get_zone_rows(zone).len(),
-            bytes,
-            cached,
+        let buffers = read_sections(self.source.as_ref(), &self.locate_chunks(chunks)?)?;
+        let build_chunk = |(&(zone, index), bytes): (&(usize, usize), _)| {
+            Ok(Chunk {
+                column_type: self.get_columns()[index].column_type.clone(),
+                row_count: self.get_zone_rows(zone).len(),
+                bytes,
+                dictionary: self.get_dictionary(index)?,
+            })
         };
-        let Some((cache, hash)) = &self.chunk_cache else {
-            let buffers = chunks.iter().zip(read_sections(source, &sections)?);
-            return Ok(buffers.map(|(chunk, bytes)| build_chunk(chunk, bytes, None)).collect());
+        chunks.iter().zip(buffers).map(build_chunk).collect()
+    }
+
+    /// Returns the shared dictionary of the column at `index`, if it has one. The first call reads it.
+    pub(super) fn get_dictionary(&self, index: usize) -> Result<Option<ArrayRef>> {
+        if self.footer.locations[index].dictionary.is_none() {
+            return Ok(None);
+        }
+        let slots =
+            self.dictionaries.get_or_init(|| self.get_columns().iter().map(|_| OnceLock::new()).collect());
+        if slots[index].get().is_none()
+            && let Some(encoded) = self.read_dictionary(index)?
+        {
+            let array = decode_shared_dictionary(&self.get_columns()[index].column_type, &encoded)?;
+            slots[index].get_or_init(|| array);
+        }
+        Ok(slots[index].get().cloned())
+    }
+
+    pub(crate) fn read_dictionary(&self, index: usize) -> Result<Option<EncodedDictionary>> {
+        let Some(DictionaryLocation { section, entry_count, decoded_size }) =
+            self.footer.locations[index].dictionary
+        else {
+            return Ok(None);
         };
-        let entries = chunks.iter().zip(cache.read_chunks(*hash, source, &sections)?);
-        Ok(entries.map(|(chunk, entry)| build_chunk(chunk, entry.bytes.clone(), Some(entry))).collect())
+        let bytes = read_sections(self.source.as_ref(), &[section])?.concat();
+        Ok(Some(EncodedDictionary { bytes, entry_count, decoded_size }))
     }
 
     /// Lists every `(zone, column index)` of `zones`, zone by zone.

@@ -94,6 +94,8 @@ fn open_upload(block: &EncodedBlock, kind: BlockKind) -> Result<DataBlockReader>
         return Err(Error::invalid_input("the column directories are larger than the block"));
     }
     for index in 0..metadata.get_columns().len() {
+        sections
+            .extend(metadata.footer.locations[index].dictionary.as_ref().map(|location| location.section));
         sections.extend(&metadata.get_directory(&block.bytes, index).map_err(blame_upload)?.chunks);
     }
     check_section_layout(&block.fingerprint, sections)?;

@@ -1,14 +1,14 @@
 //! Writes one data block.
 
 use arrow::array::{Array, ArrayRef};
-use restow_types::{ColumnStatistics, ColumnType, Error, Result, Value};
+use restow_types::{ColumnId, ColumnStatistics, ColumnType, Error, Result, Value};
 
-use super::layout::{ColumnChunks, Footer, MAX_DIRECTORY_ENTRY_BYTES, assemble_block};
-use crate::encoding::ChunkEncoder;
+use super::layout::{EncodedColumn, Footer, MAX_DIRECTORY_ENTRY_BYTES, assemble_block};
+use crate::encoding::{ChunkEncoder, share_dictionary};
 use crate::values::{StringBuffers, get_decoded_size};
 use crate::{
-    BlockKind, DataBlockMetadata, EncodedBlock, MAX_VALUE_BYTES, MAX_ZONE_DECODED_BYTES, MAX_ZONE_ROWS,
-    StoredColumn, compute_statistics,
+    BlockKind, ChunkView, DataBlockMetadata, EncodedBlock, MAX_DICTIONARY_DECODED_BYTES, MAX_VALUE_BYTES,
+    MAX_ZONE_DECODED_BYTES, MAX_ZONE_ROWS, StoredColumn, compute_statistics,
 };
 
 /// Writes one block, zone by zone.
@@ -17,7 +17,7 @@ pub struct DataBlockWriter {
     /// Its columns are in the caller's order until the block is finished.
     footer: Footer,
     encoders: Vec<ChunkEncoder>,
-    chunks: Vec<ColumnChunks>,
+    chunks: Vec<EncodedColumn>,
     row_count: usize,
     encoded_size: usize,
 }
@@ -34,7 +34,7 @@ impl DataBlockWriter {
         Self {
             kind,
             encoders: columns.iter().map(|_| ChunkEncoder::default()).collect(),
-            chunks: vec![Vec::new(); columns.len()],
+            chunks: vec![EncodedColumn::default(); columns.len()],
             footer: Footer { columns, index_header, ..Footer::default() },
             row_count: 0,
             encoded_size: 0,
@@ -64,7 +64,7 @@ impl DataBlockWriter {
                 &arrays[index],
             );
             self.encoded_size += bytes.len() + MAX_DIRECTORY_ENTRY_BYTES;
-            self.chunks[index].push((bytes, statistics));
+            self.chunks[index].chunks.push((bytes, statistics));
         }
         self.footer.zone_row_counts.push(row_count as u16);
         self.footer.decoded_size += decoded_size as u64;
@@ -125,8 +125,30 @@ impl DataBlockWriter {
         Self::for_index(self.kind, self.footer.columns.clone(), self.footer.index_header.clone())
     }
 
+    fn share_dictionaries(&mut self) -> Result<()> {
+        let mut remaining_bytes = MAX_DICTIONARY_DECODED_BYTES;
+        let columns = self.footer.columns.iter().zip(&mut self.chunks);
+        for (StoredColumn { column_type, .. }, encoded) in
+            columns.filter(|(column, _)| column.id != ColumnId::ROW_ID)
+        {
+            let chunks =
+                encoded.chunks.iter().zip(&self.footer.zone_row_counts).map(|((bytes, _), row_count)| {
+                    ChunkView { column_type, row_count: usize::from(*row_count), bytes, dictionary: None }
+                });
+            if let Some((dictionary, replacements)) =
+                share_dictionary(&Vec::from_iter(chunks), remaining_bytes)?
+            {
+                remaining_bytes -= dictionary.decoded_size as usize;
+                encoded.dictionary = Some(dictionary);
+                encoded.chunks.iter_mut().zip(replacements).for_each(|((bytes, _), shared)| *bytes = shared);
+            }
+        }
+        Ok(())
+    }
+
     /// Fails if no zone was written, or if the block exceeds a limit.
-    pub fn finish(self) -> Result<EncodedBlock> {
+    pub fn finish(mut self) -> Result<EncodedBlock> {
+        self.share_dictionaries()?;
         let mut footer = self.footer;
         let mut columns: Vec<_> = footer.columns.into_iter().zip(self.chunks).collect();
         columns.sort_by_key(|(column, _)| column.id);

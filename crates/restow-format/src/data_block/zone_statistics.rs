@@ -1,5 +1,7 @@
 //! The statistics of one column in every zone of a block, laid out for pruning.
 
+use std::ops::{Range, RangeInclusive};
+
 use arrow::buffer::BooleanBuffer;
 use restow_types::{ColumnStatistics, ColumnType, Error, Result, Value};
 
@@ -10,12 +12,17 @@ use crate::{MAX_ZONE_ROWS, ValueSet};
 
 /// The key bounds of a zone that holds only nulls.
 const NO_KEYS: [i64; 2] = [i64::MAX, i64::MIN];
+/// With fewer zones for each range of a set, testing them all is as fast as a binary search.
+const MIN_ZONES_PER_SEARCH: usize = 8;
 
 enum Zones {
     /// The least and greatest order key of each zone, for types of up to 64 bits.
-    Keys { bounds: Vec<[i64; 2]>, null_counts: Vec<u16>, convert_key: fn(i64) -> Value },
-    /// `is_searchable` if the zones are sorted, as those of an index key are.
-    Values { zones: Vec<ColumnStatistics>, is_searchable: bool },
+    Keys {
+        bounds: Vec<[i64; 2]>,
+        null_counts: Vec<u16>,
+        convert_key: fn(i64) -> Value,
+    },
+    Values(Vec<ColumnStatistics>),
 }
 
 /// The bounds and null counts of one column in every zone of a block.
@@ -24,6 +31,8 @@ enum Zones {
 pub struct ZoneStatistics {
     column_type: ColumnType,
     zones: Zones,
+    /// Whether neither bound ever decreases, as in the key of an index.
+    is_sorted: bool,
 }
 
 /// Returns the function from an order key to its value, if the type has order keys.
@@ -34,8 +43,8 @@ fn get_key_converter(column_type: &ColumnType) -> Option<fn(i64) -> Value> {
 impl ZoneStatistics {
     pub(super) fn new(column_type: &ColumnType, zones: Vec<ColumnStatistics>) -> Result<Self> {
         let Some(convert_key) = get_key_converter(column_type) else {
-            let zones = Zones::Values { is_searchable: ValueSet::is_searchable(&zones), zones };
-            return Ok(Self { column_type: column_type.clone(), zones });
+            let is_sorted = ValueSet::is_searchable(&zones);
+            return Ok(Self { column_type: column_type.clone(), zones: Zones::Values(zones), is_sorted });
         };
         // A bound must survive the round trip, so that `get_zone` shows validation what pruning will use.
         let get_key = |bound: &Option<Value>| {
@@ -60,7 +69,13 @@ impl ZoneStatistics {
             bounds.push(zone_bounds);
             null_counts.push(null_count);
         }
-        Ok(Self { column_type: column_type.clone(), zones: Zones::Keys { bounds, null_counts, convert_key } })
+        let is_sorted = bounds.is_sorted_by(|left, right| left[0] <= right[0] && left[1] <= right[1])
+            && !bounds.contains(&NO_KEYS);
+        Ok(Self {
+            column_type: column_type.clone(),
+            zones: Zones::Keys { bounds, null_counts, convert_key },
+            is_sorted,
+        })
     }
 
     /// Returns about the heap size of the statistics in a directory of `directory_bytes`.
@@ -81,39 +96,52 @@ impl ZoneStatistics {
                 let [min, max] = bounds[zone].map(|key| (bounds[zone] != NO_KEYS).then(|| convert_key(key)));
                 ColumnStatistics { null_count: null_counts[zone].into(), min, max }
             }
-            Zones::Values { zones, .. } => zones[zone].clone(),
+            Zones::Values(zones) => zones[zone].clone(),
         }
     }
 
     pub fn get_null_count(&self, zone: usize) -> usize {
         match &self.zones {
             Zones::Keys { null_counts, .. } => null_counts[zone].into(),
-            Zones::Values { zones, .. } => zones[zone].null_count as usize,
+            Zones::Values(zones) => zones[zone].null_count as usize,
         }
     }
 
     /// Returns one bit per zone, set if the zone may hold a value of `set`. A set of another type prunes nothing.
     pub fn find_overlapping_zones(&self, set: &ValueSet) -> BooleanBuffer {
-        let is_comparable = set.is_of_type(&self.column_type);
+        let zone_count = match &self.zones {
+            Zones::Keys { bounds, .. } => bounds.len(),
+            Zones::Values(zones) => zones.len(),
+        };
+        let mut candidates = Bitmask::new_filled(zone_count, true);
+        self.retain_overlapping_zones(set, &mut candidates);
+        candidates.into_buffer()
+    }
+
+    /// Clears the bit of each zone that holds no value of `set`. `candidates` has one bit per zone.
+    pub fn retain_overlapping_zones(&self, set: &ValueSet, candidates: &mut Bitmask) {
+        if !set.is_of_type(&self.column_type) {
+            return;
+        }
+        let is_searched =
+            self.is_sorted && set.get_ranges().len() * MIN_ZONES_PER_SEARCH <= candidates.length;
         match (&self.zones, set.get_key_ranges()) {
-            (Zones::Keys { bounds, .. }, [range]) if is_comparable => {
+            (Zones::Keys { bounds, .. }, ranges) if is_searched => {
+                let search_range = |range: &RangeInclusive<i64>| {
+                    bounds.partition_point(|[_, max]| max < range.start())
+                        ..bounds.partition_point(|[min, _]| min <= range.end())
+                };
+                retain_ranges(candidates, ranges.iter().map(search_range));
+            }
+            (Zones::Keys { bounds, .. }, [range]) => {
                 let (start, end) = (*range.start(), *range.end());
-                Bitmask::from_values(bounds, move |[min, max]| min.max(start) <= max.min(end)).into_buffer()
+                candidates.retain_values(bounds, move |[min, max]| (*min).max(start) <= (*max).min(end));
             }
-            (Zones::Keys { bounds, .. }, ranges) => BooleanBuffer::collect_bool(bounds.len(), |zone| {
-                let [min, max] = bounds[zone];
-                !is_comparable || min <= max && !find_overlapping_ranges(ranges, min, max).is_empty()
+            (Zones::Keys { bounds, .. }, ranges) => candidates.retain_values(bounds, |[min, max]| {
+                min <= max && !find_overlapping_ranges(ranges, *min, *max).is_empty()
             }),
-            (Zones::Values { zones, is_searchable: true }, _)
-                if is_comparable && set.get_ranges().len() < zones.len() =>
-            {
-                let mut mask = Bitmask::new_unset(zones.len());
-                set.search_bounds(zones).flatten().for_each(|zone| mask.set_bit(zone, true));
-                mask.into_buffer()
-            }
-            (Zones::Values { zones, .. }, _) => BooleanBuffer::collect_bool(zones.len(), |zone| {
-                !is_comparable || set.overlaps_bounds(&zones[zone])
-            }),
+            (Zones::Values(zones), _) if is_searched => retain_ranges(candidates, set.search_bounds(zones)),
+            (Zones::Values(zones), _) => candidates.retain_values(zones, |zone| set.overlaps_bounds(zone)),
         }
     }
 
@@ -128,7 +156,13 @@ impl ZoneStatistics {
                 (find_overlapping_ranges(set.get_key_ranges(), min, max).first())
                     .is_some_and(|range| range.contains(&min) && range.contains(&max))
             }
-            Zones::Values { zones, .. } => set.contains_bounds(&zones[zone]),
+            Zones::Values(zones) => set.contains_bounds(&zones[zone]),
         }
     }
+}
+
+fn retain_ranges(candidates: &mut Bitmask, ranges: impl Iterator<Item = Range<usize>>) {
+    let mut mask = Bitmask::new_unset(candidates.length);
+    ranges.flatten().for_each(|zone| mask.set_bit(zone, true));
+    candidates.intersect_with(&mask);
 }

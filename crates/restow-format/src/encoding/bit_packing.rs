@@ -1,36 +1,18 @@
-//! Unsigned codes of a fixed bit width.
-//!
-//! Each full group of 1,024 codes has the FastLanes layout, with 32-bit lanes up to width 32 and 64-bit lanes
-//! above. The remaining codes follow as a little-endian bit stream, so nothing is padded.
+//! Unsigned codes of a fixed bit width, as a little-endian bit stream without padding.
 
 use arrow::datatypes::{ArrowNativeType, ToByteSlice};
-use fastlanes::{BitPacking, FL_ORDER};
 use restow_types::Result;
 
+use super::Selection;
+use super::bitmask::{Bitmask, set_matching_bits};
 use super::cursor::Cursor;
-use super::unpacking::GroupBuffer;
+#[cfg(target_arch = "x86_64")]
+use super::x86_kernels;
 
-pub(super) const GROUP_SIZE: usize = 1024;
+const _: () = assert!(cfg!(target_endian = "little"), "slices of integers are read as bit streams");
 
-const _: () = assert!(cfg!(target_endian = "little"), "lanes are stored in native byte order");
-
-/// Up to [`GROUP_SIZE`] unpacked codes.
-#[derive(Clone, Copy)]
-pub(super) enum CodeGroup<'a> {
-    Narrow(&'a [u32]),
-    Wide(&'a [u64]),
-}
-
-impl CodeGroup<'_> {
-    pub fn get_count(self) -> usize {
-        match self {
-            Self::Narrow(codes) => codes.len(),
-            Self::Wide(codes) => codes.len(),
-        }
-    }
-}
-
-pub(super) trait Lane: BitPacking + ArrowNativeType + Into<u64> {
+/// An unpacked code: `u32` up to width 32, and `u64` for any width.
+pub(super) trait Lane: ArrowNativeType + Into<u64> {
     fn from_code(code: u64) -> Self;
 }
 
@@ -50,6 +32,7 @@ pub(super) fn get_bit_width(max_code: u64) -> usize {
     (u64::BITS - max_code.leading_zeros()) as usize
 }
 
+#[inline(always)]
 pub(super) fn get_max_code(width: usize) -> u64 {
     ((1u128 << width) - 1) as u64
 }
@@ -61,31 +44,20 @@ pub(super) fn get_packed_size(count: usize, width: usize) -> usize {
 /// Writes `width`, then `codes`, each of which must fit in `width` bits.
 pub(super) fn write_codes(output: &mut Vec<u8>, codes: &[u64], width: usize) {
     output.push(width as u8);
-    let (groups, tail) = codes.as_chunks::<GROUP_SIZE>();
-    match width {
-        0 => return,
-        1..=32 => groups.iter().for_each(|group| pack_group::<u32>(output, group, width)),
-        _ => groups.iter().for_each(|group| pack_group::<u64>(output, group, width)),
+    if width == 0 {
+        return;
     }
-    let (mut buffer, mut bit_count) = (0u128, 0);
-    for &code in tail {
-        buffer |= u128::from(code) << bit_count;
-        bit_count += width;
-        if bit_count >= 64 {
-            output.extend_from_slice(&(buffer as u64).to_le_bytes());
-            (buffer, bit_count) = (buffer >> 64, bit_count - 64);
-        }
+    let size = get_packed_size(codes.len(), width);
+    let (mut words, mut word, mut bit_offset) = (vec![0u64; size / 8 + 2], 0, 0);
+    for &code in codes {
+        let shift = bit_offset % 64;
+        word |= code << shift;
+        words[bit_offset / 64] = word;
+        word = std::hint::select_unpredictable(shift + width >= 64, code >> 1 >> (63 - shift), word);
+        bit_offset += width;
     }
-    output.extend_from_slice(&buffer.to_le_bytes()[..bit_count.div_ceil(8)]);
-}
-
-fn pack_group<L: Lane>(output: &mut Vec<u8>, codes: &[u64; GROUP_SIZE], width: usize) {
-    let lanes = codes.map(L::from_code);
-    let mut packed = [L::default(); GROUP_SIZE];
-    let packed = &mut packed[..L::LANES * width];
-    // SAFETY: `lanes` has 1,024 elements and `packed` has `1024 * width / L::T`.
-    unsafe { L::unchecked_pack(width, &lanes, packed) };
-    output.extend_from_slice(packed.to_byte_slice());
+    words[bit_offset / 64] = word;
+    output.extend_from_slice(&words.to_byte_slice()[..size]);
 }
 
 #[derive(Clone, Copy)]
@@ -94,56 +66,67 @@ pub(super) struct PackedCodes<'a> {
     pub width: usize,
     pub count: usize,
     /// Exactly `get_packed_size(count, width)` bytes.
-    bytes: &'a [u8],
+    pub bytes: &'a [u8],
 }
 
 impl<'a> PackedCodes<'a> {
+    #[inline]
     pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
         let width = cursor.read_bounded("the bit width", 64)?;
         Ok(Self { width, count, bytes: cursor.read_bytes(get_packed_size(count, width))? })
     }
 
+    pub fn from_integers(values: &'a [i64]) -> Self {
+        Self { width: 64, count: values.len(), bytes: values.to_byte_slice() }
+    }
+
     /// Returns the code at `index`, which is below `count`.
-    #[inline]
+    #[inline(always)]
     pub fn get_code(&self, index: usize) -> u64 {
-        let bits = if index >= self.count / GROUP_SIZE * GROUP_SIZE {
-            read_bits(self.bytes, index * self.width, self.width)
-        } else if self.width <= 32 {
-            self.read_lane_bits::<u32>(index)
-        } else {
-            self.read_lane_bits::<u64>(index)
-        };
-        bits & get_max_code(self.width)
+        read_bits(self.bytes, index * self.width, self.width) & get_max_code(self.width)
     }
 
-    /// Inverts the FastLanes transposition. Bits above `width` in the result are arbitrary.
-    #[inline]
-    fn read_lane_bits<L: Lane>(&self, index: usize) -> u64 {
-        let lane = index % L::LANES;
-        let row = FL_ORDER[(index % 128 - lane) / 16] * 8 + index % GROUP_SIZE / 128;
-        let (word, shift) = (row * self.width / L::T, row * self.width % L::T);
-        let offset = (index / GROUP_SIZE * self.width + word) * 128 + lane * size_of::<L>();
-        let read_word = |offset| u128::from(read_u64(self.bytes, offset) & get_max_code(L::T));
-        ((read_word(offset) | read_word(offset + 128) << L::T) >> shift) as u64
+    /// Returns the selected codes. `L` has at least `width` bits.
+    pub fn unpack_codes<L: Lane>(self, selection: Selection) -> Vec<L> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(codes) = x86_kernels::unpack_codes(self, selection) {
+            return codes;
+        }
+        self.unpack_codes_portably(selection)
     }
 
-    /// Calls `visit_group` with every code, in order. Every group but the last has 1,024 codes.
-    #[inline]
-    pub fn for_each_group(&self, mut visit_group: impl FnMut(CodeGroup)) {
+    pub fn unpack_codes_portably<L: Lane>(self, selection: Selection) -> Vec<L> {
+        let get_lane = |index: usize| L::from_code(self.get_code(index));
+        match selection {
+            Selection::All => (0..self.count).map(get_lane).collect(),
+            Selection::Mask(mask) => mask.map_set_bits(get_lane),
+            Selection::Indexes(indexes) => indexes.iter().map(|index| get_lane(*index as usize)).collect(),
+        }
+    }
+
+    /// Marks the codes that are in `first..=first + span` for one of `ranges`, which end within the width.
+    pub fn filter_codes(self, ranges: &[(u64, u64)]) -> Bitmask {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(mask) = x86_kernels::filter_codes(self, ranges) {
+            return mask;
+        }
+        self.filter_codes_portably(ranges)
+    }
+
+    pub fn filter_codes_portably(self, ranges: &[(u64, u64)]) -> Bitmask {
+        let mut mask = Bitmask::new_unset(self.count);
         if self.width <= 32 {
-            self.unpack_groups(&mut |codes| visit_group(CodeGroup::Narrow(codes)));
+            let codes = self.unpack_codes::<u32>(Selection::All);
+            for (first, span) in ranges.iter().map(|(first, span)| (*first as u32, *span as u32)) {
+                set_matching_bits(&mut mask.words, &codes, move |code| code.wrapping_sub(first) <= span);
+            }
         } else {
-            self.unpack_groups(&mut |codes| visit_group(CodeGroup::Wide(codes)));
+            let codes = self.unpack_codes::<u64>(Selection::All);
+            for &(first, span) in ranges {
+                set_matching_bits(&mut mask.words, &codes, move |code| code.wrapping_sub(first) <= span);
+            }
         }
-    }
-
-    fn unpack_groups<L: Lane>(&self, visit_group: &mut dyn FnMut(&[L])) {
-        let mut buffer = GroupBuffer::new();
-        let group_bytes = get_packed_size(GROUP_SIZE, self.width);
-        for (index, start) in (0..self.count).step_by(GROUP_SIZE).enumerate() {
-            let count = GROUP_SIZE.min(self.count - start);
-            visit_group(buffer.unpack_codes(&self.bytes[index * group_bytes..], self.width, count));
-        }
+        mask
     }
 }
 
@@ -175,27 +158,45 @@ pub(crate) fn read_u64(bytes: &[u8], offset: usize) -> u64 {
 mod tests {
     use super::*;
 
+    fn check_unpacking<L: Lane>(packed: PackedCodes, codes: &[u64]) {
+        let mask =
+            Bitmask::from_values(&Vec::from_iter(0..codes.len()), |index| index % 300 < 70 || index % 7 == 3);
+        for (selection, expected) in [
+            (Selection::All, codes.to_vec()),
+            (Selection::Mask(&mask), mask.map_set_bits(|index| codes[index])),
+        ] {
+            let expected: Vec<L> = expected.into_iter().map(L::from_code).collect();
+            assert_eq!(packed.unpack_codes::<L>(selection), expected, "width {}", packed.width);
+            assert_eq!(packed.unpack_codes_portably::<L>(selection), expected, "width {}", packed.width);
+        }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(unpacked) = x86_kernels::unpack_with_avx2::<L>(packed) {
+            assert!(unpacked.into_iter().map(Into::into).eq(codes.iter().copied()), "width {}", packed.width);
+        }
+    }
+
     #[test]
-    fn every_width_round_trips_without_padding() {
+    fn every_kernel_reads_every_width() {
         for width in 0..=64 {
-            for count in [0, 1, 7, 1023, 1024, 1025, 2500] {
+            for count in [0, 1, 7, 64, 65, 1023, 1024, 2500] {
+                let max_code = get_max_code(width);
                 let codes: Vec<u64> = (1..=count as u64)
-                    .map(|index| {
-                        index.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) & get_max_code(width)
-                    })
+                    .map(|index| index.wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29) & max_code)
                     .collect();
                 let mut bytes = Vec::new();
                 write_codes(&mut bytes, &codes, width);
                 assert_eq!(bytes.len(), 1 + (count * width).div_ceil(8));
 
                 let packed = PackedCodes::parse(&mut Cursor(&bytes), count).unwrap();
-                let mut unpacked = Vec::new();
-                packed.for_each_group(|group| match group {
-                    CodeGroup::Narrow(group) => unpacked.extend(group.iter().map(|code| u64::from(*code))),
-                    CodeGroup::Wide(group) => unpacked.extend(group),
-                });
-                assert_eq!(unpacked, codes, "width {width}, count {count}");
-                assert!((0..count).all(|index| packed.get_code(index) == codes[index]), "width {width}");
+                check_unpacking::<u64>(packed, &codes);
+                if width <= 32 {
+                    check_unpacking::<u32>(packed, &codes);
+                }
+                let ranges = [(0, max_code / 8), (max_code / 2, max_code - max_code / 2)];
+                let expected =
+                    Bitmask::from_values(&codes, |code| code <= max_code / 8 || code >= max_code / 2);
+                assert_eq!(packed.filter_codes(&ranges), expected, "width {width}");
+                assert_eq!(packed.filter_codes_portably(&ranges), expected, "width {width}");
             }
         }
     }

@@ -5,20 +5,30 @@ use std::ops::RangeInclusive;
 use arrow::buffer::{BooleanBuffer, Buffer};
 use multiversion::multiversion;
 
+use super::scatter::{deposit_words, extract_words};
+
 /// Up to this many ranges are each tested in a vectorized pass. More are searched per value.
 pub(super) const MAX_VECTORIZED_RANGES: usize = 12;
 const FLAG_COUNT: usize = 1024;
 
 /// One bit per value. Bits past `length` are zero.
-#[derive(Clone, Debug)]
-pub(crate) struct Bitmask {
-    pub words: Vec<u64>,
-    pub length: usize,
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Bitmask {
+    pub(crate) words: Vec<u64>,
+    pub(crate) length: usize,
 }
 
 impl Bitmask {
+    #[inline]
     pub fn new_unset(length: usize) -> Self {
         Self { words: vec![0; length.div_ceil(64)], length }
+    }
+
+    #[inline]
+    pub fn new_filled(length: usize, is_set: bool) -> Self {
+        let mut mask = Self { words: vec![u64::from(is_set).wrapping_neg(); length.div_ceil(64)], length };
+        mask.clear_padding();
+        mask
     }
 
     pub fn from_values<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> Self {
@@ -27,19 +37,117 @@ impl Bitmask {
         mask
     }
 
+    pub fn from_buffer(buffer: &BooleanBuffer) -> Self {
+        let mut words = Vec::with_capacity(buffer.len() / 64 + 1);
+        words.extend(buffer.bit_chunks().iter_padded());
+        words.truncate(buffer.len().div_ceil(64));
+        Self { words, length: buffer.len() }
+    }
+
+    #[inline]
+    pub(super) fn clear_padding(&mut self) {
+        if let Some(last) = self.words.last_mut() {
+            *last &= u64::MAX >> (self.length.wrapping_neg() % 64);
+        }
+    }
+
     #[inline]
     pub fn get_bit(&self, index: usize) -> bool {
         self.words[index / 64] >> (index % 64) & 1 == 1
     }
 
     #[inline]
-    pub fn set_bit(&mut self, index: usize, is_set: bool) {
+    pub(crate) fn set_bit(&mut self, index: usize, is_set: bool) {
         let word = &mut self.words[index / 64];
         *word = *word & !(1 << (index % 64)) | u64::from(is_set) << (index % 64);
     }
 
+    pub fn count_set_bits(&self) -> usize {
+        count_bits(&self.words)
+    }
+
+    /// Returns `convert` of the index of each set bit.
+    #[inline]
+    pub fn map_set_bits<T>(&self, mut convert: impl FnMut(usize) -> T) -> Vec<T> {
+        let mut output = Vec::with_capacity(self.count_set_bits());
+        for (word_index, mut word) in self.words.iter().copied().enumerate() {
+            while word != 0 {
+                output.push(convert(word_index * 64 + word.trailing_zeros() as usize));
+                word &= word - 1;
+            }
+        }
+        output
+    }
+
+    /// `other` has the same length.
+    #[inline]
+    pub fn intersect_with(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word &= other);
+    }
+
+    /// `other` has the same length.
+    pub fn unite_with(&mut self, other: &Self) {
+        self.words.iter_mut().zip(&other.words).for_each(|(word, other)| *word |= other);
+        self.clear_padding();
+    }
+
+    /// Clears the bit of each of `values` that fails `test`. Few of those whose bit is clear are read.
+    pub(crate) fn retain_values<T>(&mut self, values: &[T], test: impl Fn(&T) -> bool) {
+        retain_matching_bits(&mut self.words, values, test);
+    }
+
+    pub fn invert_bits(&mut self) {
+        self.words.iter_mut().for_each(|word| *word = !*word);
+        self.clear_padding();
+    }
+
+    /// Replaces the set bits by consecutive bits of `source` from `offset`. Returns the next offset.
+    pub fn deposit_bits(&mut self, source: &Self, offset: usize) -> usize {
+        deposit_words(&mut self.words, &source.words, offset)
+    }
+
+    /// Returns the bits at the set bits of `selector`, which has the same length.
+    pub(super) fn extract_bits(&self, selector: &Self) -> Self {
+        let (words, length) = extract_words(&self.words, &selector.words);
+        Self { words, length }
+    }
+
+    pub(super) fn append_bits(&mut self, other: &Self) {
+        let shift = self.length % 64;
+        self.length += other.length;
+        match self.words.pop_if(|_| shift > 0) {
+            None => self.words.extend(&other.words),
+            Some(mut carry) => {
+                self.words.reserve(other.words.len() + 1);
+                let shift_word =
+                    |word: &u64| std::mem::replace(&mut carry, word >> (64 - shift)) | word << shift;
+                self.words.extend(other.words.iter().map(shift_word));
+                self.words.push(carry);
+                self.words.truncate(self.length.div_ceil(64));
+            }
+        }
+    }
+
     pub fn into_buffer(self) -> BooleanBuffer {
         BooleanBuffer::new(Buffer::from_vec(self.words), 0, self.length)
+    }
+}
+
+#[multiversion(targets("x86_64+popcnt"))]
+fn count_bits(words: &[u64]) -> usize {
+    words.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+fn retain_matching_bits<T, F: Fn(&T) -> bool>(words: &mut [u64], values: &[T], test: F) {
+    for (word, values) in words.iter_mut().zip(values.chunks(64)).filter(|(word, _)| **word != 0) {
+        let (start, end) =
+            (word.trailing_zeros() as usize, values.len().min(64 - word.leading_zeros() as usize));
+        let mut matches = 0;
+        for (bit, value) in (start..end).zip(&values[start..end]) {
+            matches |= u64::from(test(value)) << bit;
+        }
+        *word &= matches;
     }
 }
 

@@ -1,23 +1,25 @@
 //! One column of one zone: the operations on it, dispatched by type.
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, new_null_array};
-use arrow::buffer::BooleanBuffer;
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::Decimal128Type;
 use bytes::Bytes;
 use restow_types::{ColumnType, Error, Result};
-use std::sync::Arc;
 
-use super::Selection;
 use super::bitmask::Bitmask;
-use super::cursor::Cursor;
+use super::column_builder::build_string_array;
+use super::cursor::{Cursor, report_malformed};
 use super::decimals::{Decimals, write_decimals};
 use super::fsst::FsstEncoder;
 use super::numbers::{Numbers, write_numbers};
+use super::sequence::Sequence;
 use super::strings::{Strings, write_strings};
 use super::validity::{Validity, write_validity};
+use super::{ColumnBuilder, EntryFilter, Selection};
 use crate::ValueSet;
-use crate::chunk_cache::CachedChunk;
 use crate::values::{Number, StringBuffers, match_column_type, select_non_null};
+
+/// Set in the first byte of a chunk whose values are codes into the shared dictionary of its column.
+pub(super) const SHARED_DICTIONARY_FLAG: u8 = 4;
 
 /// Encodes the chunks of one column.
 #[derive(Default)]
@@ -43,8 +45,8 @@ impl ChunkEncoder {
     }
 }
 
-/// Row `i` has the value `values[codes[i]]`. `values` ends with a null if a row is null. It can hold
-/// duplicates and unused entries, in any order.
+/// Row `i` has the value `values[codes[i]]`, or is null if its code is the length of `values`. `values` has no
+/// nulls, and can hold duplicates and unused entries in any order.
 #[derive(Clone, Debug)]
 pub struct DictionaryChunk {
     pub codes: Vec<u16>,
@@ -55,13 +57,17 @@ pub struct DictionaryChunk {
 #[derive(Clone, Debug)]
 pub struct Chunk {
     pub(crate) column_type: ColumnType,
-    /// From 1 to [`crate::MAX_ZONE_ROWS`].
     pub(crate) row_count: usize,
     pub(crate) bytes: Bytes,
-    pub(crate) cached: Option<Arc<CachedChunk>>,
+    pub(crate) dictionary: Option<ArrayRef>,
 }
 
 impl Chunk {
+    pub fn as_view(&self) -> ChunkView<'_> {
+        let Self { column_type, row_count, bytes, dictionary } = self;
+        ChunkView { column_type, row_count: *row_count, bytes, dictionary: dictionary.as_ref() }
+    }
+
     pub fn get_row_count(&self) -> usize {
         self.row_count
     }
@@ -70,28 +76,13 @@ impl Chunk {
         self.bytes.len()
     }
 
-    /// Returns the validity, and a cursor at the values.
-    fn parse_validity(&self) -> Result<(Validity, Cursor<'_>)> {
-        let mut cursor = Cursor(&self.bytes);
-        let validity = Validity::parse(&mut cursor, self.row_count)?;
-        if validity.value_count == 0 {
-            cursor.check_end()?;
-        }
-        Ok((validity, cursor))
-    }
-
     pub fn decode_all(&self) -> Result<ArrayRef> {
-        let decode = || {
-            let (validity, cursor) = self.parse_validity()?;
-            self.decode_selection(cursor, validity.value_count, Selection::All, validity)
-        };
-        self.cached.as_ref().map_or_else(decode, |cached| cached.share_values(decode))
+        self.as_view().decode_all()
     }
 
     /// Decodes the rows at `rows`, which are indexes in the zone, in any order.
     ///
-    /// Picks random access or a full decode, whichever is cheaper for their number. Repeating an index is an
-    /// error only if the result exceeds [`crate::MAX_ZONE_DECODED_BYTES`].
+    /// Repeating an index is an error only if the result exceeds [`crate::MAX_ZONE_DECODED_BYTES`].
     pub fn decode_rows(&self, rows: &[u32]) -> Result<ArrayRef> {
         if let Some(row) = rows.iter().copied().max().filter(|row| *row as usize >= self.row_count) {
             return Err(Error::invalid_input(format!(
@@ -99,67 +90,132 @@ impl Chunk {
                 self.row_count
             )));
         }
-        let (validity, cursor) = self.parse_validity()?;
-        let (selected_validity, indexes) = validity.select_rows(rows);
-        self.decode_selection(cursor, validity.value_count, Selection::Indexes(&indexes), selected_validity)
+        self.as_view().decode_selection(Selection::Indexes(rows))
+    }
+}
+
+/// A borrowed [`Chunk`].
+#[derive(Clone, Copy)]
+pub struct ChunkView<'a> {
+    pub(crate) column_type: &'a ColumnType,
+    /// From 1 to 65,535.
+    pub(crate) row_count: usize,
+    pub(crate) bytes: &'a [u8],
+    /// The shared dictionary of the column: 1 to 65,535 values of `column_type`, without nulls.
+    pub(crate) dictionary: Option<&'a ArrayRef>,
+}
+
+/// The non-null values of a chunk.
+pub(super) enum StoredValues<'a> {
+    Absent,
+    Encoded { cursor: Cursor<'a>, count: usize },
+    Shared { codes: Sequence<'a>, dictionary: &'a ArrayRef },
+}
+
+impl<'a> ChunkView<'a> {
+    #[inline]
+    pub(super) fn parse(self) -> Result<(Validity, StoredValues<'a>)> {
+        let mut cursor = Cursor(self.bytes);
+        let tag = cursor.read_byte()?;
+        let validity = Validity::parse(tag & !SHARED_DICTIONARY_FLAG, &mut cursor, self.row_count)?;
+        let values = match validity.value_count {
+            0 => StoredValues::Absent,
+            count if tag & SHARED_DICTIONARY_FLAG == 0 => {
+                return Ok((validity, StoredValues::Encoded { cursor, count }));
+            }
+            count => StoredValues::Shared {
+                codes: Sequence::parse(&mut cursor, count)?,
+                dictionary: self
+                    .dictionary
+                    .ok_or_else(|| report_malformed("the column has no shared dictionary"))?,
+            },
+        };
+        cursor.check_end()?;
+        Ok((validity, values))
     }
 
-    /// `cursor` is at `count` values, and `validity` marks one output row for each selected value.
-    fn decode_selection(
-        &self,
-        cursor: Cursor,
-        count: usize,
-        selection: Selection,
-        validity: Validity,
-    ) -> Result<ArrayRef> {
-        if validity.value_count == 0 {
-            return Ok(new_null_array(&self.column_type.to_arrow(), validity.row_count));
+    /// `rows` has one bit per row; `None` selects all.
+    pub(super) fn check_selection(self, rows: Option<&Bitmask>) -> Result<Selection<'_>> {
+        match rows {
+            None => Ok(Selection::All),
+            Some(mask) if mask.length == self.row_count => Ok(Selection::Mask(mask)),
+            Some(mask) => Err(Error::internal(format!(
+                "a selection has {} bits, expected {}",
+                mask.length, self.row_count
+            ))),
         }
-        match_column_type!(&self.column_type,
-            T => {
-                let values = Numbers::parse::<T>(cursor, count)?.decode_values::<T>(selection);
-                let values = validity.expand_values(values, T::default());
-                Ok(T::build_array(values, validity.into_nulls(), &self.column_type))
-            },
-            decimal => {
-                let values = validity.expand_values(Decimals::parse(cursor, count)?.decode_values(selection), 0);
-                let array = Decimal128Array::new(values.into(), validity.into_nulls());
-                Ok(Arc::new(array.with_data_type(self.column_type.to_arrow())))
-            },
-            bytes => Strings::parse(cursor, count, &self.column_type)?.decode_array(selection, validity),
-        )
     }
 
-    /// For a dictionary-encoded string or binary chunk, returns the dictionary and one code per row.
-    pub fn decode_dictionary(&self) -> Result<Option<DictionaryChunk>> {
+    pub fn decode_all(self) -> Result<ArrayRef> {
+        self.decode_selection(Selection::All)
+    }
+
+    fn decode_selection(self, rows: Selection) -> Result<ArrayRef> {
+        let mut builder = ColumnBuilder::new(self.column_type);
+        builder.append_selection(self, rows)?;
+        Ok(builder.take_array())
+    }
+
+    /// For a dictionary-encoded string or binary chunk, returns the dictionary and the code of each of `rows`.
+    ///
+    /// Returns `None` also if the chunk's own dictionary has more entries than there are selected rows.
+    pub fn decode_dictionary(self, rows: Option<&Bitmask>) -> Result<Option<DictionaryChunk>> {
         if !matches!(self.column_type, ColumnType::String | ColumnType::Binary) {
             return Ok(None);
         }
-        let (validity, cursor) = self.parse_validity()?;
-        if validity.value_count == 0 {
-            return Ok(None);
-        }
-        Strings::parse(cursor, validity.value_count, &self.column_type)?.decode_dictionary(&validity)
+        let (rows, (validity, values)) = (self.check_selection(rows)?, self.parse()?);
+        let (sequence, values) = match values {
+            StoredValues::Absent => return Ok(None),
+            StoredValues::Shared { codes, dictionary } => (codes, dictionary.clone()),
+            StoredValues::Encoded { cursor, count } => {
+                let strings = Strings::parse(cursor, count, self.column_type)?;
+                let Some((codes, entries)) = strings.decode_entries(rows.count_selected(self.row_count))?
+                else {
+                    return Ok(None);
+                };
+                (codes, build_string_array(entries, None, self.column_type))
+            }
+        };
+        let mut codes = Vec::new();
+        validity.select_rows(rows, |selection, validity| {
+            validity.append_rows(&mut codes, values.len() as u16, |codes| {
+                *codes = sequence.decode_codes(selection, values.len());
+            })
+        });
+        Ok(Some(DictionaryChunk { codes, values }))
     }
 
-    /// Returns one bit per row, set if the row is non-null and in `set`, without building an array.
-    pub fn filter_rows(&self, set: &ValueSet) -> Result<BooleanBuffer> {
-        set.check_type(&self.column_type)?;
-        let (validity, cursor) = self.parse_validity()?;
-        let count = validity.value_count;
-        if count == 0 {
-            return Ok(Bitmask::new_unset(self.row_count).into_buffer());
-        }
-        let matches = match_column_type!(&self.column_type,
-            T => Numbers::parse::<T>(cursor, count)?.filter_values::<T>(set.get_key_ranges()),
-            decimal => Decimals::parse(cursor, count)?.filter_values(set),
-            bytes => Strings::parse(cursor, count, &self.column_type)?.filter_values(set)?,
-        );
-        Ok(validity.expand_bits(matches).into_buffer())
+    /// Returns one bit per row, set if the row is non-null and in `set`.
+    pub fn filter_rows(self, set: &ValueSet) -> Result<Bitmask> {
+        self.filter_rows_with(set, None)
+    }
+
+    /// `entries` are those of the shared dictionary that are in `set`. Without them, the values of a chunk that
+    /// uses that dictionary are decoded and tested.
+    pub(crate) fn filter_rows_with(self, set: &ValueSet, entries: Option<&EntryFilter>) -> Result<Bitmask> {
+        set.check_type(self.column_type)?;
+        let (validity, values) = self.parse()?;
+        let matches = match values {
+            StoredValues::Absent => return Ok(Bitmask::new_unset(self.row_count)),
+            StoredValues::Shared { codes, .. } => match entries {
+                Some(entries) => entries.filter_codes(&codes),
+                None => return Ok(Bitmask::from_buffer(&set.filter_array(&self.decode_all()?)?)),
+            },
+            StoredValues::Encoded { cursor, count } => filter_values(cursor, count, self.column_type, set)?,
+        };
+        Ok(validity.expand_bits(matches))
     }
 
     /// Returns one bit per row, set if the row is non-null.
-    pub fn get_validity(&self) -> Result<BooleanBuffer> {
-        Ok(self.parse_validity()?.0.into_buffer())
+    pub fn get_validity(self) -> Result<Bitmask> {
+        Ok(self.parse()?.0.into_mask())
     }
+}
+
+fn filter_values(cursor: Cursor, count: usize, column_type: &ColumnType, set: &ValueSet) -> Result<Bitmask> {
+    Ok(match_column_type!(column_type,
+        T => Numbers::parse::<T>(cursor, count)?.filter_values::<T>(set.get_key_ranges()),
+        decimal => Decimals::parse(cursor, count)?.filter_values(set),
+        bytes => Strings::parse(cursor, count, column_type)?.filter_values(set)?,
+    ))
 }

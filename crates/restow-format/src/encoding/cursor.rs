@@ -12,39 +12,53 @@ pub(super) fn report_malformed(problem: impl Display) -> Error {
 pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
+    #[inline]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
         let remaining = self.0.len();
         (self.0.split_off(..length))
             .ok_or_else(|| report_malformed(format_args!("{length} bytes expected, {remaining} remain")))
     }
 
+    #[inline]
     pub fn read_byte(&mut self) -> Result<u8> {
         Ok(self.read_bytes(1)?[0])
     }
 
+    #[inline]
     pub fn read_flag(&mut self) -> Result<bool> {
         Ok(self.read_bounded("flag", 1)? == 1)
     }
 
     /// Reads a LEB128 integer.
+    #[inline]
     pub fn read_unsigned(&mut self) -> Result<u64> {
+        if let [byte @ ..0x80, rest @ ..] = self.0 {
+            self.0 = rest;
+            return Ok((*byte).into());
+        }
+        self.read_long_unsigned()
+    }
+
+    fn read_long_unsigned(&mut self) -> Result<u64> {
         let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.read_byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
+        for (index, byte) in self.0.iter().take(10).enumerate() {
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            if *byte < 0x80 {
+                self.0 = &self.0[index + 1..];
                 return Ok(value);
             }
         }
-        Err(report_malformed("an integer is longer than 10 bytes"))
+        Err(report_malformed("an integer is truncated or longer than 10 bytes"))
     }
 
     /// Reads a zigzag LEB128 integer.
+    #[inline]
     pub fn read_signed(&mut self) -> Result<i64> {
         let zigzag = self.read_unsigned()?;
         Ok((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
+    #[inline]
     pub fn read_bounded(&mut self, name: &str, limit: usize) -> Result<usize> {
         let value = self.read_unsigned()?;
         if value > limit as u64 {
@@ -53,6 +67,7 @@ impl<'a> Cursor<'a> {
         Ok(value as usize)
     }
 
+    #[inline]
     pub fn check_end(&self) -> Result<()> {
         match self.0.len() {
             0 => Ok(()),

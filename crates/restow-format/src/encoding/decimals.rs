@@ -35,20 +35,24 @@ impl<'a> Decimals<'a> {
         Ok(Self { low, high })
     }
 
-    pub fn decode_values(&self, selection: Selection) -> Vec<i128> {
-        let mut values = self.low.decode_values(selection, i128::from);
+    pub fn append_values(&self, output: &mut Vec<i128>, selection: Selection) {
+        let start = output.len();
+        self.low.append_values(output, selection, i128::from);
         if let Some(high) = &self.high {
-            for (value, high) in values.iter_mut().zip(high.decode_values(selection, identity)) {
+            let mut high_halves = Vec::new();
+            high.append_values(&mut high_halves, selection, identity);
+            for (value, high) in output[start..].iter_mut().zip(high_halves) {
                 *value = i128::from(high) << 64 | i128::from(*value as u64);
             }
         }
-        values
     }
 
     pub fn filter_values(&self, set: &ValueSet) -> Bitmask {
         if self.high.is_none() {
             return self.low.filter_values(identity, &(i64::MIN..=i64::MAX), set.get_key_ranges());
         }
-        set.filter_decimals(&self.decode_values(Selection::All))
+        let mut values = Vec::new();
+        self.append_values(&mut values, Selection::All);
+        set.filter_decimals(&values)
     }
 }

@@ -1,19 +1,20 @@
-//! Finds the distinct values of a chunk.
+//! Finds the distinct values of a chunk, and reads values through their codes.
 
 use std::hash::Hash;
+use std::ops::RangeInclusive;
 
 use ahash::RandomState;
 
-use crate::MAX_ZONE_ROWS;
+use super::Selection;
+use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES};
+use super::sequence::{Sequence, clamp_code};
 
 const EMPTY_SLOT: u16 = u16::MAX;
 /// A sparse table makes the first probe almost always the last, so its branch is predictable.
 const SLOTS_PER_ENTRY: usize = 4;
 
-const _: () = assert!(MAX_ZONE_ROWS < EMPTY_SLOT as usize);
-
 /// Returns the distinct values in order of first appearance and the code of each value, or `None` if there
-/// are more than `max_entries`, which is at most [`MAX_ZONE_ROWS`].
+/// are more than `max_entries`, which is below 65,535.
 ///
 /// A table of two-byte codes stays in the L1 cache, and a general hash map of the entries does not.
 pub(super) fn build_dictionary<T: Copy + Eq + Hash>(
@@ -39,4 +40,43 @@ pub(super) fn build_dictionary<T: Copy + Eq + Hash>(
         codes.push(slots[index].into());
     }
     Some((entries, codes))
+}
+
+/// Appends the entry of each of `codes`.
+pub(super) fn gather_values<T: Copy>(output: &mut Vec<T>, entries: &[T], codes: &[u16]) {
+    output.extend(codes.iter().map(|code| entries[usize::from(*code)]));
+}
+
+/// The entries of a dictionary that pass a filter.
+pub(crate) struct EntryFilter {
+    entries: Bitmask,
+    /// The runs of set bits in `entries`, if there are few.
+    runs: Option<Vec<RangeInclusive<i64>>>,
+}
+
+impl EntryFilter {
+    /// `entries` is not empty.
+    pub fn new(entries: Bitmask) -> Self {
+        let bytes = arrow::datatypes::ToByteSlice::to_byte_slice(&entries.words[..]);
+        let runs = arrow::util::bit_iterator::BitSliceIterator::new(bytes, 0, entries.length);
+        let runs: Vec<_> =
+            runs.take(MAX_VECTORIZED_RANGES + 1).map(|(start, end)| start as i64..=end as i64 - 1).collect();
+        Self { runs: (runs.len() <= MAX_VECTORIZED_RANGES).then_some(runs), entries }
+    }
+
+    /// Marks the `codes` whose entry passes.
+    pub(super) fn filter_codes(&self, codes: &Sequence) -> Bitmask {
+        let entry_count = self.entries.length;
+        match &self.runs {
+            Some(runs) if runs.is_empty() => Bitmask::new_unset(codes.get_count()),
+            Some(runs) => codes.filter_values(
+                move |code| clamp_code(code, entry_count).into(),
+                &(0..=u16::MAX.into()),
+                runs,
+            ),
+            None => Bitmask::from_values(&codes.decode_codes(Selection::All, entry_count), |code| {
+                self.entries.get_bit(code.into())
+            }),
+        }
+    }
 }

@@ -4,8 +4,9 @@ use std::ops::RangeInclusive;
 
 use restow_types::Result;
 
-use super::bit_packing::{CodeGroup, PackedCodes, get_bit_width, get_max_code, write_codes};
-use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, find_overlapping_ranges, set_matching_bits};
+use super::Selection;
+use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, write_codes};
+use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, find_overlapping_ranges};
 use super::cursor::{Cursor, write_signed, write_unsigned};
 use super::vector_loops::{collect_mapped, extend_mapped};
 use crate::values::find_key_bounds;
@@ -85,6 +86,7 @@ pub(super) struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
+    #[inline]
     pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
         let (base, step) = (cursor.read_signed()?, cursor.read_unsigned()?);
         Ok(Self { base, step, codes: PackedCodes::parse(cursor, count)? })
@@ -104,45 +106,28 @@ impl<'a> Frame<'a> {
         self.decode_code(self.codes.get_code(index))
     }
 
-    pub fn decode_all<T: Copy>(self, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
-        if self.codes.width == 0 {
-            return vec![convert(self.base); self.codes.count];
-        }
-        let mut values = Vec::with_capacity(self.codes.count);
+    pub fn append_values<T: Copy>(
+        self,
+        output: &mut Vec<T>,
+        selection: Selection,
+        convert: impl Fn(i64) -> T + Copy,
+    ) {
         let base = self.base;
-        self.codes.for_each_group(|group| match group {
-            CodeGroup::Narrow(codes) if self.step == 1 => {
-                extend_mapped(&mut values, codes, move |code: u32| convert(base.wrapping_add(code.into())));
+        match self.codes.width {
+            0 => output.resize(output.len() + selection.count_selected(self.codes.count), convert(base)),
+            1..=32 if self.step == 1 => {
+                let codes = self.codes.unpack_codes::<u32>(selection);
+                extend_mapped(output, &codes, move |code| convert(base.wrapping_add(code.into())));
             }
-            CodeGroup::Narrow(codes) => {
-                extend_mapped(&mut values, codes, move |code: u32| convert(self.decode_code(code.into())));
+            1..=32 => {
+                let codes = self.codes.unpack_codes::<u32>(selection);
+                extend_mapped(output, &codes, move |code| convert(self.decode_code(code.into())));
             }
-            CodeGroup::Wide(codes) => {
-                extend_mapped(&mut values, codes, move |code| convert(self.decode_code(code)));
+            _ => {
+                let codes = self.codes.unpack_codes::<u64>(selection);
+                extend_mapped(output, &codes, move |code| convert(self.decode_code(code)));
             }
-        });
-        values
-    }
-
-    /// Returns the values at `indexes`, which are sorted. It unpacks every code, but widens only these.
-    pub fn select_sorted(self, indexes: &[u32]) -> Vec<i64> {
-        let (mut selected, mut remaining, mut end) = (Vec::with_capacity(indexes.len()), indexes, 0);
-        self.codes.for_each_group(|group| {
-            let (start, indexes);
-            (start, end) = (end, end + group.get_count());
-            (indexes, remaining) =
-                remaining.split_at(remaining.partition_point(|index| (*index as usize) < end));
-            let positions = indexes.iter().map(|index| *index as usize - start);
-            match group {
-                CodeGroup::Narrow(codes) => {
-                    selected.extend(positions.map(|position| self.decode_code(codes[position].into())))
-                }
-                CodeGroup::Wide(codes) => {
-                    selected.extend(positions.map(|position| self.decode_code(codes[position])))
-                }
-            }
-        });
-        selected
+        }
     }
 
     /// Marks the values whose key is in `ranges`, by comparing codes.
@@ -173,33 +158,12 @@ impl<'a> Frame<'a> {
             Some((first, last.checked_sub(first)?))
         };
         let code_ranges: Vec<(u64, u64)> = ranges.iter().filter_map(convert_range).collect();
-
-        let mut mask = Bitmask::new_unset(self.codes.count);
-        if !code_ranges.is_empty() {
-            let mut first_word = 0;
-            self.codes.for_each_group(|group| {
-                let words = &mut mask.words[first_word..];
-                for &(first, span) in &code_ranges {
-                    match group {
-                        CodeGroup::Narrow(codes) => {
-                            filter_narrow_codes(words, codes, first as u32, span as u32)
-                        }
-                        CodeGroup::Wide(codes) => filter_wide_codes(words, codes, first, span),
-                    }
-                }
-                first_word += group.get_count() / 64;
-            });
-        }
-        Some(mask)
+        Some(match code_ranges[..] {
+            [] => Bitmask::new_unset(self.codes.count),
+            [(0, span)] if span == max_code => Bitmask::new_filled(self.codes.count, true),
+            _ => self.codes.filter_codes(&code_ranges),
+        })
     }
-}
-
-fn filter_narrow_codes(words: &mut [u64], codes: &[u32], first: u32, span: u32) {
-    set_matching_bits(words, codes, move |code| code.wrapping_sub(first) <= span);
-}
-
-fn filter_wide_codes(words: &mut [u64], codes: &[u64], first: u64, span: u64) {
-    set_matching_bits(words, codes, move |code| code.wrapping_sub(first) <= span);
 }
 
 /// Returns the least code that passes the monotonic `test`, which `max_code` passes.

@@ -6,6 +6,7 @@ use fsst::{Compressor, ESCAPE_CODE};
 use restow_types::Result;
 
 use super::bit_packing::read_u64;
+use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
 use super::string_list::DecodedStrings;
 
@@ -103,6 +104,37 @@ impl SymbolTable {
             offset += usize::from(*length);
         }
         Ok(table)
+    }
+
+    /// Marks at least the strings that equal one of `keys`, by their first and last codes.
+    ///
+    /// Comparing with the compressed key would miss a string that its writer compressed in another way.
+    pub fn find_candidates(&self, codes: &[u8], code_offsets: &[i32], keys: &[&[u8]]) -> Bitmask {
+        let (mut may_start, mut may_end) = ([false; 256], [false; 256]);
+        for key in keys {
+            // Both words are padded with zeros. The last byte of the key is the highest of `suffix`.
+            let prefix = read_u64(key, 0);
+            let suffix = key
+                .iter()
+                .rev()
+                .take(MAX_SYMBOL_BYTES)
+                .rev()
+                .fold(0, |word, byte| word >> 8 | u64::from(*byte) << 56);
+            for code in 0..256 {
+                // The escape code has the length 0, so it passes both tests.
+                let unused_bits = 64 - 8 * u32::from(self.lengths[code]);
+                may_start[code] |= (self.symbols[code] ^ prefix).unbounded_shl(unused_bits) == 0;
+                may_end[code] |=
+                    (self.symbols[code].unbounded_shl(unused_bits) ^ suffix).unbounded_shr(unused_bits) == 0;
+            }
+            // The last byte of a string may be the literal after an escape.
+            may_end[(suffix >> 56) as usize] = true;
+        }
+        let is_candidate = |range: &[i32]| match &codes[range[0] as usize..range[1] as usize] {
+            [] => true,
+            codes => may_start[usize::from(codes[0])] & may_end[usize::from(codes[codes.len() - 1])],
+        };
+        Bitmask::from_values(&Vec::from_iter(code_offsets.windows(2).map(is_candidate)), |flag| flag)
     }
 
     /// Decompresses the strings at `code_offsets` in one pass, which has no branch at the end of each string.

@@ -6,14 +6,16 @@ use restow_types::Result;
 
 use super::Selection;
 use super::bit_packing::{get_bit_width, get_packed_size};
-use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, set_matching_bits};
+use super::bitmask::Bitmask;
 use super::cursor::{Cursor, write_unsigned};
-use super::dictionary::build_dictionary;
+use super::dictionary::{EntryFilter, build_dictionary, gather_values};
 use super::sequence::{Sequence, SequencePlan};
 use super::vector_loops::collect_mapped;
 
 /// A dictionary adds a gather to every decode, so it must be smaller by this factor.
 const DICTIONARY_GAIN: f64 = 1.15;
+/// With this many entries for each selected code, decoding only the used entries is cheaper.
+const SPARSE_CODE_RATIO: usize = 4;
 
 pub(super) fn write_integers(output: &mut Vec<u8>, values: &[i64]) {
     let direct = SequencePlan::new(values);
@@ -70,16 +72,24 @@ impl<'a> Integers<'a> {
         Ok(Self { dictionary, sequence: Sequence::parse(cursor, count)? })
     }
 
-    pub fn decode_values<T: Copy>(&self, selection: Selection, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
+    pub fn append_values<T: Copy>(
+        &self,
+        output: &mut Vec<T>,
+        selection: Selection,
+        convert: impl Fn(i64) -> T + Copy,
+    ) {
         let Some(dictionary) = &self.dictionary else {
-            return self.sequence.decode_values(selection, convert);
+            return self.sequence.append_values(output, selection, convert);
         };
         let codes = self.sequence.decode_codes(selection, dictionary.get_count());
-        if codes.len() < dictionary.get_count() {
-            return dictionary.decode_values(Selection::Indexes(&collect_mapped(&codes, u32::from)), convert);
+        if codes.len() * SPARSE_CODE_RATIO < dictionary.get_count() {
+            return dictionary.append_values(
+                output,
+                Selection::Indexes(&collect_mapped(&codes, u32::from)),
+                convert,
+            );
         }
-        let entries = dictionary.decode_values(Selection::All, convert);
-        codes.iter().map(|code| entries[usize::from(*code)]).collect()
+        gather_values(output, &dictionary.decode_values(Selection::All, convert), &codes);
     }
 
     /// Marks the values whose key is in `ranges`. `get_key` is non-decreasing on `monotonic_domain`.
@@ -92,25 +102,7 @@ impl<'a> Integers<'a> {
         let Some(dictionary) = &self.dictionary else {
             return self.sequence.filter_values(get_key, monotonic_domain, ranges);
         };
-        filter_dictionary_codes(dictionary.filter_values(get_key, monotonic_domain, ranges), &self.sequence)
+        EntryFilter::new(dictionary.filter_values(get_key, monotonic_domain, ranges))
+            .filter_codes(&self.sequence)
     }
-}
-
-/// Marks the `codes` whose entry is marked in `entries`.
-pub(super) fn filter_dictionary_codes(entries: Bitmask, codes: &Sequence) -> Bitmask {
-    let entries = entries.into_buffer();
-    let runs: Vec<_> = entries.set_slices().take(MAX_VECTORIZED_RANGES + 1).collect();
-    let mut mask = Bitmask::new_unset(codes.get_count());
-    if runs.is_empty() {
-        return mask;
-    }
-    let codes = codes.decode_codes(Selection::All, entries.len());
-    if runs.len() > MAX_VECTORIZED_RANGES {
-        return Bitmask::from_values(&codes, |code| entries.value(code.into()));
-    }
-    for (start, end) in runs {
-        let (start, length) = (start as u16, (end - start) as u16);
-        set_matching_bits(&mut mask.words, &codes, move |code| code.wrapping_sub(start) < length);
-    }
-    mask
 }

@@ -3,7 +3,7 @@
 //! Only non-null values are stored. Every type is reduced to 64-bit integers and byte strings:
 //!
 //! ```text
-//! chunk    = validity, then numbers | decimals | strings
+//! chunk    = validity, then numbers | decimals | strings | sequence indexing the column's shared dictionary
 //! numbers  = integers, optionally through a float map with patches
 //! integers = sequence, optionally indexing a dictionary
 //! sequence = frame of reference with patches, optionally of deltas
@@ -18,6 +18,7 @@
 mod bit_packing;
 mod bitmask;
 mod chunk;
+mod column_builder;
 mod cursor;
 mod decimals;
 mod dictionary;
@@ -29,22 +30,42 @@ mod numbers;
 mod patches;
 mod scatter;
 mod sequence;
+mod shared_dictionary;
 mod string_list;
 mod strings;
-mod unpacking;
 mod validity;
 mod vector_loops;
+#[cfg(target_arch = "x86_64")]
+mod x86_kernels;
 
 pub(crate) use bit_packing::read_u64;
-pub(crate) use bitmask::{Bitmask, filter_keys, find_overlapping_ranges};
+pub use bitmask::Bitmask;
+pub(crate) use bitmask::{filter_keys, find_overlapping_ranges};
 pub(crate) use chunk::ChunkEncoder;
-pub use chunk::{Chunk, DictionaryChunk};
+pub use chunk::{Chunk, ChunkView, DictionaryChunk};
+pub use column_builder::ColumnBuilder;
+pub(crate) use dictionary::EntryFilter;
+pub use shared_dictionary::EncodedDictionary;
+pub(crate) use shared_dictionary::{decode_shared_dictionary, share_dictionary};
+pub(crate) use vector_loops::prefetch_bytes;
 pub use vector_loops::{collect_mapped, collect_zipped};
 
-/// The stored values to decode. Nulls are not stored, so these are not row indexes.
+/// The rows of a chunk to decode, or its stored values. The two differ because nulls are not stored.
 #[derive(Clone, Copy)]
 enum Selection<'a> {
     All,
-    /// Each index is below the value count.
+    /// Has one bit for each.
+    Mask(&'a Bitmask),
+    /// Each index is below their number.
     Indexes(&'a [u32]),
+}
+
+impl Selection<'_> {
+    fn count_selected(self, total_count: usize) -> usize {
+        match self {
+            Self::All => total_count,
+            Self::Mask(mask) => mask.count_set_bits(),
+            Self::Indexes(indexes) => indexes.len(),
+        }
+    }
 }

@@ -48,15 +48,15 @@ impl<'a> Numbers<'a> {
         Ok(Self { float_map, integers })
     }
 
-    pub fn decode_values<T: Number>(&self, selection: Selection) -> Vec<T> {
+    pub fn append_values<T: Number>(&self, output: &mut Vec<T>, selection: Selection) {
         if T::IS_FLOAT
             && let Some((map, patches)) = &self.float_map
         {
-            let mut values = with_decoder!(*map, T, decode => self.integers.decode_values(selection, decode));
-            patches.apply_patches(&mut values, selection, T::from_stored);
-            return values;
+            let start = output.len();
+            with_decoder!(*map, T, decode => self.integers.append_values(output, selection, decode));
+            return patches.apply_patches(&mut output[start..], selection, T::from_stored);
         }
-        self.integers.decode_values(selection, T::from_stored)
+        self.integers.append_values(output, selection, T::from_stored)
     }
 
     /// Marks the values whose order key is in `ranges`.

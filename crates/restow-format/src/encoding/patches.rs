@@ -39,6 +39,7 @@ pub(super) struct Patches<'a> {
 }
 
 impl<'a> Patches<'a> {
+    #[inline]
     pub fn parse(cursor: &mut Cursor<'a>, value_count: usize) -> Result<Self> {
         let count = cursor.read_bounded("the patch count", value_count)?;
         if count == 0 {
@@ -58,8 +59,23 @@ impl<'a> Patches<'a> {
     /// Patches `values`, which were decoded for `selection`.
     pub fn apply_patches<T>(&self, values: &mut [T], selection: Selection, convert: impl Fn(i64) -> T) {
         let Some(patch_values) = &self.values else { return };
-        let Selection::Indexes(indexes) = selection else {
-            return self.for_each_patch(|index, value| values[index] = convert(value));
+        let indexes = match selection {
+            Selection::All => return self.for_each_patch(|index, value| values[index] = convert(value)),
+            Selection::Mask(mask) => {
+                let (mut counted_words, mut rank) = (0, 0);
+                return self.for_each_patch(|index, value| {
+                    if mask.get_bit(index) {
+                        rank += mask.words[counted_words..index / 64]
+                            .iter()
+                            .map(|word| word.count_ones())
+                            .sum::<u32>();
+                        counted_words = index / 64;
+                        let bits_before = mask.words[index / 64] & !(u64::MAX << (index % 64));
+                        values[(rank + bits_before.count_ones()) as usize] = convert(value);
+                    }
+                });
+            }
+            Selection::Indexes(indexes) => indexes,
         };
         // Searching the longer list for each entry of the shorter one takes the fewest steps.
         if self.indexes.len() < indexes.len() && is_strictly_increasing(indexes, |index| index) {
@@ -78,10 +94,11 @@ impl<'a> Patches<'a> {
         }
     }
 
+    #[inline]
     pub fn for_each_patch(&self, mut apply_patch: impl FnMut(usize, i64)) {
         let Some(values) = self.values else { return };
-        for (index, value) in self.indexes.iter().zip(values.decode_all(std::convert::identity)) {
-            apply_patch(u16::from_le_bytes(*index).into(), value);
+        for (patch, index) in self.indexes.iter().enumerate() {
+            apply_patch(u16::from_le_bytes(*index).into(), values.get_value(patch));
         }
     }
 }

@@ -9,12 +9,12 @@ use multiversion::multiversion;
 use restow_types::Result;
 
 use super::Selection;
-use super::bit_packing::{get_bit_width, get_max_code, get_packed_size};
+use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, get_packed_size};
 use super::bitmask::{Bitmask, contains_key, filter_keys};
 use super::cursor::{Cursor, write_signed};
 use super::frame::{Frame, FramePlan};
 use super::patches::{PATCH_INDEX_BYTES, PatchList, Patches};
-use super::vector_loops::collect_mapped;
+use super::vector_loops::extend_mapped;
 
 const SAMPLE_SIZE: usize = 64;
 /// About the size of a frame's base, step and width.
@@ -23,10 +23,6 @@ const FRAME_HEADER_BYTES: usize = 8;
 const DELTA_GAIN: f64 = 1.25;
 /// Patches are applied one at a time, so they must be smaller by this factor.
 const PATCH_GAIN: f64 = 1.1;
-/// Reading one value costs about as much as unpacking this many in bulk.
-const RANDOM_ACCESS_COST: usize = 48;
-/// Summing the deltas up to one more index costs about as much as the running sum of this many.
-const RANDOM_SUM_COST: usize = 16;
 
 /// The codes from `first` that fit in `width` bits. The others become patches.
 #[derive(Clone, Copy)]
@@ -156,48 +152,46 @@ impl<'a> Sequence<'a> {
     }
 
     pub fn decode_values<T: Copy>(&self, selection: Selection, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
-        match selection {
-            Selection::All if self.delta_origin.is_none() => self.decode_frame(convert),
-            Selection::All => collect_mapped(&self.decode_integers(), convert),
-            Selection::Indexes(indexes) => collect_mapped(&self.select_integers(indexes), convert),
-        }
-    }
-
-    fn decode_frame<T: Copy>(&self, convert: impl Fn(i64) -> T + Copy) -> Vec<T> {
-        let mut values = self.frame.decode_all(convert);
-        self.patches.apply_patches(&mut values, Selection::All, convert);
+        let mut values = Vec::new();
+        self.append_values(&mut values, selection, convert);
         values
     }
 
+    pub fn append_values<T: Copy>(
+        &self,
+        output: &mut Vec<T>,
+        selection: Selection,
+        convert: impl Fn(i64) -> T + Copy,
+    ) {
+        if self.delta_origin.is_none() {
+            return self.append_frame(output, selection, convert);
+        }
+        let values = self.decode_integers();
+        if let Selection::All = selection {
+            return extend_mapped(output, &values, convert);
+        }
+        let selected = PackedCodes::from_integers(&values).unpack_codes::<u64>(selection);
+        extend_mapped(output, &selected, move |value| convert(value as i64));
+    }
+
+    fn append_frame<T: Copy>(
+        &self,
+        output: &mut Vec<T>,
+        selection: Selection,
+        convert: impl Fn(i64) -> T + Copy,
+    ) {
+        let start = output.len();
+        self.frame.append_values(output, selection, convert);
+        self.patches.apply_patches(&mut output[start..], selection, convert);
+    }
+
     fn decode_integers(&self) -> Vec<i64> {
-        let mut values = self.decode_frame(identity);
+        let mut values = Vec::new();
+        self.append_frame(&mut values, Selection::All, identity);
         if let Some(origin) = self.delta_origin {
             accumulate_deltas(&mut values, origin);
         }
         values
-    }
-
-    fn select_integers(&self, indexes: &[u32]) -> Vec<i64> {
-        let cost = if self.delta_origin.is_some() { RANDOM_SUM_COST } else { RANDOM_ACCESS_COST };
-        let is_sparse = indexes.len() * cost <= self.get_count();
-        match self.delta_origin {
-            None if is_sparse || indexes.is_sorted() => {
-                let mut values = if is_sparse {
-                    indexes.iter().map(|index| self.frame.get_value(*index as usize)).collect()
-                } else {
-                    self.frame.select_sorted(indexes)
-                };
-                self.patches.apply_patches(&mut values, Selection::Indexes(indexes), identity);
-                values
-            }
-            Some(origin) if is_sparse && indexes.is_sorted() => {
-                sum_deltas(&self.decode_frame(identity), origin, indexes)
-            }
-            _ => {
-                let values = self.decode_integers();
-                indexes.iter().map(|index| values[*index as usize]).collect()
-            }
-        }
     }
 
     /// Marks the values whose key is in `ranges`. `get_key` is non-decreasing on `monotonic_domain`.
@@ -221,38 +215,29 @@ impl<'a> Sequence<'a> {
     ///
     /// Clamping gives every byte string one meaning, without a check that a partial decode would miss.
     pub fn decode_codes(&self, selection: Selection, entry_count: usize) -> Vec<u16> {
-        let last_code = (entry_count - 1) as u16;
-        self.decode_values(selection, move |code| (code as u16).min(last_code))
+        self.decode_values(selection, move |code| clamp_code(code, entry_count))
     }
+}
+
+#[inline(always)]
+pub(super) fn clamp_code(code: i64, entry_count: usize) -> u16 {
+    (code as u16).min((entry_count - 1) as u16)
 }
 
 /// Replaces deltas by their running sum.
 fn accumulate_deltas(values: &mut [i64], mut sum: i64) {
-    let (quads, tail) = values.as_chunks_mut::<4>();
-    // Only one addition in four depends on the previous iteration.
-    for quad in quads {
-        let two = quad[0].wrapping_add(quad[1]);
-        let three = two.wrapping_add(quad[2]);
-        *quad = [quad[0], two, three, three.wrapping_add(quad[3])].map(|partial| sum.wrapping_add(partial));
-        sum = quad[3];
-    }
-    for value in tail {
+    #[cfg(target_arch = "x86_64")]
+    let values = {
+        let (vectors, tail) = values.as_chunks_mut();
+        if super::x86_kernels::accumulate_deltas(vectors, sum) {
+            sum = vectors.last().map_or(sum, |vector| vector[7]);
+            tail
+        } else {
+            values
+        }
+    };
+    for value in values {
         sum = sum.wrapping_add(*value);
         *value = sum;
     }
-}
-
-/// Returns the running sum at each of the sorted `indexes`. Unlike the whole running sum, this vectorizes.
-#[multiversion(targets = "simd")]
-fn sum_deltas(deltas: &[i64], origin: i64, indexes: &[u32]) -> Vec<i64> {
-    let (mut sums, mut sum, mut start) = (Vec::with_capacity(indexes.len()), origin, 0);
-    for index in indexes {
-        let end = *index as usize + 1;
-        for delta in &deltas[start..end] {
-            sum = sum.wrapping_add(*delta);
-        }
-        sums.push(sum);
-        start = end;
-    }
-    sums
 }

@@ -1,15 +1,23 @@
 //! Byte strings with their lengths, plain or compressed one by one with FSST.
 
-use restow_types::Result;
+use restow_types::{Error, Result};
 
 use super::Selection;
+use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
 use super::fsst::{FsstEncoder, SymbolTable};
 use super::sequence::{Sequence, SequencePlan};
-use crate::{MAX_VALUE_BYTES, MAX_ZONE_DECODED_BYTES};
+use super::vector_loops::extend_mapped;
+use crate::{MAX_VALUE_BYTES, MAX_ZONE_DECODED_BYTES, ValueSet};
 
 /// Decompressing in bulk takes 12 bytes of memory for each code, so longer lists go string by string.
 const MAX_BULK_CODES: usize = 1 << 20;
+/// With more keys than this, most symbols start or end one of them.
+const MAX_SEARCHED_KEYS: usize = 8;
+/// Copying an entry to a slot of fixed size pays once it is gathered about this often.
+const MIN_ROWS_PER_SLOT: usize = 8;
+/// A move of this fixed size needs no call and no branch on the length.
+const SHORT_COPY_BYTES: usize = 32;
 
 pub(super) fn write_string_list(output: &mut Vec<u8>, strings: &Vec<&[u8]>, fsst: &mut FsstEncoder) {
     let compressed = fsst.compress_strings(strings);
@@ -35,27 +43,59 @@ pub(super) struct DecodedStrings {
     pub bytes: Vec<u8>,
 }
 
+impl Default for DecodedStrings {
+    fn default() -> Self {
+        Self { offsets: vec![0], bytes: Vec::new() }
+    }
+}
+
 impl DecodedStrings {
     pub fn iter_strings(&self) -> impl Iterator<Item = &[u8]> {
         self.offsets.windows(2).map(|range| &self.bytes[range[0] as usize..range[1] as usize])
     }
 
-    /// Returns the strings at `indexes`, each of which is below the string count.
-    pub fn gather_strings(self, indexes: &[u16]) -> Result<Self> {
-        let strings: Vec<&[u8]> = self.iter_strings().collect();
-        match strings.iter().map(|string| string.len()).max().unwrap_or(0) {
-            0..=16 => return Ok(gather_short_strings::<16>(&strings, indexes)),
-            17..=32 => return Ok(gather_short_strings::<32>(&strings, indexes)),
-            _ => {}
+    /// Returns the strings at `indexes` of the list that `offsets` and `bytes` form.
+    pub fn gather_strings(offsets: &[i32], bytes: &[u8], indexes: &[u16]) -> Result<Self> {
+        let get_range = |index: usize| offsets[index] as usize..offsets[index + 1] as usize;
+        if offsets.len() <= indexes.len() / MIN_ROWS_PER_SLOT {
+            let strings: Vec<&[u8]> = (0..offsets.len() - 1).map(|index| &bytes[get_range(index)]).collect();
+            match strings.iter().map(|string| string.len()).max().unwrap_or(0) {
+                0..=16 => return Ok(gather_short_strings::<16>(&strings, indexes)),
+                17..=32 => return Ok(gather_short_strings::<32>(&strings, indexes)),
+                _ => {}
+            }
         }
-        let size = indexes.iter().map(|index| strings[usize::from(*index)].len()).sum();
+        let size = indexes.iter().map(|index| get_range(usize::from(*index)).len()).sum();
         check_decoded_size(size)?;
-        let (mut bytes, mut offsets) = (Vec::with_capacity(size), vec![0; indexes.len() + 1]);
-        for (index, offset) in indexes.iter().zip(&mut offsets[1..]) {
-            bytes.extend_from_slice(strings[usize::from(*index)]);
-            *offset = bytes.len() as i32;
+        let mut output =
+            Self { offsets: vec![0; indexes.len() + 1], bytes: vec![0; size + SHORT_COPY_BYTES] };
+        let mut end = 0;
+        for (index, offset) in indexes.iter().zip(&mut output.offsets[1..]) {
+            let range = get_range(usize::from(*index));
+            match bytes.get(range.start..range.start + SHORT_COPY_BYTES) {
+                Some(padded) if range.len() <= SHORT_COPY_BYTES => {
+                    output.bytes[end..end + SHORT_COPY_BYTES].copy_from_slice(padded)
+                }
+                _ => output.bytes[end..end + range.len()].copy_from_slice(&bytes[range.clone()]),
+            }
+            end += range.len();
+            *offset = end as i32;
         }
-        Ok(Self { offsets, bytes })
+        output.bytes.truncate(size);
+        Ok(output)
+    }
+
+    pub fn append_strings(&mut self, other: Self) -> Result<()> {
+        if self.offsets.len() == 1 {
+            *self = other;
+            return Ok(());
+        }
+        i32::try_from(self.bytes.len() + other.bytes.len())
+            .map_err(|_| Error::internal("an array of strings would exceed 2 GiB"))?;
+        let start = self.bytes.len() as i32;
+        extend_mapped(&mut self.offsets, &other.offsets[1..], move |offset| start + offset);
+        self.bytes.extend_from_slice(&other.bytes);
+        Ok(())
     }
 }
 
@@ -127,6 +167,7 @@ impl<'a> StringList<'a> {
                 symbols.decompress_strings(self.bytes, &self.offsets)?
             }
             (Selection::All, Some(_)) => self.decode_each(0..self.get_count())?,
+            (Selection::Mask(mask), _) => self.decode_each(mask.map_set_bits(|index| index).into_iter())?,
             (Selection::Indexes(indexes), _) => {
                 self.decode_each(indexes.iter().map(|index| *index as usize))?
             }
@@ -137,6 +178,19 @@ impl<'a> StringList<'a> {
             return Err(report_malformed(format_args!("a value is longer than {MAX_VALUE_BYTES} bytes")));
         }
         Ok(strings)
+    }
+
+    /// Marks the strings that are in `set`.
+    pub fn filter_strings(&self, set: &ValueSet) -> Result<Bitmask> {
+        let Some(symbols) = &self.symbols else { return Ok(set.filter_strings(&self.offsets, self.bytes)) };
+        let Some(keys) = set.list_strings(MAX_SEARCHED_KEYS) else {
+            let strings = self.decode_strings(Selection::All)?;
+            return Ok(set.filter_strings(&strings.offsets, &strings.bytes));
+        };
+        let mut candidates = symbols.find_candidates(self.bytes, &self.offsets, &keys);
+        let strings = self.decode_strings(Selection::Mask(&candidates))?;
+        candidates.deposit_bits(&set.filter_strings(&strings.offsets, &strings.bytes), 0);
+        Ok(candidates)
     }
 
     fn decode_each(&self, indexes: impl ExactSizeIterator<Item = usize>) -> Result<DecodedStrings> {

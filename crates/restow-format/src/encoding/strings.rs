@@ -1,21 +1,14 @@
 //! Strings and binary values, stored directly or as codes into a dictionary.
 
-use std::sync::Arc;
-
-use arrow::array::{ArrayRef, BinaryArray, StringArray};
-use arrow::buffer::{NullBuffer, OffsetBuffer};
 use restow_types::{ColumnType, Result};
 
-use super::DictionaryChunk;
 use super::Selection;
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
-use super::dictionary::build_dictionary;
+use super::dictionary::{EntryFilter, build_dictionary};
 use super::fsst::FsstEncoder;
-use super::integers::filter_dictionary_codes;
 use super::sequence::{Sequence, SequencePlan};
 use super::string_list::{DecodedStrings, StringList, write_string_list};
-use super::validity::Validity;
 use super::vector_loops::collect_mapped;
 use crate::ValueSet;
 use crate::values::{PrefixKey, StringBuffers};
@@ -78,56 +71,27 @@ impl<'a> Strings<'a> {
         Ok(strings)
     }
 
-    /// `strings` are whole strings that [`Self::decode_list`] returned, and `nulls` has their count.
-    fn build_array(&self, strings: DecodedStrings, nulls: Option<NullBuffer>) -> ArrayRef {
-        assert!(nulls.as_ref().is_none_or(|nulls| nulls.len() + 1 == strings.offsets.len()));
-        // SAFETY: `DecodedStrings` has valid offsets, and `decode_list` checked each string for UTF-8.
-        unsafe {
-            let offsets = OffsetBuffer::new_unchecked(strings.offsets.into());
-            if self.is_utf8 {
-                Arc::new(StringArray::new_unchecked(offsets, strings.bytes.into(), nulls))
-            } else {
-                Arc::new(BinaryArray::new_unchecked(offsets, strings.bytes.into(), nulls))
-            }
+    pub fn decode_strings(&self, selection: Selection) -> Result<DecodedStrings> {
+        let Some(codes) = &self.codes else { return self.decode_list(selection) };
+        let codes = codes.decode_codes(selection, self.list.get_count());
+        // A full decode checks unused entries too, since `decode_entries` returns them.
+        if codes.len() < self.list.get_count() {
+            return self.decode_list(Selection::Indexes(&collect_mapped(&codes, u32::from)));
         }
+        let entries = self.decode_list(Selection::All)?;
+        DecodedStrings::gather_strings(&entries.offsets, &entries.bytes, &codes)
     }
 
-    /// `validity` marks one row for each selected value.
-    pub fn decode_array(&self, selection: Selection, validity: Validity) -> Result<ArrayRef> {
-        let mut strings = match &self.codes {
-            None => self.decode_list(selection)?,
-            Some(codes) => {
-                let codes = codes.decode_codes(selection, self.list.get_count());
-                // A full decode checks unused entries too, since `decode_dictionary` returns them.
-                if codes.len() >= self.list.get_count() {
-                    self.decode_list(Selection::All)?.gather_strings(&codes)?
-                } else {
-                    self.decode_list(Selection::Indexes(&collect_mapped(&codes, u32::from)))?
-                }
-            }
-        };
-        strings.offsets = validity.expand_offsets(strings.offsets);
-        Ok(self.build_array(strings, validity.into_nulls()))
-    }
-
-    pub fn decode_dictionary(&self, validity: &Validity) -> Result<Option<DictionaryChunk>> {
-        let Some(codes) = &self.codes else { return Ok(None) };
-        let entry_count = self.list.get_count();
-        let codes =
-            validity.expand_values(codes.decode_codes(Selection::All, entry_count), entry_count as u16);
-        let mut entries = self.decode_list(Selection::All)?;
-        let nulls = validity.has_nulls().then(|| {
-            entries.offsets.push(entries.bytes.len() as i32);
-            (0..=entry_count).map(|code| code < entry_count).collect()
-        });
-        Ok(Some(DictionaryChunk { codes, values: self.build_array(entries, nulls) }))
+    /// Returns the codes and the entries, if there is a dictionary of at most `max_entry_count` entries.
+    pub fn decode_entries(&self, max_entry_count: usize) -> Result<Option<(Sequence<'a>, DecodedStrings)>> {
+        let codes = self.codes.filter(|_| self.list.get_count() <= max_entry_count);
+        codes.map(|codes| Ok((codes, self.decode_list(Selection::All)?))).transpose()
     }
 
     pub fn filter_values(&self, set: &ValueSet) -> Result<Bitmask> {
-        let strings = self.list.decode_strings(Selection::All)?;
-        let mask = set.filter_strings(&strings.offsets, &strings.bytes);
+        let mask = self.list.filter_strings(set)?;
         Ok(match &self.codes {
-            Some(codes) => filter_dictionary_codes(mask, codes),
+            Some(codes) => EntryFilter::new(mask).filter_codes(codes),
             None => mask,
         })
     }

@@ -1,16 +1,14 @@
 //! Which rows are null, and the mapping between rows and stored values.
 
-use std::borrow::Cow;
-
 use arrow::array::Array;
-use arrow::buffer::{BooleanBuffer, NullBuffer};
 use multiversion::multiversion;
 use restow_types::Result;
 
-use super::bit_packing::{get_max_code, read_u64};
+use super::Selection;
+use super::bit_packing::read_u64;
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed};
-use super::scatter::{deposit_bits, scatter_values};
+use super::scatter::scatter_values;
 
 const NO_NULLS: u8 = 0;
 const SOME_NULLS: u8 = 1;
@@ -33,62 +31,74 @@ pub(super) struct Validity {
     /// The number of non-null rows.
     pub value_count: usize,
     /// Absent if no row is null.
-    mask: Option<Bitmask>,
+    pub mask: Option<Bitmask>,
 }
 
 impl Validity {
-    pub fn parse(cursor: &mut Cursor, row_count: usize) -> Result<Self> {
-        let mask = match cursor.read_byte()? {
-            NO_NULLS => return Ok(Self { row_count, value_count: row_count, mask: None }),
+    /// `tag` is the byte before `cursor`.
+    #[inline]
+    pub fn parse(tag: u8, cursor: &mut Cursor, row_count: usize) -> Result<Self> {
+        let mask = match tag {
+            NO_NULLS => return Ok(Self::without_nulls(row_count)),
             ONLY_NULLS => Bitmask::new_unset(row_count),
             SOME_NULLS => {
                 let bytes = cursor.read_bytes(row_count.div_ceil(8))?;
-                let mut words: Vec<_> =
-                    (0..bytes.len()).step_by(8).map(|offset| read_u64(bytes, offset)).collect();
-                if let Some(last) = words.last_mut() {
-                    *last &= get_max_code((row_count - 1) % 64 + 1);
-                }
-                Bitmask { words, length: row_count }
+                let (words, tail) = bytes.as_chunks();
+                let words = words.iter().map(|word| u64::from_le_bytes(*word));
+                let words = words.chain((!tail.is_empty()).then(|| read_u64(tail, 0))).collect();
+                let mut mask = Bitmask { words, length: row_count };
+                mask.clear_padding();
+                mask
             }
             tag => return Err(report_malformed(format_args!("the validity tag {tag} is unknown"))),
         };
         Ok(Self::from_mask(mask))
     }
 
-    fn from_mask(mask: Bitmask) -> Self {
-        let (row_count, value_count) = (mask.length, count_bits(&mask.words));
+    fn without_nulls(row_count: usize) -> Self {
+        Self { row_count, value_count: row_count, mask: None }
+    }
+
+    pub fn from_mask(mask: Bitmask) -> Self {
+        let (row_count, value_count) = (mask.length, mask.count_set_bits());
         Self { row_count, value_count, mask: (value_count < row_count).then_some(mask) }
     }
 
-    pub fn has_nulls(&self) -> bool {
-        self.mask.is_some()
+    pub fn into_mask(self) -> Bitmask {
+        self.mask.unwrap_or_else(|| Bitmask::new_filled(self.row_count, true))
     }
 
-    pub fn into_nulls(self) -> Option<NullBuffer> {
-        self.mask.map(|mask| mask.into_buffer().into())
-    }
-
-    pub fn into_buffer(self) -> BooleanBuffer {
-        self.mask.map_or_else(|| BooleanBuffer::new_set(self.row_count), Bitmask::into_buffer)
-    }
-
-    /// Returns the validity of `rows`, and the value index of each that is non-null.
-    pub fn select_rows<'a>(&self, rows: &'a [u32]) -> (Self, Cow<'a, [u32]>) {
-        match &self.mask {
-            None => (Self { row_count: rows.len(), value_count: rows.len(), mask: None }, rows.into()),
-            Some(mask) => {
+    /// Calls `visit` with the values of the non-null rows among `rows`, and with the validity of `rows`.
+    #[inline]
+    pub fn select_rows<T>(self, rows: Selection, visit: impl FnOnce(Selection, Self) -> T) -> T {
+        match (&self.mask, rows) {
+            (_, Selection::All) => visit(rows, self),
+            (None, _) => visit(rows, Self::without_nulls(rows.count_selected(self.row_count))),
+            (Some(mask), Selection::Mask(rows)) => {
+                visit(Selection::Mask(&rows.extract_bits(mask)), Self::from_mask(mask.extract_bits(rows)))
+            }
+            (Some(mask), Selection::Indexes(rows)) => {
                 let selected = Bitmask::from_values(rows, |row| mask.get_bit(row as usize));
-                (Self::from_mask(selected), rank_rows(&mask.words, rows).into())
+                visit(Selection::Indexes(&rank_rows(&mask.words, rows)), Self::from_mask(selected))
             }
         }
     }
 
-    /// Spreads one element per value to one per row.
-    pub fn expand_values<T: Copy>(&self, values: Vec<T>, null_value: T) -> Vec<T> {
-        let Some(mask) = &self.mask else { return values };
-        let mut rows = scatter_values(&values, &mask.words, null_value);
-        rows.truncate(self.row_count);
-        rows
+    /// Appends one element per row, given a function that appends one per value.
+    #[inline]
+    pub fn append_rows<T: Copy>(
+        &self,
+        output: &mut Vec<T>,
+        null_value: T,
+        append_values: impl FnOnce(&mut Vec<T>),
+    ) {
+        let mut values = Vec::new();
+        append_values(if self.mask.is_some() { &mut values } else { output });
+        if let Some(mask) = &self.mask {
+            let end = output.len() + self.row_count;
+            scatter_values(output, &values, &mask.words, null_value);
+            output.truncate(end);
+        }
     }
 
     /// Spreads Arrow offsets of values to offsets of rows, where a null row is empty.
@@ -108,21 +118,9 @@ impl Validity {
     /// Spreads one bit per value to one per row, where a null row is unset.
     pub fn expand_bits(self, bits: Bitmask) -> Bitmask {
         let Some(mut mask) = self.mask else { return bits };
-        let get_word = |index: usize| u128::from(bits.words.get(index).copied().unwrap_or(0));
-        let mut value_index = 0;
-        for word in &mut mask.words {
-            let pair = get_word(value_index / 64) | get_word(value_index / 64 + 1) << 64;
-            let source = (pair >> (value_index % 64)) as u64;
-            value_index += word.count_ones() as usize;
-            *word = deposit_bits(source, *word);
-        }
+        mask.deposit_bits(&bits, 0);
         mask
     }
-}
-
-#[multiversion(targets("x86_64+popcnt"))]
-fn count_bits(words: &[u64]) -> usize {
-    words.iter().map(|word| word.count_ones() as usize).sum()
 }
 
 /// Returns, for each of `rows` whose bit is set, the number of set bits before it.

@@ -11,7 +11,7 @@ use super::entries::{DistinctKeys, EntryLayout};
 use super::{CoveredBlock, IndexHeader, normalize_index_definition};
 use crate::{BlockStreamWriter, EncodedBlock, MAX_BLOCK_BYTES, MAX_BLOCK_ROWS, StreamOptions};
 
-/// A lookup decodes whole vectors of 1,024 values, so shorter zones would save nothing.
+/// Shorter zones would add more to the size of an index than they save in a lookup.
 const INDEX_ZONE_ROWS: usize = 1024;
 /// The limit on the decoded size of the data blocks under one index block, unless there is only one. The
 /// builder holds at most about twice this much, plus 100 bytes per row.

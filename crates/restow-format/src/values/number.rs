@@ -57,7 +57,7 @@ pub(crate) fn get_value_key(value: &Value) -> Option<i128> {
     }
 }
 
-pub(crate) trait Number: Copy + Default + 'static {
+pub(crate) trait Number: Copy + Default + Send + 'static {
     const IS_FLOAT: bool = false;
 
     /// Maps every bit pattern to its own integer, in the order of the values.

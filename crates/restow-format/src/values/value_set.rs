@@ -140,6 +140,16 @@ impl ValueSet {
         &self.ranges
     }
 
+    /// Returns the members, if they are at most `max_count` strings.
+    pub(crate) fn list_strings(&self, max_count: usize) -> Option<Vec<&[u8]>> {
+        let ranges = Some(&self.ranges).filter(|ranges| ranges.len() <= max_count)?;
+        let strings = ranges.iter().map(|range| match range {
+            (Bound::Included(min), Bound::Included(max)) if min == max => get_bytes(min),
+            _ => None,
+        });
+        strings.collect()
+    }
+
     pub(crate) fn get_key_ranges(&self) -> &[RangeInclusive<i64>] {
         &self.key_ranges
     }
@@ -166,6 +176,11 @@ impl ValueSet {
 
     /// `other` has the same column type.
     pub fn to_intersection(&self, other: &Self) -> Self {
+        if let ([left], [right]) = (&self.ranges[..], &other.ranges[..]) {
+            let start = if get_start(left) < get_start(right) { &right.0 } else { &left.0 };
+            let end = if get_end(left) < get_end(right) { &left.1 } else { &right.1 };
+            return Self::merge_ranges(self.variant, vec![(start.clone(), end.clone())]);
+        }
         self.to_complement().to_union(&other.to_complement()).to_complement()
     }
 

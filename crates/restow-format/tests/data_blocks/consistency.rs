@@ -1,13 +1,15 @@
 //! The oracle for an accepted block: every way to read it agrees with the full decode. The fuzz targets share it.
 
 use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
 
-use arrow::array::{Array, UInt16Array, UInt32Array};
-use arrow::compute::take;
+use arrow::array::{Array, BooleanArray, UInt16Array, UInt32Array, new_null_array};
+use arrow::compute::{concat, filter, take};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_format::{
-    Chunk, DataBlockReader, EncodedBlock, ValueRange, ValueSet, ZoneStatistics, get_array_value,
+    Bitmask, Chunk, ColumnBuilder, ColumnReader, DataBlockReader, EncodedBlock, ValueRange, ValueSet,
+    ZoneStatistics, get_array_value,
 };
 use restow_types::{ColumnType, Value};
 
@@ -21,24 +23,64 @@ pub fn assert_reads_agree(block: &EncodedBlock, seed: u64) {
             array.to_data().validate_full().unwrap();
             assert_eq!(array.len(), reader.get_zone_rows(zone).len());
             assert_selections_agree(&mut random, &chunk, &array);
+            assert_masks_agree(&mut random, &chunk, &array, &column.column_type);
+            let mut column_reader = reader.open_column(column.id).unwrap().unwrap();
+            reader.load_chunks(&mut [&mut column_reader], &[zone]).unwrap();
             let statistics = reader.get_zone_statistics(column.id).unwrap().unwrap();
-            assert_filters_agree(&mut random, &chunk, &array, &column.column_type, (statistics, zone));
+            assert_filters_agree(
+                &mut random,
+                &mut column_reader,
+                &array,
+                &column.column_type,
+                (statistics, zone),
+            );
         }
     }
 }
 
 fn assert_selections_agree(random: &mut ChaCha8Rng, chunk: &Chunk, array: &dyn Array) {
-    assert!(chunk.get_validity().unwrap().iter().eq((0..array.len()).map(|row| array.is_valid(row))));
+    assert!(
+        chunk
+            .as_view()
+            .get_validity()
+            .unwrap()
+            .into_buffer()
+            .iter()
+            .eq((0..array.len()).map(|row| array.is_valid(row)))
+    );
     let mut rows: Vec<u32> = (0..array.len() as u32).collect();
     rand::seq::SliceRandom::shuffle(rows.as_mut_slice(), random);
     for count in [0, 1, array.len() / 17, array.len() / 2, array.len()] {
         let expected = take(array, &UInt32Array::from(rows[..count].to_vec()), None).unwrap();
         assert_eq!(chunk.decode_rows(&rows[..count]).unwrap().to_data(), expected.to_data());
     }
-    if let Some(dictionary) = chunk.decode_dictionary().unwrap() {
-        let expanded = take(&dictionary.values, &UInt16Array::from(dictionary.codes), None).unwrap();
-        assert_eq!(expanded.to_data(), array.to_data());
+}
+
+/// Appends selections of several densities, and nulls, to one builder.
+fn assert_masks_agree(random: &mut ChaCha8Rng, chunk: &Chunk, array: &dyn Array, column_type: &ColumnType) {
+    let (mut builder, mut expected_parts) = (ColumnBuilder::new(column_type), Vec::new());
+    for density in [0.02, 1.0, 0.0, 0.6] {
+        let flags = BooleanArray::from_iter((0..array.len()).map(|_| Some(random.random_bool(density))));
+        let (mask, expected) = (Bitmask::from_buffer(flags.values()), filter(array, &flags).unwrap());
+        let selection = (density < 1.0).then_some(&mask);
+        builder.append_chunk(chunk.as_view(), selection).unwrap();
+        if let Some(dictionary) = chunk.as_view().decode_dictionary(selection).unwrap() {
+            let codes = dictionary
+                .codes
+                .iter()
+                .map(|code| (usize::from(*code) < dictionary.values.len()).then_some(*code));
+            let expanded = take(&dictionary.values, &UInt16Array::from_iter(codes), None).unwrap();
+            assert_eq!(expanded.to_data(), expected.to_data());
+        }
+        expected_parts.push(expected);
+        if random.random_bool(0.2) {
+            builder.append_nulls(3).unwrap();
+            expected_parts.push(new_null_array(array.data_type(), 3));
+        }
     }
+    let actual = builder.take_array().to_data();
+    actual.validate_full().unwrap();
+    assert_eq!(actual, concat(&Vec::from_iter(expected_parts.iter().map(AsRef::as_ref))).unwrap().to_data());
 }
 
 /// Returns a value of the array, or one next to it.
@@ -72,7 +114,7 @@ fn choose_ranges(random: &mut ChaCha8Rng, values: &[&Value]) -> Vec<ValueRange> 
 
 fn assert_filters_agree(
     random: &mut ChaCha8Rng,
-    chunk: &Chunk,
+    reader: &mut ColumnReader,
     array: &dyn Array,
     column_type: &ColumnType,
     (statistics, zone): (&ZoneStatistics, usize),
@@ -93,10 +135,9 @@ fn assert_filters_agree(
         for (set, is_member) in [(set.to_complement(), false), (set, true)] {
             let is_match = |value: &Value| ranges.iter().any(|range| range.contains(value)) == is_member;
             let expected: Vec<bool> = rows.iter().map(|row| row.as_ref().is_some_and(is_match)).collect();
-            assert!(
-                chunk.filter_rows(&set).unwrap().iter().eq(expected.iter().copied()),
-                "{column_type} {set:?}"
-            );
+            let chunk_matches = reader.get_chunk(zone).unwrap().filter_rows(&set).unwrap();
+            assert_eq!(reader.filter_rows(zone, &Arc::new(set.clone())).unwrap(), chunk_matches);
+            assert!(chunk_matches.into_buffer().iter().eq(expected.iter().copied()), "{column_type} {set:?}");
             assert!(
                 set.filter_array(array).unwrap().iter().eq(expected.iter().copied()),
                 "{column_type} {set:?}"

@@ -1,4 +1,4 @@
-//! A stored block of format version 1 stays readable, whatever later encoders choose.
+//! A stored block of format version 2 stays readable, whatever later encoders choose.
 
 use std::fs::File;
 
@@ -15,10 +15,10 @@ use crate::support::{
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/golden");
 
 #[test]
-fn the_version_1_block_decodes_to_its_arrow_file() {
+fn the_version_2_block_decodes_to_its_arrow_file() {
     let block =
-        EncodedBlock::from_bytes(std::fs::read(format!("{DIRECTORY}/v1.block")).unwrap().into()).unwrap();
-    let batches = FileReader::try_new(File::open(format!("{DIRECTORY}/v1.arrow")).unwrap(), None).unwrap();
+        EncodedBlock::from_bytes(std::fs::read(format!("{DIRECTORY}/v2.block")).unwrap().into()).unwrap();
+    let batches = FileReader::try_new(File::open(format!("{DIRECTORY}/v2.arrow")).unwrap(), None).unwrap();
     validate_append(&block, &TableSchema::from_arrow(&batches.schema()).unwrap()).unwrap();
     let reader = DataBlockReader::from_block(&block).unwrap();
     assert_eq!(reader.get_zone_count(), batches.num_batches());
@@ -41,7 +41,7 @@ fn write_golden_files() {
         );
         arrays
     };
-    let zones = [1030, 100, 100, 100, 1].map(generate_zone);
+    let zones = [1030, 100, 100, 100, 100, 1].map(generate_zone);
     let (block, schema) = write_block(&zones);
     let stem = format!("{DIRECTORY}/v{}", restow_format::FORMAT_VERSION);
     std::fs::write(format!("{stem}.block"), block.bytes).unwrap();

@@ -24,13 +24,13 @@ fn split_block(arrays: Vec<ArrayRef>) -> (BlockParts, TableSchema) {
 }
 
 #[track_caller]
-fn assert_refused(block: &EncodedBlock, schema: &TableSchema, expected: &str) {
+pub fn assert_refused(block: &EncodedBlock, schema: &TableSchema, expected: &str) {
     let error = validate_append(block, schema).unwrap_err();
     assert!(error.kind == ErrorKind::InvalidInput && error.message.contains(expected), "{expected}: {error}");
 }
 
 /// Returns whether the block was accepted.
-fn check_upload(block: &EncodedBlock, schema: &TableSchema, seed: u64) -> bool {
+pub fn check_upload(block: &EncodedBlock, schema: &TableSchema, seed: u64) -> bool {
     match validate_append(block, schema) {
         Ok(_) => assert_reads_agree(block, seed),
         Err(error) => {
@@ -41,7 +41,7 @@ fn check_upload(block: &EncodedBlock, schema: &TableSchema, seed: u64) -> bool {
     true
 }
 
-fn mutate_bytes(random: &mut Random, bytes: &mut Vec<u8>) {
+pub fn mutate_bytes(random: &mut Random, bytes: &mut Vec<u8>) {
     // Headers are at the start of a chunk, and patches at its end.
     let distance = random.random_range(0..bytes.len().min(24));
     let index = [distance, bytes.len() - 1 - distance, random.random_range(0..bytes.len())]

@@ -6,6 +6,7 @@ mod golden;
 mod hostile;
 mod reading;
 mod round_trip;
+mod shared_dictionary;
 mod statistics;
 mod stream;
 mod support;

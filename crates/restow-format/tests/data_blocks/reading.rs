@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};
 use bytes::Bytes;
-use restow_format::{BlockCache, BlockSource, DataBlockReader, EncodedBlock, MemoryBlockStore};
+use restow_format::{BlockCache, BlockSource, BlockStore, DataBlockReader, EncodedBlock, MemoryBlockStore};
 use restow_types::{BlockContent, BlockDescriptor, BlockId, ColumnId, ColumnType, ErrorKind, Result};
 
 use crate::support::write_block;
@@ -38,6 +38,37 @@ impl BlockSource for RecordingSource {
         self.range_counts.lock().unwrap().push(ranges.len());
         self.bytes.read_ranges(ranges)
     }
+
+    fn is_local(&self) -> bool {
+        true
+    }
+}
+
+struct RecordingStore(Arc<RecordingSource>);
+
+impl BlockStore for RecordingStore {
+    fn open_block(&self, _: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
+        Ok(self.0.clone())
+    }
+}
+
+#[test]
+fn the_small_chunks_of_a_local_block_are_read_and_cached_together() {
+    let (block, cache) = (write_zones(100), BlockCache::new(1 << 20).with_chunk_cache(1 << 20));
+    let store = RecordingStore(Arc::new(RecordingSource {
+        bytes: block.bytes.clone(),
+        range_counts: Mutex::default(),
+    }));
+    for zone in [50, 0, 99] {
+        let reader = cache.open_data_block(&store, &describe_block(&block)).unwrap();
+        let mut column = reader.open_column(ColumnId(1)).unwrap().unwrap();
+        assert!(column.get_chunk(zone).is_err());
+        reader.load_chunks(&mut [&mut column], &[zone]).unwrap();
+        let values = column.get_chunk(zone).unwrap().decode_all().unwrap();
+        assert_eq!(&*values, &Int64Array::from(vec![zone as i64, 7, 9]));
+    }
+    // The footer, the directory and one segment.
+    assert_eq!(*store.0.range_counts.lock().unwrap(), [1, 1, 1]);
 }
 
 #[test]

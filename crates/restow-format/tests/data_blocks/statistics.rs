@@ -27,7 +27,7 @@ fn count_matches(zones: &[ArrayRef], set: &ValueSet) -> (usize, usize) {
     let chunks: Vec<_> = overlapping.set_indices().map(|zone| (zone, ColumnId(1))).collect();
     let chunks = reader.read_chunks(&chunks).unwrap();
     (
-        chunks.iter().flatten().map(|chunk| chunk.filter_rows(set).unwrap().count_set_bits()).sum(),
+        chunks.iter().flatten().map(|chunk| chunk.as_view().filter_rows(set).unwrap().count_set_bits()).sum(),
         chunks.len(),
     )
 }

@@ -69,7 +69,8 @@ impl Benchmark {
         let (lat, lon) = (get_floats(rows, "lat"), get_floats(rows, "lon"));
         let (center, radius) = loop {
             let center = self.random.random_range(0..lat.len());
-            let get_distance = |row: usize| (lat[row] - lat[center]).abs().max((lon[row] - lon[center]).abs());
+            let get_distance =
+                |row: usize| (lat[row] - lat[center]).abs().max((lon[row] - lon[center]).abs());
             let mut distances: Vec<_> = (0..lat.len()).step_by(SAMPLE_STRIDE).map(get_distance).collect();
             let (_, &mut radius, farther) =
                 distances.select_nth_unstable_by(REGION_ROWS / SAMPLE_STRIDE, f64::total_cmp);
@@ -95,14 +96,17 @@ impl Benchmark {
 
     fn draw_query(&mut self, name: &str) -> (Expression, ScanOutput) {
         let day = self.draw_day();
-        let create_float =
-            |value| Expression::Literal { value: Some(Value::Float(value)), column_type: ColumnType::Float64 };
+        let create_float = |value| Expression::Literal {
+            value: Some(Value::Float(value)),
+            column_type: ColumnType::Float64,
+        };
         let count = Aggregate { function: AggregateFunction::Count, argument: None };
         match name {
             "region" => (Expression::And(self.draw_window(day, 1)), self.select_rows(&ROW_COLUMNS)),
             "program" => {
                 let mut tests = self.draw_window(day, 1);
-                let mut arguments = ["temperature_c", "humidity_pct"].map(|name| self.refer_to_column(name)).to_vec();
+                let mut arguments =
+                    ["temperature_c", "humidity_pct"].map(|name| self.refer_to_column(name)).to_vec();
                 arguments.push(create_float(self.random.random_range(1.0..4.0)));
                 tests.push(Expression::Program { program_index: 0, arguments });
                 (Expression::And(tests), self.select_rows(&ROW_COLUMNS))
@@ -137,7 +141,8 @@ impl Benchmark {
                 let product = combine(cast_column("humidity_pct"), Multiply, create_float(weight));
                 let sum = combine(self.refer_to_column("temperature_c"), Add, product);
                 let left = combine(sum, Subtract, cast_column("battery_pct")).into();
-                let filter = Expression::Compare { operator: Greater, left, right: create_float(threshold).into() };
+                let filter =
+                    Expression::Compare { operator: Greater, left, right: create_float(threshold).into() };
                 (filter, ScanOutput::Aggregates { group_keys: Vec::new(), aggregates: vec![count] })
             }
         }
@@ -155,7 +160,8 @@ impl Benchmark {
         let targets: Vec<_> = (self.containers.iter().zip(0..))
             .map(|(container, id)| ScanTarget::new(ContainerId(id), &container.manifest, &container.store))
             .collect();
-        let options = PageOptions { max_duration: Duration::MAX, use_filter_cache: false, ..Default::default() };
+        let options =
+            PageOptions { max_duration: Duration::MAX, use_filter_cache: false, ..Default::default() };
         let (mut times, mut statistics) = (Vec::new(), ScanStatistics::default());
         for _ in 0..ROUND_COUNT {
             let start_time = read_thread_cpu_time();

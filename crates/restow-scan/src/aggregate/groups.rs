@@ -1,5 +1,7 @@
 //! Assigns consecutive indices to the distinct combinations of group keys.
 
+use std::sync::Arc;
+
 use ahash::RandomState;
 use arrow::array::{Array, ArrayRef};
 use indexmap::IndexSet;
@@ -9,13 +11,6 @@ use restow_types::{ColumnType, Result, Value};
 use super::keys::{
     build_array_from_keys, build_array_from_values, get_bytes_accessor, has_variable_width, visit_keys,
 };
-
-/// The values of one group key in the rows being aggregated.
-pub(crate) enum KeyColumn {
-    Plain(ArrayRef),
-    /// Strings or binary values.
-    Dictionary(DictionaryChunk),
-}
 
 /// Interns the values of each key, then each pair of a prefix of the keys and the next key.
 pub(super) struct GroupTable {
@@ -44,19 +39,29 @@ impl GroupTable {
         value_bytes + self.interners.len() * self.get_group_count() * ENTRY_BYTES
     }
 
-    /// Returns the group of each row, or `None` if there are no keys.
-    pub fn assign_groups(&mut self, keys: &[KeyColumn]) -> Result<Option<Vec<usize>>> {
+    /// Adds the next rows' values of the key at `position`.
+    pub fn add_key_values(&mut self, position: usize, values: &ArrayRef) -> Result<()> {
+        self.interners[position].intern_values(values)
+    }
+
+    /// Like [`Self::add_key_values`], for strings or binary values.
+    pub fn add_key_codes(&mut self, position: usize, chunk: DictionaryChunk) {
+        self.interners[position].intern_codes(chunk);
+    }
+
+    /// Returns the group of each row added since the last call, or `None` if there are no keys.
+    pub fn assign_groups(&mut self) -> Option<Vec<usize>> {
         let mut key_indices =
-            self.interners.iter_mut().zip(keys).map(|(interner, key)| interner.intern_column(key));
-        let Some(mut groups) = key_indices.next().transpose()? else { return Ok(None) };
+            self.interners.iter_mut().map(|interner| std::mem::take(&mut interner.row_indices));
+        let mut groups = key_indices.next()?;
         for (indices, pairs) in key_indices.zip(&mut self.pairs) {
             let mut previous = None;
-            for (group, index) in groups.iter_mut().zip(indices?) {
+            for (group, index) in groups.iter_mut().zip(indices) {
                 let pair = (*group as u32, index as u32);
                 *group = reuse_previous(&mut previous, pair, || pairs.insert_full(pair).0);
             }
         }
-        Ok(Some(groups))
+        Some(groups)
     }
 
     /// Returns one array per key, with one row per group.
@@ -93,6 +98,10 @@ struct Interner {
     keys: IndexSet<Option<i128>, RandomState>,
     bytes: IndexSet<Option<Vec<u8>>, RandomState>,
     byte_count: usize,
+    /// The index of the value of each added row that has no group yet.
+    row_indices: Vec<usize>,
+    /// The latest dictionary, and the index of each of its codes that a row has used.
+    dictionary: Option<(ArrayRef, Vec<u32>)>,
 }
 
 /// Hashes like the `Option<Vec<u8>>` that it equals.
@@ -112,40 +121,50 @@ impl Interner {
             keys: IndexSet::default(),
             bytes: IndexSet::default(),
             byte_count: 0,
+            row_indices: Vec::new(),
+            dictionary: None,
         }
     }
 
-    fn intern_column(&mut self, column: &KeyColumn) -> Result<Vec<usize>> {
-        match column {
-            KeyColumn::Plain(array) if !has_variable_width(&self.column_type) => {
-                let null_index = if array.null_count() > 0 { self.keys.insert_full(None).0 } else { 0 };
-                let mut indices = vec![null_index; array.len()];
-                let mut previous = None;
-                visit_keys(array, |row, key| {
-                    indices[row] = reuse_previous(&mut previous, key, || self.keys.insert_full(Some(key)).0);
-                })?;
-                Ok(indices)
-            }
-            KeyColumn::Plain(array) => {
-                let (get_bytes, nulls) = (get_bytes_accessor(array), array.nulls());
-                let get_value = |row| nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| get_bytes(row));
-                Ok((0..array.len()).map(|row| self.intern_bytes(get_value(row))).collect())
-            }
-            KeyColumn::Dictionary(DictionaryChunk { codes, values }) => {
-                // An entry that no row uses must not become a group.
-                let get_bytes = get_bytes_accessor(values);
-                let mut index_by_code = vec![usize::MAX; values.len()];
-                let intern_code = |code: &u16| {
-                    let code = usize::from(*code);
-                    if index_by_code[code] == usize::MAX {
-                        index_by_code[code] =
-                            self.intern_bytes(values.is_valid(code).then(|| get_bytes(code)));
-                    }
-                    index_by_code[code]
-                };
-                Ok(codes.iter().map(intern_code).collect())
-            }
+    fn intern_values(&mut self, array: &ArrayRef) -> Result<()> {
+        let mut indices = std::mem::take(&mut self.row_indices);
+        if has_variable_width(&self.column_type) {
+            let (get_bytes, nulls) = (get_bytes_accessor(array), array.nulls());
+            let get_value = |row| nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| get_bytes(row));
+            indices.extend((0..array.len()).map(|row| self.intern_bytes(get_value(row))));
+        } else {
+            let null_index = if array.null_count() > 0 { self.keys.insert_full(None).0 } else { 0 };
+            let (start, mut previous) = (indices.len(), None);
+            indices.resize(start + array.len(), null_index);
+            visit_keys(array, |row, key| {
+                indices[start + row] =
+                    reuse_previous(&mut previous, key, || self.keys.insert_full(Some(key)).0);
+            })?;
         }
+        self.row_indices = indices;
+        Ok(())
+    }
+
+    fn intern_codes(&mut self, DictionaryChunk { codes, values }: DictionaryChunk) {
+        // An entry that no row uses must not become a group, so each is interned at its first use.
+        let previous = self.dictionary.take().filter(|(previous, _)| Arc::ptr_eq(previous, &values));
+        let mut index_by_code =
+            previous.map_or_else(|| vec![u32::MAX; values.len() + 1], |(_, indices)| indices);
+        let mut indices = std::mem::take(&mut self.row_indices);
+        let table = &mut index_by_code[..];
+        indices.extend(codes.iter().map(|code| {
+            let index = &mut table[usize::from(*code)];
+            if *index == u32::MAX {
+                *index = self.intern_entry(&values, usize::from(*code)) as u32;
+            }
+            *index as usize
+        }));
+        (self.row_indices, self.dictionary) = (indices, Some((values, index_by_code)));
+    }
+
+    #[cold]
+    fn intern_entry(&mut self, values: &ArrayRef, code: usize) -> usize {
+        self.intern_bytes((code < values.len()).then(|| get_bytes_accessor(values)(code)))
     }
 
     fn intern_bytes(&mut self, value: Option<&[u8]>) -> usize {

@@ -11,11 +11,15 @@ use std::sync::Arc;
 
 pub use accumulator::Accumulator;
 use arrow::array::{ArrayRef, NullArray};
-use groups::{GroupTable, KeyColumn};
-use restow_types::{ColumnType, Error, Result, Value};
+use groups::GroupTable;
+use keys::has_variable_width;
+use restow_format::ColumnBuilder;
+use restow_types::{Column, ColumnType, Error, Result, Value};
 
+use crate::block_columns::BlockColumns;
 use crate::columns::{Slot, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Operation, check_limit};
+use crate::row_builder::RowBuilder;
 use crate::zone::Zone;
 use crate::{Aggregate, AggregateFunction, Expression};
 
@@ -29,7 +33,7 @@ pub(crate) struct Aggregation {
     keys: Vec<Node>,
     /// An absent argument is `count(*)`.
     aggregates: Vec<(AggregateFunction, Option<Node>)>,
-    /// The columns that the arguments and the computed keys read.
+    /// The columns that the arguments and the keys read, except for the keys of [`get_dictionary_slot`].
     decoded_slots: Vec<Slot>,
 }
 
@@ -58,7 +62,7 @@ impl Aggregation {
         };
         let aggregates: Vec<_> = aggregates.iter().map(compile_aggregate).collect::<Result<_>>()?;
         let mut slots = Vec::new();
-        let computed_keys = keys.iter().filter(|key| !matches!(key.operation, Operation::Column(_)));
+        let computed_keys = keys.iter().filter(|key| get_dictionary_slot(key).is_none());
         let arguments = aggregates.iter().filter_map(|(_, argument)| argument.as_ref());
         computed_keys.chain(arguments).for_each(|node| node.collect_slots(&mut slots));
         Ok(Self { keys, aggregates, decoded_slots: deduplicate_slots(slots) })
@@ -85,16 +89,25 @@ impl Aggregation {
     }
 }
 
+/// Returns the slot of a key that is grouped chunk by chunk, through the chunk's dictionary if it has one.
+fn get_dictionary_slot(key: &Node) -> Option<Slot> {
+    let Operation::Column(slot) = key.operation else { return None };
+    has_variable_width(&key.column_type).then_some(slot)
+}
+
 /// The groups and states of one page on a node, or of the whole query on the client.
 pub(crate) struct Aggregator {
     groups: GroupTable,
     accumulators: Vec<Accumulator>,
+    /// Rows are aggregated in batches, which amortizes the cost per call and per group.
+    pending_rows: RowBuilder,
 }
 
 impl Aggregator {
-    pub fn new(aggregation: &Aggregation) -> Result<Self> {
+    pub fn new(aggregation: &Aggregation, columns: &[Column]) -> Result<Self> {
         let groups = GroupTable::new(&aggregation.list_key_types());
-        Ok(Self { groups, accumulators: aggregation.create_accumulators()? })
+        let pending_rows = RowBuilder::new(&aggregation.decoded_slots, columns);
+        Ok(Self { groups, accumulators: aggregation.create_accumulators()?, pending_rows })
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -106,18 +119,45 @@ impl Aggregator {
             + self.accumulators.iter().map(Accumulator::get_memory_size).sum::<usize>()
     }
 
-    /// Adds the selected rows of `zone`.
-    pub fn add_zone(&mut self, aggregation: &Aggregation, zone: &Zone) -> Result<()> {
-        let rows = zone.decode_slots(&aggregation.decoded_slots)?;
-        let evaluate_key = |key: &Node| match key.operation {
-            Operation::Column(slot) if rows.arrays[slot].is_none() => match zone.decode_dictionary(slot)? {
-                Some(dictionary) => Ok(KeyColumn::Dictionary(dictionary)),
-                None => zone.decode_slot(slot).map(KeyColumn::Plain),
-            },
-            _ => key.evaluate_rows(&rows, None).map(KeyColumn::Plain),
-        };
-        let keys: Vec<_> = aggregation.keys.iter().map(evaluate_key).collect::<Result<_>>()?;
-        let group_indices = self.groups.assign_groups(&keys)?;
+    /// Adds the selected rows of `zones[0]`. The other zones are expected to follow.
+    pub fn add_zone(
+        &mut self,
+        aggregation: &Aggregation,
+        columns: &BlockColumns,
+        zones: &[Zone],
+        max_group_count: u64,
+    ) -> Result<()> {
+        for (position, key) in aggregation.keys.iter().enumerate() {
+            let Some(slot) = get_dictionary_slot(key) else { continue };
+            if let Some(dictionary) = columns.decode_dictionary(slot, &zones[0])? {
+                self.groups.add_key_codes(position, dictionary);
+            } else {
+                let mut values = ColumnBuilder::new(&key.column_type);
+                columns.append_values(slot, &zones[0], &mut values)?;
+                self.groups.add_key_values(position, &values.take_array())?;
+            }
+        }
+        self.pending_rows.append_zone(columns, zones)?;
+        let group_count_bound = (self.get_group_count() + self.pending_rows.get_row_count()) as u64;
+        if self.pending_rows.has_full_batch() || group_count_bound >= max_group_count {
+            self.aggregate_pending_rows(aggregation)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Must precede [`Self::into_columns`].
+    pub fn aggregate_pending_rows(&mut self, aggregation: &Aggregation) -> Result<()> {
+        if self.pending_rows.get_row_count() == 0 {
+            return Ok(());
+        }
+        let rows = self.pending_rows.take_rows();
+        for (position, key) in aggregation.keys.iter().enumerate() {
+            if get_dictionary_slot(key).is_none() {
+                self.groups.add_key_values(position, &key.evaluate_rows(&rows, None)?)?;
+            }
+        }
+        let group_indices = self.groups.assign_groups();
         let group_count = self.groups.get_group_count();
         for (accumulator, (_, argument)) in self.accumulators.iter_mut().zip(&aggregation.aggregates) {
             let values = match argument {
@@ -133,8 +173,8 @@ impl Aggregator {
     /// Merges `columns`: the keys, then the states.
     pub fn merge_states(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let (keys, states) = columns.split_at(columns.len() - self.accumulators.len());
-        let keys: Vec<_> = keys.iter().cloned().map(KeyColumn::Plain).collect();
-        let group_indices = self.groups.assign_groups(&keys)?;
+        keys.iter().enumerate().try_for_each(|(position, key)| self.groups.add_key_values(position, key))?;
+        let group_indices = self.groups.assign_groups();
         let group_count = self.groups.get_group_count();
         for (accumulator, states) in self.accumulators.iter_mut().zip(states) {
             accumulator.merge(states, group_indices.as_deref(), group_count)?;

@@ -208,7 +208,7 @@ pub(crate) fn evaluate_conjuncts(conjuncts: &[Node], rows: &DecodedRows) -> Resu
     Ok(matches)
 }
 
-pub(crate) fn create_mask(length: usize, value: bool) -> BooleanBuffer {
+fn create_mask(length: usize, value: bool) -> BooleanBuffer {
     if value { BooleanBuffer::new_set(length) } else { BooleanBuffer::new_unset(length) }
 }
 

@@ -10,22 +10,22 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::SchemaRef;
 pub(crate) use plan::{OutputKind, OutputPlan};
 use restow_types::{Error, Result};
-use row_buffer::RowBuffer;
+use row_buffer::{RowBuffer, create_batch};
 pub(crate) use top_k::TopKPlan;
 
 use crate::aggregate::Aggregator;
+use crate::block_columns::BlockColumns;
 use crate::predicate::Predicate;
+use crate::row_builder::RowBuilder;
 use crate::zone::Zone;
 use crate::{Accumulator, CompiledScan, PageOptions, TopKBound};
-
-/// Smaller pieces are concatenated, because each batch has a fixed cost in transport and in the consumer.
-const MIN_BATCH_ROWS: usize = 4096;
-const MIN_BATCH_BYTES: usize = 1 << 20;
 
 /// The plan's kind determines which fields are used.
 pub(crate) struct OutputBuffer {
     plan: Arc<OutputPlan>,
-    /// The rows that are not yet in a batch, or the candidates for the top k.
+    /// The rows that are not yet in a batch. Each batch has a fixed cost in transport and in the consumer.
+    pending_rows: RowBuilder,
+    /// The candidates for the top k.
     rows: RowBuffer,
     batches: Vec<RecordBatch>,
     batch_bytes: usize,
@@ -36,14 +36,16 @@ pub(crate) struct OutputBuffer {
 }
 
 impl OutputBuffer {
-    pub fn new(plan: &Arc<OutputPlan>) -> Result<Self> {
+    pub fn new(scan: &CompiledScan) -> Result<Self> {
+        let plan = &scan.output;
         let aggregator = match &plan.kind {
-            OutputKind::Aggregates(aggregation) => Some(Aggregator::new(aggregation)?),
+            OutputKind::Aggregates(aggregation) => Some(Aggregator::new(aggregation, &scan.columns)?),
             OutputKind::Rows | OutputKind::TopK(_) => None,
         };
         let (rows, batches) = Default::default();
         Ok(Self {
             plan: plan.clone(),
+            pending_rows: RowBuilder::new(&plan.row_slots, &scan.columns),
             rows,
             batches,
             batch_bytes: 0,
@@ -69,33 +71,49 @@ impl OutputBuffer {
     pub fn has_reached_limits(&self, options: &PageOptions) -> bool {
         let (byte_count, group_count) = match &self.aggregator {
             Some(aggregator) => (aggregator.get_memory_size(), aggregator.get_group_count()),
-            None => (self.batch_bytes + self.rows.byte_count, 0),
+            None => (self.batch_bytes + self.rows.byte_count + self.pending_rows.get_byte_count(), 0),
         };
         byte_count as u64 >= options.max_bytes || group_count as u64 >= options.max_group_count.max(1)
     }
 
-    /// Adds the selected rows of `zone`.
-    pub fn add_zone(&mut self, zone: &Zone) -> Result<()> {
-        if let (OutputKind::Aggregates(aggregation), Some(aggregator)) =
-            (&self.plan.kind, &mut self.aggregator)
-        {
-            return aggregator.add_zone(aggregation, zone);
+    /// Adds the selected rows of `zones[0]`. The other zones are expected to follow.
+    pub fn add_zone(&mut self, columns: &BlockColumns, zones: &[Zone], options: &PageOptions) -> Result<()> {
+        match (&self.plan.kind, &mut self.aggregator) {
+            (OutputKind::Aggregates(aggregation), Some(aggregator)) => {
+                aggregator.add_zone(aggregation, columns, zones, options.max_group_count)
+            }
+            (OutputKind::TopK(_), _) => {
+                self.pending_rows.append_zone(columns, &zones[..1])?;
+                let columns = self.pending_rows.take_columns();
+                self.add_candidates(columns, zones[0].get_selected_count())
+            }
+            _ => {
+                self.pending_rows.append_zone(columns, zones)?;
+                if self.pending_rows.has_full_batch() { self.finish_batch() } else { Ok(()) }
+            }
         }
-        let columns =
-            self.plan.row_slots.iter().map(|slot| zone.decode_slot(*slot)).collect::<Result<_>>()?;
-        self.add_rows(columns, zone.get_selected_count())
     }
 
-    fn add_rows(&mut self, columns: Vec<ArrayRef>, row_count: usize) -> Result<()> {
+    fn finish_batch(&mut self) -> Result<()> {
+        let row_count = self.pending_rows.get_row_count();
+        if row_count > 0 {
+            self.batch_bytes += self.pending_rows.get_byte_count();
+            self.batches.push(create_batch(
+                &self.plan.page_schema,
+                self.pending_rows.take_columns(),
+                row_count,
+            )?);
+        }
+        Ok(())
+    }
+
+    fn add_candidates(&mut self, columns: Vec<ArrayRef>, row_count: usize) -> Result<()> {
         self.rows.add_piece(columns, row_count);
-        if let OutputKind::TopK(top_k) = &self.plan.kind {
-            // Cutting only after k new rows keeps the cost per row constant.
-            if self.rows.row_count >= top_k.row_count * if self.has_own_bound { 2 } else { 1 } {
-                self.cut_to_top_k()?;
-            }
-        } else if self.rows.row_count >= MIN_BATCH_ROWS || self.rows.byte_count >= MIN_BATCH_BYTES {
-            self.batch_bytes += self.rows.byte_count;
-            self.batches.extend(self.rows.take_batch(&self.plan.page_schema)?);
+        // Cutting only after k new rows keeps the cost per row constant.
+        if let OutputKind::TopK(top_k) = &self.plan.kind
+            && self.rows.row_count >= top_k.row_count * if self.has_own_bound { 2 } else { 1 }
+        {
+            self.cut_to_top_k()?;
         }
         Ok(())
     }
@@ -122,10 +140,14 @@ impl OutputBuffer {
         schema: &SchemaRef,
         take_aggregate: fn(&mut Accumulator, usize) -> Result<ArrayRef>,
     ) -> Result<Vec<RecordBatch>> {
-        if let Some(aggregator) = self.aggregator.take() {
+        if let (OutputKind::Aggregates(aggregation), Some(mut aggregator)) =
+            (&self.plan.kind, self.aggregator.take())
+        {
+            aggregator.aggregate_pending_rows(aggregation)?;
             let group_count = aggregator.get_group_count();
             self.rows.add_piece(aggregator.into_columns(take_aggregate)?, group_count);
         }
+        self.finish_batch()?;
         self.cut_to_top_k()?;
         self.batches.extend(self.rows.take_batch(schema)?);
         Ok(self.batches)
@@ -139,7 +161,7 @@ pub struct ResultMerger {
 
 impl ResultMerger {
     pub fn new(scan: &CompiledScan) -> Result<Self> {
-        Ok(Self { output: OutputBuffer::new(&scan.output)? })
+        Ok(Self { output: OutputBuffer::new(scan)? })
     }
 
     /// Adds one batch of a page. Rows that need no merging are part of the result, and are returned at once.
@@ -156,7 +178,9 @@ impl ResultMerger {
         }
         match (&self.output.plan.kind, &mut self.output.aggregator) {
             (_, Some(aggregator)) => aggregator.merge_states(batch.columns())?,
-            (OutputKind::TopK(_), _) => self.output.add_rows(batch.columns().to_vec(), batch.num_rows())?,
+            (OutputKind::TopK(_), _) => {
+                self.output.add_candidates(batch.columns().to_vec(), batch.num_rows())?
+            }
             _ => return Ok(Some(batch)),
         }
         Ok(None)

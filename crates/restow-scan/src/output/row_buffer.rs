@@ -38,9 +38,16 @@ impl RowBuffer {
         if row_count == 0 {
             return Ok(None);
         }
-        let mut columns = self.take_columns()?;
-        columns.truncate(schema.fields().len());
-        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
-        Ok(Some(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?))
+        create_batch(schema, self.take_columns()?, row_count).map(Some)
     }
+}
+
+pub(super) fn create_batch(
+    schema: &SchemaRef,
+    mut columns: Vec<ArrayRef>,
+    row_count: usize,
+) -> Result<RecordBatch> {
+    columns.truncate(schema.fields().len());
+    let options = RecordBatchOptions::new().with_row_count(Some(row_count));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }

@@ -83,7 +83,7 @@ impl TopKPlan {
         Ok(Predicate::Test(ColumnTest {
             slot: *slot,
             column: key.column,
-            set,
+            set: set.into(),
             matches_null: key.nulls_first,
         }))
     }

@@ -1,0 +1,215 @@
+//! Reads one column of a block for a scan, through the chunk cache.
+//!
+//! The unit of reading and caching is a **segment**: the chunks of a few consecutive zones. So small zones cost
+//! no more lookups, reference counts or allocations than large ones, and a long scan reads memory in order.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use bytes::Bytes;
+use restow_types::{ColumnId, ColumnType, Error, Result};
+
+use super::metadata::ColumnDirectory;
+use crate::chunk_cache::{Entry, Key};
+use crate::encoding::{EntryFilter, prefetch_bytes};
+use crate::{Bitmask, ChunkView, DataBlockReader, Section, ValueSet, read_sections};
+
+/// A top-k scan tests ever new sets, so only the latest are remembered.
+const MAX_ENTRY_FILTERS: usize = 8;
+/// Decoding and testing a row costs about as much as testing this many entries of a shared dictionary.
+const ENTRIES_PER_ROW: usize = 2;
+
+struct Segment {
+    zones: Range<usize>,
+    bytes: Bytes,
+}
+
+pub struct ColumnReader<'a> {
+    block: &'a DataBlockReader,
+    /// The position among the columns of the block.
+    index: usize,
+    column_type: &'a ColumnType,
+    directory: &'a ColumnDirectory,
+    /// A segment has `1 << segment_shift` zones.
+    segment_shift: u32,
+    /// Sorted by zone.
+    segments: Vec<Segment>,
+    dictionary: Option<ArrayRef>,
+    entry_filters: Vec<(Arc<ValueSet>, EntryFilter)>,
+    /// The rows that were decoded for a test, because the shared dictionary was much longer.
+    tested_row_count: usize,
+}
+
+impl DataBlockReader {
+    /// Returns `None` for a column that the block lacks.
+    pub fn open_column(&self, column: ColumnId) -> Result<Option<ColumnReader<'_>>> {
+        let Some(index) = self.find_column(column) else { return Ok(None) };
+        let directory = self.get_directory(self.source.as_ref(), index)?;
+        let uses_segments = self.chunk_cache.is_some() && self.source.is_local();
+        Ok(Some(ColumnReader {
+            block: self,
+            index,
+            column_type: &self.get_columns()[index].column_type,
+            directory,
+            segment_shift: if uses_segments { directory.segment_shift } else { 0 },
+            segments: Vec::new(),
+            dictionary: None,
+            entry_filters: Vec::new(),
+            tested_row_count: 0,
+        }))
+    }
+
+    /// Makes the chunks of `zones` available in `columns`, which this block opened. The chunks that are not
+    /// cached are read with one call to the source. Each zone is below the zone count.
+    pub fn load_chunks(&self, columns: &mut [&mut ColumnReader], zones: &[usize]) -> Result<()> {
+        let mut missing = Vec::new();
+        for (position, column) in columns.iter_mut().enumerate() {
+            column.load_dictionary()?;
+            let mut previous_zones = 0..0;
+            for zone in zones {
+                if previous_zones.contains(zone) || column.find_segment(*zone).is_ok() {
+                    continue;
+                }
+                previous_zones = column.get_segment_zones(*zone);
+                match column.find_cached_entry(column.get_sections(previous_zones.clone())) {
+                    Some(Entry::Segment(bytes)) => column.add_segment(previous_zones.clone(), bytes),
+                    _ => missing.push((position, previous_zones.clone())),
+                }
+            }
+        }
+        if missing.is_empty() { Ok(()) } else { self.read_segments(columns, missing) }
+    }
+
+    /// `missing` lists a position in `columns` and the zones of a segment.
+    fn read_segments(
+        &self,
+        columns: &mut [&mut ColumnReader],
+        missing: Vec<(usize, Range<usize>)>,
+    ) -> Result<()> {
+        let sections =
+            missing.iter().flat_map(|(position, zones)| columns[*position].get_sections(zones.clone()));
+        let chunks = read_sections(self.source.as_ref(), &Vec::from_iter(sections.copied()))?;
+        let mut remaining = &chunks[..];
+        for (position, zones) in missing {
+            let (column, chunks);
+            (column, (chunks, remaining)) = (&mut columns[position], remaining.split_at(zones.len()));
+            // A cached slice would keep its whole read buffer alive.
+            let bytes = if self.chunk_cache.is_some() { chunks.concat().into() } else { chunks[0].clone() };
+            column.cache_entry(column.get_sections(zones.clone()), Entry::Segment(bytes.clone()));
+            column.add_segment(zones, bytes);
+        }
+        Ok(())
+    }
+}
+
+impl<'a> ColumnReader<'a> {
+    pub fn get_column_type(&self) -> &'a ColumnType {
+        self.column_type
+    }
+
+    fn get_segment_zones(&self, zone: usize) -> Range<usize> {
+        let start = zone >> self.segment_shift << self.segment_shift;
+        start..self.directory.chunks.len().min(start + (1 << self.segment_shift))
+    }
+
+    fn get_sections(&self, zones: Range<usize>) -> &'a [Section] {
+        &self.directory.chunks[zones]
+    }
+
+    /// Returns the position of the segment with `zone`, or else where it belongs.
+    #[inline]
+    fn find_segment(&self, zone: usize) -> Result<usize, usize> {
+        let position = self.segments.partition_point(|segment| segment.zones.end <= zone);
+        self.segments
+            .get(position)
+            .filter(|segment| segment.zones.start <= zone)
+            .map(|_| position)
+            .ok_or(position)
+    }
+
+    fn add_segment(&mut self, zones: Range<usize>, bytes: Bytes) {
+        if let Err(position) = self.find_segment(zones.start) {
+            self.segments.insert(position, Segment { zones, bytes });
+        }
+    }
+
+    /// `sections` are consecutive, and not empty.
+    fn get_cache_key(&self, sections: &[Section]) -> Option<Key> {
+        let ((_, hash), last) = (self.block.chunk_cache.as_ref()?, sections.last()?);
+        Some((*hash, sections[0].offset, last.offset.saturating_add(last.length)))
+    }
+
+    fn find_cached_entry(&self, sections: &[Section]) -> Option<Entry> {
+        self.block.chunk_cache.as_ref()?.0.get(&self.get_cache_key(sections)?)
+    }
+
+    fn cache_entry(&self, sections: &[Section], entry: Entry) {
+        if let Some(((cache, _), key)) = self.block.chunk_cache.as_ref().zip(self.get_cache_key(sections)) {
+            cache.insert(key, entry);
+        }
+    }
+
+    fn load_dictionary(&mut self) -> Result<()> {
+        let location = self.block.footer.locations[self.index].dictionary.as_ref();
+        let Some(location) = location.filter(|_| self.dictionary.is_none()) else { return Ok(()) };
+        if let Some(Entry::Dictionary(array)) = self.find_cached_entry(&[location.section]) {
+            self.dictionary = Some(array);
+            return Ok(());
+        }
+        self.dictionary = self.block.get_dictionary(self.index)?;
+        self.dictionary
+            .iter()
+            .for_each(|array| self.cache_entry(&[location.section], Entry::Dictionary(array.clone())));
+        Ok(())
+    }
+
+    /// Drops the loaded chunks, except for those that share a segment with `next_zone`.
+    pub fn release_chunks(&mut self, next_zone: usize) {
+        self.segments.retain(|segment| segment.zones.contains(&next_zone));
+    }
+
+    /// Fails unless [`DataBlockReader::load_chunks`] loaded the chunk.
+    #[inline]
+    pub fn get_chunk(&self, zone: usize) -> Result<ChunkView<'_>> {
+        let bytes = self.find_segment(zone).ok().and_then(|position| {
+            let (Segment { zones, bytes }, sections) = (&self.segments[position], &self.directory.chunks);
+            let start = (sections[zone].offset - sections[zones.start].offset) as usize;
+            bytes.get(start..start + sections[zone].length as usize)
+        });
+        Ok(ChunkView {
+            column_type: self.column_type,
+            row_count: self.block.get_zone_rows(zone).len(),
+            bytes: bytes.ok_or_else(|| Error::internal(format!("the chunk of zone {zone} is not loaded")))?,
+            dictionary: self.dictionary.as_ref(),
+        })
+    }
+
+    /// Starts loading up to `max_bytes` of a loaded chunk into the CPU's caches.
+    #[inline]
+    pub fn prefetch_chunk(&self, zone: usize, max_bytes: usize) {
+        if let Ok(chunk) = self.get_chunk(zone) {
+            prefetch_bytes(&chunk.bytes[..chunk.bytes.len().min(max_bytes)]);
+        }
+    }
+
+    /// Like [`ChunkView::filter_rows`], but tests a shared dictionary once for all zones.
+    pub fn filter_rows(&mut self, zone: usize, set: &Arc<ValueSet>) -> Result<Bitmask> {
+        let find_filter = |filters: &[(Arc<ValueSet>, EntryFilter)]| {
+            filters.iter().position(|(other, _)| Arc::ptr_eq(other, set))
+        };
+        if let Some(dictionary) =
+            self.dictionary.as_ref().filter(|_| find_filter(&self.entry_filters).is_none())
+        {
+            self.tested_row_count += self.block.get_zone_rows(zone).len();
+            if self.tested_row_count * ENTRIES_PER_ROW >= dictionary.len() {
+                let entries = EntryFilter::new(Bitmask::from_buffer(&set.filter_array(dictionary)?));
+                self.entry_filters.truncate(MAX_ENTRY_FILTERS - 1);
+                self.entry_filters.insert(0, (set.clone(), entries));
+                self.tested_row_count = 0;
+            }
+        }
+        let entries = find_filter(&self.entry_filters).map(|position| &self.entry_filters[position].1);
+        self.get_chunk(zone)?.filter_rows_with(set, entries)
+    }
+}

@@ -1,0 +1,252 @@
+//! Vector kernels for packed codes. Each returns `None` or false if this CPU lacks its instructions.
+//!
+//! The codes of one vector start at a byte boundary and fit in one vector. So the same two permutations and two
+//! shifts move each code from the words that hold it to its own lane, for every vector of a stream.
+
+use std::arch::x86_64::*;
+use std::marker::PhantomData;
+
+use super::Selection;
+use super::bit_packing::{Lane, PackedCodes, get_max_code};
+use super::bitmask::Bitmask;
+
+#[inline]
+fn has_avx512() -> bool {
+    is_x86_feature_detected!("avx512bw")
+        && is_x86_feature_detected!("avx512dq")
+        && is_x86_feature_detected!("popcnt")
+}
+
+pub(super) fn unpack_codes<L: Lane>(packed: PackedCodes, selection: Selection) -> Option<Vec<L>> {
+    // SAFETY: `has_avx512` checked the features.
+    unsafe {
+        match selection {
+            Selection::All if has_avx512() => Some(unpack_all(packed)),
+            Selection::Mask(mask) if has_avx512() => Some(unpack_selected(packed, &mask.words)),
+            Selection::All => unpack_with_avx2(packed),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn filter_codes(packed: PackedCodes, ranges: &[(u64, u64)]) -> Option<Bitmask> {
+    // SAFETY: `has_avx512` checked the features.
+    has_avx512().then(|| unsafe {
+        if packed.width <= 32 {
+            filter_lanes::<u32>(packed, ranges)
+        } else {
+            filter_lanes::<u64>(packed, ranges)
+        }
+    })
+}
+
+pub(super) fn accumulate_deltas(values: &mut [[i64; 8]], sum: i64) -> bool {
+    if has_avx512() {
+        // SAFETY: `has_avx512` checked the features.
+        unsafe { accumulate_vectors(values, sum) };
+    }
+    has_avx512()
+}
+
+pub(super) fn unpack_with_avx2<L: Lane>(packed: PackedCodes) -> Option<Vec<L>> {
+    // SAFETY: the CPU has the feature.
+    (size_of::<L>() == 4 && is_x86_feature_detected!("avx2")).then(|| unsafe { unpack_narrow_codes(packed) })
+}
+
+/// Unpacks consecutive vectors. Codes past the end of the stream are arbitrary.
+struct Unpacker<'a, L> {
+    bytes: &'a [u8],
+    vector_bytes: usize,
+    /// For each lane, the word with the first bit of its code and the next word, and the shift of each.
+    word_indexes: [__m512i; 2],
+    shifts: [__m512i; 2],
+    code_mask: __m512i,
+    lane: PhantomData<L>,
+}
+
+impl<'a, L: Lane> Unpacker<'a, L> {
+    const IS_NARROW: bool = size_of::<L>() == 4;
+    const LANE_COUNT: usize = 64 / size_of::<L>();
+    const VECTORS_PER_WORD: usize = size_of::<L>();
+
+    #[inline]
+    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    fn new(packed: PackedCodes<'a>) -> Self {
+        let (lanes, word_bits) = if Self::IS_NARROW {
+            (_mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15), 32)
+        } else {
+            (_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), 64)
+        };
+        // These numbers are below 2^32, so 32-bit arithmetic serves both sizes of lane.
+        let offsets = _mm512_mullo_epi32(lanes, _mm512_set1_epi32(packed.width as i32));
+        let word_indexes = _mm512_srlv_epi32(offsets, _mm512_set1_epi32(u64::ilog2(word_bits) as i32));
+        let shifts = _mm512_and_si512(offsets, Self::fill_lanes(word_bits - 1));
+        Self {
+            bytes: packed.bytes,
+            vector_bytes: Self::LANE_COUNT / 8 * packed.width,
+            word_indexes: [word_indexes, _mm512_add_epi32(word_indexes, Self::fill_lanes(1))],
+            shifts: [shifts, _mm512_sub_epi32(Self::fill_lanes(word_bits), shifts)],
+            code_mask: Self::fill_lanes(get_max_code(packed.width)),
+            lane: PhantomData,
+        }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    fn fill_lanes(value: u64) -> __m512i {
+        if Self::IS_NARROW { _mm512_set1_epi32(value as i32) } else { _mm512_set1_epi64(value as i64) }
+    }
+
+    /// Calls `visit` with the index and the codes of each vector of the 64 codes from `64 * word_index`.
+    #[inline]
+    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    fn visit_vectors(&self, word_index: usize, mut visit: impl FnMut(usize, __m512i)) {
+        let start = word_index * Self::VECTORS_PER_WORD * self.vector_bytes;
+        let bytes = self.bytes.get(start..).unwrap_or_default();
+        if bytes.len() >= (Self::VECTORS_PER_WORD - 1) * self.vector_bytes + 64 {
+            for index in 0..Self::VECTORS_PER_WORD {
+                // SAFETY: the condition leaves 64 bytes at the offset of the last vector.
+                let words =
+                    unsafe { _mm512_loadu_si512(bytes.as_ptr().add(index * self.vector_bytes).cast()) };
+                visit(index, self.unpack_vector(words));
+            }
+        } else {
+            for index in 0..Self::VECTORS_PER_WORD {
+                let bytes = &bytes[bytes.len().min(index * self.vector_bytes)..];
+                // SAFETY: the mask covers at most `bytes`.
+                let words = unsafe {
+                    _mm512_maskz_loadu_epi8(get_max_code(bytes.len().min(64)), bytes.as_ptr().cast())
+                };
+                visit(index, self.unpack_vector(words));
+            }
+        }
+    }
+
+    /// If a code ends within its first word, `code_mask` removes whatever the next word contributes.
+    #[inline]
+    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    fn unpack_vector(&self, words: __m512i) -> __m512i {
+        let ([low_indexes, high_indexes], [low_shifts, high_shifts]) = (self.word_indexes, self.shifts);
+        let (low, high) = if Self::IS_NARROW {
+            (
+                _mm512_srlv_epi32(_mm512_permutexvar_epi32(low_indexes, words), low_shifts),
+                _mm512_sllv_epi32(_mm512_permutexvar_epi32(high_indexes, words), high_shifts),
+            )
+        } else {
+            (
+                _mm512_srlv_epi64(_mm512_permutexvar_epi64(low_indexes, words), low_shifts),
+                _mm512_sllv_epi64(_mm512_permutexvar_epi64(high_indexes, words), high_shifts),
+            )
+        };
+        _mm512_and_si512(_mm512_or_si512(low, high), self.code_mask)
+    }
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+fn unpack_all<L: Lane>(packed: PackedCodes) -> Vec<L> {
+    let (unpacker, word_count) = (Unpacker::<L>::new(packed), packed.count.div_ceil(64));
+    let mut codes = Vec::<L>::with_capacity(word_count * 64);
+    for word_index in 0..word_count {
+        let destination = codes.spare_capacity_mut()[word_index * 64..][..64].as_mut_ptr().cast::<__m512i>();
+        // SAFETY: the vectors of one word fill the 64 lanes at `destination`.
+        unpacker.visit_vectors(word_index, |index, vector| unsafe {
+            destination.add(index).write_unaligned(vector)
+        });
+    }
+    // SAFETY: the loop initialized `word_count * 64` codes.
+    unsafe { codes.set_len(packed.count) };
+    codes
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+fn unpack_selected<L: Lane>(packed: PackedCodes, selection: &[u64]) -> Vec<L> {
+    let (unpacker, lane_count) = (Unpacker::<L>::new(packed), Unpacker::<L>::LANE_COUNT);
+    let mut codes = Vec::<L>::with_capacity(selection.len() * 64);
+    let (destination, mut count) = (codes.as_mut_ptr(), 0);
+    for (word_index, word) in selection.iter().enumerate().filter(|(_, word)| **word != 0) {
+        unpacker.visit_vectors(word_index, |index, vector| {
+            let bits = word >> (index * lane_count) & get_max_code(lane_count);
+            let selected = if Unpacker::<L>::IS_NARROW {
+                _mm512_maskz_compress_epi32(bits as u16, vector)
+            } else {
+                _mm512_maskz_compress_epi64(bits as u8, vector)
+            };
+            // SAFETY: `count` is at most the number of codes before this vector, and all of them are reserved.
+            unsafe { destination.add(count).cast::<__m512i>().write_unaligned(selected) };
+            count += bits.count_ones() as usize;
+        });
+    }
+    // SAFETY: the stores initialized the first `count` codes.
+    unsafe { codes.set_len(count) };
+    codes
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+fn filter_lanes<L: Lane>(packed: PackedCodes, ranges: &[(u64, u64)]) -> Bitmask {
+    let (unpacker, mut mask) = (Unpacker::<L>::new(packed), Bitmask::new_unset(packed.count));
+    for (first, span) in ranges {
+        let (first, span) = (Unpacker::<L>::fill_lanes(*first), Unpacker::<L>::fill_lanes(*span));
+        for (word_index, word) in mask.words.iter_mut().enumerate() {
+            let mut matches = 0;
+            unpacker.visit_vectors(word_index, |index, vector| {
+                let bits = if Unpacker::<L>::IS_NARROW {
+                    u64::from(_mm512_cmple_epu32_mask(_mm512_sub_epi32(vector, first), span))
+                } else {
+                    u64::from(_mm512_cmple_epu64_mask(_mm512_sub_epi64(vector, first), span))
+                };
+                matches |= bits << (index * Unpacker::<L>::LANE_COUNT);
+            });
+            *word |= matches;
+        }
+    }
+    mask.clear_padding();
+    mask
+}
+
+#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+fn accumulate_vectors(values: &mut [[i64; 8]], sum: i64) {
+    let (zeros, last_lane, mut carry) =
+        (_mm512_setzero_si512(), _mm512_set1_epi64(7), _mm512_set1_epi64(sum));
+    for values in values {
+        // SAFETY: `values` has 64 bytes.
+        let mut sums = unsafe { _mm512_loadu_si512(values.as_ptr().cast()) };
+        sums = _mm512_add_epi64(sums, _mm512_alignr_epi64::<7>(sums, zeros));
+        sums = _mm512_add_epi64(sums, _mm512_alignr_epi64::<6>(sums, zeros));
+        sums = _mm512_add_epi64(sums, _mm512_alignr_epi64::<4>(sums, zeros));
+        // SAFETY: `values` has 64 bytes.
+        unsafe { _mm512_storeu_si512(values.as_mut_ptr().cast(), _mm512_add_epi64(sums, carry)) };
+        carry = _mm512_add_epi64(carry, _mm512_permutexvar_epi64(last_lane, sums));
+    }
+}
+
+/// `L` has 32 bits.
+#[target_feature(enable = "avx2")]
+fn unpack_narrow_codes<L: Lane>(packed: PackedCodes) -> Vec<L> {
+    let PackedCodes { width, count, bytes } = packed;
+    let offsets =
+        _mm256_mullo_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(width as i32));
+    let (low_indexes, low_shifts) =
+        (_mm256_srli_epi32::<5>(offsets), _mm256_and_si256(offsets, _mm256_set1_epi32(31)));
+    let high_indexes = _mm256_add_epi32(low_indexes, _mm256_set1_epi32(1));
+    let high_shifts = _mm256_sub_epi32(_mm256_set1_epi32(32), low_shifts);
+    let code_mask = _mm256_set1_epi32(get_max_code(width) as i32);
+    let (mut codes, mut unpacked_count) = (Vec::<L>::with_capacity(count), 0);
+    for (index, slots) in codes.spare_capacity_mut()[..count].as_chunks_mut::<8>().0.iter_mut().enumerate() {
+        let Some(words) = bytes.get(index * width..index * width + 32) else { break };
+        // SAFETY: `words` has 32 bytes, and `slots` at least as many.
+        unsafe {
+            let words = _mm256_loadu_si256(words.as_ptr().cast());
+            let low = _mm256_srlv_epi32(_mm256_permutevar8x32_epi32(words, low_indexes), low_shifts);
+            let high = _mm256_sllv_epi32(_mm256_permutevar8x32_epi32(words, high_indexes), high_shifts);
+            _mm256_storeu_si256(
+                slots.as_mut_ptr().cast(),
+                _mm256_and_si256(_mm256_or_si256(low, high), code_mask),
+            );
+        }
+        unpacked_count += 8;
+    }
+    // SAFETY: the loop initialized `unpacked_count` codes.
+    unsafe { codes.set_len(unpacked_count) };
+    codes.extend((unpacked_count..count).map(|index| L::from_code(packed.get_code(index))));
+    codes
+}

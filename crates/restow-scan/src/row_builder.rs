@@ -1,0 +1,95 @@
+//! Decodes the selected rows of many zones into one set of arrays.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
+use restow_format::ColumnBuilder;
+use restow_types::{Column, Result};
+
+use crate::block_columns::BlockColumns;
+use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot};
+use crate::zone::Zone;
+
+/// Amortizes the fixed cost of each array and kernel call, while the arrays still fit the L2 cache.
+const BATCH_ROWS: usize = 4096;
+const BATCH_BYTES: usize = 1 << 20;
+
+enum SlotBuilder {
+    RowIds(Vec<i64>),
+    Stored(ColumnBuilder),
+}
+
+#[derive(Default)]
+pub(crate) struct RowBuilder {
+    builders: Vec<(Slot, SlotBuilder)>,
+    slot_count: usize,
+    row_count: usize,
+}
+
+impl RowBuilder {
+    /// `columns` is indexed by slot.
+    pub fn new(slots: &[Slot], columns: &[Column]) -> Self {
+        let create_builder = |slot: &Slot| match *slot {
+            ROW_ID_SLOT => (*slot, SlotBuilder::RowIds(Vec::new())),
+            slot => (slot, SlotBuilder::Stored(ColumnBuilder::new(&columns[slot].column_type))),
+        };
+        Self { builders: slots.iter().map(create_builder).collect(), slot_count: columns.len(), row_count: 0 }
+    }
+
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    pub fn get_byte_count(&self) -> usize {
+        let get_size = |(_, builder): &(Slot, SlotBuilder)| match builder {
+            SlotBuilder::RowIds(row_ids) => size_of_val(&row_ids[..]),
+            SlotBuilder::Stored(builder) => builder.get_byte_count(),
+        };
+        self.builders.iter().map(get_size).sum()
+    }
+
+    pub fn has_full_batch(&self) -> bool {
+        self.row_count >= BATCH_ROWS || self.get_byte_count() >= BATCH_BYTES
+    }
+
+    /// Appends the selected rows of `zones[0]`. The other zones follow, so room is made for those of this batch.
+    pub fn append_zone(&mut self, columns: &BlockColumns, zones: &[Zone]) -> Result<()> {
+        let mut end = self.row_count;
+        for zone in zones {
+            end += zone.get_selected_count();
+            if end >= BATCH_ROWS {
+                break;
+            }
+        }
+        for (slot, builder) in &mut self.builders {
+            match builder {
+                SlotBuilder::RowIds(row_ids) => row_ids.extend(columns.decode_row_ids(&zones[0])?),
+                SlotBuilder::Stored(builder) => {
+                    builder.reserve_rows(end - self.row_count);
+                    columns.append_values(*slot, &zones[0], builder)?;
+                }
+            }
+        }
+        self.row_count += zones[0].get_selected_count();
+        Ok(())
+    }
+
+    /// Empties the builder, and returns one array for each of its slots, in their order.
+    pub fn take_columns(&mut self) -> Vec<ArrayRef> {
+        let take_array = |(_, builder): &mut (Slot, SlotBuilder)| match builder {
+            SlotBuilder::RowIds(row_ids) => Arc::new(Int64Array::from(std::mem::take(row_ids))) as ArrayRef,
+            SlotBuilder::Stored(builder) => builder.take_array(),
+        };
+        self.row_count = 0;
+        self.builders.iter_mut().map(take_array).collect()
+    }
+
+    /// Empties the builder.
+    pub fn take_rows(&mut self) -> DecodedRows {
+        let mut rows = DecodedRows { row_count: self.row_count, arrays: vec![None; self.slot_count] };
+        for (array, (slot, _)) in self.take_columns().into_iter().zip(&self.builders) {
+            rows.arrays[*slot] = Some(array);
+        }
+        rows
+    }
+}
