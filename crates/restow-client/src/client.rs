@@ -47,6 +47,8 @@ pub struct Client {
     pub(crate) shared: Arc<SharedState>,
     deadline: Option<Instant>,
     pub(crate) overflow_policy: OverflowPolicy,
+    /// Set in the clone that runs one query. Its scans wait for admission in the order of this time.
+    pub(crate) query_start_time: Option<Instant>,
 }
 
 pub(crate) struct SharedState {
@@ -89,7 +91,12 @@ impl Client {
             organizer,
             use_filter_cache: options.use_filter_cache,
         };
-        Self { shared: Arc::new(shared), deadline: None, overflow_policy: OverflowPolicy::default() }
+        Self {
+            shared: Arc::new(shared),
+            deadline: None,
+            overflow_policy: OverflowPolicy::default(),
+            query_start_time: None,
+        }
     }
 
     /// Returns a clone whose operations fail once `timeout` has passed, counted from now.

@@ -1,11 +1,12 @@
 //! Disk faults that a test injects into a running node, without privileges.
 //!
 //! They are off unless the environment variable [`DISK_FAULT_VARIABLE`] names a file, which is then read before
-//! each write and sync. A missing file means a working disk.
+//! each read, write and sync. A missing file means a working disk.
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ pub enum DiskFault {
     Full,
     /// Every sync of a container file or of the Raft log fails.
     FailedSync,
+    /// Every read of a container file, and every sync, takes this much longer.
+    Slow { read_delay: Duration, sync_delay: Duration },
 }
 
 impl DiskFault {
@@ -37,6 +40,12 @@ impl DiskFault {
         std::fs::rename(temporary_path, path)
     }
 
+    pub fn delay_read() {
+        if let Some(Self::Slow { read_delay, .. }) = Self::get_current() {
+            std::thread::sleep(read_delay);
+        }
+    }
+
     pub fn check_write() -> io::Result<()> {
         match Self::get_current() {
             Some(Self::Full) => Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk")),
@@ -47,6 +56,10 @@ impl DiskFault {
     pub fn check_sync() -> io::Result<()> {
         match Self::get_current() {
             Some(Self::FailedSync) => Err(io::Error::other("injected I/O error")),
+            Some(Self::Slow { sync_delay, .. }) => {
+                std::thread::sleep(sync_delay);
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

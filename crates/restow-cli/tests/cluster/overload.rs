@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use futures::future::{join_all, select_all};
+use futures::future::{select_all, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use restow_client::{Client, ClusterFile, ErrorKind, Result, ScanOptions, ScanSummary, SqlOptions};
 use restow_protocol::messages::query::{ManifestReference, ScanPage, ScanTask};
 use restow_sandbox::{Program, convert_to_binary};
 use restow_scan::{Expression, PageOptions, ScanCursor, ScanOutput, ScanPlan, Stripe};
 use restow_testkit::{ClusterOptions, ProcessCluster};
-use restow_types::ColumnId;
+use restow_types::{ColumnId, DiskFault};
 use tokio::task::JoinSet;
 
 use crate::support::{assert_failure, run_restow, start_cluster_with, wait_until};
@@ -226,18 +226,48 @@ async fn nodes_without_a_replica_answer_for_a_hot_container() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_refused_scan_is_filtered_locally_and_a_flood_is_refused_as_overloaded() {
+async fn a_refused_scan_is_filtered_locally_and_a_batch_of_queries_only_waits() {
     let (_cluster, client) = start_with_rows(1, 1000).await;
-    scan_until(&client, 1000, 10_000, |summary| summary.fallback_request_count > 0).await;
-    wait_until("a query of a flood is refused", async || {
-        let results = join_all((0..1000).map(|_| count_even_values(&client, 1000, 10_000))).await;
-        let errors: Vec<_> = results.into_iter().filter_map(Result::err).collect();
-        assert!(errors.iter().all(|error| error.kind == ErrorKind::Overloaded), "{errors:?}");
-        !errors.is_empty()
-    })
-    .await;
+    scan_until(&client, 1000, 100_000, |summary| summary.fallback_request_count > 0).await;
+    try_join_all((0..3000).map(|_| count_even_values(&client, 1000, 100))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_that_keep_arriving_too_fast_are_refused_until_they_stop() {
+    let (_cluster, client) = start_with_rows(1, 1000).await;
+    let mut queries = JoinSet::new();
+    let error = loop {
+        for _ in 0..20 {
+            let client = client.clone();
+            queries.spawn(async move { count_even_values(&client, 1000, 100_000).await });
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        if let Some(error) = std::iter::from_fn(|| queries.try_join_next()).find_map(|it| it.unwrap().err()) {
+            break error;
+        }
+    };
+    assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+    queries.shutdown().await;
     wait_until("the client is admitted again", async || count_even_values(&client, 1000, 1).await.is_ok())
         .await;
+}
+
+/// The node answers pings, and never finishes a read.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_on_a_stalled_disk_is_answered_by_another_replica() {
+    let options = ClusterOptions { enable_disk_faults: true, no_merge: true, ..ClusterOptions::default() };
+    let cluster = start_cluster_with(options).await;
+    let client = cluster.create_client();
+    create_table(&client, 1000).await;
+    for start in [0, 1000, 2000] {
+        append_values(&client, start..start + 1000).await.unwrap();
+    }
+    let fault = DiskFault::Slow { read_delay: Duration::from_secs(3600), sync_delay: Duration::ZERO };
+    cluster.set_disk_fault(0, Some(fault)).unwrap();
+    wait_until("a scan that chose the stalled node is hedged", async || {
+        scan_even_values(&cluster.create_client(), 3000, 1).await.unwrap().hedged_request_count > 0
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

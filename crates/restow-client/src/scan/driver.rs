@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::future::BoxFuture;
@@ -24,6 +24,7 @@ use tokio::sync::Semaphore;
 use super::ScanSummary;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::replica_choice::RetryState;
+use super::throttle::{ScanSlot, SlotOutcome};
 
 const MAX_RUNNING_REQUESTS: usize = 256;
 /// A scan that needs more than one page is divided until it has this many requests. Without pushdown, it is
@@ -43,6 +44,9 @@ type PageResult = (PageRequest, Result<ReceivedPage>);
 pub(super) struct ScanDriver {
     reader: Arc<PageReader>,
     is_started: bool,
+    /// Held until the first response. A scan that is refused before its first page needs another.
+    slot: Option<ScanSlot>,
+    needs_slot: bool,
     /// `None` once the result is complete.
     merger: Option<ResultMerger>,
     queued_requests: VecDeque<PageRequest>,
@@ -58,6 +62,8 @@ impl ScanDriver {
     pub fn new(reader: PageReader) -> Result<Self> {
         Ok(Self {
             is_started: false,
+            slot: None,
+            needs_slot: true,
             merger: Some(ResultMerger::new(&reader.compiled)?),
             reader: Arc::new(reader),
             queued_requests: VecDeque::new(),
@@ -83,6 +89,12 @@ impl ScanDriver {
             self.start_scan().await?;
         }
         while self.output.is_empty() && self.merger.is_some() {
+            if self.running_requests.is_empty()
+                && !self.queued_requests.is_empty()
+                && std::mem::take(&mut self.needs_slot)
+            {
+                self.slot = Some(self.reader.client.acquire_scan_slot().await?);
+            }
             self.start_requests();
             let result = match self.early_result.take() {
                 Some(result) => Some(result),
@@ -117,20 +129,16 @@ impl ScanDriver {
             summary.fallback_request_count += u64::from(matches!(route, Route::Fallback { .. }));
         }
         drop(route);
+        self.release_slot(&page);
         let page = match page {
             Ok(page) => page,
             Err(error) => {
-                self.check_retry_budget(&error)?;
                 retry.record_failure(node, error)?;
                 self.summary.lock().retry_count += 1;
                 return self.queue_tasks(tasks, retry);
             }
         };
 
-        match page.response.outcomes.first() {
-            Some(Err(error)) => self.check_retry_budget(error)?,
-            _ => self.reader.client.shared.scan_resources.throttle.record_page(),
-        }
         let (mut unfinished_tasks, mut refused_tasks) = (Vec::new(), Vec::new());
         for (task, outcome) in tasks.into_iter().zip(page.response.outcomes) {
             match outcome {
@@ -148,6 +156,7 @@ impl ScanDriver {
             let mut summary = self.summary.lock();
             summary.scan += page.response.statistics;
             summary.bytes_received += page.byte_count;
+            summary.hedged_request_count += u64::from(page.is_hedged);
             summary.retry_count += u64::from(!refused_tasks.is_empty());
         }
         if let Some(merger) = &mut self.merger {
@@ -161,16 +170,14 @@ impl ScanDriver {
         self.continue_tasks(unfinished_tasks, may_divide)
     }
 
-    /// A scan that has received a page always retries, since giving up would waste that work.
-    fn check_retry_budget(&self, error: &Error) -> Result<()> {
-        let throttle = &self.reader.client.shared.scan_resources.throttle;
-        if error.kind == ErrorKind::Overloaded
-            && self.service_time.is_zero()
-            && !throttle.try_spend_retry(Instant::now())
-        {
-            return Err(error.clone().with_context("this client has no retries left"));
+    /// A scan that has received a page needs no slot again, since delaying it would only prolong that work.
+    fn release_slot(&mut self, page: &Result<ReceivedPage>) {
+        let error = page.as_ref().map_or_else(Some, |page| page.response.outcomes.first()?.as_ref().err());
+        let is_refused = error.is_some_and(|error| error.kind == ErrorKind::Overloaded);
+        self.needs_slot = is_refused && self.service_time.is_zero();
+        if let Some(slot) = self.slot.take() {
+            slot.release(if is_refused { SlotOutcome::Refused } else { SlotOutcome::Answered });
         }
-        Ok(())
     }
 
     /// Queues the next page. A scan starts narrow because most need one page, and widens as it proves long.
@@ -283,7 +290,7 @@ impl ScanDriver {
                 if !request.delay.is_zero() {
                     tokio::time::sleep(request.delay).await;
                 }
-                let page = reader.read_page(&request, options, service_time).await;
+                let page = reader.read_page_with_hedge(&request, options, service_time).await;
                 (request, page)
             }));
         }

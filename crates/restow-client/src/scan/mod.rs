@@ -2,6 +2,7 @@
 
 mod container_pruning;
 mod driver;
+mod hedge;
 mod node_load;
 mod page;
 mod remote_store;
@@ -71,6 +72,8 @@ pub struct ScanSummary {
     /// The requests that went to a node without a replica, and those that this process ran instead of a busy node.
     pub read_cache_request_count: u64,
     pub fallback_request_count: u64,
+    /// The requests that other replicas answered because the first was late.
+    pub hedged_request_count: u64,
     pub containers_scanned: u64,
     pub containers_pruned: u64,
 }
@@ -83,6 +86,7 @@ impl AddAssign for ScanSummary {
         self.retry_count += other.retry_count;
         self.read_cache_request_count += other.read_cache_request_count;
         self.fallback_request_count += other.fallback_request_count;
+        self.hedged_request_count += other.hedged_request_count;
         self.containers_scanned += other.containers_scanned;
         self.containers_pruned += other.containers_pruned;
     }

@@ -13,6 +13,9 @@ const REPORT_HALF_VALUE_AGE: Duration = Duration::from_millis(100);
 /// Outlasts the transport's own detection of a silent node.
 const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
 const HOT_PERIOD: Duration = Duration::from_secs(2);
+/// A client sends one hedge in each interval, and a burst after a pause.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_HEDGE_BURST: u32 = 64;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct NodeState {
@@ -49,6 +52,8 @@ pub(super) struct NodeLoads {
     hot_containers: Mutex<HashMap<ContainerKey, Instant>>,
     /// Held while a ping is in flight, so that all reads that wait for a node share one.
     ping_locks: Mutex<HashMap<NodeId, std::sync::Arc<tokio::sync::Mutex<()>>>>,
+    /// When the hedges so far will have been paid for.
+    hedge_budget_time: Mutex<Option<Instant>>,
 }
 
 pub(super) struct ReadGuard<'a>(&'a NodeLoads, NodeId);
@@ -73,6 +78,16 @@ impl NodeLoads {
 
     pub fn record_queue_delay(&self, node: NodeId, delay: Duration, now: Instant) {
         self.update_state(node, |state| state.report = Some((delay, now)));
+    }
+
+    pub fn try_spend_hedge(&self, now: Instant) -> bool {
+        let mut end_time = self.hedge_budget_time.lock();
+        let next_time = end_time.map_or(now, |time| time.max(now)) + HEDGE_INTERVAL;
+        let is_allowed = next_time <= now + HEDGE_INTERVAL * MAX_HEDGE_BURST;
+        if is_allowed {
+            *end_time = Some(next_time);
+        }
+        is_allowed
     }
 
     pub fn record_hot_container(&self, key: ContainerKey, now: Instant) {

@@ -13,6 +13,7 @@ use restow_types::{Error, NodeId, Result};
 use tokio::sync::SemaphorePermit;
 
 use super::TableView;
+use super::hedge::HEDGE_QUEUE_TIMEOUT;
 use super::replica_choice::RetryState;
 use crate::Client;
 
@@ -35,6 +36,8 @@ pub(super) enum Route {
     Replica,
     /// On the request's node, which reads from these replicas.
     ReadCache(Vec<NodeId>),
+    /// On the request's node if it is idle, beside a late request to another replica.
+    Hedge,
     /// In this process, because the replicas have refused.
     Fallback { _permit: SemaphorePermit<'static> },
 }
@@ -48,10 +51,12 @@ pub(super) struct PageRequest {
     pub delay: Duration,
 }
 
+#[derive(Default)]
 pub(super) struct ReceivedPage {
     pub response: ScanPageResponse,
     pub batches: Vec<RecordBatch>,
     pub byte_count: u64,
+    pub is_hedged: bool,
 }
 
 impl PageReader {
@@ -71,10 +76,10 @@ impl PageReader {
             tasks: tasks.clone(),
             options,
             service_time,
-            timeout: self
-                .client
-                .get_deadline()
-                .map(|deadline| deadline.saturating_duration_since(Instant::now())),
+            timeout: match route {
+                Route::Hedge => Some(HEDGE_QUEUE_TIMEOUT),
+                _ => self.client.get_deadline().map(|time| time.saturating_duration_since(Instant::now())),
+            },
             read_cache_sources: if let Route::ReadCache(sources) = route {
                 sources.clone()
             } else {
@@ -100,6 +105,7 @@ impl PageReader {
             response,
             byte_count: payload.len() as u64,
             batches: decode_batches(self.compiled.get_page_schema(), payload)?,
+            is_hedged: false,
         })
     }
 
@@ -129,7 +135,7 @@ impl PageReader {
                 ..ScanPageResponse::default()
             };
             let byte_count = inputs.iter().map(|(_, _, store)| store.get_received_bytes()).sum();
-            Ok(ReceivedPage { response, batches: page.batches, byte_count })
+            Ok(ReceivedPage { response, batches: page.batches, byte_count, is_hedged: false })
         };
         tokio::task::spawn_blocking(scan).await.map_err(Error::internal)?
     }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,6 +18,9 @@ use restow_types::{
 use tokio::runtime::Handle;
 
 use crate::{Client, TableSnapshot};
+
+/// A replica replaces a damaged block soon after the report, so it is read again after this long without a report.
+const DAMAGE_PERIOD: Duration = Duration::from_secs(10);
 
 /// The blocks of one container version, read with failover. Its reads block, so use it outside async tasks.
 #[derive(Clone)]
@@ -36,10 +40,33 @@ struct RemoteContainer {
 struct RemoteBlock {
     container: Arc<RemoteContainer>,
     block: BlockId,
-    /// The replicas whose copy has failed a checksum.
-    damaged_nodes: Mutex<Vec<NodeId>>,
+    damaged_nodes: Mutex<DamagedNodes>,
     /// The replica that served each thread's last read, which is the one that its report of damage is about.
     last_nodes: Mutex<HashMap<ThreadId, NodeId>>,
+}
+
+/// The replicas whose copy of a block has failed a checksum.
+#[derive(Default)]
+struct DamagedNodes {
+    nodes: Vec<NodeId>,
+    last_report_time: Option<Instant>,
+}
+
+impl DamagedNodes {
+    /// All entries expire together, so a read that tries one copy after another never returns to the first.
+    fn list_nodes(&mut self, now: Instant) -> Vec<NodeId> {
+        if self.last_report_time.is_some_and(|time| now >= time + DAMAGE_PERIOD) {
+            *self = Self::default();
+        }
+        self.nodes.clone()
+    }
+
+    fn add_node(&mut self, node: NodeId, now: Instant) {
+        self.last_report_time = Some(now);
+        if !self.nodes.contains(&node) {
+            self.nodes.push(node);
+        }
+    }
 }
 
 fn get_replicas(snapshot: &TableSnapshot, container: ContainerId) -> &[NodeId] {
@@ -140,7 +167,8 @@ impl BlockSource for RemoteBlock {
             ranges: ranges.to_vec(),
         };
         let preferred_node = *current_node.lock();
-        let (container, damaged_nodes) = (self.container.clone(), self.damaged_nodes.lock().clone());
+        let (container, damaged_nodes) =
+            (self.container.clone(), self.damaged_nodes.lock().list_nodes(Instant::now()));
         let (request, node, payload) = self.container.wait_for_call(async move {
             let RemoteContainer { client, key, replicas, .. } = &*container;
             let (node, (), payload) =
@@ -164,9 +192,21 @@ impl BlockSource for RemoteBlock {
             .container
             .wait_for_call(async move { client.call_replica(node, &request, &Default::default()).await });
         let mut damaged_nodes = self.damaged_nodes.lock();
-        if !damaged_nodes.contains(&node) {
-            damaged_nodes.push(node);
-        }
-        replicas.iter().any(|replica| !damaged_nodes.contains(replica))
+        damaged_nodes.add_node(node, Instant::now());
+        replicas.iter().any(|replica| !damaged_nodes.nodes.contains(replica))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn damaged_nodes_are_cleared_one_period_after_the_last_report() {
+        let (mut damaged_nodes, start) = (DamagedNodes::default(), Instant::now());
+        damaged_nodes.add_node(NodeId(1), start);
+        damaged_nodes.add_node(NodeId(2), start + DAMAGE_PERIOD / 2);
+        assert_eq!(damaged_nodes.list_nodes(start + DAMAGE_PERIOD), [NodeId(1), NodeId(2)]);
+        assert_eq!(damaged_nodes.list_nodes(start + DAMAGE_PERIOD * 2), []);
     }
 }

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use restow_protocol::Request;
 use restow_protocol::messages::node::Ping;
-use restow_protocol::{CallError, Request};
 use restow_types::{ContainerKey, Error, ErrorKind, NodeId, Result};
 
 use crate::Client;
@@ -137,12 +137,7 @@ impl Client {
         let detection_round_count = if retry.has_response { MAX_SILENCE_DETECTION_ROUNDS } else { 1 };
         let response = tokio::select! {
             biased;
-            result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => {
-                if matches!(result, Err(CallError::ConnectionLost(_))) {
-                    self.shared.scan_resources.throttle.record_node_failure(Instant::now());
-                }
-                result?
-            }
+            result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => result?,
             error = self.detect_silence(node), if retry.round_count < detection_round_count => return Err(error),
         };
         loads.update_state(node, |state| state.response_time = Some(Instant::now()));
@@ -169,7 +164,6 @@ impl Client {
                     continue;
                 }
                 loads.update_state(node, |state| state.missed_ping_time = Some(Instant::now()));
-                self.shared.scan_resources.throttle.record_node_failure(Instant::now());
             }
             let name = pool.get_node_name(node);
             return Error::unavailable(format!("node {name} did not answer a ping within {PING_TIMEOUT:?}"));

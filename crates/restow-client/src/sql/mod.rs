@@ -54,15 +54,16 @@ enum DirectStart {
 impl Client {
     /// Runs one statement. A query reads one version of each table that it names.
     pub async fn sql(&self, statement: &str, options: &SqlOptions) -> Result<SqlResult> {
-        let permit = self.admit_query()?;
-        let context = QueryContext::new(self, options);
+        let start_time = Instant::now();
+        let _permit = self.admit_query(start_time)?;
+        let context = QueryContext::new(self, options, start_time);
         let mut table = None;
         if let Some(TemplateQuery { query, literals }) =
             options.parameters.is_empty().then(|| TemplateQuery::parse(statement)).flatten()
         {
             match self.run_until_deadline(start_directly(&query, &literals, &context)).await? {
                 DirectStart::Started(plan, batches) => {
-                    return Ok(SqlResult::new(plan.schema, Box::pin(permit.attach_to(batches)), context));
+                    return Ok(SqlResult::new(plan.schema, batches, context));
                 }
                 DirectStart::Declined(opened_table) => table = opened_table,
             }
@@ -71,7 +72,7 @@ impl Client {
             Statement::Query(query) => {
                 let (plan, batches) =
                     self.run_until_deadline(Box::pin(start_query(&query, &context, table))).await?;
-                Ok(SqlResult::new(plan.get_schema(), Box::pin(permit.attach_to(batches)), context))
+                Ok(SqlResult::new(plan.get_schema(), batches, context))
             }
             Statement::Explain { analyze, statement, format: None, options: None, .. } => {
                 let Statement::Query(query) = *statement else {

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
+use std::time::Instant;
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
@@ -35,9 +36,11 @@ pub(super) struct QueryTable {
 }
 
 impl QueryContext {
-    pub fn new(client: &Client, options: &SqlOptions) -> Arc<Self> {
+    pub fn new(client: &Client, options: &SqlOptions, start_time: Instant) -> Arc<Self> {
+        let mut client = client.clone();
+        client.query_start_time = Some(start_time);
         Arc::new(Self {
-            client: client.clone(),
+            client,
             options: options.clone(),
             started_at: Utc::now(),
             version: OnceLock::new(),

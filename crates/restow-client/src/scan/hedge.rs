@@ -1,0 +1,112 @@
+//! Sends a late page to other replicas too, for a node that answers pings but not scans, as with a stalled disk.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use restow_scan::PageOptions;
+use restow_types::{NodeId, Result};
+
+use super::page::{PageReader, PageRequest, ReceivedPage, Route};
+
+/// A page runs for at most 50 ms. It is late after this long, plus the next constant times its node's queue delay.
+const HEDGE_DELAY: Duration = Duration::from_millis(150);
+const QUEUE_DELAY_FACTOR: u32 = 3;
+/// The timeout in a hedge's request. A node refuses a hedge that would wait, so an overload duplicates no scan.
+pub(super) const HEDGE_QUEUE_TIMEOUT: Duration = Duration::from_millis(50);
+
+impl PageReader {
+    /// Returns the first complete answer. Each task of a hedge has the same cursor, so either answer will do.
+    pub async fn read_page_with_hedge(
+        self: Arc<Self>,
+        request: &PageRequest,
+        options: PageOptions,
+        service_time: Duration,
+    ) -> Result<ReceivedPage> {
+        if self.is_local || matches!(request.route, Route::Fallback { .. }) {
+            return self.read_page(request, options, service_time).await;
+        }
+        let hedge = async {
+            tokio::time::sleep(HEDGE_DELAY).await;
+            Ok(Box::pin(self.hedge_repeatedly(request, &options, service_time)).await)
+        };
+        tokio::select! {
+            biased;
+            page = self.clone().read_page(request, options.clone(), service_time) => page,
+            page = hedge => page,
+        }
+    }
+
+    /// The interval doubles after each hedge that is refused or that the client has no budget for.
+    async fn hedge_repeatedly(
+        self: &Arc<Self>,
+        request: &PageRequest,
+        options: &PageOptions,
+        service_time: Duration,
+    ) -> ReceivedPage {
+        let (loads, send_time) = (&self.client.shared.scan_resources.loads, Instant::now() - HEDGE_DELAY);
+        let queue_delay = loads.get_state(request.node).estimate_queue_delay(send_time);
+        tokio::time::sleep(queue_delay.saturating_mul(QUEUE_DELAY_FACTOR)).await;
+        loop {
+            if loads.try_spend_hedge(Instant::now())
+                && let Some(page) = self.hedge_page(request, options, service_time).await
+            {
+                loads.record_queue_delay(request.node, send_time.elapsed(), Instant::now());
+                return page;
+            }
+            tokio::time::sleep(send_time.elapsed()).await;
+        }
+    }
+
+    async fn hedge_page(
+        self: &Arc<Self>,
+        request: &PageRequest,
+        options: &PageOptions,
+        service_time: Duration,
+    ) -> Option<ReceivedPage> {
+        let assignments = self.assign_other_replicas(request)?;
+        let options =
+            PageOptions { max_bytes: options.max_bytes / assignments.len() as u64, ..options.clone() };
+        let read_part = async |(node, indexes): &(NodeId, Vec<usize>)| {
+            let part = PageRequest {
+                node: *node,
+                route: Route::Hedge,
+                tasks: indexes.iter().map(|index| request.tasks[*index]).collect(),
+                retry: Default::default(),
+                delay: Duration::ZERO,
+            };
+            self.clone().read_page(&part, options.clone(), service_time).await
+        };
+        let parts = try_join_all(assignments.iter().map(read_part).collect::<Vec<_>>()).await.ok()?;
+
+        let mut page = ReceivedPage { is_hedged: true, ..ReceivedPage::default() };
+        page.response.outcomes.resize(request.tasks.len(), Ok(None));
+        for ((_, indexes), part) in assignments.iter().zip(parts) {
+            for (index, outcome) in indexes.iter().zip(part.response.outcomes) {
+                page.response.outcomes[*index] = Ok(outcome.ok()?);
+            }
+            page.response.statistics += part.response.statistics;
+            page.response.service_time += part.response.service_time;
+            page.batches.extend(part.batches);
+            page.byte_count += part.byte_count;
+        }
+        Some(page)
+    }
+
+    /// Returns few nodes that together hold every task, each with the indexes of its tasks.
+    fn assign_other_replicas(&self, request: &PageRequest) -> Option<Vec<(NodeId, Vec<usize>)>> {
+        let mut assignments: Vec<(NodeId, Vec<usize>)> = Vec::new();
+        for (index, task) in request.tasks.iter().enumerate() {
+            let key = self.view.get_snapshot().get_container_key(task.manifest.container);
+            let mut replicas = self.client.list_latest_replicas(key, &self.view.get_entry(task).replicas);
+            replicas.retain(|node| *node != request.node);
+            match assignments.iter_mut().find(|(node, _)| replicas.contains(node)) {
+                Some((_, indexes)) => indexes.push(index),
+                None => {
+                    assignments.push((self.client.choose_replica(&replicas, &request.retry)?, vec![index]))
+                }
+            }
+        }
+        Some(assignments).filter(|assignments| !assignments.is_empty())
+    }
+}

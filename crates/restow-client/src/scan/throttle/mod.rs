@@ -1,0 +1,268 @@
+//! A client's admission queue. It bounds the scans that wait for their first page, so that the client's load on the
+//! nodes follows their answers, and the others wait here in the order of their queries' start.
+//!
+//! A backlog that shrinks, such as that of a failover or of a batch, only delays its queries. A backlog that is old
+//! and still grows is an overload: the oldest queries fail, and new ones are refused before they are parsed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use restow_scheduler::get_core_count;
+use restow_types::{Error, Result};
+use tokio::sync::oneshot;
+
+use crate::Client;
+
+const SLOTS_PER_CORE: usize = 64;
+const MIN_SLOT_COUNT: usize = 128;
+/// Refusals lower the limit to no less than this.
+const MIN_LIMIT: f64 = 4.0;
+/// Each answered scan raises a lowered limit by this much, so nodes refuse about one scan for 20 that they answer.
+const LIMIT_GAIN: f64 = 0.05;
+/// A lowered limit, and the state of overload, end this long after the last refusal.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(1);
+/// A growing queue is an overload once its first scan has waited this long, or this share of its timeout.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(2);
+const TIMEOUT_DIVISOR: u32 = 4;
+const MAX_QUEUE_LENGTH: usize = 65_536;
+/// A slot lapses after one to two of these periods, because its stream may not be polled.
+const SLOT_PERIOD: Duration = Duration::from_secs(2);
+
+/// The start of the query, and the number of the arrival.
+type WaiterKey = (Instant, u64);
+
+struct Waiter {
+    arrival_time: Instant,
+    max_delay: Duration,
+    /// Takes the period of the slot. Dropping it refuses the scan.
+    sender: oneshot::Sender<u64>,
+}
+
+struct State {
+    slot_count: usize,
+    /// The limit on the held slots after a refusal, and when it ends.
+    lowered_limit: Option<(f64, Instant)>,
+    /// The number and the start of the current period, and the held slots of that period and of the previous one.
+    period: (u64, Instant),
+    held_counts: [usize; 2],
+    planning_count: usize,
+    waiters: BTreeMap<WaiterKey, Waiter>,
+    arrival_count: u64,
+    /// An earlier length of the queue, against which its growth is judged.
+    length_sample: Option<(usize, Instant)>,
+    overload_end: Option<Instant>,
+}
+
+pub(super) struct Throttle(Mutex<State>);
+
+/// Counts as a query that is being planned.
+pub(crate) struct PlanningPermit<'a>(&'a Throttle);
+
+/// The right to request a scan's first page.
+pub(super) struct ScanSlot {
+    throttle: Arc<Throttle>,
+    state: SlotState,
+    outcome: Option<SlotOutcome>,
+}
+
+enum SlotState {
+    Waiting(WaiterKey, oneshot::Receiver<u64>),
+    Held { period: u64 },
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum SlotOutcome {
+    Answered,
+    Refused,
+}
+
+impl Throttle {
+    pub fn new() -> Arc<Self> {
+        Self::with_slot_count((SLOTS_PER_CORE * get_core_count()).max(MIN_SLOT_COUNT))
+    }
+
+    fn with_slot_count(slot_count: usize) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            slot_count,
+            lowered_limit: None,
+            period: (0, Instant::now()),
+            held_counts: [0; 2],
+            planning_count: 0,
+            waiters: BTreeMap::new(),
+            arrival_count: 0,
+            length_sample: None,
+            overload_end: None,
+        })))
+    }
+
+    fn admit_query(&self, now: Instant) -> Result<PlanningPermit<'_>> {
+        let mut state = self.0.lock();
+        let queued_count = state.planning_count + state.waiters.len();
+        if state.overload_end.is_some_and(|end| now < end) && queued_count >= state.get_limit(now) {
+            state.overload_end = Some(now + REFUSAL_PERIOD);
+            drop(state);
+            return Err(create_overload_error());
+        }
+        state.planning_count += 1;
+        Ok(PlanningPermit(self))
+    }
+
+    fn request_slot(
+        self: &Arc<Self>,
+        start_time: Instant,
+        deadline: Option<Instant>,
+        now: Instant,
+    ) -> ScanSlot {
+        let mut state = self.0.lock();
+        let slot_state = if state.waiters.is_empty() && state.has_free_slot(now) {
+            SlotState::Held { period: state.take_slot() }
+        } else {
+            let timeout = deadline.map_or(Duration::MAX, |time| time.saturating_duration_since(start_time));
+            let max_delay = MAX_QUEUE_DELAY.min(timeout / TIMEOUT_DIVISOR);
+            let (sender, receiver) = oneshot::channel();
+            state.arrival_count += 1;
+            let key = (start_time, state.arrival_count);
+            if state.waiters.len() < MAX_QUEUE_LENGTH {
+                state.waiters.insert(key, Waiter { arrival_time: now, max_delay, sender });
+            }
+            state.serve_waiters(now);
+            SlotState::Waiting(key, receiver)
+        };
+        ScanSlot { throttle: self.clone(), state: slot_state, outcome: None }
+    }
+}
+
+impl State {
+    fn get_limit(&self, now: Instant) -> usize {
+        self.lowered_limit.filter(|(_, end)| now < *end).map_or(self.slot_count, |(limit, _)| limit as usize)
+    }
+
+    fn has_free_slot(&mut self, now: Instant) -> bool {
+        if now >= self.period.1 + SLOT_PERIOD {
+            (self.period, self.held_counts) = ((self.period.0 + 1, now), [0, self.held_counts[0]]);
+        }
+        self.held_counts.iter().sum::<usize>() < self.get_limit(now)
+    }
+
+    fn take_slot(&mut self) -> u64 {
+        self.held_counts[0] += 1;
+        self.period.0
+    }
+
+    fn release_slot(&mut self, period: u64, outcome: Option<SlotOutcome>, now: Instant) {
+        if let Some(count) = self.held_counts.get_mut((self.period.0 - period) as usize) {
+            *count -= 1;
+        }
+        match (outcome, &mut self.lowered_limit) {
+            (Some(SlotOutcome::Refused), _) => {
+                let limit = self.get_limit(now).min(self.held_counts.iter().sum());
+                self.lowered_limit = Some(((limit as f64).max(MIN_LIMIT), now + REFUSAL_PERIOD));
+            }
+            (Some(SlotOutcome::Answered), Some((limit, _))) => {
+                *limit = (*limit + LIMIT_GAIN).min(self.slot_count as f64);
+            }
+            _ => {}
+        }
+        self.serve_waiters(now);
+    }
+
+    fn serve_waiters(&mut self, now: Instant) {
+        if self.is_overloaded(now) {
+            self.overload_end = Some(now + REFUSAL_PERIOD);
+            while self.waiters.len() > self.get_limit(now) {
+                self.waiters.pop_first();
+            }
+        }
+        while self.has_free_slot(now)
+            && let Some((_, waiter)) = self.waiters.pop_first()
+        {
+            // A slot removes its waiter before it drops the receiver.
+            let _ = waiter.sender.send(self.take_slot());
+        }
+    }
+
+    /// Returns whether the first waiter has waited for its `max_delay`, in whose second half the queue grew.
+    fn is_overloaded(&mut self, now: Instant) -> bool {
+        let first =
+            self.waiters.first_key_value().map(|(_, first)| (now - first.arrival_time, first.max_delay));
+        let Some((delay, max_delay)) = first.filter(|(delay, max_delay)| *delay >= *max_delay / 2) else {
+            self.length_sample = None;
+            return false;
+        };
+        let length = self.waiters.len();
+        let (earlier_length, time) = *self.length_sample.get_or_insert((length, now));
+        if now - time < max_delay / 2 {
+            return false;
+        }
+        self.length_sample = Some((length, now));
+        delay >= max_delay && length > earlier_length
+    }
+}
+
+impl ScanSlot {
+    async fn wait_until_held(&mut self) -> Result<()> {
+        while let SlotState::Waiting(_, receiver) = &mut self.state {
+            match tokio::time::timeout(SLOT_PERIOD, receiver).await {
+                Ok(period) => {
+                    self.state = SlotState::Held { period: period.map_err(|_| create_overload_error())? }
+                }
+                Err(_) => self.throttle.0.lock().serve_waiters(Instant::now()),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn release(mut self, outcome: SlotOutcome) {
+        self.outcome = Some(outcome);
+    }
+}
+
+impl Drop for ScanSlot {
+    fn drop(&mut self) {
+        let (now, mut state) = (Instant::now(), self.throttle.0.lock());
+        let period = match &mut self.state {
+            SlotState::Held { period } => Some(*period),
+            SlotState::Waiting(key, receiver) => {
+                state.waiters.remove(key);
+                receiver.try_recv().ok()
+            }
+        };
+        if let Some(period) = period {
+            state.release_slot(period, self.outcome, now);
+        }
+    }
+}
+
+impl Drop for PlanningPermit<'_> {
+    fn drop(&mut self) {
+        self.0.0.lock().planning_count -= 1;
+    }
+}
+
+fn create_overload_error() -> Error {
+    Error::overloaded("this client's queries arrive faster than the nodes answer them; retry later")
+}
+
+impl Client {
+    /// Refuses a query before it is parsed, during an overload.
+    pub(crate) fn admit_query(&self, now: Instant) -> Result<PlanningPermit<'_>> {
+        self.shared.scan_resources.throttle.admit_query(now)
+    }
+
+    /// Waits for a slot, at most until the call deadline.
+    pub(super) async fn acquire_scan_slot(&self) -> Result<ScanSlot> {
+        let (throttle, now) = (&self.shared.scan_resources.throttle, Instant::now());
+        let mut slot = throttle.request_slot(self.query_start_time.unwrap_or(now), self.get_deadline(), now);
+        if matches!(slot.state, SlotState::Waiting(..)) {
+            let wait =
+                Box::pin(tokio::time::timeout_at(self.get_call_deadline().into(), slot.wait_until_held()));
+            wait.await.map_err(|_| Error::overloaded("timed out behind this client's earlier queries"))??;
+        }
+        Ok(slot)
+    }
+}
+
+#[cfg(test)]
+mod tests;
