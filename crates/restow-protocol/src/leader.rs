@@ -95,13 +95,13 @@ impl ConnectionPool {
             let mut next_attempt_time = tokio::time::Instant::now() + HEDGE_DELAY;
             loop {
                 let (node, result) = tokio::select! {
-                                   biased;
-                                   Some(outcome) = attempts.next() => outcome,
-                                   () = tokio::time::sleep_until(next_attempt_time) => {
-                failures.notify_one();
-                break;
-                }
-                               };
+                    biased;
+                    Some(outcome) = attempts.next() => outcome,
+                    () = tokio::time::sleep_until(next_attempt_time) => {
+                        failures.notify_one();
+                        break;
+                    }
+                };
                 selector.busy.retain(|busy| *busy != node);
                 match result {
                     Ok(response) => {
@@ -135,7 +135,7 @@ impl ConnectionPool {
         request: &R,
         unresolved_count: &AtomicUsize,
     ) -> Result<R::Response, CallError> {
-        let connection = self.connect(node, R::CHANNEL).await?;
+        let connection = self.connect(node, request.get_channel()).await?;
         unresolved_count.fetch_add(1, Ordering::Relaxed);
         let result = connection.call(request, Bytes::new()).await;
         match &result {

@@ -81,7 +81,7 @@ impl ConnectionPool {
         payload: Bytes,
     ) -> Result<(R::Response, Bytes), CallError> {
         let _scan = (R::CHANNEL == Channel::Scan).then(|| self.scan_count.add_scan());
-        self.connect(node, R::CHANNEL).await?.call(request, payload).await
+        self.connect(node, request.get_channel()).await?.call(request, payload).await
     }
 
     /// Queues a one-way message without blocking, from any thread. Returns `false` if it was dropped because

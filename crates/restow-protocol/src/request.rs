@@ -12,6 +12,8 @@ pub enum Channel {
     Consensus,
     Small,
     Scan,
+    /// The blocks of appends, between nodes.
+    Append,
     Bulk,
 }
 
@@ -29,6 +31,10 @@ pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Returns what the caller must hold, such as `Access::Table(self.table, Right::Reader)` or `Access::Node`.
     /// The router checks it before the handler runs. It has no default, so that no request is open by omission.
     fn get_required_access(&self) -> Access<'_>;
+
+    fn get_channel(&self) -> Channel {
+        Self::CHANNEL
+    }
 }
 
 /// Returns the 32-bit FNV-1a hash of `method`. [`crate::Router`] rejects collisions at registration.

@@ -211,12 +211,16 @@ impl ContainerFile {
 
     /// Stores a block without syncing it. Storing the same bytes again does nothing.
     pub fn write_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
+        self.write_block_in_pieces(id, bytes, usize::MAX)
+    }
+
+    fn write_block_in_pieces(&self, id: BlockId, bytes: &[u8], piece_bytes: usize) -> Result<()> {
         self.check_writable()?;
         if bytes.is_empty() {
             return Err(Error::invalid_input(format!("block {id} is empty")));
         }
         let failed_sync_count = self.table.read().failed_sync_count;
-        let extent = self.write_extent(bytes, bytes.len() as u64)?;
+        let extent = self.write_extent(bytes, bytes.len() as u64, piece_bytes)?;
         let mut table = self.table.write();
         if table.failed_sync_count != failed_sync_count {
             drop(table);
@@ -238,7 +242,13 @@ impl ContainerFile {
 
     /// Stores a block and syncs it.
     pub fn store_block(&self, id: BlockId, bytes: &[u8]) -> Result<()> {
-        self.write_block(id, bytes)?;
+        self.store_block_in_pieces(id, bytes, usize::MAX)
+    }
+
+    /// Like [`Self::store_block`], but syncs after each `piece_bytes`, so that another block's sync writes at most
+    /// that much of this one.
+    pub fn store_block_in_pieces(&self, id: BlockId, bytes: &[u8], piece_bytes: usize) -> Result<()> {
+        self.write_block_in_pieces(id, bytes, piece_bytes)?;
         self.sync()?;
         self.is_block_durable(id).then_some(()).ok_or_else(|| create_discard_error(id))
     }
@@ -329,7 +339,8 @@ impl ContainerFile {
             )
         };
         let bytes = restow_types::serialize(&MetadataBlock { extents, checkpoint });
-        let metadata = self.write_extent(&bytes, Root::compute_allocation_bytes(bytes.len() as u64))?;
+        let metadata =
+            self.write_extent(&bytes, Root::compute_allocation_bytes(bytes.len() as u64), usize::MAX)?;
         let generation = journal.generation.wrapping_add(1);
         let root = Root { generation, metadata, journal_seed: RandomState::new().hash_one(generation) };
         if let Err(error) = self.sync_device(journal) {
@@ -352,11 +363,20 @@ impl ContainerFile {
         self.mark_changes_synced(change_count)
     }
 
-    fn write_extent(&self, bytes: &[u8], allocation_bytes: u64) -> Result<Extent> {
+    /// Takes the journal's lock if `bytes` is longer than `piece_bytes`.
+    fn write_extent(&self, bytes: &[u8], allocation_bytes: u64, piece_bytes: usize) -> Result<Extent> {
         let range = self.allocator.lock().allocate_range(allocation_bytes);
-        if let Err(error) = self.device.write_bytes(range.start, bytes) {
+        let write_piece = |(index, piece): (usize, &[u8])| {
+            if index > 0 {
+                self.sync_device(&mut self.journal.lock())?;
+            }
+            self.device
+                .write_bytes(range.start + (index * piece_bytes) as u64, piece)
+                .map_err(convert_io_error)
+        };
+        if let Err(error) = bytes.chunks(piece_bytes).enumerate().try_for_each(write_piece) {
             self.release_ranges([range])?;
-            return Err(convert_io_error(error));
+            return Err(error);
         }
         Ok(Extent { offset: range.start, length: bytes.len() as u64, checksum: xxh3_64(bytes) })
     }

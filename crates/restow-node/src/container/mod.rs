@@ -21,6 +21,7 @@ mod transfer;
 mod uploads;
 mod witness;
 mod workers;
+mod write_budget;
 
 use std::collections::{HashMap, HashSet};
 use std::io;

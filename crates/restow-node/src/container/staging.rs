@@ -7,8 +7,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use restow_format::{BlockOrigin, EncodedBlock, RowDigest, RowHasher, validate_data_block};
 use restow_protocol::messages::container::{
-    AbortUpload, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, RenewUpload, UploadPurpose,
-    WriteBlock,
+    AbortUpload, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, RenewUpload, TransferClass,
+    UploadPurpose, WriteBlock,
 };
 use restow_protocol::{Authenticated, HandlerError};
 use restow_state::container::{CommitReceipt, ContainerState, Refusal};
@@ -17,7 +17,6 @@ use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 use super::ContainerService;
 use super::leadership::{Leadership, READINESS_TIMEOUT};
 use super::uploads::{AppendedRows, Author, collect_named_blocks};
-use super::workers::run_blocking;
 use crate::convert_consensus_error;
 use crate::disk::WriteKind;
 
@@ -76,7 +75,9 @@ pub(super) async fn handle_write_block(
 ) -> Result<((), Bytes), HandlerError> {
     let leadership = service.get_leadership(request.key).await?;
     leadership.uploads.lock().check_owner(request.block.upload, &caller)?;
-    let block = run_blocking(move || EncodedBlock::from_bytes(bytes)).await?;
+    let upload = leadership.uploads.lock().renew_upload(request.block.upload, Instant::now())?;
+    let (workers, class) = (&leadership.replica.shared.workers, get_transfer_class(&upload.purpose));
+    let block = workers.run_for_transfer(class, move || EncodedBlock::from_bytes(bytes)).await?;
     let byte_count = block.fingerprint.length;
     match leadership.stage_block(request, block).await {
         Ok(()) => Ok(((), Bytes::new())),
@@ -156,8 +157,9 @@ impl Leadership {
         self.replica.check_disk(write_kind, block.fingerprint.length)?;
         self.uploads.lock().register_block(request, block.fingerprint)?;
 
-        let push = self.replica.push_block(id, &block);
-        let store = self.replica.store_block(id, block.bytes.clone());
+        let class = get_transfer_class(&upload.purpose);
+        let push = self.replica.push_block(id, &block, class);
+        let store = self.replica.store_block(id, block.bytes.clone(), class);
         let validate = async {
             let Some(schema) = append_schema else { return Ok(None) };
             let validate = move || validate_appended_block(&block, &schema, preceding_row_count);
@@ -167,6 +169,13 @@ impl Leadership {
         let ((), appended_rows) = tokio::try_join!(store, validate)?;
         push.await?;
         self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())
+    }
+}
+
+fn get_transfer_class(purpose: &UploadPurpose) -> TransferClass {
+    match purpose {
+        UploadPurpose::Append { .. } => TransferClass::Append,
+        UploadPurpose::Reorganization { .. } => TransferClass::Reorganization,
     }
 }
 

@@ -5,20 +5,21 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use restow_format::EncodedBlock;
-use restow_protocol::messages::container::{FetchBlock, FetchBlockResponse, PushBlock};
+use restow_protocol::messages::container::{FetchBlock, FetchBlockResponse, PushBlock, TransferClass};
 use restow_state::container::ContainerState;
 use restow_types::{BlockDescriptor, BlockId, ContentHash, Error, ErrorKind, NodeId, Result};
 use tokio::sync::{Notify, Semaphore};
 
 use super::replica::ReplicaStorage;
 use super::workers::run_blocking;
+use super::write_budget::PIECE_BYTES;
 use super::{ContainerReplica, ContainerService};
 use crate::disk::WriteKind;
 use crate::memory::MemoryUse;
@@ -95,10 +96,18 @@ impl ReplicaStorage {
 
 impl ContainerReplica {
     /// Writes a block and syncs it. After a failure, the node refuses blocks until its disk works.
-    pub(super) async fn store_block(&self, id: BlockId, bytes: Bytes) -> Result<()> {
+    pub(super) async fn store_block(&self, id: BlockId, bytes: Bytes, class: TransferClass) -> Result<()> {
         let (storage, disk) = (self.storage.clone(), self.shared.node.disk.clone());
-        run_blocking(move || {
-            let result = storage.file.store_block(id, &bytes);
+        let workers = &self.shared.workers;
+        let permit = if class == TransferClass::Append {
+            workers.write_budget.record_append(Instant::now());
+            None
+        } else {
+            workers.write_budget.reserve_bytes(bytes.len(), Instant::now()).await
+        };
+        let piece_bytes = if permit.is_some() { PIECE_BYTES } else { usize::MAX };
+        let store = move || {
+            let result = storage.file.store_block_in_pieces(id, &bytes, piece_bytes);
             storage.changes.send_replace(());
             result.map_err(|error| {
                 // Otherwise the block's upload was closed and freed meanwhile.
@@ -108,8 +117,12 @@ impl ContainerReplica {
                 disk.record_failure(&error);
                 error.with_kind(ErrorKind::Unavailable)
             })
-        })
-        .await
+        };
+        match class {
+            TransferClass::Repair => workers.run_for_transfer(class, store).await,
+            // At a lower priority, the write would hold the file's locks while appends wait for them.
+            TransferClass::Append | TransferClass::Reorganization => run_blocking(store).await,
+        }
     }
 
     /// Starts pushing `block` to every other replica. The future completes when one voter has synced it or all
@@ -121,6 +134,7 @@ impl ContainerReplica {
         &self,
         id: BlockId,
         block: &EncodedBlock,
+        class: TransferClass,
     ) -> impl Future<Output = Result<()>> + use<> {
         let membership = self.group.get_status().membership;
         let mut pushes = FuturesUnordered::new();
@@ -134,7 +148,7 @@ impl ContainerReplica {
                 has_skipped_voter |= membership.is_voter(peer);
                 continue;
             };
-            let request = PushBlock { key: self.key, block: id, hash: block.fingerprint.hash };
+            let request = PushBlock { key: self.key, block: id, hash: block.fingerprint.hash, class };
             let (pool, bytes) = (self.shared.node.pool.clone(), block.bytes.clone());
             let push = tokio::spawn(async move {
                 let _permit = permit;
@@ -189,15 +203,17 @@ impl ContainerReplica {
             return Ok(());
         }
         self.check_disk(WriteKind::Append, 0)?;
-        let Some(bytes) = self.download_block(id, hash, source).await? else {
+        // A replica that votes is not limited, because commits may be waiting for it.
+        let is_muted = self.group.get_status().mute_reason.is_some();
+        let class = if is_muted { TransferClass::Repair } else { TransferClass::Append };
+        let Some(bytes) = self.download_block(id, hash, source, class).await? else {
             self.storage.missing_blocks.add_known_garbage([id]);
             return Ok(());
         };
-        // A replica that votes is not limited, because commits may be waiting for it.
-        if self.group.get_status().mute_reason.is_some() {
+        if is_muted {
             self.shared.repair_throttle.wait_for_budget(bytes.len()).await;
         }
-        self.store_block(id, bytes).await
+        self.store_block(id, bytes, class).await
     }
 
     /// Replaces the block with a peer's copy if its stored bytes are damaged, and returns whether it did.
@@ -206,7 +222,9 @@ impl ContainerReplica {
         if run_blocking(move || stored.read_all()).await.is_ok() {
             return Ok(false);
         }
-        let Some(bytes) = self.download_block(id, block.fingerprint.hash, None).await? else {
+        let Some(bytes) =
+            self.download_block(id, block.fingerprint.hash, None, TransferClass::Repair).await?
+        else {
             return Ok(false);
         };
         let storage = self.storage.clone();
@@ -222,17 +240,19 @@ impl ContainerReplica {
         id: BlockId,
         hash: ContentHash,
         source: Option<NodeId>,
+        class: TransferClass,
     ) -> Result<Option<Bytes>> {
         let pool = &self.shared.node.pool;
         let other_peers = self.list_peers().into_iter().filter(|peer| Some(*peer) != source);
         let mut peers: Vec<_> = source.into_iter().chain(other_peers).collect();
         peers.sort_by_cached_key(|peer| pool.is_suspected(*peer));
-        let request = FetchBlock { key: self.key, block: id };
+        let request = FetchBlock { key: self.key, block: id, class };
         let mut result = Err(Error::unavailable("the container has no other replica"));
         for peer in peers {
             result = match pool.call_with_payload(peer, &request, Bytes::new()).await {
                 Ok((FetchBlockResponse::Found, bytes)) => {
-                    run_blocking(move || check_hash(id, hash, &bytes).map(|()| Some(bytes))).await
+                    let check = move || check_hash(id, hash, &bytes).map(|()| Some(bytes));
+                    self.shared.workers.run_for_transfer(class, check).await
                 }
                 Ok((FetchBlockResponse::Garbage, _)) => Ok(None),
                 Err(error) => Err(error.into()),
@@ -264,10 +284,11 @@ pub(super) async fn handle_push_block(
 ) -> Result<((), Bytes)> {
     let replica = service.get_replica(request.key)?;
     replica.check_disk(WriteKind::Append, bytes.len() as u64)?;
-    let id = request.block;
-    let bytes = run_blocking(move || check_hash(id, request.hash, &bytes).map(|()| bytes)).await?;
+    let PushBlock { block: id, hash, class, .. } = request;
+    let check = move || check_hash(id, hash, &bytes).map(|()| bytes);
+    let bytes = replica.shared.workers.run_for_transfer(class, check).await?;
     // A leader refuses its client only for `Overloaded`, so a failed write must report itself as that.
-    let result = replica.store_block(id, bytes).await;
+    let result = replica.store_block(id, bytes, class).await;
     result.map_err(|error| replica.check_disk(WriteKind::Append, 0).err().unwrap_or(error))?;
     if replica.storage.missing_blocks.queue.lock().contains_key(&id) {
         replica.group.notify_payload_arrived();
@@ -281,7 +302,9 @@ pub(super) async fn handle_fetch_block(
     _payload: Bytes,
 ) -> Result<(FetchBlockResponse, Bytes)> {
     let replica = service.get_replica(request.key)?;
-    run_blocking(move || match replica.open_stored_block(request.block).and_then(|block| block.read_all()) {
+    let (shared, class) = (replica.shared.clone(), request.class);
+    let read_block = move || match replica.open_stored_block(request.block).and_then(|block| block.read_all())
+    {
         Ok(bytes) => Ok((FetchBlockResponse::Found, bytes)),
         Err(_) if replica.storage.state.read().is_block_garbage(request.block) => {
             Ok((FetchBlockResponse::Garbage, Bytes::new()))
@@ -292,6 +315,6 @@ pub(super) async fn handle_fetch_block(
             }
             Err(error)
         }
-    })
-    .await
+    };
+    shared.workers.run_for_transfer(class, read_block).await
 }

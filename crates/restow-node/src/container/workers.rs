@@ -1,15 +1,21 @@
 //! The threads that keep disk access and verification off the async and consensus threads.
 
+use restow_protocol::messages::container::TransferClass;
 use restow_scheduler::{Priority, WorkerPool, get_core_count};
 use restow_types::{Error, Result};
 use tokio::sync::Semaphore;
 
+use super::write_budget::WriteBudget;
 use crate::memory::MemoryLimit;
 
 /// Appends and reorganizations share no queue, so verifying a reorganization never delays an append (I5).
 pub(super) struct Workers {
     appends: WorkerPool,
     background: WorkerPool,
+    /// Hashes the blocks of reorganizations. A merge waits for it on a thread of `background`.
+    reorganizations: WorkerPool,
+    repairs: WorkerPool,
+    pub write_budget: WriteBudget,
     /// One merge runs at a time on a node.
     pub merge_permit: Semaphore,
 }
@@ -23,6 +29,9 @@ impl Workers {
                 Priority::Low,
                 memory.limit_thread_count(get_core_count()),
             ),
+            reorganizations: WorkerPool::new("block hash", Priority::Low, get_core_count()),
+            repairs: WorkerPool::new("repair", Priority::Background, get_core_count().div_ceil(4).max(2)),
+            write_budget: WriteBudget::new(),
             merge_permit: Semaphore::new(1),
         }
     }
@@ -32,6 +41,19 @@ impl Workers {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         self.appends.run_job(work).await
+    }
+
+    /// Reads or hashes a block at the priority of `class`.
+    pub async fn run_for_transfer<T: Send + 'static>(
+        &self,
+        class: TransferClass,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        match class {
+            TransferClass::Append => run_blocking(work).await,
+            TransferClass::Reorganization => self.reorganizations.run_job(work).await,
+            TransferClass::Repair => self.repairs.run_job(work).await,
+        }
     }
 
     /// Skips `work` if the future is dropped before a thread is free.

@@ -172,19 +172,39 @@ impl Request for AbortUpload {
     }
 }
 
+/// Why a block is copied, which decides its priority on both nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TransferClass {
+    /// An append may be waiting for the block.
+    Append,
+    Reorganization,
+    /// For a replica that does not vote yet.
+    Repair,
+}
+
+impl TransferClass {
+    fn get_channel(self) -> Channel {
+        if self == Self::Append { Channel::Append } else { Channel::Bulk }
+    }
+}
+
 /// Stores and syncs the payload, a staged block, on a follower.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PushBlock {
     pub key: ContainerKey,
     pub block: BlockId,
     pub hash: ContentHash,
+    pub class: TransferClass,
 }
 
 impl Request for PushBlock {
     const METHOD: &'static str = "container.push_block";
     const IS_READ_ONLY: bool = false;
-    const CHANNEL: Channel = Channel::Bulk;
     type Response = ();
+
+    fn get_channel(&self) -> Channel {
+        self.class.get_channel()
+    }
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node
@@ -195,6 +215,7 @@ impl Request for PushBlock {
 pub struct FetchBlock {
     pub key: ContainerKey,
     pub block: BlockId,
+    pub class: TransferClass,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -208,8 +229,11 @@ pub enum FetchBlockResponse {
 impl Request for FetchBlock {
     const METHOD: &'static str = "container.fetch_block";
     const IS_READ_ONLY: bool = true;
-    const CHANNEL: Channel = Channel::Bulk;
     type Response = FetchBlockResponse;
+
+    fn get_channel(&self) -> Channel {
+        self.class.get_channel()
+    }
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

@@ -224,7 +224,11 @@ async fn suspicion_ends_although_the_idle_connection_of_another_channel_never_fa
     pool.call(NODE, &Echo(0)).await.unwrap();
     server.is_paused.send_replace(true);
     let key = restow_types::ContainerKey { table: Default::default(), container: Default::default() };
-    let bulk_request = restow_protocol::messages::container::FetchBlock { key, block: Default::default() };
+    let bulk_request = restow_protocol::messages::container::FetchBlock {
+        key,
+        block: Default::default(),
+        class: restow_protocol::messages::container::TransferClass::Repair,
+    };
     pool.call(NODE, &bulk_request).await.unwrap_err();
     assert!(pool.is_suspected(NODE));
     server.is_paused.send_replace(false);
