@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::ops::Range;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,9 @@ pub struct TrialReport {
     pub server_cpu_us_per_query: Option<f64>,
     /// By error kind, the first error of that kind.
     pub first_errors: BTreeMap<String, String>,
+    /// The send time and the result of each interactive query.
+    #[serde(skip)]
+    interactive_samples: Vec<(Instant, Option<Sample>)>,
 }
 
 impl TrialReport {
@@ -97,7 +101,17 @@ impl TrialReport {
             client_cpu_us_per_query: divide_per_query(usage.client_cpu_seconds),
             server_cpu_us_per_query: divide_per_query(usage.server_cpu_seconds),
             first_errors: errors.map(|error| (format!("{:?}", error.kind), error.message.clone())).collect(),
+            interactive_samples: (outcome.queries.iter())
+                .filter(|query| query.kind != QueryKind::TableScan)
+                .map(|query| (query.send_time, query.result.as_ref().ok().copied()))
+                .collect(),
         }
+    }
+
+    /// Summarizes the interactive queries that were sent within `period`.
+    pub fn summarize_period(&self, period: Range<Instant>) -> Summary {
+        let samples = self.interactive_samples.iter().filter(|(send_time, _)| period.contains(send_time));
+        Summary::new(samples.map(|(_, sample)| *sample))
     }
 
     /// Returns the name and the summary of each kind of operation that ran.

@@ -58,6 +58,7 @@ pub struct Trial {
 
 pub struct QueryOutcome {
     pub kind: QueryKind,
+    pub send_time: Instant,
     pub result: Result<Sample>,
 }
 
@@ -120,7 +121,7 @@ impl Trial {
 
     async fn run_query(&self, query: Query, send_time: Instant, timeout: Duration) -> QueryOutcome {
         let result = self.harness.run_query(&*self.system, query, send_time, timeout).await;
-        QueryOutcome { kind: query.get_kind(), result }
+        QueryOutcome { kind: query.get_kind(), send_time, result }
     }
 
     async fn run_closed_loop(
@@ -166,7 +167,7 @@ impl Trial {
                     trial.run_query(query, send_time, trial.query_timeout).await
                 } else {
                     let error = Error::overloaded(format!("{MAX_QUERIES_IN_FLIGHT} queries are in flight"));
-                    QueryOutcome { kind: query.get_kind(), result: Err(error) }
+                    QueryOutcome { kind: query.get_kind(), send_time, result: Err(error) }
                 };
                 let is_timely =
                     outcome.result.as_ref().is_ok_and(|sample| sample.latency <= trial.latency_limit);

@@ -19,8 +19,8 @@ use crate::trial::{Pacing, Trial};
 pub use report::{FailureReport, Report};
 
 const MIN_NODE_COUNT: usize = 5;
-/// The node fails after this share of a trial.
-const FAILURE_TIME_FRACTION: f64 = 0.2;
+/// The node fails this long after the start of a trial.
+const FAILURE_DELAY: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -52,6 +52,14 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", help_heading = "Failure", default_value = "2s", value_parser = parse_duration)]
     #[serde(serialize_with = "serialize_duration")]
     pub stall_limit: Duration,
+    /// How long the load continues after a failure
+    #[arg(long, value_name = "DURATION", help_heading = "Failure", default_value = "10s", value_parser = parse_duration)]
+    #[serde(serialize_with = "serialize_duration")]
+    pub failure_duration: Duration,
+    /// The run fails if the p99 of the interactive queries in that time is higher
+    #[arg(long, value_name = "DURATION", help_heading = "Failure", default_value = "1s", value_parser = parse_duration)]
+    #[serde(serialize_with = "serialize_duration")]
+    pub failure_latency_limit: Duration,
     /// How long a node is silent before its repair starts
     #[arg(long, value_name = "DURATION", help_heading = "Failure", default_value = "2s", value_parser = parse_duration)]
     #[serde(serialize_with = "serialize_duration")]
@@ -79,6 +87,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let latency_limit = options.stall_limit.max(job.query_timeout);
     let trial = Trial { latency_limit, ..subject.create_trial(pacing, subject.get_background_load()) };
     let healthy = trial.run().await?;
+    let trial = Trial { duration: FAILURE_DELAY + options.failure_duration, ..trial };
 
     let (client, mut failures) = (cluster.create_client(), Vec::new());
     for &target in &options.targets {
@@ -87,17 +96,22 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         let (container_count, byte_count) = measure_replicas(&client, &job.table, node).await?;
         let earlier_failure_count = trial.harness.get_append_failure_count();
         let fail_node = async {
-            sleep(job.duration.mul_f64(FAILURE_TIME_FRACTION)).await;
+            sleep(FAILURE_DELAY).await;
+            let failure_time = Instant::now();
             if options.pause {
                 cluster.pause_node(index)?;
             } else {
                 cluster.kill_node(index);
             }
-            time_repair(&client, node).await
+            Ok((failure_time, time_repair(&client, node).await?))
         };
-        let (load, (detection, copy)) = tokio::try_join!(trial.run(), fail_node)?;
+        let (load, (failure_time, (detection, copy))) = tokio::try_join!(trial.run(), fail_node)?;
+        let get_time = |seconds| failure_time + Duration::from_secs(seconds);
+        let find_slowest_ms = |second| load.summarize_period(get_time(second)..get_time(second + 1)).max_ms;
         let failure = FailureReport {
             target: get_value_name(&target),
+            after_failure: load.summarize_period(failure_time..failure_time + options.failure_duration),
+            slowest_ms_by_second: (0..options.failure_duration.as_secs()).map(find_slowest_ms).collect(),
             load,
             failed_append_count: trial.harness.get_append_failure_count() - earlier_failure_count,
             container_count,

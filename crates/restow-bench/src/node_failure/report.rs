@@ -8,11 +8,14 @@ use serde::Serialize;
 use super::Options;
 use super::limits::HardwareLimits;
 use crate::oracle::Verification;
-use crate::report::TrialReport;
+use crate::report::{Summary, TrialReport};
 
 #[derive(Debug, Serialize)]
 pub struct FailureReport {
     pub target: String,
+    /// The interactive queries that were sent after the failure, and the slowest of each second.
+    pub after_failure: Summary,
+    pub slowest_ms_by_second: Vec<f64>,
     pub load: TrialReport,
     /// The errors that appends returned. The benchmark repeated those appends.
     pub failed_append_count: u64,
@@ -44,19 +47,21 @@ impl FailureReport {
 }
 
 impl Report {
-    /// Fails if an answer was wrong, a query or an append failed, or one stalled for longer than the limit.
+    /// Fails if an answer was wrong, a query or an append failed, or a latency was over its limit.
     pub fn check_targets(&self) -> Result<()> {
         self.verification.check_answers()?;
-        let limit = self.options.stall_limit;
+        let Options { stall_limit: limit, failure_latency_limit: p99_limit, .. } = self.options;
         let has_missed = |failure: &&FailureReport| {
             failure.count_failed_queries() as u64 + failure.failed_append_count > 0
                 || failure.load.interactive.max_ms.max(failure.load.appends.max_ms)
                     > limit.as_secs_f64() * 1e3
+                || failure.after_failure.p99_ms > p99_limit.as_secs_f64() * 1e3
         };
         let Some(failure) = self.failures.iter().find(has_missed) else { return Ok(()) };
         let (target, errors) = (&failure.target, &failure.load.first_errors);
         Err(Error::unavailable(format!(
-            "with the {target} down, a request failed or took longer than {limit:?}; errors: {errors:?}"
+            "with the {target} down, a request failed or took longer than {limit:?}, or the p99 was over \
+             {p99_limit:?}; errors: {errors:?}"
         )))
     }
 }
@@ -75,11 +80,14 @@ impl fmt::Display for FailureReport {
         let megabytes = self.byte_count as f64 / 1e6;
         write!(
             formatter,
-            "{target}: {}; {} queries and {failed_append_count} appends failed\n  declared dead after \
+            "{target}: {}; {} queries and {failed_append_count} appends failed\n  after the failure: p99 {:.0} ms; \
+             the slowest query of each second: {:.0?} ms\n  declared dead after \
              {detection_seconds:.1} s; {container_count} containers, {megabytes:.0} MB, had three replicas \
              {copy_seconds:.2} s later ({:.0} MB/s)",
             describe_latencies(&self.load),
             self.count_failed_queries(),
+            self.after_failure.p99_ms,
+            self.slowest_ms_by_second,
             megabytes / copy_seconds
         )
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use restow_client::{Client, ClientOptions, ClusterFile, Permissions, Right, TableOptions};
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
-use restow_types::{Error, Result};
+use restow_types::{DiskFault, Error, Result};
 
 use super::{Options, Scenario};
 use crate::harness::Harness;
@@ -65,6 +65,10 @@ impl Fixture {
         }
         if !matches!(options.scenario, Scenario::HotBlock | Scenario::SplitHerd) {
             system.create_layout().await?;
+        }
+        if let (Some(cluster), Some(delay)) = (&local_cluster, options.disk_delay) {
+            let fault = Some(DiskFault::Slow { read_delay: delay, sync_delay: delay });
+            (0..cluster.get_nodes().len()).try_for_each(|index| cluster.set_disk_fault(index, fault))?;
         }
         print_progress(format_args!("loaded {row_count} rows"));
         Ok(Self {
@@ -197,6 +201,7 @@ async fn start_local_cluster(options: &Options) -> Result<ProcessCluster> {
         ClusterOptions {
             node_count,
             memory_limit_bytes: options.memory_limit.map(|limit| limit.0),
+            enable_disk_faults: options.disk_delay.is_some(),
             ..ClusterOptions::default()
         },
     )
