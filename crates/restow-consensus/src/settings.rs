@@ -7,8 +7,8 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
 pub const HEARTBEAT_TICKS: u32 = 2;
 /// A follower ignores vote requests for this long after it heard from its leader.
-pub const LEADER_STICKINESS_TICKS: usize = 9;
-pub const ELECTION_TIMEOUT_TICKS: Range<u32> = 12..18;
+pub const LEADER_STICKINESS_TICKS: usize = 7;
+pub const ELECTION_TIMEOUT_TICKS: Range<u32> = 9..13;
 /// The timeout when no leader is known. It grows with each failed attempt. Pre-votes disrupt nothing.
 pub const ELECTION_RETRY_TICKS: Range<u32> = 2..7;
 pub const MAX_ELECTION_BACKOFF_TICKS: u32 = 20;

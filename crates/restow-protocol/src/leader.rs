@@ -99,6 +99,7 @@ impl ConnectionPool {
                     Some(outcome) = attempts.next() => outcome,
                     () = tokio::time::sleep_until(next_attempt_time) => {
                         failures.notify_one();
+                        selector.busy.iter().for_each(|node| drop(self.probe_node(*node)));
                         break;
                     }
                 };

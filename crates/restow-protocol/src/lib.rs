@@ -11,6 +11,7 @@ mod leader;
 pub mod messages;
 mod node_settings;
 mod pool;
+mod probe;
 mod read_pacing;
 mod request;
 mod router;

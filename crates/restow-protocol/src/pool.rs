@@ -12,6 +12,7 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 use crate::discovery::Discovery;
+use crate::probe::Probe;
 use crate::read_pacing::ScanCount;
 use crate::transport::Connection;
 use crate::{CallError, Channel, Credentials, NodeEntry, Request};
@@ -38,6 +39,7 @@ pub(crate) struct Peer {
     entry: NodeEntry,
     /// Set when a connection fails, and cleared when one is established.
     failed_channel: Mutex<Option<Channel>>,
+    pub(crate) probe: Probe,
     /// Indexed by channel.
     connections: [ConnectionSlot; CHANNEL_COUNT],
 }
@@ -47,11 +49,16 @@ type ConnectionSlot = Mutex<Option<(Arc<Connection>, AbortHandle)>>;
 
 impl Peer {
     fn new(entry: NodeEntry) -> Arc<Self> {
-        Arc::new(Self { entry, failed_channel: Mutex::default(), connections: Default::default() })
+        Arc::new(Self {
+            entry,
+            failed_channel: Mutex::default(),
+            probe: Probe::default(),
+            connections: Default::default(),
+        })
     }
 
     pub(crate) fn has_failed(&self) -> bool {
-        self.failed_channel.lock().is_some()
+        self.failed_channel.lock().is_some() || self.probe.is_silent()
     }
 }
 
@@ -97,15 +104,25 @@ impl ConnectionPool {
         let _ = self.consensus_failure_handler.set(Arc::new(handler));
     }
 
-    /// Returns whether the last connection to `node` failed, in which case other replicas are the better
-    /// choice. Asking about a suspected node probes it in the background, so the suspicion ends when it is back.
+    /// Returns whether the last connection to `node` failed or a ping is overdue, in which case other replicas are
+    /// the better choice. Asking about a suspected node probes it in the background, so the suspicion ends when it is back.
     pub fn is_suspected(&self, node: NodeId) -> bool {
         let Some(peer) = self.find_peer(node) else { return true };
-        let Some(channel) = *peer.failed_channel.lock() else { return false };
+        let Some(channel) = *peer.failed_channel.lock() else { return peer.probe.is_silent() };
         // Only a new connection ends the suspicion, and the other channels may be open: after a power loss, an idle
         // connection fails long after they have been reopened.
         self.get_connection(&peer, channel);
         true
+    }
+
+    /// Pings `node` in the background, unless that was just done. Returns `None` if the node is unknown.
+    pub(crate) fn probe_node(&self, node: NodeId) -> Option<Arc<Peer>> {
+        let peer = self.find_peer(node)?;
+        if peer.probe.claim_ping() {
+            let (connection, peer) = (self.get_connection(&peer, Channel::Small), Arc::clone(&peer));
+            self.runtime.spawn(async move { peer.probe.send_ping(connection).await });
+        }
+        Some(peer)
     }
 
     /// Returns the name of `node` or its id if it is unknown.
@@ -177,8 +194,10 @@ async fn run_connection(
 impl Drop for ConnectionPool {
     fn drop(&mut self) {
         for slot in self.peers.get_mut().values().flat_map(|peer| &peer.connections) {
-            if let Some((_, task)) = slot.lock().take() {
+            if let Some((connection, task)) = slot.lock().take() {
                 task.abort();
+                // This ends a ping in flight.
+                connection.close(Error::unavailable("the connection pool was dropped"));
             }
         }
     }

@@ -227,9 +227,9 @@ async fn nodes_without_a_replica_answer_for_a_hot_container() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_refused_scan_is_filtered_locally_and_a_batch_of_queries_only_waits() {
-    let (_cluster, client) = start_with_rows(1, 1000).await;
-    scan_until(&client, 1000, 100_000, |summary| summary.fallback_request_count > 0).await;
-    try_join_all((0..3000).map(|_| count_even_values(&client, 1000, 100))).await.unwrap();
+    let (cluster, client) = start_with_rows(1, 1000).await;
+    scan_until(&cluster.create_client(), 300, 100_000, |summary| summary.fallback_request_count > 0).await;
+    try_join_all((0..1000).map(|_| count_even_values(&client, 1000, 10_000))).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -18,7 +18,7 @@ use restow_protocol::messages::query::{
 };
 use restow_scan::{PageOptions, ResultMerger};
 use restow_scheduler::get_core_count;
-use restow_types::{Error, ErrorKind, Result};
+use restow_types::{Error, ErrorKind, NodeId, Result};
 use tokio::sync::Semaphore;
 
 use super::ScanSummary;
@@ -241,7 +241,9 @@ impl ScanDriver {
                 && let Some(replica) = client.choose_replica(replicas, &retry)
                 && let Some(node) = client.choose_read_cache(key, replicas, replica, &retry)
             {
-                let (route, retry) = (Route::ReadCache(replicas.clone()), retry.clone());
+                let is_source = |node: &NodeId| *node == replica || !client.get_pool().is_suspected(*node);
+                let sources = replicas.iter().copied().filter(is_source).collect();
+                let (route, retry) = (Route::ReadCache(sources), retry.clone());
                 self.queued_requests.push_back(PageRequest { node, route, tasks: vec![task], retry, delay });
                 continue;
             }

@@ -10,8 +10,6 @@ use restow_types::{ContainerKey, NodeId};
 const BASE_DELAY: Duration = Duration::from_millis(1);
 /// A report counts half at this age, so that a node that was avoided is tried again.
 const REPORT_HALF_VALUE_AGE: Duration = Duration::from_millis(100);
-/// Outlasts the transport's own detection of a silent node.
-const AVOIDANCE_PERIOD: Duration = Duration::from_secs(3);
 const HOT_PERIOD: Duration = Duration::from_secs(2);
 /// A client sends one hedge in each interval, and a burst after a pause.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(20);
@@ -23,9 +21,6 @@ pub(super) struct NodeState {
     read_count: u32,
     /// The queue delay that the node reported last, and when.
     report: Option<(Duration, Instant)>,
-    /// When the node last answered a read or a ping.
-    pub response_time: Option<Instant>,
-    pub missed_ping_time: Option<Instant>,
 }
 
 impl NodeState {
@@ -39,10 +34,6 @@ impl NodeState {
     pub fn estimate_cost(&self, now: Instant) -> Duration {
         self.estimate_queue_delay(now).saturating_add(BASE_DELAY).saturating_mul(self.read_count + 1)
     }
-
-    pub fn is_silent(&self, now: Instant) -> bool {
-        self.missed_ping_time.is_some_and(|time| now.saturating_duration_since(time) < AVOIDANCE_PERIOD)
-    }
 }
 
 #[derive(Default)]
@@ -50,16 +41,19 @@ pub(super) struct NodeLoads {
     nodes: Mutex<HashMap<NodeId, NodeState>>,
     /// When each container was last reported as hot.
     hot_containers: Mutex<HashMap<ContainerKey, Instant>>,
-    /// Held while a ping is in flight, so that all reads that wait for a node share one.
-    ping_locks: Mutex<HashMap<NodeId, std::sync::Arc<tokio::sync::Mutex<()>>>>,
     /// When the hedges so far will have been paid for.
     hedge_budget_time: Mutex<Option<Instant>>,
 }
 
-pub(super) struct ReadGuard<'a>(&'a NodeLoads, NodeId);
+pub(super) struct ReadGuard<'a> {
+    loads: &'a NodeLoads,
+    node: NodeId,
+    /// The estimate at the start of the read.
+    pub queue_delay: Duration,
+}
 
 impl NodeLoads {
-    pub fn update_state<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeState) -> T) -> T {
+    fn update_state<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeState) -> T) -> T {
         update(self.nodes.lock().entry(node).or_default())
     }
 
@@ -68,12 +62,11 @@ impl NodeLoads {
     }
 
     pub fn add_read(&self, node: NodeId) -> ReadGuard<'_> {
-        self.update_state(node, |state| state.read_count += 1);
-        ReadGuard(self, node)
-    }
-
-    pub fn get_ping_lock(&self, node: NodeId) -> std::sync::Arc<tokio::sync::Mutex<()>> {
-        self.ping_locks.lock().entry(node).or_default().clone()
+        let state = self.update_state(node, |state| {
+            state.read_count += 1;
+            *state
+        });
+        ReadGuard { loads: self, node, queue_delay: state.estimate_queue_delay(Instant::now()) }
     }
 
     pub fn record_queue_delay(&self, node: NodeId, delay: Duration, now: Instant) {
@@ -107,6 +100,6 @@ impl NodeLoads {
 
 impl Drop for ReadGuard<'_> {
     fn drop(&mut self) {
-        self.0.update_state(self.1, |state| state.read_count -= 1);
+        self.loads.update_state(self.node, |state| state.read_count -= 1);
     }
 }

@@ -4,17 +4,12 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use restow_protocol::Request;
-use restow_protocol::messages::node::Ping;
 use restow_types::{ContainerKey, Error, ErrorKind, NodeId, Result};
 
 use crate::Client;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_millis(250);
-/// A read that takes this long is followed by a ping. A busy node still answers that at once, so only a paused
-/// or partitioned one is given up, and overload causes no duplicate work.
-const PING_DELAY: Duration = Duration::from_millis(150);
-const PING_TIMEOUT: Duration = Duration::from_millis(250);
 /// While its best replica costs less, a hot container gains nothing from read caches. The client's own reads in
 /// flight count too, because a replica that its network limits reports no queue.
 const MIN_BUSY_REPLICA_COST: Duration = Duration::from_millis(4);
@@ -85,7 +80,7 @@ impl Client {
         candidates.min_by_key(|node| {
             let state = self.shared.scan_resources.loads.get_state(*node);
             let is_suspected = self.shared.pool.is_suspected(*node);
-            (is_suspected, state.is_silent(now), state.estimate_cost(now), rand::random::<u32>())
+            (is_suspected, state.estimate_cost(now), rand::random::<u32>())
         })
     }
 
@@ -118,7 +113,6 @@ impl Client {
             let state = loads.get_state(*node);
             !replicas.contains(node)
                 && state.estimate_cost(now) < max_cost
-                && !state.is_silent(now)
                 && !self.shared.pool.is_removed(*node)
                 && !self.shared.pool.is_suspected(*node)
         })
@@ -132,41 +126,12 @@ impl Client {
         request: &R,
         retry: &RetryState,
     ) -> Result<(R::Response, Bytes)> {
-        let loads = &self.shared.scan_resources.loads;
-        let _read = loads.add_read(node);
+        let (pool, read) = (&self.shared.pool, self.shared.scan_resources.loads.add_read(node));
         let detection_round_count = if retry.has_response { MAX_SILENCE_DETECTION_ROUNDS } else { 1 };
-        let response = tokio::select! {
+        tokio::select! {
             biased;
-            result = self.shared.pool.call_with_payload(node, request, Bytes::new()) => result?,
-            error = self.detect_silence(node), if retry.round_count < detection_round_count => return Err(error),
-        };
-        loads.update_state(node, |state| state.response_time = Some(Instant::now()));
-        Ok(response)
-    }
-
-    /// A node that is known to be busy is pinged less often, and one that answers other reads not at all.
-    async fn detect_silence(&self, node: NodeId) -> Error {
-        let (pool, loads, start_time) =
-            (&self.shared.pool, &self.shared.scan_resources.loads, Instant::now());
-        loop {
-            let wait_start = Instant::now();
-            let queue_delay = loads.get_state(node).estimate_queue_delay(wait_start);
-            tokio::time::sleep(PING_DELAY.max(queue_delay).max(wait_start - start_time)).await;
-            let ping_lock = loads.get_ping_lock(node);
-            let _ping_guard = ping_lock.lock().await;
-            let state = loads.get_state(node);
-            if state.response_time.is_some_and(|time| time.elapsed() < PING_DELAY) {
-                continue;
-            }
-            if state.missed_ping_time <= Some(wait_start) {
-                if tokio::time::timeout(PING_TIMEOUT, pool.call(node, &Ping)).await.is_ok() {
-                    loads.update_state(node, |state| state.response_time = Some(Instant::now()));
-                    continue;
-                }
-                loads.update_state(node, |state| state.missed_ping_time = Some(Instant::now()));
-            }
-            let name = pool.get_node_name(node);
-            return Error::unavailable(format!("node {name} did not answer a ping within {PING_TIMEOUT:?}"));
+            result = pool.call_with_payload(node, request, Bytes::new()) => Ok(result?),
+            error = pool.wait_for_silence(node, read.queue_delay), if retry.round_count < detection_round_count => Err(error),
         }
     }
 

@@ -136,13 +136,17 @@ fn run_workload(disk: &Arc<Mutex<Disk>>, seed: u64, promises: &mut Promises) -> 
     let mut file = ContainerFile::open_on_device(disk.clone(), true)?;
     let mut unsynced_blocks = Vec::new();
     for step in 0..40 {
-        match random.random_range(0..12) {
+        match random.random_range(0..13) {
             0..5 => {
                 file.write_block(create_id(step), &create_contents(create_id(step)))?;
                 unsynced_blocks.push(create_id(step));
                 continue;
             }
             5..8 => file.sync()?,
+            12 => {
+                file.store_block_in_pieces(create_id(step), &create_contents(create_id(step)), 3000)?;
+                unsynced_blocks.push(create_id(step));
+            }
             8..10 if !promises.synced_blocks.is_empty() => {
                 let id = promises.synced_blocks.remove(random.random_range(0..promises.synced_blocks.len()));
                 file.free_blocks(&[id])?;

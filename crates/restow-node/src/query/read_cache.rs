@@ -104,10 +104,16 @@ impl RemoteContainer {
         nodes.sort_by_cached_key(|node| (self.pool.is_suspected(*node), rand::random::<u32>()));
         let mut cause = "no replica is listed".to_owned();
         for node in nodes {
-            let call = self.pool.call_with_payload(node, request, Bytes::new());
+            let call = async {
+                tokio::select! {
+                    biased;
+                    result = self.pool.call_with_payload(node, request, Bytes::new()) => result.map_err(Error::from),
+                    error = self.pool.wait_for_silence(node, Duration::ZERO) => Err(error),
+                }
+            };
             match tokio::time::timeout(FETCH_TIMEOUT, call).await {
                 Ok(Ok(response)) => return Ok(response),
-                Ok(Err(error)) => cause = Error::from(error).message,
+                Ok(Err(error)) => cause = error.message,
                 Err(_) => cause = format!("node {node} did not answer within {FETCH_TIMEOUT:?}"),
             }
         }

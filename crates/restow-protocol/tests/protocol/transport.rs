@@ -193,6 +193,17 @@ async fn a_silent_node_fails_its_calls_and_is_suspected_until_it_responds() {
     assert_eq!(pool.call(NODE, &Echo(2)).await, Ok(2));
 }
 
+#[tokio::test]
+async fn a_missed_ping_makes_a_node_suspected_until_it_responds() {
+    let (server, pool, _) = start_server().await;
+    pool.call(NODE, &Echo(0)).await.unwrap();
+    server.is_paused.send_replace(true);
+    assert_eq!(pool.wait_for_silence(NODE, Duration::ZERO).await.kind, ErrorKind::Unavailable);
+    assert!(pool.is_suspected(NODE));
+    server.is_paused.send_replace(false);
+    wait_until(|| !pool.is_suspected(NODE)).await;
+}
+
 #[derive(serde::Serialize, serde::Deserialize)]
 struct BulkRead;
 

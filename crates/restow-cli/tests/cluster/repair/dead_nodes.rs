@@ -88,7 +88,8 @@ async fn a_move_to_a_node_that_dies_is_cancelled_and_repeated_elsewhere() {
 async fn benchmark_loses_no_request_with_the_leader_of_the_table_log() {
     let arguments = "node-failure --nodes 5 --targets table-log-leader --rows 100000 --container-rows 20000 \
                      --duration 1s --rate 100 --concurrency 2 --repair-delay 1s --latency-limit 2m \
-                     --query-timeout 2m --stall-limit 2m --restow-binary";
+                     --query-timeout 2m --stall-limit 2m --failure-duration 1s --failure-latency-limit 2m \
+                     --restow-binary";
     let options =
         node_failure::Options::parse_from(arguments.split_whitespace().chain([crate::support::BINARY]));
     let report = node_failure::run_benchmark(options).await.unwrap();

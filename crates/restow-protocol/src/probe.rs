@@ -1,0 +1,98 @@
+//! Tells a paused or partitioned node from a busy one, long before its connections time out.
+//!
+//! A busy node answers a ping at once. One that does not is suspected until it does, by every user of the pool.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use restow_types::{Error, NodeId};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use crate::ConnectionPool;
+use crate::messages::node::Ping;
+use crate::transport::Connection;
+
+/// A call that takes this long is followed by a ping, and an answer to one stands for this long.
+const PING_DELAY: Duration = Duration::from_millis(150);
+/// The timeout of a ping is counted in ticks, so a backlog in this process does not count as silence of the node.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+const TIMEOUT_TICK_COUNT: u32 = 5;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeState {
+    /// With the end of the last ping.
+    Idle(Option<Instant>),
+    Running,
+    Silent,
+}
+
+/// At most one ping is in flight per node.
+pub(crate) struct Probe(watch::Sender<ProbeState>);
+
+impl Default for Probe {
+    fn default() -> Self {
+        Self(watch::Sender::new(ProbeState::Idle(None)))
+    }
+}
+
+impl Probe {
+    pub fn is_silent(&self) -> bool {
+        *self.0.borrow() == ProbeState::Silent
+    }
+
+    /// Returns whether a ping is due, in which case the caller must run [`Self::send_ping`].
+    pub fn claim_ping(&self) -> bool {
+        self.0.send_if_modified(|state| {
+            let is_due =
+                matches!(state, ProbeState::Idle(time) if time.is_none_or(|time| time.elapsed() >= PING_DELAY));
+            if is_due {
+                *state = ProbeState::Running;
+            }
+            is_due
+        })
+    }
+
+    /// A failure of `connection` ends the silence too, since the pool then suspects the node for that.
+    pub async fn send_ping(&self, connection: Arc<Connection>) {
+        let ping = async {
+            connection.wait_until_established().await?;
+            connection.call(&Ping, Bytes::new()).await
+        };
+        let report_silence = async {
+            for _ in 0..TIMEOUT_TICK_COUNT {
+                sleep(TICK_INTERVAL).await;
+            }
+            self.0.send_replace(ProbeState::Silent);
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = ping => {}
+            () = report_silence => {}
+        }
+        self.0.send_replace(ProbeState::Idle(Some(Instant::now())));
+    }
+}
+
+impl ConnectionPool {
+    /// Completes once `node` has missed a ping. Run it beside a call, which the node is expected to queue for
+    /// `queue_delay`. The interval between pings grows with the time waited.
+    pub async fn wait_for_silence(&self, node: NodeId, queue_delay: Duration) -> Error {
+        let start_time = Instant::now();
+        loop {
+            sleep(PING_DELAY.max(queue_delay).max(start_time.elapsed())).await;
+            let Some(peer) = self.probe_node(node) else { continue };
+            let mut states = peer.probe.0.subscribe();
+            if states
+                .wait_for(|state| *state != ProbeState::Running)
+                .await
+                .is_ok_and(|it| *it == ProbeState::Silent)
+            {
+                let (name, timeout) = (self.get_node_name(node), TICK_INTERVAL * TIMEOUT_TICK_COUNT);
+                return Error::unavailable(format!("node {name} did not answer a ping within {timeout:?}"));
+            }
+        }
+    }
+}
