@@ -36,4 +36,24 @@ starts at the first operation, so a process that only connects may still fork.
 ## Build
 
 pyo3's `abi3` and `extension-module` features let `cargo build --workspace` build the library without Python, and the
-tests import that debug library, so they need no second build of DataFusion. The library keeps the system allocator.
+tests import that debug library, so they need no second build of DataFusion.
+
+`strip` takes the wheel from 58 to 51 MB. Machine code is 111 MB of the 150 MB that remain unpacked. Link-time optimization
+was not tried, because it would lengthen every user's build.
+
+## A large result
+
+`to_arrow` took 26% to 33% longer than the Rust client on 10 million rows. It collected all 2,442 batches and only then
+imported them into pyarrow, and the query stopped whenever 4 batches waited for the Python thread to wake. Both clients
+also paid the system allocator's page faults for each 4 MiB page of rows.
+
+Medians of 9 queries in three alternating runs, on 8 cores of a busy 32-core AMD EPYC virtual machine:
+
+| Step | ms |
+|---|---|
+| Before | 217, 240, 230 |
+| The binaries' allocator, and no prefetch limit for a reader that keeps all rows | 145, 146, 153 |
+| Also importing batches while later ones arrive | 130, 134, 142 |
+
+The first two changes were not timed apart. mimalloc needs its `local_dynamic_tls` feature in a library that Python loads.
+It returned a freed 550 MB result to the system a few queries later, which glibc did not.

@@ -14,6 +14,9 @@ mod query;
 mod reorganize;
 mod runtime;
 
+#[global_allocator]
+static ALLOCATOR: restow_allocator::Allocator = restow_allocator::Allocator;
+
 #[pyo3::pymodule]
 mod _native {
     #[pymodule_export]

@@ -9,13 +9,13 @@ use std::time::Instant;
 use arrow::array::{RecordBatch, RecordBatchIterator};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 use pyo3::types::PyCapsule;
 use restow_client::{SqlResult, SqlStatistics};
 use restow_types::{Error, Result};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::JoinHandle;
 
 use crate::arrow_stream::{Batches, export_schema, export_stream};
@@ -39,8 +39,10 @@ struct QueryState {
     task: JoinHandle<()>,
     deadline: Option<Instant>,
     progress: Arc<Mutex<Progress>>,
+    /// One permit for each batch that the channel has room for. A reader that keeps all rows closes it.
+    prefetch: Arc<Semaphore>,
     /// Taken by the first reader.
-    receiver: Mutex<Option<mpsc::Receiver<Message>>>,
+    receiver: Mutex<Option<mpsc::UnboundedReceiver<Message>>>,
 }
 
 impl Drop for QueryState {
@@ -64,10 +66,17 @@ impl Query {
         statement: impl Future<Output = Result<SqlResult>> + Send + 'static,
     ) -> CallResult<Self> {
         let (schema_sender, schema_receiver) = oneshot::channel();
-        let (sender, receiver) = mpsc::channel(PREFETCH_BATCH_COUNT);
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let prefetch = Arc::new(Semaphore::new(PREFETCH_BATCH_COUNT));
         let progress = Arc::<Mutex<Progress>>::default();
-        let task = get_runtime()?.spawn(run_statement(statement, schema_sender, sender, progress.clone()));
-        let state = QueryState { task, deadline, progress, receiver: Mutex::new(Some(receiver)) };
+        let task = get_runtime()?.spawn(run_statement(
+            statement,
+            schema_sender,
+            sender,
+            prefetch.clone(),
+            progress.clone(),
+        ));
+        let state = QueryState { task, deadline, progress, prefetch, receiver: Mutex::new(Some(receiver)) };
         let schema = wait_interruptibly(py, schema_receiver)?.map_err(|_| create_panic_error())??;
         Ok(Self { schema, state: Arc::new(ProcessLocal::new(state)) })
     }
@@ -76,7 +85,8 @@ impl Query {
 async fn run_statement(
     statement: impl Future<Output = Result<SqlResult>>,
     schema_sender: oneshot::Sender<Result<SchemaRef>>,
-    sender: mpsc::Sender<Message>,
+    sender: mpsc::UnboundedSender<Message>,
+    prefetch: Arc<Semaphore>,
     progress: Arc<Mutex<Progress>>,
 ) {
     let mut result = match statement.await {
@@ -89,7 +99,8 @@ async fn run_statement(
         let message = result.try_next().await;
         progress.lock().statistics = result.get_statistics();
         let is_last = !matches!(message, Ok(Some(_)));
-        if sender.send(message).await.is_err() || is_last {
+        _ = prefetch.acquire().await.map(|permit| permit.forget());
+        if sender.send(message).is_err() || is_last {
             return;
         }
     }
@@ -150,12 +161,12 @@ impl Query {
 pub struct QueryReader {
     query: Query,
     /// `None` after the last batch.
-    receiver: Option<mpsc::Receiver<Message>>,
+    receiver: Option<mpsc::UnboundedReceiver<Message>>,
 }
 
 impl QueryReader {
     async fn receive_batch(&mut self) -> Message {
-        let QueryState { task, deadline, progress, .. } = self.query.state.get()?;
+        let QueryState { task, deadline, progress, prefetch, .. } = self.query.state.get()?;
         let Some(receiver) = &mut self.receiver else { return Ok(None) };
         // A task that computes without yielding notices neither its deadline nor an abort.
         let poll_message = |context: &mut Context<'_>| {
@@ -172,7 +183,7 @@ impl QueryReader {
         };
         let message = poll_fn(poll_message).await;
         match message {
-            Ok(Some(_)) => {}
+            Ok(Some(_)) => prefetch.add_permits(1),
             Ok(None) => self.receiver = None,
             Err(error) => return Err(progress.lock().error.get_or_insert(error).clone()),
         }
@@ -196,16 +207,15 @@ impl QueryReader {
         Ok(self.wait_for_batch(py)?.map(|batch| self.wrap_batches(vec![batch])))
     }
 
-    fn read_all(&mut self, py: Python<'_>) -> CallResult<Batches> {
-        let mut batches = Vec::new();
-        let result = wait_interruptibly(py, async {
-            while let Some(batch) = self.receive_batch().await? {
-                batches.push(batch);
-            }
-            Ok::<_, Error>(())
-        });
-        result.inspect_err(|_| self.query.close())??;
-        Ok(self.wrap_batches(batches))
+    /// Waits for one batch, and returns all that have arrived and whether they end the result. The query no longer
+    /// waits for its reader, so it runs on while the caller converts them.
+    fn read_available(&mut self, py: Python<'_>) -> CallResult<(Batches, bool)> {
+        self.query.state.get()?.prefetch.close();
+        let mut batches = Vec::from_iter(self.wait_for_batch(py)?);
+        while let Some(Some(batch)) = self.receive_batch().now_or_never().transpose()? {
+            batches.push(batch);
+        }
+        Ok((self.wrap_batches(batches), self.receiver.is_none()))
     }
 }
 
