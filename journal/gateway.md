@@ -41,3 +41,31 @@ The default policy writes no quad-tree: it orders the rows of a block into zones
 exist under every policy, and block bounds, which are the cells of a quad-tree where there is one. It shows one
 container, since a table's containers cover the same area at different times, and since reading 4,000 manifests for one
 page would load the cluster.
+
+## Speed
+
+ADBC took 8.6 against 1.0 ms for a tiny result, and 1.64 against 0.56 s for 10 million rows, and nobody knew whose time
+that was. `examples/replay_server.rs` answers with bytes that it encoded in advance, so it shows the driver's share.
+The figures are from 8 cores of a busy 32-core AMD EPYC virtual machine.
+
+The first result was that the replay server was as slow as the gateway, 571 against 631 ms, and I nearly took that for the
+driver's floor. But the replay server used 400 ms of CPU, almost all in the kernel. The driver allows HTTP/2 frames of
+16 KiB, and h2 writes and flushes each by itself: 30,000 system calls, each of which wakes the reader.
+
+| Change | 10 million rows |
+|---|---|
+| Messages of 1,024, 4,096, 16,384 and 65,536 rows (replay) | 578, 437, 431 and 562 ms, so the scan's batches stay as they are |
+| A 256 KiB write buffer that ignores h2's flushes, and is flushed when the connection has nothing more | Replay 571 to 260 ms; gateway 631 to 409 ms |
+
+The rest is CPU time on shared cores: about 900 ms in the driver and 850 ms in the gateway, besides the nodes'.
+
+| Not built | Why |
+|---|---|
+| Writing gRPC frames straight from Arrow's buffers | All the gateway's copies in user space are 19% of its CPU time, and 6% of the total. |
+| Several endpoints | The driver opens all at once but buffers only a few batches of each, so they overlap only if each is small. Their number would grow with the result, past the limit of calls per connection. |
+| Starting the query in `GetFlightInfo` | It could hide one call, but makes a ticket valid on one gateway only. |
+| Preparing from a cached schema | It would save a table read for each new text, and could describe a stale `*`. |
+
+For a tiny result the driver's two calls, or four for a new text, exceed the 1 ms target against the replay server alone.
+`TCP_NODELAY` was already set. The gateway now waits for the first batch, and sends a result that is then complete with
+its headers and without a second task. That gain was within the noise.

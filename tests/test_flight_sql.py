@@ -234,7 +234,7 @@ def test_another_address_than_loopback_needs_tls(cluster):
     assert b"--tls-certificate" in process.stderr
 
 
-def test_tls(cluster):
+def test_tls(cluster, numbers):
     certificate, key = cluster.create_path(".pem"), cluster.create_path(".pem")
     command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=gateway"]
     command += ["-addext", "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key]
@@ -243,6 +243,8 @@ def test_tls(cluster):
         options = {"adbc.flight.sql.client_option.tls_root_certs": certificate.read_text()}
         with gateway.connect(get_root_token(cluster), **options) as connection:
             assert run_query(connection, "SELECT 1 AS one").to_pylist() == [{"one": 1}]
+            rows = run_query(connection, "SELECT n FROM numbers")
+            assert pa.compute.sum(rows["n"]).as_py() == sum(range(1_000_000))
         context = ssl.create_default_context(cafile=certificate)
         with urllib.request.urlopen(gateway.console_url, context=context) as response:
             assert response.url.startswith("https:") and b"Restow" in response.read()

@@ -15,6 +15,7 @@ use restow_client::{ClientOptions, ClusterFile, Result, SqlOptions};
 
 use crate::clients::ClientCache;
 use crate::console::ConsoleServer;
+pub use crate::flight::BatchedStream;
 use crate::flight::FlightServer;
 use crate::listener::Listener;
 pub use crate::listener::TlsFiles;

@@ -25,7 +25,7 @@ pub struct TlsFiles {
     pub key: PathBuf,
 }
 
-pub(crate) trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait ByteStream: AsyncRead + AsyncWrite + Send + Unpin {}
 
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> ByteStream for T {}
 
@@ -58,7 +58,7 @@ impl Listener {
         format!("{}://{}", if self.acceptor.is_some() { tls_scheme } else { plain_scheme }, self.address)
     }
 
-    pub async fn serve<F: Future<Output = hyper::Result<()>> + Send + 'static>(
+    pub async fn serve<F: Future<Output = io::Result<()>> + Send + 'static>(
         &self,
         serve_connection: impl FnOnce(Box<dyn ByteStream>) -> F + Clone + Send + 'static,
     ) {
@@ -76,7 +76,7 @@ impl Listener {
             let (acceptor, serve_connection) = (self.acceptor.clone(), serve_connection.clone());
             tokio::spawn(async move {
                 let result = match prepare_stream(stream, acceptor).await {
-                    Ok(stream) => serve_connection(stream).await.map_err(io::Error::other),
+                    Ok(stream) => serve_connection(stream).await,
                     Err(error) => Err(error),
                 };
                 if let Err(error) = result {

@@ -3,6 +3,7 @@
 mod api;
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,7 +64,7 @@ impl ConsoleServer {
         Self { clients, api_requests: Semaphore::new(MAX_CONCURRENT_API_REQUESTS) }
     }
 
-    pub async fn serve_connection(self: Arc<Self>, stream: Box<dyn ByteStream>) -> hyper::Result<()> {
+    pub async fn serve_connection(self: Arc<Self>, stream: Box<dyn ByteStream>) -> io::Result<()> {
         let service = service_fn(move |request: Request<Incoming>| {
             let server = self.clone();
             async move { Ok::<_, Infallible>(server.route_request(request.into_parts().0).await) }
@@ -73,7 +74,7 @@ impl ConsoleServer {
             .header_read_timeout(HEADER_TIMEOUT)
             .max_buf_size(MAX_REQUEST_BYTES)
             .serve_connection(TokioIo::new(stream), service);
-        connection.await
+        connection.await.map_err(io::Error::other)
     }
 
     async fn route_request(&self, request: Parts) -> Response {

@@ -5,8 +5,10 @@ mod results;
 mod service;
 mod statement;
 mod upload;
+mod write_batching;
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -24,6 +26,7 @@ use tonic::body::Body;
 use tonic::{Code, Status};
 
 use self::service::SqlService;
+pub use self::write_batching::BatchedStream;
 use crate::clients::ClientCache;
 use crate::listener::ByteStream;
 
@@ -49,7 +52,8 @@ impl FlightServer {
         Self { clients, service }
     }
 
-    pub async fn serve_connection(self: Arc<Self>, stream: Box<dyn ByteStream>) -> hyper::Result<()> {
+    pub async fn serve_connection(self: Arc<Self>, stream: Box<dyn ByteStream>) -> io::Result<()> {
+        let stream = BatchedStream::new(stream);
         let is_authenticated = Arc::new(AtomicBool::new(false));
         let flag = is_authenticated.clone();
         let service = service_fn(move |request| self.clone().serve_call(request, flag.clone()));
@@ -60,8 +64,8 @@ impl FlightServer {
             .initial_stream_window_size(WINDOW_BYTES)
             .initial_connection_window_size(4 * WINDOW_BYTES)
             .max_send_buf_size(WINDOW_BYTES as usize)
-            .serve_connection(TokioIo::new(stream), service);
-        let mut connection = std::pin::pin!(connection);
+            .serve_connection(TokioIo::new(stream.clone()), service);
+        let mut connection = std::pin::pin!(stream.run_connection(connection));
         match tokio::time::timeout(AUTHENTICATION_TIMEOUT, &mut connection).await {
             Ok(result) => result,
             Err(_) if is_authenticated.load(Ordering::Relaxed) => connection.await,

@@ -8,8 +8,8 @@ use arrow_flight::FlightData;
 use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
-use restow_client::{Error, Result};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
+use restow_client::{Error, Result, SqlResult};
 use tokio::sync::mpsc;
 use tonic::Status;
 
@@ -22,15 +22,31 @@ const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) type MessageStream = BoxStream<'static, Result<FlightData, Status>>;
 
-/// Encodes on a task of its own, while the call's task sends. Dropping the stream drops `batches`.
-pub(super) fn stream_batches(
+/// Waits for the first batch, so that a small result is complete and travels in one packet with its headers.
+pub(super) async fn start_result(mut result: SqlResult) -> Result<MessageStream> {
+    let schema = result.get_schema().clone();
+    let first = stream::iter(result.try_next().await?.map(Ok));
+    Ok(match result.next().now_or_never() {
+        Some(None) => encode_batches(schema, first),
+        second => prefetch_messages(encode_batches(
+            schema,
+            first.chain(stream::iter(second.flatten())).chain(result),
+        )),
+    })
+}
+
+pub(super) fn encode_batches(
     schema: SchemaRef,
     batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
 ) -> MessageStream {
     let slices = batches.map_ok(|batch| stream::iter(split_batch(batch).map(Ok::<_, Error>))).try_flatten();
     // The encoder's own splitting counts a shared buffer once per column, which makes its messages tiny.
     let builder = FlightDataEncoderBuilder::new().with_schema(schema).with_max_flight_data_size(usize::MAX);
-    let mut messages = builder.build(slices.map_err(|error| FlightError::from(convert_error(error))));
+    builder.build(slices.map_err(|error| FlightError::from(convert_error(error)))).err_into().boxed()
+}
+
+/// Encodes on a task of its own, while the call's task sends. Dropping the stream drops `messages`.
+fn prefetch_messages(mut messages: MessageStream) -> MessageStream {
     let (sender, receiver) = mpsc::channel(QUEUED_MESSAGE_COUNT);
     let producer = tokio::spawn(async move {
         let send_messages = async {
@@ -73,6 +89,13 @@ mod tests {
     use arrow::array::{ArrayRef, Int64Array};
 
     use super::*;
+
+    fn stream_batches(
+        schema: SchemaRef,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
+    ) -> MessageStream {
+        prefetch_messages(encode_batches(schema, batches))
+    }
 
     fn create_batch(row_count: i64) -> RecordBatch {
         let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..row_count));

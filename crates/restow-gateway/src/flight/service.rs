@@ -18,7 +18,7 @@ use prost::Message;
 use restow_client::{Client, Result, SqlOptions};
 use tonic::{Request, Response, Status, Streaming};
 
-use super::results::{MessageStream, stream_batches};
+use super::results::{MessageStream, encode_batches, start_result};
 use super::statement::Statement;
 use super::{catalog, convert_error, upload};
 use crate::clients::find_token;
@@ -48,7 +48,7 @@ fn create_flight_info(
 
 fn send_batch(batch: Result<RecordBatch>) -> Reply<MessageStream> {
     let batch = batch.map_err(convert_error)?;
-    Ok(Response::new(stream_batches(batch.schema(), stream::iter([Ok(batch)]))))
+    Ok(Response::new(encode_batches(batch.schema(), stream::iter([Ok(batch)]))))
 }
 
 async fn bind_statement(handle: &[u8], request: Upload) -> Result<Statement> {
@@ -103,7 +103,7 @@ impl FlightSqlService for SqlService {
     ) -> Reply<MessageStream> {
         let statement = Statement::from_handle(&ticket.statement_handle).map_err(convert_error)?;
         let result = statement.execute(&get_client(&request)?, &self.options).await.map_err(convert_error)?;
-        Ok(Response::new(stream_batches(result.get_schema().clone(), result)))
+        start_result(result).await.map(Response::new).map_err(convert_error)
     }
 
     async fn do_put_statement_update(
