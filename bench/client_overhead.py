@@ -1,126 +1,216 @@
 """Times a tiny and a 10-million-row result through each client, against the Rust client.
 
-Needs the installed package restow; see docs/python.md. Starts its own cluster, and checks every row count.
+Starts its own cluster and gateway, and first checks that all clients give the same answers. docs/benchmarks.md has
+the build commands.
 """
 
 import argparse
+import itertools
+import json
+import operator
 import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sized
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, Any, NamedTuple
 
+import duckdb
+import pyarrow as pa
 import restow
+from adbc_driver_flightsql import dbapi
 
-ROW_COUNT = 10_000_000
 STARTUP_TIMEOUT_SECONDS = 60
-
-# Runs a statement a number of times, and returns its row count and the seconds of each run.
-Timer = Callable[[str, int], tuple[int, list[float]]]
+# With these, each result is checked but not timed.
+CHECKED_STATEMENTS = [
+    "SELECT carrier, count(*), sum(temperature_c), min(ts) FROM large GROUP BY carrier",
+    "SELECT * FROM large WHERE lat BETWEEN 50 AND 54 ORDER BY temperature_c LIMIT 1000",
+    "SELECT a.ts, count(*) FROM tiny a JOIN tiny b ON a.lat <= b.lat GROUP BY a.ts",
+]
 
 
 class Case(NamedTuple):
     statement: str
     row_count: int
+    round_count: int
     runs_per_round: int
 
 
-CASES = {
-    "tiny": Case("SELECT ts, lat, lon FROM tiny", 10, 200),
-    "large": Case("SELECT ts, shipment_id, carrier, lat, lon, temperature_c FROM large", ROW_COUNT, 1),
-}
+class Client(NamedTuple):
+    fetch_table: Callable[[str], pa.Table]
+    # Runs a statement a number of times, and returns the seconds of each run.
+    time_runs: Callable[[str, int], list[float]]
 
 
 @contextmanager
-def start_cluster(binary: Path, directory: Path) -> Iterator[Path]:
-    cluster_file = directory / "cluster.json"
-    command = [str(binary), "cluster", "up", "--nodes", "3", "--data-dir", str(directory), "--no-merge"]
-    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
-        try:
-            deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
-            while not cluster_file.exists():
-                if supervisor.poll() is not None or time.monotonic() > deadline:
-                    raise SystemExit(f"the cluster did not start within {STARTUP_TIMEOUT_SECONDS} s")
-                time.sleep(0.05)
-            yield cluster_file
-        finally:
-            supervisor.terminate()
-
-
-@contextmanager
-def start_rust_timer(program: Path, cluster_file: Path) -> Iterator[Timer]:
+def start_process(*command: object) -> Iterator[tuple[IO[str], IO[str]]]:
+    """Yields the process's stdin and stdout."""
     pipe = subprocess.PIPE
-    with subprocess.Popen([program, cluster_file], stdin=pipe, stdout=pipe, text=True) as process:
-
-        def time_runs(statement: str, run_count: int) -> tuple[int, list[float]]:
-            assert process.stdin and process.stdout
-            print(run_count, statement, file=process.stdin, flush=True)
-            row_count, *durations = process.stdout.readline().split()
-            return int(row_count), list(map(float, durations))
-
-        yield time_runs
+    with subprocess.Popen(list(map(str, command)), stdin=pipe, stdout=pipe, text=True) as process:
+        assert process.stdin and process.stdout
+        try:
+            yield process.stdin, process.stdout
+        finally:
+            process.terminate()
 
 
-def create_timer(fetch_table: Callable[[str], Sized]) -> Timer:
+def start_cluster(stack: ExitStack, binary: Path, directory: Path) -> Path:
+    stack.enter_context(start_process(binary, "cluster", "up", "--data-dir", directory, "--no-merge"))
+    deadline = time.monotonic() + STARTUP_TIMEOUT_SECONDS
+    while not (directory / "cluster.json").exists():
+        if time.monotonic() > deadline:
+            raise SystemExit(f"the cluster did not start within {STARTUP_TIMEOUT_SECONDS} s")
+        time.sleep(0.05)
+    return directory / "cluster.json"
+
+
+def time_calls(function: Callable[[str], object]) -> Callable[[str, int], list[float]]:
     """Like the Rust timer, it leaves out the time to free the rows."""
 
-    def time_runs(statement: str, run_count: int) -> tuple[int, list[float]]:
-        row_count, durations = 0, []
-        for _ in range(run_count):
-            start = time.perf_counter()
-            table = fetch_table(statement)
-            durations.append(time.perf_counter() - start)
-            row_count = len(table)
-            del table
-        return row_count, durations
+    def time_call(statement: str) -> float:
+        start = time.perf_counter()
+        _result = function(statement)
+        return time.perf_counter() - start
 
-    return time_runs
+    return lambda statement, run_count: [time_call(statement) for _ in range(run_count)]
 
 
-def compare_clients(name: str, case: Case, timers: dict[str, Timer], round_count: int) -> None:
-    """Alternates the clients, after one round of warm-up. The first client is the baseline."""
-    medians: dict[str, list[float]] = {client: [] for client in timers}
-    for _ in range(round_count + 1):
-        for client, time_runs in timers.items():
-            row_count, durations = time_runs(case.statement, case.runs_per_round)
-            if row_count != case.row_count:
-                raise SystemExit(f"{client} returned {row_count} rows, expected {case.row_count}")
-            medians[client].append(statistics.median(durations) * 1e3)
-    baseline = statistics.median(next(iter(medians.values()))[1:])
-    for client, (_, *values) in medians.items():
-        median = statistics.median(values)
+def create_client(fetch_table: Callable[[str], pa.Table]) -> Client:
+    return Client(fetch_table, time_calls(fetch_table))
+
+
+def start_rust_client(stack: ExitStack, program: Path, cluster_file: Path, result_file: Path) -> Client:
+    requests, replies = stack.enter_context(start_process(program, cluster_file, result_file))
+
+    def time_runs(statement: str, run_count: int) -> list[float]:
+        print(run_count, statement, file=requests, flush=True)
+        return list(json.loads(replies.readline()))
+
+    def fetch_table(statement: str) -> pa.Table:
+        time_runs(statement, 0)
+        return pa.ipc.open_stream(result_file).read_all()
+
+    return Client(fetch_table, time_runs)
+
+
+def create_command_client(binary: Path, cluster_file: Path) -> Client:
+    """A timed run includes the start of the process and its connections, and writes Arrow to /dev/null."""
+
+    def run_command(statement: str, stdout: int) -> bytes:
+        command = [str(binary), "sql", statement, "--cluster", str(cluster_file), "--format", "arrow"]
+        return subprocess.run(command, stdout=stdout, check=True).stdout
+
+    return Client(
+        lambda statement: pa.ipc.open_stream(run_command(statement, subprocess.PIPE)).read_all(),
+        time_calls(lambda statement: run_command(statement, subprocess.DEVNULL)),
+    )
+
+
+def start_adbc_clients(stack: ExitStack, name: str, command: list[object], token: str) -> dict[str, Client]:
+    """The driver prepares a statement whenever its text differs from the last, which takes two more calls."""
+    url = stack.enter_context(start_process(*command))[1].readline().split()[-1]
+    options = {"adbc.flight.sql.authorization_header": f"Bearer {token}"}
+    connection = stack.enter_context(dbapi.connect(url, db_kwargs=options, autocommit=True))
+    cursor = stack.enter_context(connection.cursor())
+    numbers = itertools.count()
+
+    def fetch_table(statement: str) -> pa.Table:
+        return cursor.execute(statement).fetch_arrow_table()
+
+    return {
+        name: create_client(fetch_table),
+        f"{name}, new text": create_client(lambda statement: fetch_table(f"{statement} -- {next(numbers)}")),
+    }
+
+
+def compute_digest(rows: pa.Table) -> tuple[Any, ...]:
+    """Does not depend on the order of the rows."""
+    return rows.schema, len(rows), duckdb.from_arrow(rows).aggregate("sum(hash(*COLUMNS(*)))").fetchall()
+
+
+def check_answers(statement: str, clients: dict[str, Client]) -> int:
+    """Returns the row count."""
+    digests = {name: compute_digest(client.fetch_table(statement)) for name, client in clients.items()}
+    if any(digest != digests["rust"] for digest in digests.values()):
+        raise SystemExit(f"the answers to {statement!r} differ: {digests}")
+    return int(digests["rust"][1])
+
+
+def compare_clients(name: str, case: Case, clients: dict[str, Client]) -> None:
+    """Alternates the clients, after one round of warm-up. Each round is compared with its own Rust runs."""
+    if (row_count := check_answers(case.statement, clients)) != case.row_count:
+        raise SystemExit(f"{case.statement!r} returned {row_count} rows, expected {case.row_count}")
+    medians: dict[str, list[float]] = {client: [] for client in clients}
+    for _ in range(case.round_count + 1):
+        for client_name, client in clients.items():
+            durations = client.time_runs(case.statement, case.runs_per_round)
+            medians[client_name].append(statistics.median(durations) * 1e3)
+    baselines = medians["rust"][1:]
+    for client_name, (_, *values) in medians.items():
+        added = statistics.median(map(operator.sub, values, baselines))
+        ratio = statistics.median(map(operator.truediv, values, baselines))
         print(
-            f"{name:5} {client:7} {median:9.3f} ms (rounds {min(values):.3f} to {max(values):.3f}), "
-            f"{median - baseline:+.3f} ms, {median / baseline - 1:+.1%}",
+            f"{name:5} {client_name:22} {statistics.median(values):9.3f} ms "
+            f"(rounds {min(values):.3f} to {max(values):.3f}), "
+            f"{added:+.3f} ms, {ratio - 1:+.1%}",
             flush=True,
         )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=Path("target/release/restow"))
-    parser.add_argument("--rust-timer", type=Path, default=Path("target/release/examples/time_query"))
-    parser.add_argument("--rounds", type=int, default=15)
+    parser.add_argument("--build-directory", type=Path, default=Path("target/release"))
+    parser.add_argument("--rows", type=int, default=10_000_000, help="the size of the large result")
+    parser.add_argument("--rounds", type=int, default=11)
     arguments = parser.parse_args()
+    binary, examples = arguments.build_directory / "restow", arguments.build_directory / "examples"
+    cases = {
+        "tiny": Case("SELECT ts, lat, lon FROM tiny", 10, 10 * arguments.rounds, 11),
+        "large": Case(
+            "SELECT ts, shipment_id, carrier, lat, lon, temperature_c FROM large",
+            arguments.rows,
+            arguments.rounds,
+            1,
+        ),
+    }
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster_file = stack.enter_context(start_cluster(arguments.binary, directory / "cluster"))
+        cluster_file = start_cluster(stack, binary, directory / "cluster")
         client = stack.enter_context(restow.connect(cluster_file, organize=False))
-        for name, case in CASES.items():
-            path = directory / f"{name}.arrow"
-            command = [arguments.binary, "generate", "--rows", str(case.row_count), "--output", path]
-            subprocess.run(command, check=True)
-            client.append(name, path, create=True)
-            path.unlink()
-        timers = {
-            "rust": stack.enter_context(start_rust_timer(arguments.rust_timer, cluster_file)),
-            "python": create_timer(lambda statement: client.sql(statement).to_arrow()),
+        result_file = directory / "rows.arrow"
+        for name, case in cases.items():
+            subprocess.run(
+                [binary, "generate", "--rows", str(case.row_count), "--output", result_file], check=True
+            )
+            client.append(name, result_file, create=True)
+            result_file.unlink()
+        token = json.loads(cluster_file.read_text())["token"]
+        gateway = [
+            binary,
+            "gateway",
+            "--cluster",
+            cluster_file,
+            "--flight-port=0",
+            "--http-port=0",
+            "--no-organize",
+        ]
+        clients = {
+            "rust": start_rust_client(stack, examples / "time_query", cluster_file, result_file),
+            "python": create_client(lambda statement: client.sql(statement).to_arrow()),
+            "command": create_command_client(binary, cluster_file),
+            **start_adbc_clients(stack, "adbc", gateway, token),
         }
-        for name, case in CASES.items():
-            compare_clients(name, case, timers, arguments.rounds)
+        for statement in CHECKED_STATEMENTS:
+            check_answers(statement, clients)
+        for name, case in cases.items():
+            clients["rust"].fetch_table(case.statement)
+            with ExitStack() as case_stack:
+                replay = start_adbc_clients(
+                    case_stack, "adbc replay", [examples / "replay_server", result_file], ""
+                )
+                compare_clients(name, case, clients | replay)
 
 
 if __name__ == "__main__":

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -31,7 +32,7 @@ impl Destination {
     pub fn open(path: Option<&Path>) -> Result<(Self, Writer)> {
         let mut destination = Self { rename: None, is_pipe_closed: Arc::default() };
         let target: Box<dyn Write + Send> = match path {
-            None => Box::new(io::stdout()),
+            None => Box::new(duplicate_stdout()?),
             Some(path) => Box::new(destination.open_file(path).map_err(|error| create_error(path, error))?),
         };
         let sink = Sink { target, is_pipe_closed: destination.is_pipe_closed.clone() };
@@ -59,6 +60,14 @@ impl Destination {
         let Some((temporary_path, path)) = self.rename else { return Ok(()) };
         temporary_path.persist(&path).map_err(|failure| create_error(&path, failure.error))
     }
+}
+
+/// `Stdout` itself searches every byte for line ends, and writes each buffer in two parts.
+fn duplicate_stdout() -> Result<File> {
+    let descriptor = io::stdout().as_fd().try_clone_to_owned();
+    descriptor
+        .map(File::from)
+        .map_err(|error| Error::invalid_input(format!("cannot write to stdout: {error}")))
 }
 
 fn create_error(path: &Path, error: io::Error) -> Error {

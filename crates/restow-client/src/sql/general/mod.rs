@@ -172,6 +172,14 @@ fn convert_planning_error(error: DataFusionError) -> Error {
         DataFusionError::External(cause) => {
             cause.downcast_ref::<Error>().cloned().unwrap_or_else(|| Error::invalid_input(cause))
         }
+        DataFusionError::NotImplemented(message)
+            if message.starts_with("Physical plan does not support") && message.contains("<subquery>") =>
+        {
+            Error::invalid_input(
+                "this form of correlated subquery is not supported; correlate it in its WHERE by `column = outer \
+                 expression`, or write it as a join",
+            )
+        }
         root => Error::invalid_input(root.message()),
     }
 }
