@@ -160,12 +160,17 @@ pub fn read_footer(
 ///
 /// Sections that are adjacent in the block are read as one range, in whatever order they are listed.
 pub fn read_sections(source: &dyn BlockSource, sections: &[Section]) -> Result<Vec<Bytes>> {
-    let mut order: Vec<usize> = (0..sections.len()).collect();
-    order.sort_unstable_by_key(|&index| sections[index].offset);
-    let mut ranges: Vec<Range<u64>> = Vec::with_capacity(sections.len());
-    let mut range_indexes = vec![0; sections.len()];
+    read_section_runs(source, &Vec::from_iter(sections.chunks(1)))
+}
+
+/// Like [`read_sections`], with one buffer for each run of consecutive sections. No run is empty.
+pub(crate) fn read_section_runs(source: &dyn BlockSource, runs: &[&[Section]]) -> Result<Vec<Bytes>> {
+    let mut order: Vec<usize> = (0..runs.len()).collect();
+    order.sort_unstable_by_key(|&index| runs[index][0].offset);
+    let mut ranges: Vec<Range<u64>> = Vec::with_capacity(runs.len());
+    let mut range_indexes = vec![0; runs.len()];
     for index in order {
-        let range = sections[index].get_range();
+        let range = get_run_range(runs[index]);
         if range.end > MAX_BLOCK_BYTES as u64 {
             return Err(Error::corruption(format!("section {range:?} ends past the block size limit")));
         }
@@ -175,20 +180,28 @@ pub fn read_sections(source: &dyn BlockSource, sections: &[Section]) -> Result<V
         }
         range_indexes[index] = ranges.len() - 1;
     }
-    let verify_section = |buffers: &[Bytes], section: &Section, range_index: usize| {
-        let start = (u64::from(section.offset) - ranges[range_index].start) as usize;
-        let range = start..start + section.length as usize;
-        (buffers.get(range_index).filter(|buffer| range.end <= buffer.len()))
-            .map(|buffer| buffer.slice(range))
-            .filter(|bytes| compute_checksum(bytes) == section.checksum)
-            .ok_or_else(|| {
-                Error::corruption(format!("bytes {:?} of a block fail their checksum", section.get_range()))
-            })
+    let verify_run = |buffers: &[Bytes], run: &[Section], range_index: usize| {
+        let start = ranges[range_index].start;
+        let get_offsets = |range: Range<u64>| (range.start - start) as usize..(range.end - start) as usize;
+        for section in run {
+            let bytes =
+                buffers.get(range_index).and_then(|buffer| buffer.get(get_offsets(section.get_range())));
+            if bytes.is_none_or(|bytes| compute_checksum(bytes) != section.checksum) {
+                return Err(Error::corruption(format!(
+                    "bytes {:?} of a block fail their checksum",
+                    section.get_range()
+                )));
+            }
+        }
+        Ok(buffers[range_index].slice(get_offsets(get_run_range(run))))
     };
     read_verified_ranges(source, &ranges, |buffers| {
-        let indexed_sections = sections.iter().zip(&range_indexes);
-        indexed_sections.map(|(section, index)| verify_section(&buffers, section, *index)).collect()
+        runs.iter().zip(&range_indexes).map(|(run, index)| verify_run(&buffers, run, *index)).collect()
     })
+}
+
+pub(crate) fn get_run_range(run: &[Section]) -> Range<u64> {
+    run[0].get_range().start..run[run.len() - 1].get_range().end
 }
 
 /// Checks that `sections` cover every byte before the footer exactly once, so that an upload can neither

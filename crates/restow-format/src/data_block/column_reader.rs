@@ -2,9 +2,13 @@
 //!
 //! The unit of reading and caching is a **segment**: the chunks of a few consecutive zones. So small zones cost
 //! no more lookups, reference counts or allocations than large ones, and a long scan reads memory in order.
+//!
+//! Filling the cache costs a copy and fresh memory, so a segment of a local block is cached only once it has been
+//! read a few times. Until then, a scan reads just the part of it that it needs.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
@@ -13,16 +17,27 @@ use restow_types::{ColumnId, ColumnType, Error, Result};
 use super::metadata::ColumnDirectory;
 use crate::chunk_cache::{Entry, Key};
 use crate::encoding::{EntryFilter, prefetch_bytes};
-use crate::{Bitmask, ChunkView, DataBlockReader, Section, ValueSet, read_sections};
+use crate::envelope::read_section_runs;
+use crate::{Bitmask, ChunkView, DataBlockReader, Section, ValueSet};
 
 /// A top-k scan tests ever new sets, so only the latest are remembered.
 const MAX_ENTRY_FILTERS: usize = 8;
 /// Decoding and testing a row costs about as much as testing this many entries of a shared dictionary.
 const ENTRIES_PER_ROW: usize = 2;
+/// The read of a local segment that caches it.
+const CACHING_READ_COUNT: u8 = 3;
 
 struct Segment {
+    /// All the zones of the segment, or those around the needed ones.
     zones: Range<usize>,
     bytes: Bytes,
+}
+
+struct SegmentRead {
+    /// Identifies the column among those being loaded.
+    position: usize,
+    zones: Range<usize>,
+    fills_cache: bool,
 }
 
 pub struct ColumnReader<'a> {
@@ -46,13 +61,12 @@ impl DataBlockReader {
     pub fn open_column(&self, column: ColumnId) -> Result<Option<ColumnReader<'_>>> {
         let Some(index) = self.find_column(column) else { return Ok(None) };
         let directory = self.get_directory(self.source.as_ref(), index)?;
-        let uses_segments = self.chunk_cache.is_some() && self.source.is_local();
         Ok(Some(ColumnReader {
             block: self,
             index,
             column_type: &self.get_columns()[index].column_type,
             directory,
-            segment_shift: if uses_segments { directory.segment_shift } else { 0 },
+            segment_shift: if self.source.is_local() { directory.segment_shift } else { 0 },
             segments: Vec::new(),
             dictionary: None,
             entry_filters: Vec::new(),
@@ -74,30 +88,25 @@ impl DataBlockReader {
                 previous_zones = column.get_segment_zones(*zone);
                 match column.find_cached_entry(column.get_sections(previous_zones.clone())) {
                     Some(Entry::Segment(bytes)) => column.add_segment(previous_zones.clone(), bytes),
-                    _ => missing.push((position, previous_zones.clone())),
+                    _ => missing.push(column.plan_read(position, previous_zones.clone(), zones)),
                 }
             }
         }
         if missing.is_empty() { Ok(()) } else { self.read_segments(columns, missing) }
     }
 
-    /// `missing` lists a position in `columns` and the zones of a segment.
-    fn read_segments(
-        &self,
-        columns: &mut [&mut ColumnReader],
-        missing: Vec<(usize, Range<usize>)>,
-    ) -> Result<()> {
-        let sections =
-            missing.iter().flat_map(|(position, zones)| columns[*position].get_sections(zones.clone()));
-        let chunks = read_sections(self.source.as_ref(), &Vec::from_iter(sections.copied()))?;
-        let mut remaining = &chunks[..];
-        for (position, zones) in missing {
-            let (column, chunks);
-            (column, (chunks, remaining)) = (&mut columns[position], remaining.split_at(zones.len()));
-            // A cached slice would keep its whole read buffer alive.
-            let bytes = if self.chunk_cache.is_some() { chunks.concat().into() } else { chunks[0].clone() };
-            column.cache_entry(column.get_sections(zones.clone()), Entry::Segment(bytes.clone()));
-            column.add_segment(zones, bytes);
+    fn read_segments(&self, columns: &mut [&mut ColumnReader], reads: Vec<SegmentRead>) -> Result<()> {
+        let runs: Vec<_> =
+            reads.iter().map(|read| columns[read.position].get_sections(read.zones.clone())).collect();
+        for ((read, run), mut bytes) in
+            reads.into_iter().zip(&runs).zip(read_section_runs(self.source.as_ref(), &runs)?)
+        {
+            if read.fills_cache {
+                // A slice would keep its whole read buffer alive.
+                bytes = Bytes::copy_from_slice(&bytes);
+                columns[read.position].cache_entry(run, Entry::Segment(bytes.clone()));
+            }
+            columns[read.position].add_segment(read.zones, bytes);
         }
         Ok(())
     }
@@ -128,9 +137,32 @@ impl<'a> ColumnReader<'a> {
             .ok_or(position)
     }
 
+    /// `needed_zones` include one of `segment`.
+    fn plan_read(&self, position: usize, segment: Range<usize>, needed_zones: &[usize]) -> SegmentRead {
+        let is_read_often = || {
+            let count = &self.directory.read_counts[segment.start >> self.segment_shift];
+            let is_reached = count.fetch_add(1, Ordering::Relaxed) >= CACHING_READ_COUNT - 1;
+            count.fetch_and(if is_reached { 0 } else { u8::MAX }, Ordering::Relaxed);
+            is_reached
+        };
+        if self.block.chunk_cache.is_some() && (!self.block.source.is_local() || is_read_often()) {
+            return SegmentRead { position, zones: segment, fills_cache: true };
+        }
+        // The new part replaces one that is already loaded.
+        let loaded_zones = self.segments.iter().flat_map(|loaded| [loaded.zones.start, loaded.zones.end - 1]);
+        let zones = needed_zones.iter().copied().chain(loaded_zones).filter(|zone| segment.contains(zone));
+        let (start, end) = zones
+            .fold((segment.end, segment.start), |(start, end), zone| (start.min(zone), end.max(zone + 1)));
+        SegmentRead { position, zones: start..end, fills_cache: false }
+    }
+
+    /// Replaces the loaded part of the same segment, unless that has more zones.
     fn add_segment(&mut self, zones: Range<usize>, bytes: Bytes) {
-        if let Err(position) = self.find_segment(zones.start) {
-            self.segments.insert(position, Segment { zones, bytes });
+        let get_index = |zones: &Range<usize>| zones.start >> self.segment_shift;
+        match self.segments.binary_search_by_key(&get_index(&zones), |segment| get_index(&segment.zones)) {
+            Ok(position) if self.segments[position].zones.len() > zones.len() => {}
+            Ok(position) => self.segments[position] = Segment { zones, bytes },
+            Err(position) => self.segments.insert(position, Segment { zones, bytes }),
         }
     }
 

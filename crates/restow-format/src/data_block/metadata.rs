@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::OnceLock;
+use std::sync::atomic::AtomicU8;
 
 use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result, deserialize};
 
@@ -21,6 +22,8 @@ pub(super) struct ColumnDirectory {
     pub statistics: ZoneStatistics,
     /// A segment of a local block has `1 << segment_shift` zones.
     pub segment_shift: u32,
+    /// For each segment, its reads since it was last cached.
+    pub read_counts: Box<[AtomicU8]>,
 }
 
 /// The footer of a block and its lazily loaded zone statistics. It holds no source, so it can be cached.
@@ -169,11 +172,13 @@ impl DataBlockMetadata {
         let lengths = || entries.iter().map(|entry| u64::from(entry.length).max(1));
         let segment_zones = (TARGET_SEGMENT_BYTES * zone_count as u64 / lengths().sum::<u64>())
             .min(MAX_SEGMENT_BYTES / lengths().fold(1, u64::max));
+        let segment_shift = segment_zones.max(1).ilog2();
         let zones = entries.into_iter().map(|entry| entry.statistics).collect();
         Ok(ColumnDirectory {
             chunks,
             statistics: ZoneStatistics::new(&column.column_type, zones)?,
-            segment_shift: segment_zones.max(1).ilog2(),
+            segment_shift,
+            read_counts: (0..=zone_count >> segment_shift).map(|_| AtomicU8::new(0)).collect(),
         })
     }
 }

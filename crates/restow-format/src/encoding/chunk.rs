@@ -9,6 +9,7 @@ use super::bitmask::Bitmask;
 use super::column_builder::build_string_array;
 use super::cursor::{Cursor, report_malformed};
 use super::decimals::{Decimals, write_decimals};
+use super::floats::FloatMap;
 use super::fsst::FsstEncoder;
 use super::numbers::{Numbers, write_numbers};
 use super::sequence::Sequence;
@@ -25,6 +26,7 @@ pub(super) const SHARED_DICTIONARY_FLAG: u8 = 4;
 #[derive(Default)]
 pub(crate) struct ChunkEncoder {
     fsst: FsstEncoder,
+    float_map: Option<FloatMap>,
 }
 
 impl ChunkEncoder {
@@ -35,7 +37,7 @@ impl ChunkEncoder {
             return;
         }
         match_column_type!(column_type,
-            T => write_numbers(output, &select_non_null(&T::get_values(array), array.nulls())),
+            T => write_numbers(output, &select_non_null(&T::get_values(array), array.nulls()), &mut self.float_map),
             decimal => {
                 let values = array.as_primitive::<Decimal128Type>().values();
                 write_decimals(output, &select_non_null(values, array.nulls()));

@@ -16,6 +16,7 @@ const SAMPLE_SIZE: usize = 192;
 const MIN_VALUES_PER_PATCH: usize = 4;
 /// Beyond this many decimal digits a `Float32` is no shorter than its bit pattern.
 const MAX_FLOAT32_DIGITS: u8 = 9;
+const MAX_SHORT_INTEGER: u64 = 1 << 28;
 
 #[derive(Clone, Copy)]
 pub(super) enum FloatMap {
@@ -115,8 +116,18 @@ impl FloatMap {
 }
 
 /// Returns the map that makes a sample of `values` smallest, or `None` if their bit patterns are.
-pub(super) fn choose_float_map<T: Number>(values: &[T]) -> Option<FloatMap> {
+///
+/// `previous` is the map of the column's previous chunk. If it scales the whole sample to short integers, no other
+/// is tried: a frame's step removes any digits that these values do not need.
+pub(super) fn choose_float_map<T: Number>(values: &[T], previous: Option<FloatMap>) -> Option<FloatMap> {
     let sample: Vec<T> = values.iter().copied().step_by(values.len().div_ceil(SAMPLE_SIZE)).collect();
+    if let Some(map @ FloatMap::Scaled(_)) = previous
+        && sample.iter().all(|value| {
+            map.encode_value(*value).is_some_and(|integer| integer.unsigned_abs() < MAX_SHORT_INTEGER)
+        })
+    {
+        return previous;
+    }
     let mut candidates = Vec::new();
     let mantissa_bits = if size_of::<T>() == size_of::<f64>() {
         candidates.push(FloatMap::Scaled(alp::find_best_exponents(&collect_mapped(&sample, T::to_f64))));

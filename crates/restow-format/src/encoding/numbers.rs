@@ -16,11 +16,12 @@ use super::patches::Patches;
 use super::vector_loops::collect_mapped;
 use crate::values::Number;
 
-pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T]) {
+/// `float_map` is that of the column's previous chunk, and then of this one.
+pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T], float_map: &mut Option<FloatMap>) {
     if T::IS_FLOAT {
-        let map = choose_float_map(values);
-        FloatMap::write_to(map, output);
-        if let Some(map) = map {
+        *float_map = choose_float_map(values, *float_map);
+        FloatMap::write_to(*float_map, output);
+        if let Some(map) = *float_map {
             let (integers, patches) = map.encode_values(values);
             patches.write_to(output);
             return write_integers(output, &integers);

@@ -9,6 +9,6 @@ mod value_set;
 pub(crate) use arrays::{StringBuffers, get_column_type, get_decoded_size, read_prefix, select_non_null};
 pub use conversion::{build_array, get_array_value, is_value_of_type};
 pub(crate) use number::{Number, get_value_key, match_column_type};
-pub use statistics::{MAX_BOUND_BYTES, compute_statistics, find_min_max};
-pub(crate) use statistics::{PrefixKey, find_key_bounds};
+pub(crate) use statistics::PrefixKey;
+pub use statistics::{MAX_BOUND_BYTES, compute_statistics, find_key_bounds, find_min_max};
 pub use value_set::{ValueRange, ValueSet};

@@ -53,9 +53,10 @@ pub fn find_min_max(array: &dyn Array) -> Result<Option<(Value, Value)>> {
     ))
 }
 
+/// Returns the least and the greatest key.
 #[allow(unsafe_code)]
 #[multiversion(targets = "simd")]
-pub(crate) fn find_key_bounds<T: Copy, F: Fn(T) -> i64>(values: &[T], get_key: F) -> Option<(i64, i64)> {
+pub fn find_key_bounds<T: Copy, F: Fn(T) -> i64>(values: &[T], get_key: F) -> Option<(i64, i64)> {
     let (mut min, mut max) = (i64::MAX, i64::MIN);
     for value in values {
         let key = get_key(*value);

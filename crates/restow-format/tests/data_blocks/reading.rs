@@ -59,7 +59,7 @@ fn the_small_chunks_of_a_local_block_are_read_and_cached_together() {
         bytes: block.bytes.clone(),
         range_counts: Mutex::default(),
     }));
-    for zone in [50, 0, 99] {
+    for zone in [50, 51, 52, 0, 99] {
         let reader = cache.open_data_block(&store, &describe_block(&block)).unwrap();
         let mut column = reader.open_column(ColumnId(1)).unwrap().unwrap();
         assert!(column.get_chunk(zone).is_err());
@@ -67,8 +67,8 @@ fn the_small_chunks_of_a_local_block_are_read_and_cached_together() {
         let values = column.get_chunk(zone).unwrap().decode_all().unwrap();
         assert_eq!(&*values, &Int64Array::from(vec![zone as i64, 7, 9]));
     }
-    // The footer, the directory and one segment.
-    assert_eq!(*store.0.range_counts.lock().unwrap(), [1, 1, 1]);
+    // The footer, the directory, two single chunks, and then their whole segment.
+    assert_eq!(*store.0.range_counts.lock().unwrap(), [1; 5]);
 }
 
 #[test]

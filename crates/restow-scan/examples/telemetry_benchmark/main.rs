@@ -34,7 +34,9 @@ const DAY_COUNT: usize = 7;
 const DAY_MICROSECONDS: i64 = 86_400_000_000;
 const REGION_ROWS: usize = 3000;
 const SAMPLE_STRIDE: usize = 100;
-const ROUND_COUNT: usize = 6;
+/// The first rounds fill the chunk cache.
+const WARM_UP_ROUNDS: usize = 3;
+const ROUND_COUNT: usize = WARM_UP_ROUNDS + 6;
 const ROW_COLUMNS: [&str; 5] = ["ts", "shipment_id", "lat", "lon", "temperature_c"];
 
 fn find_column<'a>(schema: &'a TableSchema, name: &str) -> &'a Column {
@@ -148,7 +150,7 @@ impl Benchmark {
         }
     }
 
-    /// Prints the mean CPU time of `query_count` plans, in the fastest and the slowest round after the first.
+    /// Prints the mean CPU time of `query_count` plans, in the fastest and the slowest round after the warm-up.
     fn time_queries(&mut self, name: &str, query_count: usize, cache: &ScanCache) -> Result<()> {
         let source = include_bytes!("../../../../examples/programs/cold_chain.wat");
         let program = Program::load(&convert_to_binary(source)?)?;
@@ -172,13 +174,13 @@ impl Benchmark {
             }
             times.push((read_thread_cpu_time() - start_time) / query_count as u32);
         }
-        times[1..].sort();
+        times[WARM_UP_ROUNDS..].sort();
         let [blocks, zones, scanned, matched] =
             [statistics.blocks_read, statistics.zones_read, statistics.rows_scanned, statistics.rows_matched]
                 .map(|count| count / query_count as u64);
         println!(
             "{name:<20} {:>8.1?} to {:>8.1?} {blocks:>4} blocks {zones:>6} zones {scanned:>9} rows scanned {matched:>9} matched",
-            times[1],
+            times[WARM_UP_ROUNDS],
             times[ROUND_COUNT - 1]
         );
         Ok(())

@@ -8,6 +8,7 @@ use arrow::datatypes::Int64Type;
 use restow_format::{build_array, find_min_max};
 use restow_types::{ColumnType, Error, Result, Value};
 
+use super::few_groups::{count_values, find_extreme_keys};
 use super::keys::{
     build_array_from_keys, build_array_from_values, get_bytes_accessor, has_variable_width, visit_keys,
     visit_valid_rows, visit_values,
@@ -96,7 +97,7 @@ impl Accumulator {
         match (&mut self.states, group_indices) {
             (States::Counts(counts), None) => counts[0] += (values.len() - values.null_count()) as i64,
             (States::Counts(counts), Some(indices)) => {
-                visit_valid_rows(values, |row| counts[indices[row]] += 1)
+                count_values(values, indices, group_count, |group, count| counts[group] += count as i64)
             }
             (States::IntegerSums(sums), _) => GroupSum::add_values(sums, values, group_indices)?,
             (States::FloatSums(sums), _) => GroupSum::add_values(sums, values, group_indices)?,
@@ -106,12 +107,20 @@ impl Accumulator {
                     self.update(&extreme, Some(&[0]), group_count)?;
                 }
             }
-            (States::ExtremeKeys(keys), Some(indices)) => visit_keys(values, |row, key| {
-                let extreme = &mut keys[indices[row]];
-                if extreme.is_none_or(|extreme| key.cmp(&extreme) == better) {
-                    *extreme = Some(key);
+            (States::ExtremeKeys(keys), Some(indices)) => {
+                let add_key = |extreme: &mut Option<i128>, key: i128| {
+                    if extreme.is_none_or(|extreme| key.cmp(&extreme) == better) {
+                        *extreme = Some(key);
+                    }
+                };
+                match find_extreme_keys(values, indices, group_count, is_min) {
+                    Some(found) => keys
+                        .iter_mut()
+                        .zip(found)
+                        .for_each(|(extreme, key)| key.into_iter().for_each(|key| add_key(extreme, key))),
+                    None => visit_keys(values, |row, key| add_key(&mut keys[indices[row]], key))?,
                 }
-            })?,
+            }
             (States::ExtremeBytes { values: extremes, byte_count }, _) => {
                 let get_bytes = get_bytes_accessor(values);
                 visit_valid_rows(values, |row| {

@@ -6,6 +6,8 @@
 
 use multiversion::multiversion;
 
+use super::few_groups::reduce_groups;
+
 const BATCH_BITS: i32 = 13;
 const MAX_BATCH_LENGTH: usize = 1 << BATCH_BITS;
 /// The bits of a value, counted from the batch's greatest exponent, that one part takes.
@@ -51,11 +53,20 @@ pub(super) fn sum_batch(
     group_count: usize,
 ) -> Option<Vec<[f64; 2]>> {
     let splitter = Splitter::for_batch(values)?;
-    let mut sums = vec![[0.0; 2]; group_count];
+    if let Some(group_indices) = group_indices {
+        let (mut parts, mut remainder_bits) = (vec![[0.0; 2]; values.len()], 0);
+        for (parts, value) in parts.iter_mut().zip(values) {
+            let remainder;
+            (*parts, remainder) = splitter.split_value(*value);
+            remainder_bits |= remainder;
+        }
+        let add_parts = |sum: [f64; 2], parts: [f64; 2]| [sum[0] + parts[0], sum[1] + parts[1]];
+        return (remainder_bits == 0)
+            .then(|| reduce_groups(&parts, group_indices, group_count, [0.0; 2], add_parts));
+    }
     let (mut high_sums, mut low_sums, mut remainders) =
         ([0.0; LANE_COUNT], [0.0; LANE_COUNT], [0; LANE_COUNT]);
-    let (vectors, tail) =
-        if group_indices.is_some() { (&[][..], values) } else { values.as_chunks::<LANE_COUNT>() };
+    let (vectors, tail) = values.as_chunks::<LANE_COUNT>();
     for vector in vectors {
         for lane in 0..LANE_COUNT {
             let ([high, low], remainder) = splitter.split_value(vector[lane]);
@@ -64,15 +75,14 @@ pub(super) fn sum_batch(
             remainders[lane] |= remainder;
         }
     }
-    sums[0] = [high_sums.iter().sum(), low_sums.iter().sum()];
+    let mut sum = [high_sums.iter().sum::<f64>(), low_sums.iter().sum()];
     let mut remainder_bits = remainders.iter().fold(0, |bits, remainder| bits | remainder);
-    for (row, value) in tail.iter().enumerate() {
+    for value in tail {
         let ([high, low], remainder) = splitter.split_value(*value);
-        let sum = &mut sums[group_indices.map_or(0, |indices| indices[row])];
-        *sum = [sum[0] + high, sum[1] + low];
+        sum = [sum[0] + high, sum[1] + low];
         remainder_bits |= remainder;
     }
-    (remainder_bits == 0).then_some(sums)
+    (remainder_bits == 0).then(|| vec![sum])
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! Exact aggregates, with and without groups.
 
 mod accumulator;
+mod few_groups;
 mod float_split;
 mod float_sum;
 mod groups;

@@ -6,12 +6,10 @@ use arrow::array::{Array, ArrayRef, AsArray, BinaryBuilder};
 use arrow::datatypes::{Float32Type, Float64Type, i256};
 use restow_types::{ColumnType, Error, Result, Value, deserialize, serialize};
 
+use super::few_groups::{count_values, has_few_groups, visit_null_rows};
 use super::float_split::sum_batch;
 use super::float_sum::{FloatSum, FloatSumState};
-use super::keys::{visit_keys, visit_valid_rows};
-
-/// A batch sum leaves two terms per group, so it pays only if groups have several rows in the batch.
-const MIN_SPLIT_ROWS_PER_GROUP: usize = 8;
+use super::keys::visit_keys;
 
 /// An exact sum of the values of one group, and their number.
 pub(super) trait GroupSum: Default {
@@ -122,21 +120,22 @@ fn convert_to_floats(array: &dyn Array) -> Cow<'_, [f64]> {
         Some(array) => array.values().iter().map(|value| f64::from(*value)).collect(),
         None => Cow::Borrowed(array.as_primitive::<Float64Type>().values()),
     };
-    if let Some(nulls) = array.nulls() {
-        (!nulls.inner()).set_indices().for_each(|row| floats.to_mut()[row] = 0.0);
-    }
+    visit_null_rows(array, |row| floats.to_mut()[row] = 0.0);
     floats
 }
 
 impl GroupSum for FloatGroupSum {
     fn add_values(sums: &mut [Self], values: &dyn Array, group_indices: Option<&[usize]>) -> Result<()> {
         match group_indices {
-            Some(indices) => visit_valid_rows(values, |row| sums[indices[row]].count += 1),
+            Some(indices) => {
+                count_values(values, indices, sums.len(), |group, count| sums[group].count += count)
+            }
             None => sums[0].count += (values.len() - values.null_count()) as u64,
         }
         let floats = convert_to_floats(values);
-        let is_worth_splitting = (1..=floats.len() / MIN_SPLIT_ROWS_PER_GROUP).contains(&sums.len());
-        if is_worth_splitting && let Some(parts) = sum_batch(&floats, group_indices, sums.len()) {
+        if has_few_groups(floats.len(), sums.len())
+            && let Some(parts) = sum_batch(&floats, group_indices, sums.len())
+        {
             for (group, parts) in sums.iter_mut().zip(parts) {
                 parts.into_iter().for_each(|part| group.sum.add(part));
             }

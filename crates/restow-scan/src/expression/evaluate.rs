@@ -15,6 +15,7 @@ use restow_sandbox::Argument;
 use restow_types::{Error, Result};
 
 use super::compile::{Node, Operation, Stage};
+use super::float_tree::evaluate_float_tree;
 use super::kernels::{compute_infallible_arithmetic, widen_numbers};
 use super::{ArithmeticOperator, NumericFunction};
 use crate::columns::DecodedRows;
@@ -75,6 +76,7 @@ impl Node {
                 let filter = filter.as_ref().map_err(Error::clone)?;
                 Arc::new(filter.evaluate(&arguments.collect::<Vec<_>>(), rows.row_count, selection)?)
             }
+            Operation::Arithmetic(_) if let Some(array) = evaluate_float_tree(self, rows) => array,
             _ => {
                 let mut operands = self.evaluate_operands(rows, selection)?;
                 let is_numeric = matches!(

@@ -2,6 +2,7 @@
 
 pub(crate) mod compile;
 pub(crate) mod evaluate;
+mod float_tree;
 mod kernels;
 
 use std::cell::Cell;

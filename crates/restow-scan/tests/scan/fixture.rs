@@ -190,8 +190,9 @@ pub fn compile_plan(plan: &ScanPlan) -> Result<CompiledScan> {
 /// Scans as a client does. Successive pages go to different replicas, of which one has a cold cache.
 pub fn run_scan(containers: &[Container], plan: &ScanPlan, options: &RunOptions) -> Result<RunResult> {
     let scan = compile_plan(plan)?;
-    let caches =
-        [64 << 20, 1].map(|capacity_bytes| ScanCache::new(Arc::new(BlockCache::new(capacity_bytes))));
+    let caches = [64 << 20, 1].map(|capacity_bytes| {
+        ScanCache::new(Arc::new(BlockCache::new(capacity_bytes).with_chunk_cache(capacity_bytes)))
+    });
     let mut merger = ResultMerger::new(&scan)?;
     let (mut result, mut batches) = (RunResult::default(), Vec::new());
     let mut targets: Vec<_> = (containers.iter())
