@@ -13,7 +13,7 @@ mod system;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use restow_client::{Client, ClientOptions, TableOptions};
 use restow_protocol::ClusterFile;
 use restow_testkit::{TelemetryGenerator, TelemetryOptions};
@@ -21,10 +21,10 @@ use restow_types::{Error, Result, TableSchema};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::Harness;
+use crate::print_progress;
 use crate::systems::System;
 use crate::trial::{BackgroundLoad, Pacing, Trial};
 use crate::workload::{Routing, Workload};
-use crate::{get_core_count, print_progress};
 use exchange::Exchange;
 pub use options::Options;
 pub use report::Report;
@@ -34,6 +34,8 @@ use system::RoutedSystem;
 
 /// A container is loaded in about this many appends, so it exceeds its row limit by about an eighth.
 const APPENDS_PER_CONTAINER: u64 = 4;
+/// Batches in flight can overtake each other, so more would blur the containers' time bounds.
+const CONCURRENT_BATCH_COUNT: usize = 4;
 const LATENCY_LIMIT: Duration = Duration::from_secs(1);
 
 struct Generator {
@@ -98,7 +100,7 @@ impl Generator {
         Ok(Self { options, client, harness, system, exchange })
     }
 
-    /// Generates on every core, and appends in arrival order.
+    /// Appends in arrival order.
     async fn load_rows(&self) -> Result<()> {
         let Options { rows, container_rows, partitions, .. } = self.options;
         if self.options.get_share(partitions) == 0 {
@@ -106,19 +108,19 @@ impl Generator {
             return Ok(());
         }
         let batch_rows = (container_rows * partitions as u64).div_ceil(APPENDS_PER_CONTAINER);
-        let batches = stream::iter((0..rows).step_by(batch_rows as usize)).map(|start| {
-            let (harness, row_indexes) =
-                (self.harness.clone(), self.harness.allocate_rows(batch_rows.min(rows - start)));
-            tokio::task::spawn_blocking(move || {
-                (harness.workload.generator.generate_batch(row_indexes.clone()), row_indexes)
+        let appends = stream::iter((0..rows).step_by(batch_rows as usize)).map(|start| {
+            let (harness, system) = (self.harness.clone(), self.system.clone());
+            let row_indexes = harness.allocate_rows(batch_rows.min(rows - start));
+            tokio::spawn(async move {
+                let batch = tokio::task::block_in_place(|| {
+                    harness.workload.generator.generate_batch(row_indexes.clone())
+                });
+                harness.append_batch(&*system, row_indexes, batch, Instant::now()).await
             })
         });
-        let mut batches = batches.buffered(get_core_count());
-        while let Some(batch) = batches.next().await {
-            let (rows, row_indexes) = batch.map_err(Error::internal)?;
-            self.harness.append_batch(&*self.system, row_indexes, rows, Instant::now()).await?;
-        }
-        Ok(())
+        let results =
+            appends.buffered(CONCURRENT_BATCH_COUNT).map(|result| result.map_err(Error::internal)?);
+        results.try_for_each(async |_| Ok(())).await
     }
 
     async fn run_trials(&self) -> Result<Vec<ClusterTrial>> {
