@@ -105,7 +105,9 @@ impl TableLogService {
         let Authenticated { caller, request } = input;
         self.read_unless_dropped(request.table, |state| {
             let snapshot = state.get_snapshot();
-            let relay = request.accepts_relay.then(|| self.direct_readers.choose_relay(&caller, snapshot));
+            let relay = request
+                .accepts_relay
+                .then(|| self.direct_readers.choose_relay(self.node.id, &caller, snapshot));
             relay
                 .flatten()
                 .map_or_else(|| TableUpdate::new(snapshot, request.known_version), TableUpdate::Relay)

@@ -3,7 +3,7 @@
 //! The leader serves a few readers itself and names a relay to the others. A relay answers each request with a read
 //! that it sent to the leader after the request arrived, which keeps promise P3.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,41 +17,61 @@ use restow_types::{NodeId, Result};
 use crate::Node;
 use crate::node::CALL_TIMEOUT;
 
-/// The leader serves this many connections in each `READER_WINDOW`.
-const MAX_DIRECT_READER_COUNT: usize = 32;
+/// The leader admits clients until it has this many readers in a `READER_WINDOW`. Busy relays take every slot.
+const MAX_DIRECT_READER_COUNT: usize = 16;
 const READER_WINDOW: Duration = Duration::from_secs(1);
-/// With `MIN_READ_INTERVAL`, this bounds a table's relayed reads at 8,000 a second.
-const MAX_RELAY_COUNT: usize = 32;
-pub const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
+const MAX_RELAY_COUNT: usize = 16;
 
 /// The connections that have read versions from this node lately.
-pub struct DirectReaders(Mutex<(Instant, HashSet<u64>)>);
+pub struct DirectReaders(Mutex<ReaderWindow>);
+
+struct ReaderWindow {
+    start_time: Instant,
+    clients: HashSet<u64>,
+    /// The number of reads of each node.
+    node_read_counts: HashMap<NodeId, usize>,
+    /// The nodes that read more than once in the previous window. A key summary reads only once.
+    relay_count: usize,
+}
 
 impl Default for DirectReaders {
     fn default() -> Self {
-        Self(Mutex::new((Instant::now(), HashSet::new())))
+        let (clients, node_read_counts) = Default::default();
+        Self(Mutex::new(ReaderWindow {
+            start_time: Instant::now(),
+            clients,
+            node_read_counts,
+            relay_count: 0,
+        }))
     }
 }
 
 impl DirectReaders {
-    /// Returns the relay that `caller` should use, or `None` if this node should serve it.
-    pub fn choose_relay(&self, caller: &Caller, snapshot: &TableSnapshot) -> Option<NodeId> {
-        if caller.node.is_some() || self.admit_reader(caller.connection_id) {
+    /// Returns the relay that `caller` should use, or `None` if `leader`, which is this node, should serve it.
+    pub fn choose_relay(&self, leader: NodeId, caller: &Caller, snapshot: &TableSnapshot) -> Option<NodeId> {
+        if self.admit_reader(caller) {
             return None;
         }
-        // These nodes know the table, and stay the same as it grows.
+        // These nodes know the table, and stay the same as it grows. First replicas hold the key summaries.
         let entries = snapshot.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0);
-        entries.flat_map(|entry| &entry.replicas).take(MAX_RELAY_COUNT).choose(&mut rand::rng()).copied()
+        let nodes = entries.flat_map(|entry| entry.replicas.iter().skip(1)).filter(|node| **node != leader);
+        nodes.take(MAX_RELAY_COUNT).choose(&mut rand::rng()).copied()
     }
 
-    fn admit_reader(&self, connection_id: u64) -> bool {
-        let (window_start, readers) = &mut *self.0.lock();
-        if window_start.elapsed() >= READER_WINDOW {
-            *window_start = Instant::now();
-            readers.clear();
+    fn admit_reader(&self, caller: &Caller) -> bool {
+        let window = &mut *self.0.lock();
+        if window.start_time.elapsed() >= READER_WINDOW {
+            window.start_time = Instant::now();
+            window.clients.clear();
+            window.relay_count = window.node_read_counts.drain().filter(|(_, count)| *count > 1).count();
         }
-        readers.contains(&connection_id)
-            || (readers.len() < MAX_DIRECT_READER_COUNT && readers.insert(connection_id))
+        if let Some(node) = caller.node {
+            *window.node_read_counts.entry(node).or_default() += 1;
+            return true;
+        }
+        window.clients.contains(&caller.connection_id)
+            || (window.clients.len() + window.relay_count < MAX_DIRECT_READER_COUNT
+                && window.clients.insert(caller.connection_id))
     }
 }
 

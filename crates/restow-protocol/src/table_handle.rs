@@ -20,6 +20,9 @@ use crate::{ConnectionPool, Request};
 const RELAY_PERIOD: Duration = Duration::from_secs(30);
 /// A relay that takes this long for a delta is abandoned. A whole snapshot can take longer.
 const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
+/// A relay's reads are this many times their own duration apart, so a leader that is busy gets fewer.
+const RELAY_INTERVAL_FACTOR: u32 = 4;
+const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(40);
 
 type ReadFuture = BoxFuture<'static, Result<Option<Arc<TableSnapshot>>>>;
 
@@ -32,7 +35,7 @@ pub struct TableHandle {
     location: TableLocation,
     cached_snapshot: Mutex<Option<Arc<TableSnapshot>>>,
     cached_header: Mutex<Option<TableHeader>>,
-    min_read_interval: Duration,
+    is_relay: bool,
     /// The read that has not been sent yet.
     next_read: Mutex<Option<WeakShared<ReadFuture>>>,
     /// The earliest time for the next read. It is locked while a read is in flight.
@@ -44,22 +47,22 @@ pub struct TableHandle {
 
 impl TableHandle {
     pub fn new(pool: Arc<ConnectionPool>, location: TableLocation) -> Arc<Self> {
-        Self::with_min_read_interval(pool, location, Duration::ZERO)
+        Self::create(pool, location, false)
     }
 
-    /// Like [`Self::new`], but snapshots are read at most once in `min_read_interval`, so that more callers share each.
-    pub fn with_min_read_interval(
-        pool: Arc<ConnectionPool>,
-        location: TableLocation,
-        min_read_interval: Duration,
-    ) -> Arc<Self> {
+    /// Like [`Self::new`], but it pauses between reads of snapshots, for longer when the leader is slow.
+    pub fn for_relay(pool: Arc<ConnectionPool>, location: TableLocation) -> Arc<Self> {
+        Self::create(pool, location, true)
+    }
+
+    fn create(pool: Arc<ConnectionPool>, location: TableLocation, is_relay: bool) -> Arc<Self> {
         Arc::new(Self {
             pool,
             location,
             cached_snapshot: Mutex::default(),
             next_read: Mutex::default(),
             cached_header: Mutex::default(),
-            min_read_interval,
+            is_relay,
             next_read_time: Instant::now().into(),
             pacer: ReadPacer::default(),
             relay: Mutex::default(),
@@ -158,7 +161,7 @@ impl TableHandle {
             tokio::time::sleep_until((*next_read_time).into()).await;
         }
         self.pacer.wait_until_due(&self.pool.scan_count).await;
-        *next_read_time = Instant::now() + self.min_read_interval;
+        let send_time = Instant::now();
         *self.next_read.lock() = None;
         let known = self.get_cached_snapshot();
         let known_version = known.as_ref().map(|known| known.version);
@@ -180,6 +183,10 @@ impl TableHandle {
             }
         };
         *self.cached_snapshot.lock() = Some(Arc::clone(&snapshot));
+        if self.is_relay {
+            *next_read_time =
+                send_time + (send_time.elapsed() * RELAY_INTERVAL_FACTOR).min(MAX_RELAY_INTERVAL);
+        }
         Ok(Some(snapshot))
     }
 

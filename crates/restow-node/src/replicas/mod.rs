@@ -157,10 +157,9 @@ impl ReplicaManager {
         if let Some(table) = &assignment.table {
             self.node.tables.write().entry(table.id).or_insert_with(|| {
                 let replicas = assignment.table_log_replicas.clone();
-                TableHandle::with_min_read_interval(
+                TableHandle::for_relay(
                     Arc::clone(&self.node.pool),
                     TableLocation { id: table.id, name: table.name.clone(), replicas },
-                    crate::version_relay::MIN_READ_INTERVAL,
                 )
             });
         }
