@@ -166,17 +166,20 @@ impl DirectoryService {
     ) -> Result<Vec<Placement>, HandlerError> {
         self.get_replica()?.check_leadership()?;
         let unavailable_nodes = self.find_unavailable_nodes().await?;
-        let place_container = async |container| {
+        let place_container = async |(container, run_nodes)| {
             let key = ContainerKey { table: request.table, container };
-            let command =
-                DirectoryCommand::PlaceContainer { key, unavailable_nodes: unavailable_nodes.clone() };
+            let command = DirectoryCommand::PlaceContainer {
+                key,
+                run_nodes,
+                unavailable_nodes: unavailable_nodes.clone(),
+            };
             self.get_replica()?.propose(&command).await?;
             let placement = self
                 .get_replica()?
                 .read_applied(|state| state.get_placement(GroupId::Container(key)).cloned());
             Ok(placement.ok_or_else(|| Error::invalid_input(format!("{key} has been dropped")))?)
         };
-        try_join_all(request.containers.iter().copied().map(place_container)).await
+        try_join_all(request.containers.iter().cloned().map(place_container)).await
     }
 
     async fn watch_assignments(self: Arc<Self>, request: WatchAssignments) -> Result<AssignmentPage> {

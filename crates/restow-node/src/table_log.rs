@@ -15,7 +15,7 @@ use restow_protocol::messages::table::{
 };
 use restow_protocol::messages::workload::SetTableLayout;
 use restow_protocol::{Authenticated, HandlerError, Router};
-use restow_state::directory::TableEntry;
+use restow_state::directory::{TableEntry, find_run_nodes};
 use restow_state::table::{ContainerEntry, TableCommand, TableCut, TableState};
 use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion, WitnessRecord};
 
@@ -314,16 +314,19 @@ fn iter_unplaced_containers(state: &TableState) -> impl Iterator<Item = Containe
 
 /// The chosen nodes create their replicas when they see the placement in the directory.
 async fn place_containers(node: &Node, table: TableId, log: &TableLog) -> Result<(), HandlerError> {
-    let containers =
-        log.read_applied(|state| iter_unplaced_containers(state).take(MAX_PLACEMENT_BATCH).collect());
+    let containers = log.read_applied(|state| {
+        let containers = iter_unplaced_containers(state).take(MAX_PLACEMENT_BATCH);
+        containers.map(|container| (container, find_run_nodes(state.get_snapshot(), container))).collect()
+    });
     let request = PlaceContainers { table, containers };
     if request.containers.is_empty() {
         return Ok(());
     }
     let placements = node.call_directory(&request).await?;
-    let proposals = request.containers.into_iter().zip(placements).map(async |(container, placement)| {
-        let (replicas, placement_version) = (placement.replicas, placement.version);
-        log.propose(&TableCommand::SetReplicas { container, replicas, placement_version }).await
-    });
+    let proposals =
+        request.containers.into_iter().zip(placements).map(async |((container, _), placement)| {
+            let (replicas, placement_version) = (placement.replicas, placement.version);
+            log.propose(&TableCommand::SetReplicas { container, replicas, placement_version }).await
+        });
     try_join_all(proposals).await.map(drop)
 }

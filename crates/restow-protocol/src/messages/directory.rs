@@ -93,7 +93,8 @@ impl Request for RegisterNode {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PlaceContainers {
     pub table: TableId,
-    pub containers: Vec<ContainerId>,
+    /// Each with the nodes of the run that it can continue.
+    pub containers: Vec<(ContainerId, Vec<NodeId>)>,
 }
 
 impl Request for PlaceContainers {

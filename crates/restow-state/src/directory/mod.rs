@@ -4,6 +4,7 @@ mod nodes;
 mod permissions;
 mod placement;
 mod planner;
+mod runs;
 mod tokens;
 mod topology;
 
@@ -19,6 +20,7 @@ pub use placement::{
     CONTAINER_REPLICA_COUNT, ChangeStep, InitialReplica, Placement, ReplicaChange, get_replica_count,
 };
 pub use planner::NodeHealth;
+pub use runs::find_run_nodes;
 pub use tokens::{ROOT_USER, TokenCommand, TokenDelta, TokenEntry, TokenList, TokenVerifier};
 pub use topology::{Topology, TopologyNode};
 
@@ -72,6 +74,8 @@ pub enum DirectoryCommand {
     /// Places a container, unless it is already placed.
     PlaceContainer {
         key: ContainerKey,
+        /// See [`find_run_nodes`].
+        run_nodes: Vec<NodeId>,
         unavailable_nodes: Vec<NodeId>,
     },
     /// Makes the nodes delete a container that its table's log has expired, after the version retention.
@@ -153,15 +157,15 @@ impl DirectoryState {
                         is_dropped: false,
                     };
                     self.tables.push(entry);
-                    self.place_group(GroupId::Table(id), &unavailable_nodes);
+                    self.place_group(GroupId::Table(id), &[], &unavailable_nodes);
                 }
             }
-            DirectoryCommand::PlaceContainer { key, unavailable_nodes } => {
+            DirectoryCommand::PlaceContainer { key, run_nodes, unavailable_nodes } => {
                 if self.get_table(key.table).is_none_or(|table| table.is_dropped) {
                     return Err(Error::invalid_input(format!("table {} does not exist", key.table)));
                 }
                 if !self.released_containers.1.contains(&key) {
-                    self.place_group(GroupId::Container(key), &unavailable_nodes);
+                    self.place_group(GroupId::Container(key), &run_nodes, &unavailable_nodes);
                 }
             }
             DirectoryCommand::ReleaseContainer { key } => {

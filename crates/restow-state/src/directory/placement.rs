@@ -113,17 +113,18 @@ impl DirectoryState {
         self.assignment_logs.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    /// Prefers available nodes, then unused racks, then nodes with few replicas. The first replica is the
+    /// Prefers available nodes, then unused racks, then `run_nodes`, then nodes with few replicas. The first replica is the
     /// available one that is first in the fewest groups.
     ///
     /// An unavailable node is chosen only when too few are available, so that the group has its full size and
     /// the node catches up when it returns.
-    pub(super) fn place_group(&mut self, group: GroupId, unavailable_nodes: &[NodeId]) {
+    pub(super) fn place_group(&mut self, group: GroupId, run_nodes: &[NodeId], unavailable_nodes: &[NodeId]) {
         if self.placements.contains_key(&group) {
             return;
         }
         let is_unavailable = |node: &NodeEntry| node.is_dead || unavailable_nodes.contains(&node.info.id);
         let compute_tie_breaker = create_tie_breaker(group);
+        let run_nodes = if self.may_extend_run(run_nodes) { run_nodes } else { &[] };
         let mut chosen: Vec<&NodeEntry> = Vec::new();
         for _ in 0..get_replica_count(group, self.count_active_nodes()) {
             let candidates = self.iter_nodes().filter(|node| {
@@ -131,7 +132,14 @@ impl DirectoryState {
             });
             let best = candidates.min_by_key(|node| {
                 let load = node.load.get_group_count(group);
-                (is_unavailable(node), count_rack_mates(node, &chosen), load, compute_tie_breaker(node))
+                let ends_run = !run_nodes.contains(&node.info.id);
+                (
+                    is_unavailable(node),
+                    count_rack_mates(node, &chosen),
+                    ends_run,
+                    load,
+                    compute_tie_breaker(node),
+                )
             });
             chosen.extend(best);
         }

@@ -16,7 +16,7 @@ const MAX_BALANCING_CHANGES: u32 = 2;
 const MAX_PLANNED_CHANGES: usize = 128;
 const MAX_BALANCING_TARGETS: usize = 8;
 /// Nodes whose container counts are within this fraction of the mean are balanced.
-const BALANCE_TOLERANCE: f64 = 0.05;
+pub(super) const BALANCE_TOLERANCE: f64 = 0.05;
 
 /// What the directory's leader observes. It is not replicated.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -1,7 +1,8 @@
 use std::collections::BTreeSet;
 
-use restow_state::directory::{DirectoryCommand, DirectoryState, NodeInfo};
-use restow_types::{ContainerId, ContainerKey, GroupId, NodeId, TableId};
+use restow_state::directory::{DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, find_run_nodes};
+use restow_state::table::{Publication, TableCommand, TableOptions, TableState};
+use restow_types::{ContainerId, ContainerKey, ContainerVersion, GroupId, LogPosition, NodeId, TableId};
 
 use crate::fixtures::create_schema;
 
@@ -31,7 +32,11 @@ pub fn place_container(
 ) -> Vec<NodeId> {
     let key = ContainerKey { table: TableId(0), container: ContainerId(container) };
     directory
-        .apply(DirectoryCommand::PlaceContainer { key, unavailable_nodes: unavailable_nodes.to_vec() })
+        .apply(DirectoryCommand::PlaceContainer {
+            key,
+            run_nodes: Vec::new(),
+            unavailable_nodes: unavailable_nodes.to_vec(),
+        })
         .unwrap();
     directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone()
 }
@@ -46,6 +51,35 @@ fn replicas_are_balanced_and_on_distinct_racks() {
     }
     let counts: BTreeSet<_> = directory.iter_nodes().map(|node| node.load.container_count).collect();
     assert!(counts.last().unwrap() - counts.first().unwrap() <= 1, "{counts:?}");
+}
+
+#[test]
+fn a_stream_stays_on_its_nodes_for_short_runs_that_need_no_balancing() {
+    const STREAM_COUNT: usize = 4;
+    let mut directory = create_directory(30);
+    let options = TableOptions { write_streams: STREAM_COUNT as u32, ..TableOptions::default() };
+    let mut table = TableState::new(TableId(0), create_schema(), options);
+    let mut node_sets = Vec::new();
+    for container in (0..1200).map(ContainerId) {
+        let key = ContainerKey { table: TableId(0), container };
+        let run_nodes = find_run_nodes(table.get_snapshot(), container);
+        directory
+            .apply(DirectoryCommand::PlaceContainer { key, run_nodes, unavailable_nodes: Vec::new() })
+            .unwrap();
+        let replicas = directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone();
+        node_sets.push(BTreeSet::from_iter(replicas.clone()));
+        table.apply(TableCommand::SetReplicas { container, replicas, placement_version: 0 }).unwrap();
+        let publication =
+            Publication { version: ContainerVersion(1), is_sealed: true, ..Publication::default() };
+        table
+            .apply(TableCommand::Publish { container, publication, position: LogPosition::default() })
+            .unwrap();
+        assert_eq!(directory.plan_changes(&NodeHealth::default()), [], "after container {container}");
+    }
+    assert_eq!(node_sets[..10].iter().flatten().collect::<BTreeSet<_>>().len(), 30);
+    let newest: Vec<_> = node_sets[900..].iter().step_by(STREAM_COUNT).collect();
+    let run_count = newest.chunk_by(|left, right| left == right).count();
+    assert!((19..=23).contains(&run_count), "{run_count} runs of {} containers", newest.len());
 }
 
 #[test]
