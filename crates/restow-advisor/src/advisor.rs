@@ -10,13 +10,14 @@ use std::time::Duration;
 use restow_format::{BlockCache, get_index_key};
 use restow_rewrite::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
 use restow_rewrite::{ContainerView, LayoutChange};
-use restow_types::{BlockDescriptor, QuerySample, Result, StoredSize};
+use restow_types::{BlockDescriptor, Result, StoredSize, Workload};
 
 use crate::candidate::Selection;
-use crate::cost::{estimate_commit_cost, estimate_index_cost};
+use crate::cost::{estimate_commit_cost, estimate_index_cost, estimate_rewrite_cost};
 use crate::design::Designer;
-use crate::replay::{ReplayedBlock, Replayer};
-use crate::workload::{Query, prepare_queries};
+use crate::pooling::pool_queries;
+use crate::replay::{ReplayedBlock, Replayer, Visit};
+use crate::workload::{Origin, Query, prepare_queries};
 use crate::{Advice, Recommendation};
 
 const MAX_PART_ROWS: u64 = 1 << 22;
@@ -28,6 +29,8 @@ const WORST_BLOCK_FACTOR: f64 = 3.0;
 /// Leaves room for the error of estimated sizes.
 pub const INDEX_BUDGET_MARGIN: f64 = 0.95;
 const PROVEN_RECURRENCE: f64 = 4.0;
+/// Containers that match fewer rows than the table's mean leave the rest of the index budget to the others.
+const COLD_INDEX_BUDGET_SHARE: f64 = 0.85;
 const FREE_INDEX_SPACE_SHARE: f64 = 0.25;
 /// One container may have this many times the table's share of indexes.
 const MAX_INDEX_CONCENTRATION: f64 = 2.5;
@@ -78,7 +81,6 @@ pub struct ContainerContext {
     /// The bytes of its blocks that were replaced within the version retention.
     pub replaced_bytes: u64,
     pub size: StoredSize,
-    pub table_size: StoredSize,
     /// The row offset from which its leader gives new rows the learned layout.
     pub first_maintained_row: Option<u64>,
     /// Whether cuts have paid off on any container of the table.
@@ -86,54 +88,76 @@ pub struct ContainerContext {
 }
 
 impl ContainerContext {
-    /// Once a workload has repaid one container, it is expected to last, and the others need not each wait as long.
-    /// That does not apply to a container that was rewritten lately, so it does not speed up alternation.
+    /// A container that was rewritten lately must earn the next change alone, or alternation would speed up.
+    pub fn uses_table_workload(&self) -> bool {
+        self.replaced_bytes < self.size.data_bytes / 2
+    }
+
+    /// Once a workload has repaid one container, it is expected to last, and the others need not wait as long.
     fn get_recurrence_factor(&self) -> f64 {
-        let is_untouched = self.replaced_bytes < self.size.data_bytes / 2;
-        if self.has_learned_cuts && is_untouched { PROVEN_RECURRENCE } else { 1.0 }
+        if self.has_learned_cuts && self.uses_table_workload() { PROVEN_RECURRENCE } else { 1.0 }
     }
 
     /// Returns the index bytes per data byte that the container may have. The budget is the table's, so that a
     /// busy container can exceed it. Each takes only a part of what is free, since others decide at the same time.
-    fn allot_index_share(&self, max_table_share: f64) -> f64 {
+    fn allot_index_share(&self, table_size: StoredSize, max_table_share: f64) -> f64 {
         let (data_bytes, table_bytes) =
-            (self.size.data_bytes.max(1) as f64, self.table_size.data_bytes.max(1) as f64);
-        let other_index_bytes = self.table_size.index_bytes.saturating_sub(self.size.index_bytes) as f64;
+            (self.size.data_bytes.max(1) as f64, table_size.data_bytes.max(1) as f64);
+        let other_index_bytes = table_size.index_bytes.saturating_sub(self.size.index_bytes) as f64;
         let free_bytes = (INDEX_BUDGET_MARGIN * max_table_share * table_bytes - other_index_bytes).max(0.0);
         let allotted_bytes = free_bytes * (data_bytes / table_bytes).max(FREE_INDEX_SPACE_SHARE);
         (allotted_bytes / data_bytes).min(MAX_INDEX_CONCENTRATION * max_table_share)
     }
 }
 
-pub struct Advisor<'a> {
-    view: &'a ContainerView<'a>,
+/// The cost of each query in each block of one part of a container.
+pub struct ReplayedPart {
+    part: Vec<Arc<BlockDescriptor>>,
+    blocks: Vec<ReplayedBlock>,
+    /// The sets of blocks whose waste could repay a change, as positions in `blocks`, the largest first.
+    selections: Vec<Vec<usize>>,
+}
+
+impl ReplayedPart {
+    /// Returns the blocks whose rows [`Advisor::advise`] reads.
+    pub fn list_selected_blocks(&self) -> Vec<Arc<BlockDescriptor>> {
+        let positions = self.selections.first().into_iter().flatten();
+        positions.map(|position| self.blocks[*position].descriptor.clone()).collect()
+    }
+}
+
+/// Every method takes the view that the advisor was created with.
+pub struct Advisor {
     options: AdvisorOptions,
     queries: Vec<Query>,
     context: ContainerContext,
+    is_cold: bool,
 }
 
-impl<'a> Advisor<'a> {
+impl Advisor {
     pub fn new(
-        view: &'a ContainerView<'a>,
-        samples: &[QuerySample],
+        view: &ContainerView,
+        workload: &Workload,
         context: ContainerContext,
         options: &AdvisorOptions,
     ) -> Self {
         let recurrence =
             options.recurrence.max(options.recurrence.min(1.0) * context.get_recurrence_factor());
         let options = AdvisorOptions { recurrence, ..options.clone() };
-        Self { view, options, queries: prepare_queries(view.schema, samples), context }
+        let mut queries = prepare_queries(view.schema, &workload.samples);
+        let is_cold = pool_queries(view, &workload.classes, &mut queries);
+        Self { options, queries, context, is_cold }
     }
 
     /// Divides the data blocks into parts that one change can take, in arrival order.
-    pub fn list_parts(&self) -> Vec<Vec<Arc<BlockDescriptor>>> {
+    pub fn list_parts(&self, view: &ContainerView) -> Vec<Vec<Arc<BlockDescriptor>>> {
         let find_newest_block = |min_age| {
-            self.queries.iter().filter(|query| query.age >= min_age).map(|query| query.newest_block).max()
+            self.queries.iter().filter(|query| query.age >= min_age).filter_map(Query::get_newest_block).max()
         };
         let period = self.options.merge_period;
         let [tiny_limit, small_limit] =
             [period, period * LAID_OUT_MERGE_PERIOD_FACTOR].map(find_newest_block);
-        let mut blocks: Vec<_> = self.view.manifest.iter_data_blocks().collect();
+        let mut blocks: Vec<_> = view.manifest.iter_data_blocks().collect();
         blocks.retain(|(block, data)| {
             let is_maintained =
                 self.context.first_maintained_row.is_some_and(|row| data.row_offsets.start >= row);
@@ -174,26 +198,44 @@ impl<'a> Advisor<'a> {
         parts
     }
 
-    /// Reads the zone bounds of `part`, and its tested columns if it has wasted enough to repay some change.
-    pub fn advise(&self, part: &[Arc<BlockDescriptor>], cache: &BlockCache) -> Result<Advice> {
-        if let Some(recommendation) = self.find_unused_indexes(part) {
+    /// Reads the zone bounds of `part`, and no row.
+    pub fn replay_part(
+        &self,
+        view: &ContainerView,
+        part: Vec<Arc<BlockDescriptor>>,
+        cache: &BlockCache,
+    ) -> Result<ReplayedPart> {
+        let replayer = Replayer::new(view, cache, &self.queries, self.context.uses_table_workload());
+        let blocks = if self.has_tested_column() { replayer.replay_queries(&part)? } else { Vec::new() };
+        Ok(ReplayedPart {
+            selections: self.select_blocks(&blocks, view.schema.columns.len() + 1),
+            part,
+            blocks,
+        })
+    }
+
+    /// Reads the tested columns of the blocks that have wasted enough to repay some change.
+    pub fn advise(
+        &self,
+        view: &ContainerView,
+        part: &ReplayedPart,
+        table_size: StoredSize,
+    ) -> Result<Advice> {
+        if let Some(recommendation) = self.find_unused_indexes(view, &part.part) {
             return Ok(Advice::Reorganize(recommendation.into()));
         }
-        if self.queries.iter().all(|query| query.sets.is_empty()) {
+        if !self.has_tested_column() {
             return Ok(Advice::DoNothing("no recorded query compares a column with a constant".to_owned()));
         }
-        let blocks = Replayer::new(self.view, cache, &self.queries).replay_queries(part)?;
+        let budget_share = if self.is_cold { COLD_INDEX_BUDGET_SHARE } else { 1.0 };
+        let index_share =
+            self.context.allot_index_share(table_size, budget_share * self.options.max_index_share);
         let mut advice =
             Advice::DoNothing("the recorded queries have wasted less than any change costs".to_owned());
-        for blocks in self.select_blocks(&blocks) {
-            let selection = Selection::read(
-                self.view,
-                &blocks,
-                &self.queries,
-                self.context.allot_index_share(self.options.max_index_share),
-            )?;
-            advice =
-                Designer::new(self.view, &selection, &self.options)?.advise(self.context.replaced_bytes)?;
+        for positions in &part.selections {
+            let blocks: Vec<_> = positions.iter().map(|position| &part.blocks[*position]).collect();
+            let selection = Selection::read(view, &blocks, &self.queries, index_share)?;
+            advice = Designer::new(view, &selection, &self.options)?.advise(self.context.replaced_bytes)?;
             if matches!(advice, Advice::Reorganize(_)) {
                 break;
             }
@@ -201,46 +243,58 @@ impl<'a> Advisor<'a> {
         Ok(advice)
     }
 
+    fn has_tested_column(&self) -> bool {
+        self.queries.iter().any(|query| !query.sets.is_empty())
+    }
+
     /// Returns the sets of blocks whose waste could repay a change, the largest first.
-    fn select_blocks<'b>(&self, blocks: &'b [ReplayedBlock]) -> Vec<Vec<&'b ReplayedBlock>> {
-        let sum_nanoseconds = |block: &ReplayedBlock, is_counted: &dyn Fn(&Query) -> bool| -> f64 {
-            let visits = self.queries.iter().zip(&block.visits).filter(|(query, _)| !query.sets.is_empty());
-            let visits = visits.filter(|(query, _)| is_counted(query));
-            visits.filter_map(|(query, visit)| Some(query.weight * visit.as_ref()?.best.nanoseconds)).sum()
-        };
-        let get_waste = |block: &ReplayedBlock| {
-            self.options.recurrence * sum_nanoseconds(block, &|query| block.is_older_than(query))
-        };
+    fn select_blocks(&self, blocks: &[ReplayedBlock], column_count: usize) -> Vec<Vec<usize>> {
         let get_least_cost = |block: &ReplayedBlock| estimate_index_cost(block.get_row_count(), 1, 0.0);
+        // Scan time that only a rewrite can save counts less, by the ratio of the costs.
+        let sum_nanoseconds = |block: &ReplayedBlock, is_counted: fn(&Visit) -> bool| -> f64 {
+            let rewrite_ns = estimate_rewrite_cost(block.get_row_count(), column_count, 0.0);
+            let visits = self.queries.iter().zip(&block.visits).filter(|(query, _)| !query.sets.is_empty());
+            let convert_visit = |(query, visit): (&Query, &Option<Visit>)| {
+                let factor = if query.is_indexable() { 1.0 } else { get_least_cost(block) / rewrite_ns };
+                Some(factor * query.weight * visit.filter(is_counted)?.best.nanoseconds)
+            };
+            self.options.recurrence * visits.filter_map(convert_visit).sum::<f64>()
+        };
         // A block too new to have wasted anything is taken along with those that queries treat alike.
-        let get_prospect =
-            |block: &ReplayedBlock| self.options.recurrence * sum_nanoseconds(block, &|_| true);
-        let wasteful: Vec<_> = blocks
-            .iter()
-            .filter(|block| get_prospect(block) >= MIN_WASTED_SHARE * get_least_cost(block))
+        let prospects: Vec<_> = blocks.iter().map(|block| sum_nanoseconds(block, |_| true)).collect();
+        let sum_over = |positions: &[usize], get_value: &dyn Fn(usize) -> f64| -> f64 {
+            positions.iter().map(|position| get_value(*position)).sum()
+        };
+        let wasteful: Vec<_> = (0..blocks.len())
+            .filter(|position| prospects[*position] >= MIN_WASTED_SHARE * get_least_cost(&blocks[*position]))
             .collect();
-        let get_mean_prospect = |blocks: &[&ReplayedBlock]| {
-            blocks.iter().map(|block| get_prospect(block)).sum::<f64>()
-                / blocks.iter().map(|block| block.get_row_count()).sum::<f64>()
+        let get_mean_prospect = |positions: &[usize]| {
+            sum_over(positions, &|position| prospects[position])
+                / sum_over(positions, &|position| blocks[position].get_row_count())
         };
         let threshold = WORST_BLOCK_FACTOR * get_mean_prospect(&wasteful);
         let worst =
-            wasteful.iter().copied().filter(|block| get_mean_prospect(&[block]) > threshold).collect();
-        let mut sets: Vec<Vec<_>> = vec![wasteful, worst];
-        sets.retain(|blocks| {
-            let least_cost = estimate_commit_cost(blocks.iter().map(|block| get_least_cost(block)).sum());
-            blocks.iter().map(|block| get_waste(block)).sum::<f64>() >= least_cost
+            wasteful.iter().copied().filter(|position| get_mean_prospect(&[*position]) > threshold).collect();
+        let mut sets = vec![wasteful, worst];
+        sets.retain(|positions| {
+            sum_over(positions, &|position| sum_nanoseconds(&blocks[position], |visit| visit.is_paid))
+                >= estimate_commit_cost(sum_over(positions, &|position| get_least_cost(&blocks[position])))
         });
         sets
     }
 
     /// Finds the indexes of `part` whose key no query has tested for the whole `unused_index_period`.
-    fn find_unused_indexes(&self, part: &[Arc<BlockDescriptor>]) -> Option<Recommendation> {
+    fn find_unused_indexes(
+        &self,
+        view: &ContainerView,
+        part: &[Arc<BlockDescriptor>],
+    ) -> Option<Recommendation> {
+        let queries = self.queries.iter().filter(|query| query.origin != Origin::Table);
         let (old_queries, recent_queries): (Vec<_>, Vec<_>) =
-            self.queries.iter().partition(|query| query.age >= self.options.unused_index_period);
-        let newest_old_block = old_queries.iter().map(|query| query.newest_block).max()?;
+            queries.partition(|query| query.age >= self.options.unused_index_period);
+        let newest_old_block = old_queries.into_iter().filter_map(Query::get_newest_block).max()?;
         let mut change = LayoutChange::default();
-        for (block, index) in self.view.manifest.iter_index_blocks() {
+        for (block, index) in view.manifest.iter_index_blocks() {
             let Some((_, key)) = get_index_key(&index.definition) else { continue };
             if block.id <= newest_old_block
                 && recent_queries.iter().all(|query| query.find_set(key).is_none())
@@ -252,7 +306,7 @@ impl<'a> Advisor<'a> {
         }
         change.dropped_indexes.sort();
         change.dropped_indexes.dedup();
-        let query_count: f64 = recent_queries.iter().map(|query| query.weight).sum();
+        let query_count: f64 = recent_queries.iter().map(|query| query.count).sum();
         (query_count > 0.0 && !change.blocks.is_empty()).then(|| Recommendation {
             change,
             query_count,

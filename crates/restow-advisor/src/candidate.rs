@@ -95,17 +95,17 @@ impl<'a> Selection<'a> {
     fn add_queries(&mut self, blocks: &[&ReplayedBlock], queries: &'a [Query]) {
         let (mut paid_ns, mut total_ns) = (0.0, f64::MIN_POSITIVE);
         for (index, query) in queries.iter().enumerate() {
-            let visits = || blocks.iter().filter_map(|block| Some((block, block.visits[index]?)));
-            let sum_work = |get_work: fn(Visit) -> Work| visits().map(|(_, visit)| get_work(visit)).sum();
-            for (block, visit) in visits().filter(|_| !query.sets.is_empty()) {
+            let visits = || blocks.iter().filter_map(|block| block.visits[index]);
+            let sum_work = |get_work: fn(Visit) -> Work| visits().map(get_work).sum();
+            for visit in visits().filter(|_| !query.sets.is_empty()) {
                 total_ns += query.weight * visit.best.nanoseconds;
-                paid_ns += query.weight * visit.best.nanoseconds * f64::from(block.is_older_than(query));
+                paid_ns += query.weight * visit.best.nanoseconds * f64::from(visit.is_paid);
             }
             self.queries.extend(visits().next().map(|_| SelectedQuery {
                 query,
                 scan: sum_work(|visit| visit.scan),
                 best: sum_work(|visit| visit.best),
-                matched_rows: visits().map(|(_, visit)| visit.matched_rows).sum(),
+                matched_rows: visits().map(|visit| visit.matched_rows).sum(),
                 key_rows: Vec::new(),
             }));
         }

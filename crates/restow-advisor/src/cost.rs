@@ -5,6 +5,8 @@
 use std::iter::Sum;
 use std::ops::{Add, AddAssign, Mul};
 
+use restow_format::DEFAULT_ZONE_ROWS;
+
 /// Opening a block, and testing the bounds of its zones.
 pub const BLOCK_NS: f64 = 4000.0;
 /// Reading one column of one zone, apart from its values.
@@ -81,6 +83,11 @@ impl Sum for Work {
     fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
         items.fold(Self::default(), Add::add)
     }
+}
+
+/// Returns the cost per row of testing `column_count` columns in zones of the default size.
+pub fn estimate_row_test_cost(column_count: usize) -> f64 {
+    column_count as f64 * (VALUE_NS + CHUNK_NS / DEFAULT_ZONE_ROWS as f64)
 }
 
 pub fn estimate_commit_cost(write_ns: f64) -> f64 {

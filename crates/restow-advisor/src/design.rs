@@ -9,8 +9,10 @@ use crate::cost::{Work, estimate_commit_cost, estimate_rewrite_cost};
 use crate::indexes::{IndexChoice, IndexOption, choose_indexes, list_index_options};
 use crate::{Advice, AdvisorOptions, Policy, Recommendation};
 
-/// A design is chosen for this many times the workload that pays for it, since a layout lasts.
-const DESIGN_HORIZON: f64 = 8.0;
+/// A new order and its indexes are chosen for this many times the workload that pays for them, since they last.
+const REWRITE_HORIZON: f64 = 32.0;
+/// The same for indexes on the current order, which a later rewrite discards.
+const INDEX_HORIZON: f64 = 2.0;
 /// A query that an index makes this many times cheaper than reading every row gets no say in the cuts.
 const INDEXED_QUERY_SPEEDUP: f64 = 32.0;
 /// A rewrite must save this share of the blocks' scan time, which exceeds the error of the prediction.
@@ -43,7 +45,7 @@ impl<'a> Designer<'a> {
         options: &'a AdvisorOptions,
     ) -> Result<Self> {
         let (index_options, scan_weight) =
-            (list_index_options(selection)?, DESIGN_HORIZON * options.recurrence);
+            (list_index_options(selection)?, REWRITE_HORIZON * options.recurrence);
         Ok(Self { view, selection, options, index_options, scan_weight })
     }
 
@@ -51,7 +53,8 @@ impl<'a> Designer<'a> {
     pub fn advise(&self, replaced_bytes: u64) -> Result<Advice> {
         let selection = self.selection;
         let scans = (self.collect_work(|query| query.scan), selection.zone_rows);
-        let choice = choose_indexes(selection, &self.index_options, scans, false, self.scan_weight);
+        let index_weight = INDEX_HORIZON * self.options.recurrence;
+        let choice = choose_indexes(selection, &self.index_options, scans, false, index_weight);
         let indexed = Design { cuts: None, choice };
         let refusal = self.check_write_budget(replaced_bytes);
         let rewrites = if refusal.is_none() { self.design_rewrites()? } else { Vec::new() };
@@ -86,13 +89,9 @@ impl<'a> Designer<'a> {
     }
 
     /// Leaves out the queries that read every row in any layout.
-    fn sum_tested_work(&self, work: &[Work]) -> Work {
-        let items = self.selection.queries.iter().zip(work).filter(|(query, _)| !query.query.sets.is_empty());
-        items.map(|(query, work)| *work * query.query.weight).sum()
-    }
-
     fn sum_tested_nanoseconds(&self, work: &[Work]) -> f64 {
-        self.sum_tested_work(work).nanoseconds
+        let items = self.selection.queries.iter().zip(work).filter(|(query, _)| !query.query.sets.is_empty());
+        items.map(|(query, work)| work.nanoseconds * query.query.weight).sum()
     }
 
     fn compute_score(&self, design: &Design) -> f64 {
@@ -207,7 +206,13 @@ impl<'a> Designer<'a> {
             }
         }
         let current = self.collect_work(|query| query.best);
-        let query_count = self.sum_tested_nanoseconds(&self.collect_work(|_| Work::from_nanoseconds(1.0)));
+        let tested =
+            || selection.queries.iter().map(|query| query.query).filter(|query| !query.sets.is_empty());
+        let query_count: f64 = tested().map(|query| query.count).sum();
+        let compute_mean_rows = |work: &Vec<Work>| {
+            let items = selection.queries.iter().zip(work).filter(|(query, _)| !query.query.sets.is_empty());
+            items.map(|(query, work)| query.query.count * work.rows_scanned).sum::<f64>() / query_count
+        };
         let saved_ns =
             selection.sum_work(&current).nanoseconds - selection.sum_work(&design.choice.work).nanoseconds;
         let quad_tree_cuts = design.cuts.as_ref().filter(|_| self.options.policy == Policy::QuadTree);
@@ -215,9 +220,7 @@ impl<'a> Designer<'a> {
             quad_tree_columns: quad_tree_cuts.and_then(|cuts| self.find_quad_tree_columns(cuts)),
             row_count: selection.row_count as u64,
             query_count,
-            rows_scanned: [&current, &design.choice.work]
-                .map(|work| self.sum_tested_work(work).rows_scanned / query_count)
-                .into(),
+            rows_scanned: [&current, &design.choice.work].map(compute_mean_rows).into(),
             saved_seconds: saved_ns * selection.paid_share / 1e9,
             cost_seconds: self.estimate_cost(&design) / 1e9,
             change: LayoutChange {

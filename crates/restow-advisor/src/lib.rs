@@ -1,6 +1,7 @@
 //! Turns the queries on a container into reorganizations. It has no I/O, clock or randomness of its own.
 //!
-//! A node feeds a [`WorkloadSummary`]. A client gives its samples to an [`Advisor`], which replays them on the
+//! A node feeds a [`WorkloadSummary`] for each container and a [`TableSummary`] for each table. A client gives
+//! their contents to an [`Advisor`], which combines them (`pooling`), replays the queries on the
 //! current zone bounds (`replay`) and on candidate layouts of a sample of rows (`candidate`), prices both
 //! (`cost`), and recommends a change once the scan time that it would have saved exceeds its own cost.
 
@@ -13,12 +14,15 @@ mod gain;
 mod index_size;
 mod indexes;
 mod layout_map;
+mod pooling;
 mod replay;
 mod summary;
+mod table_summary;
 mod workload;
 
 pub use advice::{Advice, Recommendation};
-pub use advisor::{Advisor, AdvisorOptions, ContainerContext, INDEX_BUDGET_MARGIN, Policy};
+pub use advisor::{Advisor, AdvisorOptions, ContainerContext, INDEX_BUDGET_MARGIN, Policy, ReplayedPart};
 pub use gain::{MeasuredGain, measure_gain};
 pub use layout_map::{LayoutMap, MapCell, create_layout_map, get_coordinate_scale};
 pub use summary::{PageRecord, WorkloadSummary};
+pub use table_summary::{TablePageRecord, TableSummary};

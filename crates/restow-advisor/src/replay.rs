@@ -20,6 +20,8 @@ pub(crate) struct Visit {
     /// By the cheapest access path.
     pub best: Work,
     pub matched_rows: f64,
+    /// Whether the query counts toward the cost of changing the block, and not only toward its design.
+    pub is_paid: bool,
 }
 
 pub(crate) struct ReplayedBlock {
@@ -37,11 +39,6 @@ impl ReplayedBlock {
     pub fn get_byte_count(&self) -> f64 {
         self.descriptor.fingerprint.length as f64
     }
-
-    /// Returns whether `query` could have read this block. Only then has the block wasted any of its time.
-    pub fn is_older_than(&self, query: &Query) -> bool {
-        self.descriptor.id <= query.newest_block
-    }
 }
 
 pub(crate) struct Replayer<'a> {
@@ -50,16 +47,28 @@ pub(crate) struct Replayer<'a> {
     queries: &'a [Query],
     /// For each query, the share of the rows of the blocks that it may match that it did match.
     match_densities: Vec<f64>,
+    uses_table_workload: bool,
 }
 
 impl<'a> Replayer<'a> {
-    pub fn new(view: &'a ContainerView<'a>, cache: &'a BlockCache, queries: &'a [Query]) -> Self {
+    pub fn new(
+        view: &'a ContainerView<'a>,
+        cache: &'a BlockCache,
+        queries: &'a [Query],
+        uses_table_workload: bool,
+    ) -> Self {
         let compute_density = |query: &Query| {
             let blocks = view.manifest.iter_data_blocks().filter(|(_, data)| query.may_match_block(data));
             let row_count: u64 = blocks.map(|(_, data)| data.statistics.row_count).sum();
             (query.matched_rows / row_count.max(1) as f64).min(1.0)
         };
-        Self { view, cache, queries, match_densities: queries.iter().map(compute_density).collect() }
+        Self {
+            view,
+            cache,
+            queries,
+            match_densities: queries.iter().map(compute_density).collect(),
+            uses_table_workload,
+        }
     }
 
     /// Leaves out the blocks that no query reads.
@@ -97,7 +106,10 @@ impl<'a> Replayer<'a> {
                 let matched_rows = density * reader.get_row_count() as f64;
                 let scan = Work::from_nanoseconds(BLOCK_NS)
                     + Work::for_zones(zone_count, row_count, matched_rows, query.count_columns());
-                *visit = Some(Visit { scan, best: scan, matched_rows });
+                // A block that was written after the query has wasted none of its time.
+                let is_paid =
+                    query.get_newest_block().map_or(self.uses_table_workload, |id| descriptor.id <= id);
+                *visit = Some(Visit { scan, best: scan, matched_rows, is_paid });
             }
         }
         Ok(ReplayedBlock { descriptor: descriptor.clone(), reader, visits })

@@ -28,7 +28,9 @@ const MAX_REVIEW_ROWS: u64 = 2 << 20;
 /// Each review doubles the threshold of the next, up to this many times. Reviews then cost a few percent of the
 /// scan time that prompts them.
 const MAX_REVIEW_DOUBLINGS: u32 = 4;
-const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A review that its client has not finished ends after this long.
+const REVIEW_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What one page did in one container.
 pub struct PageRecord<'a> {
@@ -52,7 +54,16 @@ pub struct WorkloadSummary {
     /// The rows scanned in vain since the last review.
     unreviewed_rows: u64,
     review_count: u32,
-    review_time: Option<Instant>,
+    /// No review starts before this time.
+    next_review_time: Instant,
+    is_under_review: bool,
+    has_prunable_query: bool,
+    /// The table's progress at the last review, or `None` if only the container's own queries count for it.
+    reviewed_progress: Option<f64>,
+}
+
+pub(crate) fn compute_decay(elapsed: Duration) -> f64 {
+    0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE))
 }
 
 fn compute_importance(weight: f64, rows_scanned: u64, age: Duration) -> f64 {
@@ -69,7 +80,10 @@ impl WorkloadSummary {
             reviewed_position: Default::default(),
             unreviewed_rows: 0,
             review_count: 0,
-            review_time: None,
+            next_review_time: now,
+            is_under_review: false,
+            has_prunable_query: false,
+            reviewed_progress: Some(0.0),
         }
     }
 
@@ -87,6 +101,7 @@ impl WorkloadSummary {
             (self.review_count, self.reviewed_position) = (0, self.position);
         }
         if page.is_prunable {
+            self.has_prunable_query = true;
             self.unreviewed_rows += page.rows_scanned.saturating_sub(page.rows_matched);
         }
         // The threshold fades, in case the rate of queries has fallen.
@@ -116,7 +131,7 @@ impl WorkloadSummary {
     pub fn list_samples(&self, now: Instant) -> Vec<QuerySample> {
         let samples = self.samples.iter().map(|(time, sample)| {
             let elapsed = now.duration_since(*time);
-            let weight = sample.weight * 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
+            let weight = sample.weight * compute_decay(elapsed);
             QuerySample { weight, age: sample.age + elapsed, ..sample.clone() }
         });
         samples.filter(|sample| sample.weight >= MIN_WEIGHT).collect()
@@ -127,21 +142,34 @@ impl WorkloadSummary {
         self.samples.last().map_or(self.thinning_time, |(time, _)| *time)
     }
 
-    /// Returns the rows scanned in vain since the last review, if they justify another.
-    pub fn find_due_rows(&self, now: Instant) -> Option<u64> {
+    /// Returns the container's row count if some layout could help one of its queries, and otherwise 0.
+    pub fn get_prunable_rows(&self) -> u64 {
+        if self.has_prunable_query { self.position.0 } else { 0 }
+    }
+
+    /// Returns the rows scanned in vain since the last review, if they or the table's queries justify another.
+    ///
+    /// `progress` is from [`crate::TableSummary::compute_progress`].
+    pub fn find_due_rows(&self, progress: f64, now: Instant) -> Option<u64> {
         let threshold = (FIRST_REVIEW_SCAN_COUNT * self.position.0.clamp(1, MAX_REVIEW_ROWS))
             << self.review_count.min(MAX_REVIEW_DOUBLINGS);
-        (self.is_rested(now) && self.unreviewed_rows >= threshold).then_some(self.unreviewed_rows)
+        let has_progressed = self.reviewed_progress.is_some_and(|reviewed| progress >= reviewed + 1.0);
+        let is_due = self.unreviewed_rows >= threshold || (has_progressed && self.has_prunable_query);
+        (is_due && now >= self.next_review_time).then_some(self.unreviewed_rows)
     }
 
     /// Records that one client reviews the container, so that no other is asked to.
-    pub fn start_review(&mut self, now: Instant) {
-        self.review_count = self.review_count.saturating_add(self.is_rested(now).into());
-        (self.unreviewed_rows, self.review_time, self.reviewed_position) = (0, Some(now), self.position);
+    pub fn start_review(&mut self, progress: f64, now: Instant) {
+        let is_new = !self.is_under_review || now >= self.next_review_time;
+        self.review_count = self.review_count.saturating_add(is_new.into());
+        (self.unreviewed_rows, self.reviewed_position) = (0, self.position);
+        (self.is_under_review, self.next_review_time) = (true, now + REVIEW_TIMEOUT);
+        self.reviewed_progress = Some(progress);
     }
 
-    fn is_rested(&self, now: Instant) -> bool {
-        self.review_time.is_none_or(|time| now.duration_since(time) >= MIN_REVIEW_INTERVAL)
+    pub fn finish_review(&mut self, uses_table_workload: bool, now: Instant) {
+        (self.is_under_review, self.next_review_time) = (false, now + MIN_REVIEW_INTERVAL);
+        self.reviewed_progress = self.reviewed_progress.filter(|_| uses_table_workload);
     }
 
     /// Keeps each sample with a chance in proportion to its importance. The draw is systematic, over samples
@@ -247,11 +275,25 @@ mod tests {
         for scan_count in [FIRST_REVIEW_SCAN_COUNT, 2 * FIRST_REVIEW_SCAN_COUNT] {
             let now = start + MIN_REVIEW_INTERVAL * scan_count as u32;
             record_queries(&mut summary, now, scan_count - 1, 1, ROW_COUNT);
-            assert_eq!(summary.find_due_rows(now), None);
+            assert_eq!(summary.find_due_rows(0.0, now), None);
             record_queries(&mut summary, now, 1, 1, ROW_COUNT);
-            assert_eq!(summary.find_due_rows(now), Some(scan_count * ROW_COUNT));
-            summary.start_review(now);
-            assert_eq!(summary.find_due_rows(now), None);
+            assert_eq!(summary.find_due_rows(0.0, now), Some(scan_count * ROW_COUNT));
+            summary.start_review(0.0, now);
+            summary.finish_review(true, now);
+            assert_eq!(summary.find_due_rows(0.0, now), None);
         }
+    }
+
+    #[test]
+    fn the_progress_of_the_table_makes_a_review_due_unless_one_is_running_or_it_does_not_count() {
+        let start = Instant::now();
+        let mut summary = WorkloadSummary::new(start);
+        let now = record_queries(&mut summary, start, 1, 1, 10);
+        assert_eq!([0.9, 1.0].map(|progress| summary.find_due_rows(progress, now)), [None, Some(10)]);
+        summary.start_review(1.0, now);
+        assert_eq!(summary.find_due_rows(2.0, now + REVIEW_TIMEOUT / 2), None);
+        assert_eq!(summary.find_due_rows(2.0, now + REVIEW_TIMEOUT), Some(0));
+        summary.finish_review(false, now);
+        assert_eq!(summary.find_due_rows(9.0, now + REVIEW_TIMEOUT), None);
     }
 }

@@ -5,21 +5,69 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use restow_format::ValueSet;
-use restow_types::{BlockId, ColumnId, DataBlockInfo, QuerySample, QueryShape, TableSchema};
+use restow_types::{BlockId, ColumnId, DataBlockInfo, QuerySample, QueryShape, RangeTest, TableSchema};
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Origin {
+    /// The query read this container, whose greatest block id was this one.
+    Container(BlockId),
+    /// The query read some container of the table; see `pooling`.
+    Table,
+}
+
+pub(crate) fn convert_test(schema: &TableSchema, test: &RangeTest) -> Option<ValueSet> {
+    ValueSet::from_ranges(&schema.get_column(test.column)?.column_type, test.ranges.iter().cloned()).ok()
+}
 
 pub(crate) struct Query {
     pub shape: Arc<QueryShape>,
     /// The set of each of the shape's tests.
     pub sets: Vec<(ColumnId, ValueSet)>,
     /// The decayed number of queries that this one stands for.
+    pub count: f64,
+    /// `count`, times the ratio of the measured time of such queries to the cost model's.
     pub weight: f64,
     pub age: Duration,
-    pub newest_block: BlockId,
+    pub origin: Origin,
     /// In the whole container.
     pub matched_rows: f64,
 }
 
 impl Query {
+    /// Shapes come from clients' plans, so this returns `None` for one that does not fit `schema`.
+    pub fn new(
+        schema: &TableSchema,
+        shape: Arc<QueryShape>,
+        count: f64,
+        origin: Origin,
+        age: Duration,
+        matched_rows: f64,
+    ) -> Option<Self> {
+        shape.columns.iter().try_for_each(|id| schema.get_column(*id).map(drop))?;
+        let sets = shape.tests.iter().map(|test| Some((test.column, convert_test(schema, test)?)));
+        Some(Self {
+            sets: sets.collect::<Option<_>>()?,
+            shape,
+            count,
+            weight: count,
+            age,
+            origin,
+            matched_rows,
+        })
+    }
+
+    pub fn get_newest_block(&self) -> Option<BlockId> {
+        match self.origin {
+            Origin::Container(block) => Some(block),
+            Origin::Table => None,
+        }
+    }
+
+    /// Returns false for a query with several ranges and no equality, which an index seldom serves.
+    pub fn is_indexable(&self) -> bool {
+        self.sets.len() == 1 || self.shape.tests.iter().any(RangeTest::is_equality)
+    }
+
     pub fn find_set(&self, column: ColumnId) -> Option<&ValueSet> {
         self.sets.iter().find(|(id, _)| *id == column).map(|(_, set)| set)
     }
@@ -43,8 +91,7 @@ impl Query {
     }
 }
 
-/// Returns one query per first page. Samples come from clients' plans, so any that do not fit `schema` are left
-/// out.
+/// Returns one query per first page that fits `schema`.
 pub(crate) fn prepare_queries(schema: &TableSchema, samples: &[QuerySample]) -> Vec<Query> {
     let mut totals: HashMap<&QueryShape, (f64, f64)> = HashMap::new();
     for sample in samples {
@@ -53,20 +100,16 @@ pub(crate) fn prepare_queries(schema: &TableSchema, samples: &[QuerySample]) -> 
         *matched_rows += sample.weight * sample.rows_matched as f64;
     }
     let prepare_query = |sample: &QuerySample| {
-        sample.query.columns.iter().try_for_each(|id| schema.get_column(*id).map(drop))?;
-        let sets = sample.query.tests.iter().map(|test| {
-            let column_type = &schema.get_column(test.column)?.column_type;
-            Some((test.column, ValueSet::from_ranges(column_type, test.ranges.iter().cloned()).ok()?))
-        });
         let (query_count, matched_rows) = totals[&*sample.query];
-        Some(Query {
-            shape: sample.query.clone(),
-            sets: sets.collect::<Option<_>>()?,
-            weight: sample.weight,
-            age: sample.age,
-            newest_block: sample.newest_block,
-            matched_rows: matched_rows / query_count,
-        })
+        let origin = Origin::Container(sample.newest_block);
+        Query::new(
+            schema,
+            sample.query.clone(),
+            sample.weight,
+            origin,
+            sample.age,
+            matched_rows / query_count,
+        )
     };
     samples
         .iter()

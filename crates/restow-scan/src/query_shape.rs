@@ -26,9 +26,14 @@ impl CompiledScan {
         QueryShape { tests, columns }
     }
 
-    /// Returns true if some layout would let this scan skip rows.
-    pub fn is_prunable(&self) -> bool {
-        self.use_pruning && self.iter_prunable_tests().next().is_some()
+    /// Returns the columns of the tests in [`Self::describe_query`]. Without any, no layout lets the scan skip rows.
+    pub fn list_tested_columns(&self) -> Vec<ColumnId> {
+        self.iter_prunable_tests().take(MAX_TEST_COUNT).map(|test| test.column).collect()
+    }
+
+    /// Returns true if the filter has more than tests of columns against constants.
+    pub fn has_residual_filter(&self) -> bool {
+        !self.residual.is_empty()
     }
 
     fn iter_prunable_tests(&self) -> impl Iterator<Item = &ColumnTest> {

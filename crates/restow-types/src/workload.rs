@@ -57,6 +57,27 @@ pub struct QuerySample {
     pub rows_matched: u64,
 }
 
+/// The queries that test the same columns, on all of a table's containers that one node has served.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct QueryClass {
+    pub columns: Vec<ColumnId>,
+    /// The mean number of queries per container, weighted by the containers' rows.
+    pub query_count: f64,
+    /// The matches of all these queries, divided by the containers' rows.
+    pub matches_per_row: f64,
+    /// The rows and the CPU time of the pages that did little but test these columns.
+    pub timed_rows: f64,
+    pub timed_nanoseconds: f64,
+    pub examples: Vec<Arc<QueryShape>>,
+}
+
+/// What replicas have recorded about one container, and about its table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Workload {
+    pub samples: Vec<QuerySample>,
+    pub classes: Vec<QueryClass>,
+}
+
 /// A recipe for ordering any rows of a table: cut them in two, again and again, wherever queries like
 /// `predicates` would skip the most rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ impl Client {
             .get_container(container)
             .ok_or_else(|| Error::invalid_input(format!("table {table:?} has no container {container}")))?;
         let base = self.open_container(&snapshot, container, entry.publication.version).await?;
-        let samples = self.collect_samples(&snapshot, container, false).await;
+        let samples = self.read_workload(&snapshot, container, false).await.map(|workload| workload.samples);
         run_blocking(move || {
             let cut_columns = base.table.layout.cuts.as_ref().map_or(&[][..], |cuts| &cuts.columns);
             let recorded = samples.as_deref().unwrap_or_default();

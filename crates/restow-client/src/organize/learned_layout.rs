@@ -1,13 +1,17 @@
 //! Keeps the table's learned layout, which appenders and leaders give to new rows.
 
+use std::collections::BTreeSet;
+
 use restow_advisor::{INDEX_BUDGET_MARGIN, Recommendation};
 use restow_protocol::messages::workload::SetTableLayout;
-use restow_types::{IndexDefinition, Result, TableLayout};
+use restow_types::{CutLayout, IndexDefinition, Result, TableLayout};
 
 use crate::{Client, ContainerSnapshot, TableSnapshot};
 
 /// A change of fewer rows than this, or than half its container, says too little to replace a layout.
 const MIN_REPRESENTATIVE_ROWS: u64 = 1 << 17;
+/// Every client receives each new layout, so cuts on the same columns replace it only after this many commits.
+const MIN_LAYOUT_VERSION_COUNT: u64 = 1000;
 
 impl Client {
     /// Adopts a committed change if it is the first, or if it concerns the newest rows of a write stream.
@@ -28,11 +32,13 @@ impl Client {
 
         let mut layout = TableLayout::clone(&snapshot.layout);
         layout.indexes.retain(|definition| !is_newest || !change.dropped_indexes.contains(definition));
-        if change.cuts.is_some()
-            && recommendation.quad_tree_columns.is_none()
-            && (replaces || layout.cuts.is_none())
+        let is_old = snapshot.version.0 >= snapshot.layout_version.0 + MIN_LAYOUT_VERSION_COUNT;
+        let describe_cuts = |cuts: &CutLayout| (BTreeSet::from_iter(cuts.columns.clone()), cuts.zone_rows);
+        if let Some(cuts) = change.cuts.as_ref().filter(|_| recommendation.quad_tree_columns.is_none())
+            && (layout.cuts.as_ref())
+                .is_none_or(|old| replaces && (is_old || describe_cuts(old) != describe_cuts(cuts)))
         {
-            layout.cuts.clone_from(&change.cuts);
+            layout.cuts = Some(cuts.clone());
         }
         if replaces || layout.indexes.is_empty() {
             // Rows that have seen few queries so far may repay only the secondary index on a key.

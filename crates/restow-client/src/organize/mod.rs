@@ -1,6 +1,7 @@
 //! Self-organization: applies what the advisor recommends, once, continuously or in the background.
 
 mod background;
+mod budget;
 mod layout_map;
 mod learned_layout;
 mod review;
@@ -17,9 +18,7 @@ use restow_protocol::Request;
 use restow_protocol::messages::workload::{ListWorkloads, ReadWorkload};
 use restow_rewrite::RewriteOptions;
 use restow_state::container::CommitSummary;
-use restow_types::{
-    ContainerId, ContainerVersion, Error, ErrorKind, NodeId, QuerySample, Result, TableVersion,
-};
+use restow_types::{ContainerId, ContainerVersion, Error, ErrorKind, NodeId, Result, TableVersion, Workload};
 
 pub(crate) use background::BackgroundOrganizer;
 use review::Reviewer;
@@ -31,6 +30,7 @@ const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Starts the description of each commit of an organizer.
 const DESCRIPTION_PREFIX: &str = "organize: ";
 const MAX_BACKGROUND_JOBS: usize = 4;
+const MAX_JOB_COUNT: usize = 256;
 /// Whoever asks for one pass expects the queries to go on. With this, two or three queries that would each gain a
 /// whole scan justify a rewrite.
 const ONE_SHOT_RECURRENCE: f64 = 500.0;
@@ -38,7 +38,7 @@ const ONE_SHOT_RECURRENCE: f64 = 500.0;
 #[derive(Clone, Debug)]
 pub struct OrganizeOptions {
     pub advisor: AdvisorOptions,
-    /// The most changes that are evaluated or written at once, each on one thread with its own memory budget.
+    /// The most changes that compute at once, each on one thread with its own memory budget.
     pub job_count: usize,
     /// After each commit, its job pauses until the mean upload rate is within this many bytes per second.
     pub max_write_rate: f64,
@@ -70,9 +70,14 @@ impl OrganizeOptions {
     }
 
     fn validate_limits(&self) -> Result<()> {
+        if !(1..=MAX_JOB_COUNT).contains(&self.job_count) {
+            let job_count = self.job_count;
+            return Err(Error::invalid_input(format!(
+                "job_count is {job_count}; choose 1 to {MAX_JOB_COUNT}"
+            )));
+        }
         let AdvisorOptions { recurrence, max_index_share, .. } = self.advisor;
         for (name, value, min) in [
-            ("job_count", self.job_count as f64, 1.0),
             ("max_write_rate", self.max_write_rate, 1.0),
             ("recurrence", recurrence, 0.0),
             ("max_index_share", max_index_share, 0.0),
@@ -146,9 +151,11 @@ impl Client {
             snapshot.containers.iter().flat_map(|entry| entry.replicas.clone()).collect();
         let lists = self.call_available_nodes(nodes, &ListWorkloads { table: snapshot.id }).await?;
         let containers: BTreeSet<_> = lists.into_iter().flatten().collect();
-        let reviews =
-            stream::iter(containers).map(|container| reviewer.review_container(snapshot.id, container));
-        let steps = reviews.buffered(2 * options.job_count).concat().await;
+        // The newest containers are usually the busiest, so they get the index space and set the learned layout.
+        let reviews = stream::iter(containers.into_iter().rev())
+            .map(|container| reviewer.review_container(snapshot.id, container));
+        let mut steps = reviews.buffer_unordered(reviewer.budget.unit_count).concat().await;
+        steps.sort_by_key(|step| step.container);
         Ok(OrganizeReport { table_version: snapshot.version, steps })
     }
 
@@ -165,7 +172,10 @@ impl Client {
         let versions: Vec<_> = organized.map(|commit| commit.receipt.version).collect();
         let samples = match history.first().filter(|_| !versions.is_empty()) {
             Some(commit) => {
-                self.collect_samples(snapshot, commit.receipt.container, false).await.unwrap_or_default()
+                self.read_workload(snapshot, commit.receipt.container, false)
+                    .await
+                    .unwrap_or_default()
+                    .samples
             }
             None => Vec::new(),
         };
@@ -179,16 +189,21 @@ impl Client {
         history.iter().map(measure_commit).collect()
     }
 
-    async fn collect_samples(
+    async fn read_workload(
         &self,
         snapshot: &TableSnapshot,
         container: ContainerId,
         starts_review: bool,
-    ) -> Result<Vec<QuerySample>> {
+    ) -> Result<Workload> {
         let replicas =
             snapshot.get_container(container).map(|entry| entry.replicas.clone()).unwrap_or_default();
         let request = ReadWorkload { key: snapshot.get_container_key(container), starts_review };
-        Ok(self.call_available_nodes(replicas, &request).await?.concat())
+        let mut total = Workload::default();
+        for workload in self.call_available_nodes(replicas, &request).await? {
+            total.samples.extend(workload.samples);
+            total.classes.extend(workload.classes);
+        }
+        Ok(total)
     }
 
     /// Returns the responses of the nodes that answer. Fails only if none does.

@@ -4,20 +4,22 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use restow_advisor::{Advice, Advisor, AdvisorOptions, ContainerContext, Recommendation};
+use parking_lot::Mutex;
+use restow_advisor::{Advice, Advisor, ContainerContext, Recommendation};
 use restow_format::BlockCache;
 use restow_protocol::messages::container::GetReplicaStatus;
+use restow_protocol::messages::workload::FinishReview;
 use restow_rewrite::{
     BlockSink, ContainerView, LayoutChange, Plan, Reorganization, plan_layout_change, plan_reorganization,
 };
-use restow_types::{BlockDescriptor, ContainerId, Error, ErrorKind, QuerySample, Result, TableId};
-use tokio::sync::Semaphore;
+use restow_types::{BlockDescriptor, ContainerId, Error, ErrorKind, Result, TableId};
 
+use super::budget::{JobBudget, ThreadPermit};
 use super::{DESCRIPTION_PREFIX, OrganizeOptions, OrganizeStep};
 use crate::reorganize::REWRITE_THREADS;
 use crate::{Client, ContainerOutcome, ContainerSnapshot, ReorganizationRequest};
 
-/// One change can enable the next, as when blocks need two indexes.
+/// One change adds only one index, and blocks can need several.
 const MAX_ROUND_COUNT: usize = 4;
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 
@@ -25,25 +27,21 @@ pub(super) struct Reviewer {
     pub client: Client,
     pub options: Arc<OrganizeOptions>,
     cache: Arc<BlockCache>,
-    jobs: Semaphore,
+    pub budget: JobBudget,
+    /// When the uploads so far would have ended at `max_write_rate`.
+    upload_end_time: Mutex<Instant>,
 }
 
 /// What the advisor knows about one version of a container.
 struct Evidence {
     base: ContainerSnapshot,
-    samples: Vec<QuerySample>,
-    context: ContainerContext,
-    options: AdvisorOptions,
+    advisor: Advisor,
+    uses_table_workload: bool,
 }
 
-impl Evidence {
-    fn create_advisor<'a>(&'a self, view: &'a ContainerView<'a>) -> Advisor<'a> {
-        Advisor::new(view, &self.samples, self.context, &self.options)
-    }
-}
-
-fn has_committed(step: &OrganizeStep) -> bool {
-    step.outcome.as_ref().is_some_and(|outcome| outcome.result.is_ok())
+/// Returns the rows that `step` rewrote, if it committed.
+fn get_committed_rows(step: &OrganizeStep) -> Option<u64> {
+    Some(step.outcome.as_ref()?.result.as_ref().ok()?.row_count)
 }
 
 fn has_conflict(step: &OrganizeStep) -> bool {
@@ -58,43 +56,60 @@ impl Reviewer {
             options.advisor.max_part_bytes.min(options.rewrite.memory_budget_bytes as u64 / 2);
         // For the quad-tree policy. Tiles in time order suit only queries much shorter than their container.
         options.rewrite.tile_zone_count = 1;
-        let (cache, jobs) = (Arc::new(BlockCache::new(BLOCK_CACHE_BYTES)), Semaphore::new(options.job_count));
-        Ok(Self { client, options: Arc::new(options), cache, jobs })
+        let (cache, budget) =
+            (Arc::new(BlockCache::new(BLOCK_CACHE_BYTES)), JobBudget::new(options.job_count));
+        Ok(Self {
+            client,
+            options: Arc::new(options),
+            cache,
+            budget,
+            upload_end_time: Mutex::new(Instant::now()),
+        })
     }
 
     /// Returns the attempted changes or, if there are none, the advice. A failure is in the outcome of a step.
     pub async fn review_container(&self, table: TableId, container: ContainerId) -> Vec<OrganizeStep> {
-        let mut steps = Vec::new();
+        let (mut steps, mut last_evidence) = (Vec::new(), None);
         for round in 0..MAX_ROUND_COUNT {
-            let mut new_steps = match self.run_round(table, container).await {
-                Ok(new_steps) => new_steps,
+            let mut new_steps = match self.read_evidence(table, container).await {
+                Ok(Some(evidence)) => self.review_parts(last_evidence.insert(evidence)).await,
+                Ok(None) => Vec::new(),
                 Err(error) => vec![create_failed_step(container, error)],
             };
             // The leader's merges take new blocks too, so one conflict does not mean that a rival is at work.
-            let is_finished =
-                !new_steps.iter().any(|step| has_committed(step) || (round == 0 && has_conflict(step)));
+            let is_finished = !new_steps
+                .iter()
+                .any(|step| get_committed_rows(step) == Some(0) || (round == 0 && has_conflict(step)));
             new_steps.retain(|step| round == 0 || step.outcome.is_some());
             steps.extend(new_steps);
             if is_finished {
                 break;
             }
         }
+        if let Some(evidence) = last_evidence.filter(|_| !self.options.is_dry_run) {
+            self.finish_review(&evidence, steps.iter().filter_map(get_committed_rows).sum()).await;
+        }
         steps
     }
 
-    async fn run_round(&self, table: TableId, container: ContainerId) -> Result<Vec<OrganizeStep>> {
-        // The manifest is read once a job is free, so that it is still current when its blocks are reserved.
-        let permit = self.jobs.acquire().await;
-        let Some(evidence) = self.read_evidence(table, container).await? else { return Ok(Vec::new()) };
-        drop(permit);
-        let parts = evidence.create_advisor(&evidence.base.get_view()).list_parts();
+    async fn finish_review(&self, evidence: &Evidence, rewritten_rows: u64) {
+        let ContainerSnapshot { table, id, manifest, .. } = &evidence.base;
+        let uses_table_workload = evidence.uses_table_workload && rewritten_rows < manifest.row_count / 2;
+        let request = FinishReview { key: table.get_container_key(*id), uses_table_workload };
+        let replicas = table.get_container(*id).map(|entry| entry.replicas.clone()).unwrap_or_default();
+        // A replica that misses it ends the review after a timeout.
+        _ = self.client.call_available_nodes(replicas, &request).await;
+    }
+
+    async fn review_parts(&self, evidence: &Arc<Evidence>) -> Vec<OrganizeStep> {
+        let parts = evidence.advisor.list_parts(&evidence.base.get_view());
         let reviews =
             stream::iter(parts.into_iter().rev()).map(|part| self.review_part(evidence.clone(), part));
-        let results: Vec<_> = reviews.buffered(self.options.job_count).collect().await;
-        Ok(results
-            .into_iter()
-            .map(|result| result.unwrap_or_else(|error| create_failed_step(container, error)))
-            .collect())
+        let results = reviews.buffered(self.budget.unit_count);
+        results
+            .map(|result| result.unwrap_or_else(|error| create_failed_step(evidence.base.id, error)))
+            .collect()
+            .await
     }
 
     async fn read_evidence(&self, table: TableId, container: ContainerId) -> Result<Option<Arc<Evidence>>> {
@@ -102,21 +117,21 @@ impl Reviewer {
         let snapshot = client.refresh_table_snapshot(table).await?;
         let Some(entry) = snapshot.get_container(container) else { return Ok(None) };
         let request = GetReplicaStatus { key: snapshot.get_container_key(container) };
-        let (base, samples, statuses) = tokio::try_join!(
+        let (base, workload, statuses) = tokio::try_join!(
             client.open_container(&snapshot, container, entry.publication.version),
-            client.collect_samples(&snapshot, container, !self.options.is_dry_run),
+            client.read_workload(&snapshot, container, !self.options.is_dry_run),
             client.call_available_nodes(entry.replicas.clone(), &request),
         )?;
         let (first_container, first_row) = snapshot.layout.first_row;
         let context = ContainerContext {
             replaced_bytes: statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0),
             size: entry.publication.size,
-            table_size: snapshot.sum_sizes(),
             has_learned_cuts: snapshot.layout.cuts.is_some(),
             first_maintained_row: (snapshot.layout.cuts.is_some() && !entry.publication.is_sealed)
                 .then_some(if first_container == container { first_row } else { 0 }),
         };
-        Ok(Some(Arc::new(Evidence { base, samples, context, options: self.options.advisor.clone() })))
+        let advisor = Advisor::new(&base.get_view(), &workload, context, &self.options.advisor);
+        Ok(Some(Arc::new(Evidence { base, advisor, uses_table_workload: context.uses_table_workload() })))
     }
 
     async fn review_part(
@@ -124,11 +139,24 @@ impl Reviewer {
         evidence: Arc<Evidence>,
         part: Vec<Arc<BlockDescriptor>>,
     ) -> Result<OrganizeStep> {
-        let _permit = self.jobs.acquire().await;
-        let (base, cache) = (evidence.base.clone(), self.cache.clone());
+        let _memory =
+            self.budget.acquire_memory(part.iter().map(|block| block.fingerprint.length).sum()).await?;
+        let base = evidence.base.to_unshared();
+        let (job_evidence, job_base, cache) = (evidence.clone(), base.clone(), self.cache.clone());
+        let replay = REWRITE_THREADS
+            .run_job(move || job_evidence.advisor.replay_part(&job_base.get_view(), part, &cache));
+        let part = self.client.run_until_deadline(replay).await?;
+        let (selected_blocks, mut permit) = (part.list_selected_blocks(), None);
+        if !selected_blocks.is_empty() {
+            self.client.run_until_deadline(base.prefetch_blocks(selected_blocks)).await?;
+            permit = Some(self.budget.acquire_thread().await?);
+        }
+        // Other changes may have taken index space during the wait.
+        let snapshot = self.client.get_table_handle(base.table.id)?.get_cached_snapshot();
+        let (table_size, job_base) = (snapshot.as_ref().unwrap_or(&base.table).sum_sizes(), base.clone());
         let advise = REWRITE_THREADS.run_job(move || {
-            let view = evidence.base.get_view();
-            let advice = evidence.create_advisor(&view).advise(&part, &cache)?;
+            let view = job_base.get_view();
+            let advice = evidence.advisor.advise(&view, &part, table_size)?;
             let plan = match &advice {
                 Advice::Reorganize(recommendation) => create_plan(&view, recommendation)?,
                 Advice::DoNothing(_) => None,
@@ -146,7 +174,7 @@ impl Reviewer {
         let mut step = OrganizeStep { container, explanation, is_recommended: true, outcome: None };
         if let Some(plan) = plan.filter(|_| !self.options.is_dry_run) {
             let start = Instant::now();
-            let outcome = self.commit_plan(&base, plan, &step.explanation).await;
+            let outcome = self.commit_plan(&base, plan, &step.explanation, permit).await;
             if outcome.result.is_ok() {
                 // Without the update, new rows only miss the layout until the next commit.
                 _ = self
@@ -154,15 +182,26 @@ impl Reviewer {
                     .learn_layout(&base, &recommendation, self.options.advisor.max_index_share)
                     .await;
             }
-            let rate_per_job = self.options.max_write_rate / self.options.job_count as f64;
-            let min_duration = Duration::from_secs_f64(outcome.bytes_written as f64 / rate_per_job);
-            tokio::time::sleep_until((start + min_duration).into()).await;
+            tokio::time::sleep_until(self.charge_upload(start, outcome.bytes_written).into()).await;
             step.outcome = Some(outcome);
         }
         Ok(step)
     }
 
-    async fn commit_plan(&self, base: &ContainerSnapshot, plan: Plan, explanation: &str) -> ContainerOutcome {
+    /// Returns the time at which the mean rate of all uploads, one from `start` included, is within the limit.
+    fn charge_upload(&self, start: Instant, byte_count: u64) -> Instant {
+        let mut end = self.upload_end_time.lock();
+        *end = start.max(*end) + Duration::from_secs_f64(byte_count as f64 / self.options.max_write_rate);
+        *end
+    }
+
+    async fn commit_plan(
+        &self,
+        base: &ContainerSnapshot,
+        plan: Plan,
+        explanation: &str,
+        permit: Option<ThreadPermit>,
+    ) -> ContainerOutcome {
         let request = ReorganizationRequest {
             id: format!("{:032x}", rand::random::<u128>()),
             request_digest: 0,
@@ -171,8 +210,10 @@ impl Reviewer {
             description: format!("{DESCRIPTION_PREFIX}{explanation}"),
         };
         let (options, removed_blocks) = (self.options.clone(), plan.get_removed_blocks());
-        let write_blocks =
-            move |view: &ContainerView, sink: &mut dyn BlockSink| plan.execute(view, &options.rewrite, sink);
+        let write_blocks = move |view: &ContainerView, sink: &mut dyn BlockSink| {
+            let _permit = permit;
+            plan.execute(view, &options.rewrite, sink)
+        };
         self.client.rewrite_container(base, request, removed_blocks, write_blocks).await
     }
 }

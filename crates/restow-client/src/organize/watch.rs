@@ -4,7 +4,7 @@
 //! container to one client at a time. So the cost of looking for work follows the number of clients, and the
 //! cost of reviews follows the scan time that is wasted.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -12,7 +12,9 @@ use futures::stream::FuturesUnordered;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use restow_protocol::messages::workload::ClaimReview;
 use restow_types::{ContainerId, ErrorKind, NodeId, Result, TableId};
+use tokio::sync::SemaphorePermit;
 
+use super::budget::{count_units, try_acquire_review};
 use super::review::Reviewer;
 use super::{OrganizeOptions, OrganizeStep};
 use crate::Client;
@@ -50,20 +52,20 @@ impl Reviewer {
             poll_count: rand::random::<u32>() as usize,
             last_source: None,
         };
-        let (mut reviews, mut running) = (FuturesUnordered::new(), HashSet::new());
+        let (mut reviews, mut running) = (FuturesUnordered::new(), HashMap::new());
         loop {
-            let may_start = is_active() && running.len() < self.options.job_count;
+            let may_start = is_active() && running.values().sum::<usize>() < self.budget.unit_count;
             let claim = async {
                 if may_start { finder.claim_container().await } else { std::future::pending().await }
             };
             let mut claim = std::pin::pin!(claim);
             // A claim is not cancelled by a review that ends, because the node would not offer it again.
-            let container = loop {
+            let claimed = loop {
                 if !may_start && running.is_empty() {
                     return Ok(());
                 }
                 tokio::select! {
-                    container = &mut claim => break container?,
+                    claimed = &mut claim => break claimed?,
                     Some((container, steps)) = reviews.next() => {
                         running.remove(&container);
                         Vec::into_iter(steps).for_each(&mut report_step);
@@ -73,12 +75,23 @@ impl Reviewer {
                     }
                 }
             };
-            if let Some(container) = container.filter(|container| running.insert(*container)) {
-                reviews.push(async move { (container, self.review_container(table, container).await) });
+            if let Some((container, permit)) =
+                claimed.filter(|(container, _)| !running.contains_key(container))
+            {
+                let snapshot = self.client.get_table_handle(table)?.get_cached_snapshot();
+                let size =
+                    snapshot.and_then(|snapshot| Some(snapshot.get_container(container)?.publication.size));
+                running.insert(container, count_units(size.unwrap_or_default().data_bytes));
+                reviews.push(async move {
+                    let _permit = permit;
+                    (container, self.review_container(table, container).await)
+                });
             }
         }
     }
 }
+
+type Claim = (ContainerId, SemaphorePermit<'static>);
 
 struct WorkFinder<'a> {
     client: &'a Client,
@@ -89,7 +102,7 @@ struct WorkFinder<'a> {
 }
 
 impl WorkFinder<'_> {
-    async fn claim_container(&mut self) -> Result<Option<ContainerId>> {
+    async fn claim_container(&mut self) -> Result<Option<Claim>> {
         match self.poll_node().await {
             Err(error) if !matches!(error.kind, ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => {
                 Ok(None)
@@ -98,7 +111,7 @@ impl WorkFinder<'_> {
         }
     }
 
-    async fn poll_node(&mut self) -> Result<Option<ContainerId>> {
+    async fn poll_node(&mut self) -> Result<Option<Claim>> {
         let node = match self.last_source.take() {
             Some(node) => node,
             None => {
@@ -107,9 +120,10 @@ impl WorkFinder<'_> {
                 node
             }
         };
+        let Some(permit) = try_acquire_review() else { return Ok(None) };
         let container = self.client.call_with_node_timeout(node, &ClaimReview { table: self.table }).await?;
         self.last_source = container.map(|_| node);
-        Ok(container)
+        Ok(container.map(|container| (container, permit)))
     }
 
     async fn choose_node(&mut self) -> Result<Option<NodeId>> {

@@ -3,6 +3,7 @@
 mod backup;
 mod container;
 mod operations;
+mod prefetch;
 mod restore;
 mod selection;
 mod transfer;

@@ -112,9 +112,10 @@ impl Leadership {
         let inputs = Arc::new(MergeInputs { schema, manifest, replica });
 
         let planner_inputs = inputs.clone();
-        let container = self.replica.key.container;
+        let (container, is_sealed) =
+            (self.replica.key.container, self.replica.storage.state.read().is_sealed());
         let create_plan = move || match layout {
-            Some(layout) => plan_layout_upkeep(&planner_inputs.get_view(), container, &layout),
+            Some(layout) => plan_layout_upkeep(&planner_inputs.get_view(), container, is_sealed, &layout),
             None => plan_merge(&planner_inputs.get_view(), MergePolicy::Background),
         };
         let Some(plan) = workers.run_in_background(create_plan).await? else { return Ok(false) };

@@ -175,7 +175,7 @@ impl QueryService {
         }
         let page = scan.scan_page(&targets, &self.cache, &options)?;
         if request.read_cache_sources.is_empty() {
-            self.workload.record_page(request.table, &scan, &targets, &page);
+            self.workload.record_page(request.table, &scan, &targets, &page, start_cpu_time);
         }
         let mut cursors = page.cursors.into_iter();
         let outcomes = versions.iter().map(|version| match version {

@@ -1,12 +1,12 @@
 //! Requests for what nodes have recorded about queries, and for the layout that is learned from it.
 
-use restow_types::{ContainerId, ContainerKey, QuerySample, TableId, TableLayout, TableVersion};
+use restow_types::{ContainerId, ContainerKey, TableId, TableLayout, TableVersion, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
 
 /// Returns the container on this node that has wasted the most since its last review, if that justifies
-/// another. The node then offers it to nobody else until it has wasted enough again.
+/// another. The node then offers it to nobody else until the review ends and it has wasted enough again.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClaimReview {
     pub table: TableId,
@@ -50,7 +50,25 @@ pub struct ReadWorkload {
 impl Request for ReadWorkload {
     const METHOD: &'static str = "workload.read";
     const IS_READ_ONLY: bool = true;
-    type Response = Vec<QuerySample>;
+    type Response = Workload;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.key.table, Right::Organizer)
+    }
+}
+
+/// Ends a review before its timeout, so that the node can offer the container again.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FinishReview {
+    pub key: ContainerKey,
+    /// Whether more queries on the table's other containers could justify a change of this one.
+    pub uses_table_workload: bool,
+}
+
+impl Request for FinishReview {
+    const METHOD: &'static str = "workload.finish_review";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.key.table, Right::Organizer)

@@ -17,6 +17,7 @@ use crate::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
 /// Each merge of laid-out blocks rewrites their indexes too, so it waits for many, or for a full-sized output.
 const MIN_LAID_OUT_INPUT_COUNT: usize = 32;
 const FULL_MERGE_ROWS: u64 = 1 << 18;
+const MAX_FINAL_MERGE_BYTES: u64 = 16 << 20;
 /// Keeps one step short, because its reservation refuses other steps.
 const MAX_INDEXED_BLOCK_COUNT: usize = 8;
 
@@ -72,6 +73,7 @@ fn plan_missing_index(
 pub fn plan_layout_upkeep(
     view: &ContainerView,
     container: ContainerId,
+    is_sealed: bool,
     layout: &TableLayout,
 ) -> Result<Option<Plan>> {
     let blocks = view.manifest.iter_data_blocks().map(|(block, _)| block.clone());
@@ -85,6 +87,9 @@ pub fn plan_layout_upkeep(
             rewrite.inputs.len() >= MIN_LAID_OUT_INPUT_COUNT || count_rows(rewrite) >= FULL_MERGE_ROWS
         });
     }
+    if is_sealed {
+        rewrites = Some(find_final_merges(view)?).filter(|merges| !merges.is_empty()).unwrap_or(rewrites);
+    }
     let mut laid_out_rows = 0;
     for rewrite in &mut rewrites {
         if matches!(rewrite.layout, Layout::InputOrder) && count_rows(rewrite) >= MIN_LAID_OUT_ROWS {
@@ -94,7 +99,7 @@ pub fn plan_layout_upkeep(
     }
     // A block that will be merged again has few rows of each key, and a covering index would more than double it.
     let choose_indexes = |row_count| match row_count {
-        ..MIN_UNMERGED_ROWS => layout.list_secondary_indexes(),
+        ..MIN_UNMERGED_ROWS if !is_sealed => layout.list_secondary_indexes(),
         _ => BTreeSet::from_iter(layout.indexes.iter().map(normalize_index_definition)).into_iter().collect(),
     };
     if let Some(mut plan) = Plan::from_rewrites(view.manifest, rewrites) {
@@ -122,6 +127,20 @@ pub fn plan_layout_upkeep(
         touched_blocks,
         ..Plan::default()
     }))
+}
+
+/// No more blocks will arrive in a sealed container, so its small ones are merged however few they are.
+fn find_final_merges(view: &ContainerView) -> Result<Vec<Rewrite>> {
+    let blocks = view.manifest.iter_data_blocks().map(|(block, _)| block.clone());
+    let mut blocks: Vec<_> = blocks.filter(|block| get_row_count(block) < MIN_UNMERGED_ROWS).collect();
+    // A container with more than one merge can take is left to organizers.
+    if blocks.iter().map(|block| block.fingerprint.length).sum::<u64>() > MAX_FINAL_MERGE_BYTES {
+        blocks.clear();
+    }
+    // The outputs of a merge share an upload, so merging ends.
+    let mut rewrites = find_merges(view, MergePolicy::Complete, blocks)?;
+    rewrites.retain(|rewrite| rewrite.inputs.windows(2).any(|pair| pair[0].id.upload != pair[1].id.upload));
+    Ok(rewrites)
 }
 
 fn count_rows(rewrite: &Rewrite) -> u64 {

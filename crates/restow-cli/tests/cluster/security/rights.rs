@@ -85,7 +85,7 @@ async fn each_request_needs_exactly_its_right() {
         container::WriteBlock, container::CommitUpload, container::RenewUpload, container::AbortUpload,
         container::GetLeaderTerm,
         container::VerifyReplica, workload::ClaimReview, workload::ListWorkloads, workload::ReadWorkload,
-        workload::SetTableLayout);
+        workload::FinishReview, workload::SetTableLayout);
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
     check_request(&callers, Level::Table(Writer), &append).await;
