@@ -10,8 +10,17 @@ pub enum Advice {
     DoNothing(String),
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Reason {
+    #[default]
+    ScanTime,
+    UnusedIndex,
+    IndexSpace,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Recommendation {
+    pub reason: Reason,
     pub change: LayoutChange,
     /// Set by [`crate::Policy::QuadTree`]: the blocks go into a quad-tree on these columns, not into cuts.
     pub quad_tree_columns: Option<(ColumnId, ColumnId)>,
@@ -56,13 +65,16 @@ impl Recommendation {
         let Self {
             row_count, query_count, rows_scanned: (before, after), saved_seconds, cost_seconds, ..
         } = self;
-        if *row_count == 0 {
-            return format!("{}: none of the last {query_count:.0} queries tested its key", steps.join(", "));
-        }
-        format!(
-            "{}: {query_count:.0} queries scan {before:.0} of {row_count} rows each, and would scan {after:.0}; that \
-             would have saved {saved_seconds:.3} CPU s, and costs {cost_seconds:.3}",
-            steps.join(", ")
-        )
+        let reason = match self.reason {
+            Reason::ScanTime => format!(
+                "{query_count:.0} queries scan {before:.0} of {row_count} rows each, and would scan {after:.0}; that \
+                 would have saved {saved_seconds:.3} CPU s, and costs {cost_seconds:.3}"
+            ),
+            Reason::UnusedIndex => format!("none of the last {query_count:.0} queries tested its key"),
+            Reason::IndexSpace => {
+                "newer containers need the index space, and few lookups match this one".to_owned()
+            }
+        };
+        format!("{}: {reason}", steps.join(", "))
     }
 }

@@ -7,18 +7,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use restow_format::{BlockCache, get_index_key};
+use restow_format::BlockCache;
+use restow_rewrite::ContainerView;
 use restow_rewrite::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
-use restow_rewrite::{ContainerView, LayoutChange};
-use restow_types::{BlockDescriptor, Result, StoredSize, Workload};
+use restow_types::{BlockDescriptor, Result, StoredSize, TableLayout, Workload};
 
 use crate::candidate::Selection;
 use crate::cost::{estimate_commit_cost, estimate_index_cost, estimate_rewrite_cost};
 use crate::design::Designer;
+use crate::index_removal::{find_unused_indexes, shrink_covering_index};
 use crate::pooling::pool_queries;
 use crate::replay::{ReplayedBlock, Replayer, Visit};
-use crate::workload::{Origin, Query, prepare_queries};
-use crate::{Advice, Recommendation};
+use crate::workload::{Query, is_indexable, prepare_queries};
+use crate::{Advice, IndexSpace};
 
 const MAX_PART_ROWS: u64 = 1 << 22;
 /// A block joins a change once it has wasted this share of its own cost. Blocks that queries treat alike are
@@ -26,14 +27,7 @@ const MAX_PART_ROWS: u64 = 1 << 22;
 const MIN_WASTED_SHARE: f64 = 0.25;
 /// Blocks whose rows are scanned this many times more often than average are also considered by themselves.
 const WORST_BLOCK_FACTOR: f64 = 3.0;
-/// Leaves room for the error of estimated sizes.
-pub const INDEX_BUDGET_MARGIN: f64 = 0.95;
 const PROVEN_RECURRENCE: f64 = 4.0;
-/// Containers that match fewer rows than the table's mean leave the rest of the index budget to the others.
-const COLD_INDEX_BUDGET_SHARE: f64 = 0.85;
-const FREE_INDEX_SPACE_SHARE: f64 = 0.25;
-/// One container may have this many times the table's share of indexes.
-const MAX_INDEX_CONCENTRATION: f64 = 2.5;
 /// A block that a leader has laid out waits this many times `merge_period` for its next merge.
 const LAID_OUT_MERGE_PERIOD_FACTOR: u32 = 8;
 
@@ -76,15 +70,15 @@ impl Default for AdvisorOptions {
 }
 
 /// What the advisor needs to know about a container, apart from its blocks and its queries.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct ContainerContext {
     /// The bytes of its blocks that were replaced within the version retention.
     pub replaced_bytes: u64,
     pub size: StoredSize,
     /// The row offset from which its leader gives new rows the learned layout.
     pub first_maintained_row: Option<u64>,
-    /// Whether cuts have paid off on any container of the table.
-    pub has_learned_cuts: bool,
+    /// What has paid off on any container of the table.
+    pub layout: Arc<TableLayout>,
 }
 
 impl ContainerContext {
@@ -95,18 +89,7 @@ impl ContainerContext {
 
     /// Once a workload has repaid one container, it is expected to last, and the others need not wait as long.
     fn get_recurrence_factor(&self) -> f64 {
-        if self.has_learned_cuts && self.uses_table_workload() { PROVEN_RECURRENCE } else { 1.0 }
-    }
-
-    /// Returns the index bytes per data byte that the container may have. The budget is the table's, so that a
-    /// busy container can exceed it. Each takes only a part of what is free, since others decide at the same time.
-    fn allot_index_share(&self, table_size: StoredSize, max_table_share: f64) -> f64 {
-        let (data_bytes, table_bytes) =
-            (self.size.data_bytes.max(1) as f64, table_size.data_bytes.max(1) as f64);
-        let other_index_bytes = table_size.index_bytes.saturating_sub(self.size.index_bytes) as f64;
-        let free_bytes = (INDEX_BUDGET_MARGIN * max_table_share * table_bytes - other_index_bytes).max(0.0);
-        let allotted_bytes = free_bytes * (data_bytes / table_bytes).max(FREE_INDEX_SPACE_SHARE);
-        (allotted_bytes / data_bytes).min(MAX_INDEX_CONCENTRATION * max_table_share)
+        if self.layout.cuts.is_some() && self.uses_table_workload() { PROVEN_RECURRENCE } else { 1.0 }
     }
 }
 
@@ -131,7 +114,8 @@ pub struct Advisor {
     options: AdvisorOptions,
     queries: Vec<Query>,
     context: ContainerContext,
-    is_cold: bool,
+    /// The ratio of the rows that the container's lookups match to the table's mean.
+    heat: f64,
 }
 
 impl Advisor {
@@ -145,8 +129,8 @@ impl Advisor {
             options.recurrence.max(options.recurrence.min(1.0) * context.get_recurrence_factor());
         let options = AdvisorOptions { recurrence, ..options.clone() };
         let mut queries = prepare_queries(view.schema, &workload.samples);
-        let is_cold = pool_queries(view, &workload.classes, &mut queries);
-        Self { options, queries, context, is_cold }
+        let heat = pool_queries(view, &workload.classes, &mut queries);
+        Self { options, queries, context, heat }
     }
 
     /// Divides the data blocks into parts that one change can take, in arrival order.
@@ -215,21 +199,21 @@ impl Advisor {
     }
 
     /// Reads the tested columns of the blocks that have wasted enough to repay some change.
-    pub fn advise(
-        &self,
-        view: &ContainerView,
-        part: &ReplayedPart,
-        table_size: StoredSize,
-    ) -> Result<Advice> {
-        if let Some(recommendation) = self.find_unused_indexes(view, &part.part) {
+    pub fn advise(&self, view: &ContainerView, part: &ReplayedPart, space: IndexSpace) -> Result<Advice> {
+        let AdvisorOptions { unused_index_period, max_index_share, .. } = self.options;
+        let removal =
+            find_unused_indexes(view, &part.part, &self.queries, unused_index_period).or_else(|| {
+                let returns_space = self.heat < 1.0 && space.has_excess(max_index_share);
+                shrink_covering_index(view, &part.part, &self.context.layout.indexes)
+                    .filter(|_| returns_space)
+            });
+        if let Some(recommendation) = removal {
             return Ok(Advice::Reorganize(recommendation.into()));
         }
         if !self.has_tested_column() {
             return Ok(Advice::DoNothing("no recorded query compares a column with a constant".to_owned()));
         }
-        let budget_share = if self.is_cold { COLD_INDEX_BUDGET_SHARE } else { 1.0 };
-        let index_share =
-            self.context.allot_index_share(table_size, budget_share * self.options.max_index_share);
+        let index_share = space.allot_share(max_index_share, self.heat);
         let mut advice =
             Advice::DoNothing("the recorded queries have wasted less than any change costs".to_owned());
         for positions in &part.selections {
@@ -255,7 +239,8 @@ impl Advisor {
             let rewrite_ns = estimate_rewrite_cost(block.get_row_count(), column_count, 0.0);
             let visits = self.queries.iter().zip(&block.visits).filter(|(query, _)| !query.sets.is_empty());
             let convert_visit = |(query, visit): (&Query, &Option<Visit>)| {
-                let factor = if query.is_indexable() { 1.0 } else { get_least_cost(block) / rewrite_ns };
+                let factor =
+                    if is_indexable(&query.shape) { 1.0 } else { get_least_cost(block) / rewrite_ns };
                 Some(factor * query.weight * visit.filter(is_counted)?.best.nanoseconds)
             };
             self.options.recurrence * visits.filter_map(convert_visit).sum::<f64>()
@@ -281,36 +266,5 @@ impl Advisor {
                 >= estimate_commit_cost(sum_over(positions, &|position| get_least_cost(&blocks[position])))
         });
         sets
-    }
-
-    /// Finds the indexes of `part` whose key no query has tested for the whole `unused_index_period`.
-    fn find_unused_indexes(
-        &self,
-        view: &ContainerView,
-        part: &[Arc<BlockDescriptor>],
-    ) -> Option<Recommendation> {
-        let queries = self.queries.iter().filter(|query| query.origin != Origin::Table);
-        let (old_queries, recent_queries): (Vec<_>, Vec<_>) =
-            queries.partition(|query| query.age >= self.options.unused_index_period);
-        let newest_old_block = old_queries.into_iter().filter_map(Query::get_newest_block).max()?;
-        let mut change = LayoutChange::default();
-        for (block, index) in view.manifest.iter_index_blocks() {
-            let Some((_, key)) = get_index_key(&index.definition) else { continue };
-            if block.id <= newest_old_block
-                && recent_queries.iter().all(|query| query.find_set(key).is_none())
-                && part.iter().any(|block| index.covered_blocks.contains(&block.id))
-            {
-                change.blocks.extend(&index.covered_blocks);
-                change.dropped_indexes.push(index.definition.clone());
-            }
-        }
-        change.dropped_indexes.sort();
-        change.dropped_indexes.dedup();
-        let query_count: f64 = recent_queries.iter().map(|query| query.count).sum();
-        (query_count > 0.0 && !change.blocks.is_empty()).then(|| Recommendation {
-            change,
-            query_count,
-            ..Recommendation::default()
-        })
     }
 }

@@ -7,7 +7,7 @@ use restow_types::{ColumnId, CutLayout, IndexDefinition, Result};
 use crate::candidate::{SMALL_ZONE_ROWS, SelectedQuery, Selection};
 use crate::cost::{Work, estimate_commit_cost, estimate_rewrite_cost};
 use crate::indexes::{IndexChoice, IndexOption, choose_indexes, list_index_options};
-use crate::{Advice, AdvisorOptions, Policy, Recommendation};
+use crate::{Advice, AdvisorOptions, Policy, Reason, Recommendation};
 
 /// A new order and its indexes are chosen for this many times the workload that pays for them, since they last.
 const REWRITE_HORIZON: f64 = 32.0;
@@ -217,6 +217,7 @@ impl<'a> Designer<'a> {
             selection.sum_work(&current).nanoseconds - selection.sum_work(&design.choice.work).nanoseconds;
         let quad_tree_cuts = design.cuts.as_ref().filter(|_| self.options.policy == Policy::QuadTree);
         Recommendation {
+            reason: Reason::ScanTime,
             quad_tree_columns: quad_tree_cuts.and_then(|cuts| self.find_quad_tree_columns(cuts)),
             row_count: selection.row_count as u64,
             query_count,

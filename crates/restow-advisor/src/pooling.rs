@@ -15,7 +15,7 @@ use restow_rewrite::ContainerView;
 use restow_types::{ColumnId, ColumnStatistics, QueryClass, QueryShape, RangeTest, Statistics, Value};
 
 use crate::cost::estimate_row_test_cost;
-use crate::workload::{Origin, Query, convert_test};
+use crate::workload::{Origin, Query, convert_test, is_indexable};
 
 /// The examples of a class stand for at least this share of its mean, also on a container that has had more.
 const MIN_POOLED_SHARE: f64 = 0.1;
@@ -28,13 +28,14 @@ const GOLDEN_RATIO: f64 = 0.618_033_988_749_895;
 
 /// Adds the table's queries to the container's own `queries`, and prices both by the measured time of their class.
 ///
-/// Returns whether the container's own queries match fewer of its rows than the table's mean.
-pub(crate) fn pool_queries(view: &ContainerView, classes: &[QueryClass], queries: &mut Vec<Query>) -> bool {
+/// Returns the ratio of the rows that the container's own lookups match to the table's mean, or 1 without any.
+pub(crate) fn pool_queries(view: &ContainerView, classes: &[QueryClass], queries: &mut Vec<Query>) -> f64 {
     let mut statistics = Statistics::default();
     view.manifest.iter_data_blocks().for_each(|(_, data)| statistics.merge(&data.statistics));
     let row_count = view.manifest.row_count as f64;
-    let own_matches: f64 = queries.iter().map(|query| query.count * query.matched_rows).sum();
-    let mean_matches: f64 = classes.iter().map(|class| class.matches_per_row * row_count).sum();
+    let lookups = queries.iter().filter(|query| is_indexable(&query.shape));
+    let (own_matches, mut mean_matches) =
+        (lookups.map(|query| query.count * query.matched_rows).sum::<f64>(), 0.0);
 
     let mut pooled = Vec::new();
     for class in merge_classes(classes).filter(|class| class.query_count > 0.0) {
@@ -47,6 +48,9 @@ pub(crate) fn pool_queries(view: &ContainerView, classes: &[QueryClass], queries
         }
         let total_count = (class.query_count - own_count).max(MIN_POOLED_SHARE * class.query_count);
         let count = total_count / class.examples.len() as f64;
+        if class.examples.first().is_some_and(|example| is_indexable(example)) {
+            mean_matches += class.matches_per_row * row_count;
+        }
         let matched_rows = class.matches_per_row * row_count / class.query_count;
         for (index, example) in class.examples.iter().enumerate() {
             let shape = Arc::new(adapt_example(view, &statistics, example, index));
@@ -56,7 +60,7 @@ pub(crate) fn pool_queries(view: &ContainerView, classes: &[QueryClass], queries
         }
     }
     queries.extend(pooled);
-    own_matches < mean_matches
+    if mean_matches > 0.0 { own_matches / mean_matches } else { 1.0 }
 }
 
 /// Each query is served by one replica, so the counts of the replicas add up.

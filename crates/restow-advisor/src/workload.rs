@@ -19,6 +19,11 @@ pub(crate) fn convert_test(schema: &TableSchema, test: &RangeTest) -> Option<Val
     ValueSet::from_ranges(&schema.get_column(test.column)?.column_type, test.ranges.iter().cloned()).ok()
 }
 
+/// Returns false for a query with several ranges and no equality, which an index seldom serves.
+pub(crate) fn is_indexable(shape: &QueryShape) -> bool {
+    shape.tests.len() == 1 || shape.tests.iter().any(RangeTest::is_equality)
+}
+
 pub(crate) struct Query {
     pub shape: Arc<QueryShape>,
     /// The set of each of the shape's tests.
@@ -61,11 +66,6 @@ impl Query {
             Origin::Container(block) => Some(block),
             Origin::Table => None,
         }
-    }
-
-    /// Returns false for a query with several ranges and no equality, which an index seldom serves.
-    pub fn is_indexable(&self) -> bool {
-        self.sets.len() == 1 || self.shape.tests.iter().any(RangeTest::is_equality)
     }
 
     pub fn find_set(&self, column: ColumnId) -> Option<&ValueSet> {

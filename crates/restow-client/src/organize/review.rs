@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use restow_advisor::{Advice, Advisor, ContainerContext, Recommendation};
+use restow_advisor::{Advice, Advisor, ContainerContext, IndexSpace, Recommendation};
 use restow_format::BlockCache;
 use restow_protocol::messages::container::GetReplicaStatus;
 use restow_protocol::messages::workload::FinishReview;
@@ -17,7 +17,7 @@ use restow_types::{BlockDescriptor, ContainerId, Error, ErrorKind, Result, Table
 use super::budget::{JobBudget, ThreadPermit};
 use super::{DESCRIPTION_PREFIX, OrganizeOptions, OrganizeStep};
 use crate::reorganize::REWRITE_THREADS;
-use crate::{Client, ContainerOutcome, ContainerSnapshot, ReorganizationRequest};
+use crate::{Client, ContainerOutcome, ContainerSnapshot, ReorganizationRequest, TableSnapshot};
 
 /// One change adds only one index, and blocks can need several.
 const MAX_ROUND_COUNT: usize = 4;
@@ -126,12 +126,13 @@ impl Reviewer {
         let context = ContainerContext {
             replaced_bytes: statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0),
             size: entry.publication.size,
-            has_learned_cuts: snapshot.layout.cuts.is_some(),
+            layout: snapshot.layout.clone(),
             first_maintained_row: (snapshot.layout.cuts.is_some() && !entry.publication.is_sealed)
                 .then_some(if first_container == container { first_row } else { 0 }),
         };
+        let uses_table_workload = context.uses_table_workload();
         let advisor = Advisor::new(&base.get_view(), &workload, context, &self.options.advisor);
-        Ok(Some(Arc::new(Evidence { base, advisor, uses_table_workload: context.uses_table_workload() })))
+        Ok(Some(Arc::new(Evidence { base, advisor, uses_table_workload })))
     }
 
     async fn review_part(
@@ -153,10 +154,11 @@ impl Reviewer {
         }
         // Other changes may have taken index space during the wait.
         let snapshot = self.client.get_table_handle(base.table.id)?.get_cached_snapshot();
-        let (table_size, job_base) = (snapshot.as_ref().unwrap_or(&base.table).sum_sizes(), base.clone());
+        let spaces = list_index_spaces(snapshot.as_ref().unwrap_or(&base.table));
+        let (space, job_base) = (spaces.get(base.id.0 as usize).copied().unwrap_or_default(), base.clone());
         let advise = REWRITE_THREADS.run_job(move || {
             let view = job_base.get_view();
-            let advice = evidence.advisor.advise(&view, &part, table_size)?;
+            let advice = evidence.advisor.advise(&view, &part, space)?;
             let plan = match &advice {
                 Advice::Reorganize(recommendation) => create_plan(&view, recommendation)?,
                 Advice::DoNothing(_) => None,
@@ -216,6 +218,13 @@ impl Reviewer {
         };
         self.client.rewrite_container(base, request, removed_blocks, write_blocks).await
     }
+}
+
+/// The result is indexed by container id.
+pub(super) fn list_index_spaces(snapshot: &TableSnapshot) -> Vec<IndexSpace> {
+    IndexSpace::list_from_sizes(&Vec::from_iter(
+        snapshot.containers.iter().map(|entry| entry.publication.size),
+    ))
 }
 
 fn create_failed_step(container: ContainerId, error: Error) -> OrganizeStep {

@@ -15,11 +15,13 @@ use restow_types::{ContainerId, ErrorKind, NodeId, Result, TableId};
 use tokio::sync::SemaphorePermit;
 
 use super::budget::{count_units, try_acquire_review};
-use super::review::Reviewer;
+use super::review::{Reviewer, list_index_spaces};
 use super::{OrganizeOptions, OrganizeStep};
-use crate::Client;
+use crate::{Client, TableSnapshot};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Placement and sizes change slowly, so the table's log is read for only one poll in this many.
+const POLLS_PER_REFRESH: usize = 16;
 /// Most queries read new rows, so every other poll goes to a replica of one of this many newest containers.
 const NEWEST_CONTAINER_COUNT: usize = 8;
 
@@ -49,6 +51,7 @@ impl Reviewer {
         let mut finder = WorkFinder {
             client: &self.client,
             table,
+            max_index_share: self.options.advisor.max_index_share,
             poll_count: rand::random::<u32>() as usize,
             last_source: None,
         };
@@ -96,6 +99,7 @@ type Claim = (ContainerId, SemaphorePermit<'static>);
 struct WorkFinder<'a> {
     client: &'a Client,
     table: TableId,
+    max_index_share: f64,
     poll_count: usize,
     /// The node that answered the last poll with a container.
     last_source: Option<NodeId>,
@@ -112,35 +116,42 @@ impl WorkFinder<'_> {
     }
 
     async fn poll_node(&mut self) -> Result<Option<Claim>> {
-        let node = match self.last_source.take() {
-            Some(node) => node,
-            None => {
-                tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
-                let Some(node) = self.choose_node().await? else { return Ok(None) };
-                node
-            }
-        };
-        let Some(permit) = try_acquire_review() else { return Ok(None) };
+        let mut node = self.last_source.take();
+        let mut oversized_container = None;
+        if node.is_none() {
+            tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
+            self.poll_count += 1;
+            let is_refresh = self.poll_count.is_multiple_of(POLLS_PER_REFRESH);
+            let snapshot = match self.client.get_table_handle(self.table)?.get_cached_snapshot() {
+                Some(snapshot) if !is_refresh => snapshot,
+                _ => self.client.refresh_table_snapshot(self.table).await?,
+            };
+            oversized_container = is_refresh.then(|| self.choose_oversized_container(&snapshot)).flatten();
+            node = self.choose_node(&snapshot);
+        }
+        let Some((node, permit)) = node.zip(try_acquire_review()) else { return Ok(None) };
+        if let Some(container) = oversized_container {
+            return Ok(Some((container, permit)));
+        }
         let container = self.client.call_with_node_timeout(node, &ClaimReview { table: self.table }).await?;
         self.last_source = container.map(|_| node);
         Ok(container.map(|container| (container, permit)))
     }
 
-    async fn choose_node(&mut self) -> Result<Option<NodeId>> {
-        /// Placement changes slowly, so the table's log is read for only one poll in this many.
-        const POLLS_PER_REFRESH: usize = 16;
-        self.poll_count += 1;
-        let cached = self.client.get_table_handle(self.table)?.get_cached_snapshot();
-        let snapshot = match cached.filter(|_| !self.poll_count.is_multiple_of(POLLS_PER_REFRESH)) {
-            Some(snapshot) => snapshot,
-            None => self.client.refresh_table_snapshot(self.table).await?,
-        };
+    /// A container that should return index space wastes no scan time, so no node would offer it.
+    fn choose_oversized_container(&self, snapshot: &TableSnapshot) -> Option<ContainerId> {
+        let spaces = list_index_spaces(snapshot).into_iter().zip(0..);
+        let oversized = spaces.filter(|(space, _)| space.has_excess(self.max_index_share));
+        oversized.map(|(_, id)| ContainerId(id)).choose(&mut rand::rng())
+    }
+
+    fn choose_node(&self, snapshot: &TableSnapshot) -> Option<NodeId> {
         let skipped_count = if self.poll_count.is_multiple_of(2) {
             snapshot.containers.len().saturating_sub(NEWEST_CONTAINER_COUNT)
         } else {
             0
         };
         let entry = snapshot.containers.iter().skip(skipped_count).choose(&mut rand::rng());
-        Ok(entry.and_then(|entry| entry.replicas.choose(&mut rand::rng()).copied()))
+        entry.and_then(|entry| entry.replicas.choose(&mut rand::rng()).copied())
     }
 }

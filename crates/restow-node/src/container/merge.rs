@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use restow_format::EncodedBlock;
 use restow_protocol::messages::container::{CommitUpload, OpenUpload, UploadPurpose, WriteBlock};
+use restow_rewrite::cuts::MIN_LAID_OUT_ROWS;
 use restow_rewrite::{BlockSink, ContainerView, MergePolicy, RewriteOptions, plan_layout_upkeep, plan_merge};
 use restow_state::container::CommitId;
 use restow_types::{BlockId, ContainerVersion, Error, ErrorKind, Manifest, Result, TableLayout, TableSchema};
@@ -19,6 +20,7 @@ use super::uploads::Author;
 
 /// The time from a commit to the merge, in which more small blocks can arrive.
 const MERGE_DELAY: Duration = Duration::from_secs(2);
+const MIN_MERGE_DELAY: Duration = Duration::from_millis(250);
 /// A client that read the manifest is expected to reserve its blocks within this time.
 const PLANNING_PERIOD: Duration = Duration::from_secs(3);
 /// Clients that keep planning postpone a merge for at most this long.
@@ -51,6 +53,19 @@ impl ContainerReplica {
         Some(Arc::new(TableLayout { indexes: layout.list_secondary_indexes(), ..TableLayout::clone(layout) }))
     }
 
+    /// Queries scan every new row until it is merged into the learned cuts, so enough rows for them end the delay.
+    async fn wait_for_merge_inputs(&self, examined_row_count: u64) {
+        tokio::time::sleep(MIN_MERGE_DELAY).await;
+        let header =
+            self.shared.node.get_table(self.key.table).ok().and_then(|table| table.get_cached_header());
+        let has_cuts =
+            header.is_some_and(|header| header.layout.as_ref().is_some_and(|layout| layout.cuts.is_some()));
+        let has_inputs = self.storage.wait_for_state(|state| {
+            has_cuts && state.get_row_count() >= examined_row_count + MIN_LAID_OUT_ROWS
+        });
+        _ = tokio::time::timeout(MERGE_DELAY - MIN_MERGE_DELAY, has_inputs).await;
+    }
+
     async fn wait_for_planners(&self, deadline: Instant) {
         let get_end_time = || Some((*self.merge_timing.last_planning_time.lock())? + PLANNING_PERIOD);
         while let Some(time) =
@@ -67,13 +82,14 @@ impl Leadership {
             return;
         }
         let storage = &self.replica.storage;
-        let mut examined_version = ContainerVersion(0);
+        let (mut examined_version, mut examined_row_count) = (ContainerVersion(0), 0);
         loop {
             storage.wait_for_state(|state| state.get_version() > examined_version).await;
-            tokio::time::sleep(MERGE_DELAY).await;
+            self.replica.wait_for_merge_inputs(examined_row_count).await;
             let postponement_deadline = Instant::now() + MAX_POSTPONEMENT;
             self.replica.wait_for_planners(postponement_deadline).await;
             let version = storage.state.read().get_version();
+            examined_row_count = storage.state.read().get_row_count();
             let had_reservations = self.uploads.lock().has_reservations();
             match self.merge_repeatedly(postponement_deadline).await {
                 // A reservation can end without a commit, and its blocks may then qualify.

@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, UInt32Array, new_empty_array, new_null_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat, take_arrays};
 use arrow::datatypes::{DataType, Int64Type};
 use restow_format::{Chunk, DataBlockReader};
@@ -15,7 +16,7 @@ use restow_types::{Column, ColumnId, CutLayout, Result};
 use super::RewriteOptions;
 use super::input::{InputRows, truncate_values};
 use super::output::OutputWriter;
-use crate::cuts::CutPoints;
+use crate::cuts::{CutPoints, choose_zone_rows};
 use crate::plan::get_column;
 
 /// Twice the size below which a leader merges blocks.
@@ -122,14 +123,19 @@ pub(super) fn write_cut_rows(
         };
         concatenate_arrays(zones.iter().map(decode_zone), &data_type)
     })?;
-    let zone_rows = layout.zone_rows as usize;
-    let row_bytes = decoded_bytes / u64::from(zones.last().map_or(0, |zone| zone.rows.end)).max(1);
-    let block_rows =
-        (options.memory_budget_bytes / 4 / row_bytes.max(1) as usize).clamp(zone_rows, BLOCK_ROWS);
+    let row_count = zones.last().map_or(0, |zone| zone.rows.end) as usize;
+    let zone_rows = choose_zone_rows(layout, row_count);
+    let row_bytes = decoded_bytes as usize / row_count.max(1);
+    let block_rows = (options.memory_budget_bytes / 4 / row_bytes.max(1)).clamp(zone_rows, BLOCK_ROWS);
     let blocks = points.cut_points(layout, zone_rows, block_rows);
-    let rows = points.list_rows();
+    let mut destinations = vec![0; row_count];
+    for (row, position) in points.list_rows().into_iter().zip(0..) {
+        destinations[row as usize] = position;
+    }
     drop(points);
-    blocks.into_iter().try_for_each(|block| write_block(input, &zones, &rows[block], zone_rows, output))
+    blocks
+        .into_iter()
+        .try_for_each(|block| write_block(input, &zones, &destinations, block, zone_rows, output))
 }
 
 /// Returns every zone of the input, and their decoded size.
@@ -154,27 +160,28 @@ fn read_zones(input: &InputRows) -> Result<(Vec<EncodedZone>, u64)> {
     Ok((zones, decoded_bytes))
 }
 
-/// Writes the input rows at the positions `rows`. Each zone is in arrival order, which compresses best.
+/// Writes the input rows whose destinations are in `block`. Each zone is in arrival order, which compresses best.
 fn write_block(
     input: &InputRows,
     zones: &[EncodedZone],
-    rows: &[u32],
+    destinations: &[u32],
+    block: Range<usize>,
     zone_rows: usize,
     output: &mut OutputWriter,
 ) -> Result<()> {
-    let mut moves: Vec<u64> =
-        rows.iter().zip(0..).map(|(row, destination)| u64::from(*row) << u32::BITS | destination).collect();
-    moves.sort_unstable();
-    let get_row = |entry: &u64| (entry >> u32::BITS) as u32;
-    let mut remaining = &moves[..];
-    let mut selections = Vec::new();
+    let mut output_zones = vec![Vec::with_capacity(zone_rows); block.len().div_ceil(zone_rows)];
+    let (mut selections, mut indexes) = (Vec::new(), 0u32..);
+    let (start, length) = (block.start as u32, block.len() as u32);
     for zone in zones {
-        let selected;
-        (selected, remaining) =
-            remaining.split_at(remaining.partition_point(|entry| get_row(entry) < zone.rows.end));
-        if !selected.is_empty() {
-            selections
-                .push((zone, Vec::from_iter(selected.iter().map(|entry| get_row(entry) - zone.rows.start))));
+        let destinations = &destinations[zone.rows.start as usize..zone.rows.end as usize];
+        let is_selected = |row: usize| destinations[row].wrapping_sub(start) < length;
+        let rows =
+            Vec::from_iter(BooleanBuffer::collect_bool(destinations.len(), is_selected).set_indices_u32());
+        for (row, index) in rows.iter().zip(&mut indexes) {
+            output_zones[((destinations[*row as usize] - start) / zone_rows as u32) as usize].push(index);
+        }
+        if !rows.is_empty() {
+            selections.push((zone, rows));
         }
     }
     let mut columns = Vec::new();
@@ -183,10 +190,6 @@ fn write_block(
         columns.push(concatenate_arrays(arrays, field.data_type())?);
     }
 
-    let mut output_zones = vec![Vec::new(); rows.len().div_ceil(zone_rows)];
-    for (entry, index) in moves.iter().zip(0u32..) {
-        output_zones[*entry as u32 as usize / zone_rows].push(index);
-    }
     let row_offsets = columns[0].as_primitive::<Int64Type>().values();
     for mut indexes in output_zones {
         indexes.sort_by_key(|index| row_offsets[*index as usize]);

@@ -17,6 +17,8 @@ use crate::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
 /// Each merge of laid-out blocks rewrites their indexes too, so it waits for many, or for a full-sized output.
 const MIN_LAID_OUT_INPUT_COUNT: usize = 32;
 const FULL_MERGE_ROWS: u64 = 1 << 18;
+const MAX_TINY_BLOCK_BYTES: u64 = 1 << 20;
+const MAX_FIRST_MERGE_INPUT_COUNT: usize = 128;
 const MAX_FINAL_MERGE_BYTES: u64 = 16 << 20;
 /// Keeps one step short, because its reservation refuses other steps.
 const MAX_INDEXED_BLOCK_COUNT: usize = 8;
@@ -79,7 +81,7 @@ pub fn plan_layout_upkeep(
     let blocks = view.manifest.iter_data_blocks().map(|(block, _)| block.clone());
     let (tiny_blocks, mut other_blocks): (Vec<_>, Vec<_>) =
         blocks.partition(|block| get_row_count(block) < MIN_LAID_OUT_ROWS);
-    let mut rewrites = find_merges(view, MergePolicy::Background, tiny_blocks)?;
+    let mut rewrites = find_first_merges(view, tiny_blocks)?;
     if rewrites.is_empty() {
         rewrites = find_merges(view, MergePolicy::Background, other_blocks.clone())?;
         rewrites.retain_mut(|rewrite| {
@@ -127,6 +129,20 @@ pub fn plan_layout_upkeep(
         touched_blocks,
         ..Plan::default()
     }))
+}
+
+/// Merges tiny blocks as soon as they have enough rows for the layout, and before that only if they are many.
+fn find_first_merges(view: &ContainerView, mut blocks: Vec<Arc<BlockDescriptor>>) -> Result<Vec<Rewrite>> {
+    blocks.retain(|block| block.fingerprint.length < MAX_TINY_BLOCK_BYTES);
+    let oldest_blocks = blocks.iter().take(MAX_FIRST_MERGE_INPUT_COUNT).cloned().collect();
+    let mut rewrites = find_merges(view, MergePolicy::Complete, oldest_blocks)?;
+    rewrites.retain(|rewrite| {
+        matches!(rewrite.layout, Layout::InputOrder) && count_rows(rewrite) >= MIN_LAID_OUT_ROWS
+    });
+    if rewrites.is_empty() && blocks.len() >= MIN_LAID_OUT_INPUT_COUNT {
+        return find_merges(view, MergePolicy::Background, blocks);
+    }
+    Ok(rewrites)
 }
 
 /// No more blocks will arrive in a sealed container, so its small ones are merged however few they are.
