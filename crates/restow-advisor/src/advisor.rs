@@ -46,6 +46,8 @@ pub struct AdvisorOptions {
     pub policy: Policy,
     /// How many times the recorded workload is expected to recur. At 1, a change must already have paid off.
     pub recurrence: f64,
+    /// Adds a cheap index ahead of a rewrite that has also paid off, so that all containers get the index sooner.
+    pub is_incremental: bool,
     /// The limit on the size of the table's indexes, relative to its data.
     pub max_index_share: f64,
     /// An index is dropped once a container's queries have not used it for this long.
@@ -61,6 +63,7 @@ impl Default for AdvisorOptions {
         Self {
             policy: Policy::default(),
             recurrence: 1.0,
+            is_incremental: true,
             max_index_share: 0.5,
             unused_index_period: Duration::from_hours(3),
             max_part_bytes: 128 << 20,
@@ -213,12 +216,12 @@ impl Advisor {
         if !self.has_tested_column() {
             return Ok(Advice::DoNothing("no recorded query compares a column with a constant".to_owned()));
         }
-        let index_share = space.allot_share(max_index_share, self.heat);
+        let allot_share = |secondary_share| space.allot_share(max_index_share, secondary_share, self.heat);
         let mut advice =
             Advice::DoNothing("the recorded queries have wasted less than any change costs".to_owned());
         for positions in &part.selections {
             let blocks: Vec<_> = positions.iter().map(|position| &part.blocks[*position]).collect();
-            let selection = Selection::read(view, &blocks, &self.queries, index_share)?;
+            let selection = Selection::read(view, &blocks, &self.queries, allot_share)?;
             advice = Designer::new(view, &selection, &self.options)?.advise(self.context.replaced_bytes)?;
             if matches!(advice, Advice::Reorganize(_)) {
                 break;

@@ -1,6 +1,6 @@
 //! Some blocks that could be reorganized together, with a sample of their rows on which to try a layout.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use arrow::compute::take;
@@ -15,7 +15,7 @@ use restow_types::{
 
 use crate::cost::{BLOCK_NS, Work};
 use crate::index_size::measure_entry_bytes;
-use crate::indexes::IndexOption;
+use crate::indexes::{IndexOption, estimate_secondary_bytes};
 use crate::replay::{ReplayedBlock, Visit};
 use crate::workload::Query;
 
@@ -29,6 +29,8 @@ const INDEX_BLOCK_ROWS: f64 = 2e6;
 const MAX_SELECTIVE_SHARE: f64 = 0.25;
 /// An equality that keeps at most this share is a lookup, whatever else the query tests.
 const MAX_KEY_SHARE: f64 = 1.0 / 256.0;
+/// A column is a key if an index could serve this share of the queries that test it.
+const MIN_KEY_USE_SHARE: f64 = 0.25;
 const MAX_PREDICATE_WEIGHT: f64 = 1e9;
 
 pub(crate) struct SelectedQuery<'a> {
@@ -61,12 +63,15 @@ pub(crate) struct Selection<'a> {
 }
 
 impl<'a> Selection<'a> {
-    /// Reads the tested columns of `blocks`. Indexes may take `max_index_share` of the container's data size.
+    /// Reads the tested columns of `blocks`.
+    ///
+    /// `allot_index_share` returns the index bytes per data byte that the container may have, given the share that
+    /// secondary indexes on its keys take.
     pub fn read(
         view: &ContainerView<'a>,
         blocks: &'a [&'a ReplayedBlock],
         queries: &'a [Query],
-        max_index_share: f64,
+        allot_index_share: impl Fn(f64) -> f64,
     ) -> Result<Self> {
         let row_count: f64 = blocks.iter().map(|block| block.get_row_count()).sum();
         let mut selection = Self {
@@ -85,10 +90,15 @@ impl<'a> Selection<'a> {
             samples: Vec::new(),
         };
         selection.add_queries(blocks, queries);
-        selection.add_existing_indexes(view, max_index_share);
         selection.read_samples(view, blocks)?;
         selection.find_keys()?;
         selection.measure_values(blocks)?;
+        let secondary_bytes: f64 =
+            selection.list_keys().into_iter().map(|key| estimate_secondary_bytes(&selection, key)).sum();
+        selection.add_existing_indexes(
+            view,
+            allot_index_share(secondary_bytes * row_count / selection.byte_count),
+        );
         Ok(selection)
     }
 
@@ -213,15 +223,42 @@ impl<'a> Selection<'a> {
         Ok(())
     }
 
-    /// Estimates the distinct values of `column` per row. A value seen once in the sample may be unique.
+    /// Estimates the distinct values of `column` per row, from those that the sample has once or twice (Chao1).
     pub fn estimate_distinct_share(&self, column: ColumnId) -> f64 {
         let count_distinct = |sample: &ArrayRef| {
             let converter = RowConverter::new(vec![SortField::new(sample.data_type().clone())])?;
-            let rows = converter.convert_columns(std::slice::from_ref(sample))?;
-            Ok::<_, Error>(rows.iter().collect::<HashSet<_>>().len() as f64 / sample.len().max(1) as f64)
+            let (rows, mut counts) =
+                (converter.convert_columns(std::slice::from_ref(sample))?, HashMap::new());
+            rows.iter().for_each(|row| *counts.entry(row).or_insert(0) += 1);
+            let [once, twice] =
+                [1, 2].map(|count| counts.values().filter(|other| **other == count).count() as f64);
+            Ok::<_, Error>(counts.len() as f64 + once * (once - 1.0) / (2.0 * twice + 2.0))
         };
         let sample = self.samples.iter().find(|(id, _)| *id == column);
-        sample.and_then(|(_, sample)| count_distinct(sample).ok()).map_or(1.0, |share| share.powi(2))
+        let distinct_count = sample.and_then(|(_, sample)| count_distinct(sample).ok());
+        distinct_count.map_or(1.0, |count| (count / self.row_count).min(1.0))
+    }
+
+    /// Returns the columns that are worth an index, the most used first.
+    pub fn list_keys(&self) -> Vec<ColumnId> {
+        let mut weights: BTreeMap<ColumnId, f64> = BTreeMap::new();
+        for query in &self.queries {
+            query
+                .key_rows
+                .iter()
+                .for_each(|(key, _)| *weights.entry(*key).or_default() += query.query.weight);
+        }
+        // A column that most queries test together with another selective one belongs in the cuts.
+        let sum_tests = |key: ColumnId| -> f64 {
+            let queries = self.queries.iter().map(|query| query.query);
+            queries.filter(|query| query.find_set(key).is_some()).map(|query| query.weight).sum()
+        };
+        let mut keys: Vec<_> = weights
+            .into_iter()
+            .filter(|(key, weight)| *weight >= MIN_KEY_USE_SHARE * sum_tests(*key))
+            .collect();
+        keys.sort_by(|left, right| right.1.total_cmp(&left.1));
+        keys.into_iter().map(|(key, _)| key).collect()
     }
 
     pub fn measure_entry_bytes(&self, key: ColumnId, definition: &IndexDefinition) -> Result<Option<f64>> {

@@ -1,5 +1,7 @@
 //! Designs the best order and indexes for some blocks, and tests whether they have paid off.
 
+use std::collections::BTreeSet;
+
 use restow_format::DEFAULT_ZONE_ROWS;
 use restow_rewrite::{ContainerView, LayoutChange};
 use restow_types::{ColumnId, CutLayout, IndexDefinition, Result};
@@ -13,8 +15,10 @@ use crate::{Advice, AdvisorOptions, Policy, Reason, Recommendation};
 const REWRITE_HORIZON: f64 = 32.0;
 /// The same for indexes on the current order, which a later rewrite discards.
 const INDEX_HORIZON: f64 = 2.0;
-/// A query that an index makes this many times cheaper than reading every row gets no say in the cuts.
-const INDEXED_QUERY_SPEEDUP: f64 = 32.0;
+/// An index goes ahead of a rewrite if it saves this many times as much for its cost.
+const INDEX_FIRST_FACTOR: f64 = 2.0;
+/// Each subset of this many keys is tried as the one that indexes serve, and that has no say in the cuts.
+const MAX_TRIED_KEY_COUNT: usize = 3;
 /// A rewrite must save this share of the blocks' scan time, which exceeds the error of the prediction.
 const MIN_SAVED_SHARE: f64 = 0.25;
 /// A rewrite refines blocks whose queries already read less than this share of their rows.
@@ -67,10 +71,18 @@ impl<'a> Designer<'a> {
             .min_by(|left, right| self.compute_score(left).total_cmp(&self.compute_score(right)));
         let adds_index = indexed.choice.indexes.iter().any(|index| index.covered_share < 1.0);
 
+        let designs = best_rewrite.into_iter().chain(adds_index.then_some(indexed));
+        let mut recommendations: Vec<_> = designs.map(|design| self.create_recommendation(design)).collect();
+        let get_return = |it: &Recommendation| it.saved_seconds * self.options.recurrence / it.cost_seconds;
+        if let [rewrite, index] = &recommendations[..]
+            && self.options.is_incremental
+            && get_return(index) > INDEX_FIRST_FACTOR * get_return(rewrite)
+        {
+            recommendations.reverse();
+        }
         let mut reason = refusal;
-        for design in best_rewrite.into_iter().chain(adds_index.then_some(indexed)) {
-            let recommendation = self.create_recommendation(design);
-            if recommendation.saved_seconds * self.options.recurrence >= recommendation.cost_seconds {
+        for recommendation in recommendations {
+            if get_return(&recommendation) >= 1.0 {
                 return Ok(Advice::Reorganize(recommendation.into()));
             }
             reason.get_or_insert(format!(
@@ -130,28 +142,27 @@ impl<'a> Designer<'a> {
         })
     }
 
-    /// Tries cuts by all queries, and cuts by those that no index can serve, each with both zone sizes.
-    fn design_rewrites(&self) -> Result<Vec<Design>> {
-        let selection = self.selection;
-        let full_scans = self.collect_work(|query| {
-            let zone_count = selection.row_count / DEFAULT_ZONE_ROWS as f64;
-            Work::for_zones(zone_count, selection.row_count, query.matched_rows, query.query.count_columns())
-        });
-        let scans = (full_scans.clone(), SMALL_ZONE_ROWS as f64);
-        let lookups = choose_indexes(selection, &self.index_options, scans, true, f64::from(u32::MAX)).work;
-        let tested: Vec<_> =
-            (0..lookups.len()).filter(|index| !selection.queries[*index].query.sets.is_empty()).collect();
-        let (served, unserved): (Vec<_>, Vec<_>) = (tested.iter()).partition(|index| {
-            lookups[**index].nanoseconds * INDEXED_QUERY_SPEEDUP <= full_scans[**index].nanoseconds
-        });
-        // Cuts that also serve lookups of single keys never come close to an index for them.
-        let is_range = |index: &usize| {
-            !selection.queries[*index].query.shape.tests.iter().all(|test| test.is_equality())
+    /// Returns the lists of queries to cut by: all that test a column, less the lookups of any subset of the keys.
+    fn list_training_sets(&self) -> BTreeSet<Vec<usize>> {
+        let queries = &self.selection.queries;
+        let mut keys = self.selection.list_keys();
+        keys.truncate(MAX_TRIED_KEY_COUNT);
+        let list_positions = |subset: usize| {
+            let is_indexed = |(column, _): &(ColumnId, f64)| {
+                keys.iter().position(|key| key == column).is_some_and(|bit| subset >> bit & 1 == 1)
+            };
+            let is_trained = |query: &SelectedQuery| {
+                !query.query.sets.is_empty() && !query.key_rows.iter().any(is_indexed)
+            };
+            (0..queries.len()).filter(|position| is_trained(&queries[*position])).collect()
         };
-        let tries_all = unserved.is_empty() || served.iter().any(is_range);
+        (0..1 << keys.len()).map(list_positions).collect()
+    }
 
-        let mut designs = Vec::new();
-        for positions in [unserved].into_iter().chain(tries_all.then_some(tested)) {
+    /// Tries each training set with both zone sizes.
+    fn design_rewrites(&self) -> Result<Vec<Design>> {
+        let (selection, mut designs) = (self.selection, Vec::new());
+        for positions in self.list_training_sets() {
             let Some(cuts) = selection.create_cuts(positions.iter().copied(), SMALL_ZONE_ROWS) else {
                 continue;
             };

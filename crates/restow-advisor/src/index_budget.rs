@@ -1,7 +1,7 @@
 //! Divides a table's index space among its containers, without coordination between organizers.
 //!
 //! The newest containers get most of it, since most reads go to them. An older one gets what would be left if
-//! every newer one took the same share, so organizers that decide at the same time stay within the budget. The
+//! every newer one took the same share and every older one had secondary indexes, so organizers that decide at the same time stay within the budget. The
 //! rest is for the old containers that lookups prefer.
 
 use restow_types::StoredSize;
@@ -25,6 +25,8 @@ pub struct IndexSpace {
     pub table: StoredSize,
     /// The data bytes of the containers after this one.
     pub newer_data_bytes: u64,
+    /// The least index share of a container that has an index.
+    pub least_index_share: f64,
 }
 
 impl IndexSpace {
@@ -34,10 +36,12 @@ impl IndexSpace {
             data_bytes: sizes.iter().map(|size| size.data_bytes).sum(),
             index_bytes: sizes.iter().map(|size| size.index_bytes).sum(),
         };
+        let shares = sizes.iter().filter(|size| size.index_bytes > 0).map(StoredSize::get_index_share);
+        let least_index_share = shares.reduce(f64::min).unwrap_or_default();
         let mut newer_data_bytes = table.data_bytes;
         let create_space = |container: &StoredSize| {
             newer_data_bytes -= container.data_bytes;
-            Self { container: *container, table, newer_data_bytes }
+            Self { container: *container, table, newer_data_bytes, least_index_share }
         };
         sizes.iter().map(create_space).collect()
     }
@@ -45,24 +49,30 @@ impl IndexSpace {
     /// Returns whether the table is short of index space, and the container has more than its age allows.
     pub fn has_excess(&self, max_table_share: f64) -> bool {
         self.table.get_index_share() > AGE_BUDGET_SHARE * INDEX_BUDGET_MARGIN * max_table_share
-            && self.container.get_index_share() > MIN_EXCESS_FACTOR * self.allot_by_age(max_table_share)
+            && self.container.get_index_share()
+                > MIN_EXCESS_FACTOR * self.allot_by_age(max_table_share, self.least_index_share)
     }
 
     /// Returns the index bytes per data byte that the container may have. `heat` is the ratio of the rows that its
     /// lookups match to the table's mean.
-    pub(crate) fn allot_share(&self, max_table_share: f64, heat: f64) -> f64 {
+    pub(crate) fn allot_share(&self, max_table_share: f64, secondary_share: f64, heat: f64) -> f64 {
         let (data_bytes, table_bytes) =
             (self.container.data_bytes.max(1) as f64, self.table.data_bytes.max(1) as f64);
         let other_index_bytes = self.table.index_bytes.saturating_sub(self.container.index_bytes) as f64;
         let free_bytes = (INDEX_BUDGET_MARGIN * max_table_share * table_bytes - other_index_bytes).max(0.0);
         let share = free_bytes * (data_bytes / table_bytes).max(FREE_SPACE_SHARE) / data_bytes;
         let share = share.min(MAX_CONCENTRATION * max_table_share);
-        if heat >= MIN_EXEMPT_HEAT { share } else { share.min(self.allot_by_age(max_table_share)) }
+        if heat >= MIN_EXEMPT_HEAT {
+            share
+        } else {
+            share.min(self.allot_by_age(max_table_share, secondary_share))
+        }
     }
 
-    fn allot_by_age(&self, max_table_share: f64) -> f64 {
-        AGE_BUDGET_SHARE * INDEX_BUDGET_MARGIN * max_table_share * self.table.data_bytes as f64
-            / self.newer_data_bytes.max(1) as f64
+    fn allot_by_age(&self, max_table_share: f64, secondary_share: f64) -> f64 {
+        let budget = AGE_BUDGET_SHARE * INDEX_BUDGET_MARGIN * max_table_share;
+        let base = if secondary_share < budget { secondary_share } else { 0.0 };
+        base + (budget - base) * self.table.data_bytes as f64 / self.newer_data_bytes.max(1) as f64
     }
 }
 
@@ -75,11 +85,16 @@ mod tests {
         let create_spaces =
             |index_bytes| IndexSpace::list_from_sizes(&[StoredSize { data_bytes: 100, index_bytes }; 100]);
         for index_share in [0.45, 0.6, 1.2] {
-            let count =
-                create_spaces(0).iter().filter(|space| space.allot_share(0.5, 1.0) >= index_share).count();
+            let count = create_spaces(0)
+                .iter()
+                .filter(|space| space.allot_share(0.5, 0.0, 1.0) >= index_share)
+                .count();
             assert!((35.0..=50.0).contains(&(count as f64 * index_share)), "{count} of {index_share}");
         }
-        assert!(create_spaces(0)[0].allot_share(0.5, MIN_EXEMPT_HEAT) > 1.0);
+        let shares = Vec::from_iter(create_spaces(0).iter().map(|space| space.allot_share(0.5, 0.2, 1.0)));
+        assert!(shares[0] > 0.2);
+        assert!(shares.iter().map(|share| if *share >= 0.8 { 0.8 } else { 0.2 }).sum::<f64>() < 45.0);
+        assert!(create_spaces(0)[0].allot_share(0.5, 0.0, MIN_EXEMPT_HEAT) > 1.0);
         let has_excess = Vec::from_iter(create_spaces(60).iter().map(|space| space.has_excess(0.5)));
         assert_eq!(has_excess, Vec::from_iter((0..100).map(|container| container < 25)));
         assert!(!create_spaces(30)[0].has_excess(0.5));

@@ -1,7 +1,5 @@
 //! Prices lookups, and chooses the indexes of some blocks within a space budget.
 
-use std::collections::BTreeSet;
-
 use restow_format::{get_index_key, normalize_index_definition};
 use restow_types::{ColumnId, IndexDefinition, Result};
 
@@ -11,9 +9,9 @@ use crate::workload::Query;
 
 pub(crate) const INDEX_ZONE_ROWS: f64 = 1024.0;
 /// What an entry stores beyond the table's columns, apart from the row offset: its source block and zone.
-const SOURCE_BYTES: f64 = 1.3;
+const SOURCE_BYTES: f64 = 1.0;
 /// An entry's share of the key column and the Bloom filter, if every key differs.
-const UNIQUE_KEY_EXTRA_BYTES: f64 = 2.0;
+const UNIQUE_KEY_EXTRA_BYTES: f64 = 4.0;
 /// Sorting by the key is not expected to shrink the other columns by more than this factor.
 const MAX_COMPRESSION_GAIN: f64 = 4.0;
 const MAX_CHOSEN_INDEX_COUNT: usize = 3;
@@ -92,9 +90,7 @@ impl IndexOption {
 /// Lists the existing indexes, and for each key that queries look up a secondary and up to two covering ones.
 pub(crate) fn list_index_options(selection: &Selection) -> Result<Vec<IndexOption>> {
     let mut options = selection.existing_indexes.clone();
-    let keys: BTreeSet<_> =
-        selection.queries.iter().flat_map(|query| &query.key_rows).map(|(key, _)| *key).collect();
-    for key in keys {
+    for key in selection.list_keys() {
         let lookups =
             || selection.queries.iter().filter(|query| query.key_rows.iter().any(|(id, _)| *id == key));
         let all_columns = lookups().flat_map(|query| query.query.shape.columns.clone()).collect();
@@ -113,14 +109,22 @@ pub(crate) fn list_index_options(selection: &Selection) -> Result<Vec<IndexOptio
     Ok(options)
 }
 
+fn get_value_bytes(selection: &Selection, column: ColumnId) -> f64 {
+    selection.value_bytes.get(&column).copied().unwrap_or_default()
+}
+
+/// Returns the bytes per row of a secondary index on `key`.
+pub(crate) fn estimate_secondary_bytes(selection: &Selection, key: ColumnId) -> f64 {
+    (get_value_bytes(selection, key) + UNIQUE_KEY_EXTRA_BYTES) * selection.estimate_distinct_share(key)
+        + SOURCE_BYTES
+}
+
 /// Starts from the sizes of the table's columns, and measures only if the budget depends on the difference.
 fn estimate_entry_bytes(selection: &Selection, key: ColumnId, definition: &IndexDefinition) -> Result<f64> {
-    let get_bytes = |column: &ColumnId| selection.value_bytes.get(column).copied().unwrap_or_default();
-    let key_bytes = (get_bytes(&key) + UNIQUE_KEY_EXTRA_BYTES) * selection.estimate_distinct_share(key);
-    let IndexDefinition::Covering { included, .. } = definition else { return Ok(key_bytes + SOURCE_BYTES) };
-    let row_offset_bytes = selection.row_count.log2() / 8.0;
-    let entry_bytes =
-        key_bytes + SOURCE_BYTES + included.iter().map(get_bytes).sum::<f64>() + row_offset_bytes;
+    let secondary_bytes = estimate_secondary_bytes(selection, key);
+    let IndexDefinition::Covering { included, .. } = definition else { return Ok(secondary_bytes) };
+    let included_bytes: f64 = included.iter().map(|column| get_value_bytes(selection, *column)).sum();
+    let entry_bytes = secondary_bytes + included_bytes + selection.row_count.log2() / 8.0;
     let budget_share = entry_bytes * selection.row_count / selection.index_budget_bytes;
     if !(1.0..MAX_COMPRESSION_GAIN).contains(&budget_share) {
         return Ok(entry_bytes);

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use restow_types::{ContainerVersion, Manifest, QuerySample, QueryShape};
+use restow_types::{ContainerVersion, Manifest, QuerySample, QueryShape, ReviewTrigger};
 
 const MAX_SAMPLE_COUNT: usize = 256;
 const THINNED_SAMPLE_COUNT: usize = 192;
@@ -58,8 +58,9 @@ pub struct WorkloadSummary {
     next_review_time: Instant,
     is_under_review: bool,
     has_prunable_query: bool,
-    /// The table's progress at the last review, or `None` if only the container's own queries count for it.
-    reviewed_progress: Option<f64>,
+    /// The table's progress at the last review.
+    reviewed_progress: f64,
+    trigger: ReviewTrigger,
 }
 
 pub(crate) fn compute_decay(elapsed: Duration) -> f64 {
@@ -83,7 +84,8 @@ impl WorkloadSummary {
             next_review_time: now,
             is_under_review: false,
             has_prunable_query: false,
-            reviewed_progress: Some(0.0),
+            reviewed_progress: 0.0,
+            trigger: ReviewTrigger::TableProgress,
         }
     }
 
@@ -153,8 +155,12 @@ impl WorkloadSummary {
     pub fn find_due_rows(&self, progress: f64, now: Instant) -> Option<u64> {
         let threshold = (FIRST_REVIEW_SCAN_COUNT * self.position.0.clamp(1, MAX_REVIEW_ROWS))
             << self.review_count.min(MAX_REVIEW_DOUBLINGS);
-        let has_progressed = self.reviewed_progress.is_some_and(|reviewed| progress >= reviewed + 1.0);
-        let is_due = self.unreviewed_rows >= threshold || (has_progressed && self.has_prunable_query);
+        let is_triggered = match self.trigger {
+            ReviewTrigger::None => false,
+            ReviewTrigger::TableProgress => progress >= self.reviewed_progress + 1.0,
+            ReviewTrigger::Immediate => true,
+        };
+        let is_due = self.unreviewed_rows >= threshold || (is_triggered && self.has_prunable_query);
         (is_due && now >= self.next_review_time).then_some(self.unreviewed_rows)
     }
 
@@ -164,12 +170,12 @@ impl WorkloadSummary {
         self.review_count = self.review_count.saturating_add(is_new.into());
         (self.unreviewed_rows, self.reviewed_position) = (0, self.position);
         (self.is_under_review, self.next_review_time) = (true, now + REVIEW_TIMEOUT);
-        self.reviewed_progress = Some(progress);
+        self.reviewed_progress = progress;
     }
 
-    pub fn finish_review(&mut self, uses_table_workload: bool, now: Instant) {
+    pub fn finish_review(&mut self, trigger: ReviewTrigger, now: Instant) {
         (self.is_under_review, self.next_review_time) = (false, now + MIN_REVIEW_INTERVAL);
-        self.reviewed_progress = self.reviewed_progress.filter(|_| uses_table_workload);
+        self.trigger = trigger;
     }
 
     /// Keeps each sample with a chance in proportion to its importance. The draw is systematic, over samples
@@ -279,7 +285,7 @@ mod tests {
             record_queries(&mut summary, now, 1, 1, ROW_COUNT);
             assert_eq!(summary.find_due_rows(0.0, now), Some(scan_count * ROW_COUNT));
             summary.start_review(0.0, now);
-            summary.finish_review(true, now);
+            summary.finish_review(ReviewTrigger::TableProgress, now);
             assert_eq!(summary.find_due_rows(0.0, now), None);
         }
     }
@@ -293,7 +299,7 @@ mod tests {
         summary.start_review(1.0, now);
         assert_eq!(summary.find_due_rows(2.0, now + REVIEW_TIMEOUT / 2), None);
         assert_eq!(summary.find_due_rows(2.0, now + REVIEW_TIMEOUT), Some(0));
-        summary.finish_review(false, now);
+        summary.finish_review(ReviewTrigger::None, now);
         assert_eq!(summary.find_due_rows(9.0, now + REVIEW_TIMEOUT), None);
     }
 }

@@ -128,7 +128,7 @@ impl WorkloadService {
 
     async fn finish_review(self: Arc<Self>, request: FinishReview) -> Result<()> {
         if let Some(summary) = self.get_shard(request.key).lock().get_mut(&request.key) {
-            summary.finish_review(request.uses_table_workload, Instant::now());
+            summary.finish_review(request.trigger, Instant::now());
         }
         Ok(())
     }

@@ -32,5 +32,5 @@ pub use value::{Value, get_f32_order_key, get_f64_order_key};
 pub use witness::{LogPosition, WitnessRecord, get_epoch, get_next_epoch_term};
 pub use workload::{
     CutLayout, MAX_CUT_COLUMNS, MAX_LAYOUT_BYTES, QueryClass, QuerySample, QueryShape, RangeTest,
-    TableLayout, WeightedPredicate, Workload,
+    ReviewTrigger, TableLayout, WeightedPredicate, Workload,
 };

@@ -78,6 +78,16 @@ pub struct Workload {
     pub classes: Vec<QueryClass>,
 }
 
+/// What makes a container due for its next review, apart from the scan time that it wastes itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReviewTrigger {
+    None,
+    /// More queries on the table's other containers.
+    TableProgress,
+    /// The review left a change for later.
+    Immediate,
+}
+
 /// A recipe for ordering any rows of a table: cut them in two, again and again, wherever queries like
 /// `predicates` would skip the most rows.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -66,6 +66,7 @@ impl OrganizeOptions {
     pub fn for_one_shot() -> Self {
         let mut options = Self { job_count: MAX_BACKGROUND_JOBS, max_write_rate: 1e15, ..Self::default() };
         (options.advisor.recurrence, options.advisor.merge_period) = (ONE_SHOT_RECURRENCE, Duration::ZERO);
+        options.advisor.is_incremental = false;
         options
     }
 
@@ -153,7 +154,7 @@ impl Client {
         let containers: BTreeSet<_> = lists.into_iter().flatten().collect();
         // The newest containers are usually the busiest, so they get the index space and set the learned layout.
         let reviews = stream::iter(containers.into_iter().rev())
-            .map(|container| reviewer.review_container(snapshot.id, container));
+            .map(|container| reviewer.review_container(snapshot.id, container, true));
         let mut steps = reviews.buffer_unordered(reviewer.budget.unit_count).concat().await;
         steps.sort_by_key(|step| step.container);
         Ok(OrganizeReport { table_version: snapshot.version, steps })

@@ -12,7 +12,7 @@ use restow_protocol::messages::workload::FinishReview;
 use restow_rewrite::{
     BlockSink, ContainerView, LayoutChange, Plan, Reorganization, plan_layout_change, plan_reorganization,
 };
-use restow_types::{BlockDescriptor, ContainerId, Error, ErrorKind, Result, TableId};
+use restow_types::{BlockDescriptor, ContainerId, Error, ErrorKind, Result, ReviewTrigger, TableId};
 
 use super::budget::{JobBudget, ThreadPermit};
 use super::{DESCRIPTION_PREFIX, OrganizeOptions, OrganizeStep};
@@ -44,6 +44,10 @@ fn get_committed_rows(step: &OrganizeStep) -> Option<u64> {
     Some(step.outcome.as_ref()?.result.as_ref().ok()?.row_count)
 }
 
+fn has_changed_indexes(step: &OrganizeStep) -> bool {
+    get_committed_rows(step) == Some(0)
+}
+
 fn has_conflict(step: &OrganizeStep) -> bool {
     let error = step.outcome.as_ref().and_then(|outcome| outcome.result.as_ref().err());
     error.is_some_and(|error| error.kind == ErrorKind::Conflict)
@@ -68,7 +72,14 @@ impl Reviewer {
     }
 
     /// Returns the attempted changes or, if there are none, the advice. A failure is in the outcome of a step.
-    pub async fn review_container(&self, table: TableId, container: ContainerId) -> Vec<OrganizeStep> {
+    ///
+    /// Unless `is_complete`, a further change after an index waits for its turn among the other containers.
+    pub async fn review_container(
+        &self,
+        table: TableId,
+        container: ContainerId,
+        is_complete: bool,
+    ) -> Vec<OrganizeStep> {
         let (mut steps, mut last_evidence) = (Vec::new(), None);
         for round in 0..MAX_ROUND_COUNT {
             let mut new_steps = match self.read_evidence(table, container).await {
@@ -79,7 +90,7 @@ impl Reviewer {
             // The leader's merges take new blocks too, so one conflict does not mean that a rival is at work.
             let is_finished = !new_steps
                 .iter()
-                .any(|step| get_committed_rows(step) == Some(0) || (round == 0 && has_conflict(step)));
+                .any(|step| (is_complete && has_changed_indexes(step)) || (round == 0 && has_conflict(step)));
             new_steps.retain(|step| round == 0 || step.outcome.is_some());
             steps.extend(new_steps);
             if is_finished {
@@ -87,15 +98,22 @@ impl Reviewer {
             }
         }
         if let Some(evidence) = last_evidence.filter(|_| !self.options.is_dry_run) {
-            self.finish_review(&evidence, steps.iter().filter_map(get_committed_rows).sum()).await;
+            self.finish_review(&evidence, &steps).await;
         }
         steps
     }
 
-    async fn finish_review(&self, evidence: &Evidence, rewritten_rows: u64) {
+    async fn finish_review(&self, evidence: &Evidence, steps: &[OrganizeStep]) {
         let ContainerSnapshot { table, id, manifest, .. } = &evidence.base;
-        let uses_table_workload = evidence.uses_table_workload && rewritten_rows < manifest.row_count / 2;
-        let request = FinishReview { key: table.get_container_key(*id), uses_table_workload };
+        let rewritten_rows: u64 = steps.iter().filter_map(get_committed_rows).sum();
+        let trigger = if steps.iter().any(has_changed_indexes) {
+            ReviewTrigger::Immediate
+        } else if evidence.uses_table_workload && rewritten_rows < manifest.row_count / 2 {
+            ReviewTrigger::TableProgress
+        } else {
+            ReviewTrigger::None
+        };
+        let request = FinishReview { key: table.get_container_key(*id), trigger };
         let replicas = table.get_container(*id).map(|entry| entry.replicas.clone()).unwrap_or_default();
         // A replica that misses it ends the review after a timeout.
         _ = self.client.call_available_nodes(replicas, &request).await;

@@ -87,7 +87,7 @@ impl Reviewer {
                 running.insert(container, count_units(size.unwrap_or_default().data_bytes));
                 reviews.push(async move {
                     let _permit = permit;
-                    (container, self.review_container(table, container).await)
+                    (container, self.review_container(table, container, false).await)
                 });
             }
         }

@@ -1,6 +1,6 @@
 //! Requests for what nodes have recorded about queries, and for the layout that is learned from it.
 
-use restow_types::{ContainerId, ContainerKey, TableId, TableLayout, TableVersion, Workload};
+use restow_types::{ContainerId, ContainerKey, ReviewTrigger, TableId, TableLayout, TableVersion, Workload};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
@@ -61,8 +61,7 @@ impl Request for ReadWorkload {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FinishReview {
     pub key: ContainerKey,
-    /// Whether more queries on the table's other containers could justify a change of this one.
-    pub uses_table_workload: bool,
+    pub trigger: ReviewTrigger,
 }
 
 impl Request for FinishReview {

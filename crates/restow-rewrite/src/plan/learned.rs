@@ -89,7 +89,8 @@ pub fn plan_layout_upkeep(
             rewrite.inputs.len() >= MIN_LAID_OUT_INPUT_COUNT || count_rows(rewrite) >= FULL_MERGE_ROWS
         });
     }
-    if is_sealed {
+    // Containers that were sealed before the layout was learned adopt it only as their queries justify.
+    if is_sealed && container >= layout.first_row.0 {
         rewrites = Some(find_final_merges(view)?).filter(|merges| !merges.is_empty()).unwrap_or(rewrites);
     }
     let mut laid_out_rows = 0;
