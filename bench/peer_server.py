@@ -5,6 +5,7 @@
 
 import argparse
 import dataclasses
+import os
 import shutil
 import threading
 from pathlib import Path
@@ -13,6 +14,8 @@ from typing import Protocol
 import pyarrow as pa
 import pyarrow.parquet as pq
 from worker import Message, Payload, decode_table, serve_requests
+
+TABLE_SCAN_NICENESS_INCREMENT = 15
 
 
 class Database(Protocol):
@@ -49,11 +52,15 @@ class Server:
         self.parquet_directory = directory / "parquet"
         self.built_directory = directory / layout_name
         self.working_directory = working_directory
+        self.table_scan_niceness = os.nice(0) + TABLE_SCAN_NICENESS_INCREMENT
 
     def handle_request(self, request: Message, payload: bytes) -> tuple[Message, Payload]:
         match request["command"]:
             case "query":
                 [(kind, parameters)] = request["query"].items()
+                if kind == "table_scan":
+                    # Table scans have their own threads. As on a Restow node, they yield to short queries.
+                    os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), self.table_scan_niceness)
                 return {}, self.database.run_query(kind, parameters)
             case "append":
                 self.database.append_rows(decode_table(payload))

@@ -126,6 +126,14 @@ impl TrialReport {
             / self.usage.seconds
     }
 
+    /// Returns all CPU time of the trial per answered query of `kind`, or NaN if it is unknown.
+    pub fn get_cpu_us_per_operation(&self, kind: QueryKind) -> f64 {
+        let Usage { seconds, client_cpu_seconds, server_cpu_seconds } = self.usage;
+        let cpu_seconds =
+            client_cpu_seconds.zip(server_cpu_seconds).map_or(f64::NAN, |(client, servers)| client + servers);
+        cpu_seconds * 1e6 / (self.get_kind_rate(kind) * seconds)
+    }
+
     /// Returns whether the interactive p99 is within `latency_limit` and every table scan finished.
     pub fn is_within_limit(&self, latency_limit: Duration) -> bool {
         self.interactive.count > 0

@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::SystemName;
 use super::report::Headline;
 use super::subject::Subject;
+use crate::harness::Usage;
 use crate::options::{get_value_name, parse_duration, serialize_duration};
 use crate::oracle::Verification;
 use crate::report::TrialReport;
@@ -51,6 +52,10 @@ pub struct SystemReport {
     /// Closed loop, with no background work: one trial per repetition.
     pub kinds_alone: BTreeMap<QueryKind, Vec<TrialReport>>,
     pub jobs: Vec<JobReport>,
+    /// The waits for its background work to end, after each of its turns.
+    pub idle_waits: Vec<Usage>,
+    /// The same queries without the filter cache, filling it, and with it filled. `None` for a peer.
+    pub filter_cache: Option<[TrialReport; 3]>,
     pub storage: Option<restow_types::StoredSize>,
     pub verification: Verification,
 }
@@ -75,7 +80,18 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         let learning = subject.learn_layout().await?;
         subject.run_queries_alone("warm-up").await?;
         let (kinds_alone, jobs, verification) = Default::default();
-        reports.push(SystemReport { system, learning, kinds_alone, jobs, storage: None, verification });
+        let idle_waits = vec![subject.wait_until_idle().await?];
+        let (filter_cache, storage) = (None, None);
+        reports.push(SystemReport {
+            system,
+            learning,
+            kinds_alone,
+            jobs,
+            idle_waits,
+            filter_cache,
+            storage,
+            verification,
+        });
         subjects.push(subject);
     }
     for repetition in 1..=options.repetitions {
@@ -90,6 +106,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
                     trial.get_kind_rate(kind)
                 ));
                 report.kinds_alone.entry(kind).or_default().push(trial);
+                report.idle_waits.push(subject.wait_until_idle().await?);
             }
         }
         for (subject, report) in subjects.iter().zip(&mut reports) {
@@ -98,7 +115,11 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
             let (saturated, trials) = subject.run_under_load().await?;
             let headline = Headline::new(&trials, &appends_alone, options.job.latency_limit);
             report.jobs.push(JobReport { headline, appends_alone, saturated, trials });
+            report.idle_waits.push(subject.wait_until_idle().await?);
         }
+    }
+    for (subject, report) in subjects.iter().zip(&mut reports) {
+        report.filter_cache = subject.measure_filter_cache(options.kind_duration).await?;
     }
     print_progress("checking the answers");
     for (subject, report) in subjects.iter().zip(&mut reports) {
@@ -128,7 +149,7 @@ impl Report {
     ) -> fmt::Result {
         writeln!(formatter, "{title}")?;
         let format_values =
-            |values: &[f64]| values.iter().map(|value| format!("{value:>10.1}")).collect::<String>();
+            |values: &[f64]| values.iter().map(|value| format!("{value:>11.2}")).collect::<String>();
         let rows: Vec<_> = self.systems.iter().map(list_values).collect();
         for (report, values) in self.systems.iter().zip(&rows) {
             writeln!(formatter, "  {:<12}{}", get_value_name(&report.system), format_values(values))?;
@@ -156,10 +177,23 @@ impl fmt::Display for Report {
         self.write_row(formatter, "main job saturated, queries/s", |report| {
             report.jobs.iter().map(|job| job.saturated.answered_rate).collect()
         })?;
+        self.write_row(formatter, "append p99 at the main job's rate, times idle", |report| {
+            report.jobs.iter().map(|job| job.headline.append_slowdown.unwrap_or(f64::NAN)).collect()
+        })?;
         for &kind in self.systems.iter().take(1).flat_map(|report| report.kinds_alone.keys()) {
             self.write_row(formatter, &format!("{kind} alone, queries/s"), |report| {
                 report.kinds_alone[&kind].iter().map(|trial| trial.get_kind_rate(kind)).collect()
             })?;
+            self.write_row(formatter, &format!("{kind} alone, CPU µs per query"), |report| {
+                report.kinds_alone[&kind].iter().map(|trial| trial.get_cpu_us_per_operation(kind)).collect()
+            })?;
+        }
+        for trials in self.systems.iter().filter_map(|report| report.filter_cache.as_ref()) {
+            let [off, empty, filled] = trials.each_ref().map(|trial| trial.answered_rate);
+            writeln!(
+                formatter,
+                "filter cache, queries/s: off {off:.0}, empty {empty:.0}, filled {filled:.0}"
+            )?;
         }
         let counts = self.systems.iter().map(|SystemReport { system, verification, .. }| {
             format!(

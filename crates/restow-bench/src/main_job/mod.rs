@@ -37,6 +37,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         appends_alone,
         saturated,
         trials,
+        peak_node_memory_bytes: subject.read_peak_memory().await,
         verification: subject.verify_answers().await?,
         storage: subject.read_storage_usage().await?,
     })

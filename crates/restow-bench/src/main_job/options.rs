@@ -53,6 +53,9 @@ pub struct Options {
     /// The executable of the local nodes [default: restow, beside this executable]
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     pub restow_binary: Option<PathBuf>,
+    /// How long the local cluster keeps replaced blocks [default: that of a node, 30m]
+    #[arg(long, value_name = "DURATION", help_heading = "Cluster", conflicts_with = "cluster", value_parser = parse_duration)]
+    pub version_retention: Option<Duration>,
 
     /// The table to create, which is left in the cluster
     #[arg(long, value_name = "NAME", help_heading = "Data", default_value = "telemetry")]

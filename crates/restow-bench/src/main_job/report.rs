@@ -27,6 +27,7 @@ pub struct Report {
     pub learning: Vec<TrialReport>,
     /// At the end of the run.
     pub storage: Option<restow_types::StoredSize>,
+    pub peak_node_memory_bytes: Option<u64>,
     /// Closed loop, with no background work. This gives the CPU time of a query.
     pub queries_alone: TrialReport,
     pub appends_alone: TrialReport,
@@ -127,6 +128,9 @@ impl fmt::Display for Report {
             )?,
         }
         self.storage.iter().try_for_each(|storage| writeln!(formatter, "Storage at the end: {storage}"))?;
+        if let Some(byte_count) = self.peak_node_memory_bytes {
+            writeln!(formatter, "Peak memory of a node: {} MB", byte_count / 1_000_000)?;
+        }
         write_trial(formatter, "Queries alone", &self.queries_alone)?;
         write!(formatter, "\nAppends alone\n{}", self.appends_alone)?;
         write_trial(formatter, "Saturated", &self.saturated)?;

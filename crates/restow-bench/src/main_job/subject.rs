@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use restow_client::{Client, TableOptions};
+use futures::FutureExt;
+use restow_client::{Client, ClientOptions, TableOptions};
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
 use restow_types::Result;
 
@@ -28,6 +29,11 @@ const LEARNING_STEP: Duration = Duration::from_secs(2);
 const ANALYSTS_PER_CORE: usize = 4;
 /// The search starts at this share of the saturated rate.
 const FIRST_RATE_FRACTION: f64 = 0.8;
+const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(300);
+const MAX_IDLE_CORES: f64 = 0.2;
+const MAX_IDLE_WAIT: Duration = Duration::from_secs(30);
+/// No other trial reaches this stream.
+const FILTER_CACHE_RANDOM_STREAM: u64 = 1 << 32;
 
 pub(crate) struct Subject {
     pub options: Options,
@@ -164,6 +170,51 @@ impl Subject {
         Ok((saturated, trials))
     }
 
+    /// Waits until the system has ended its background work, so that it takes no cores from the next one.
+    pub async fn wait_until_idle(&self) -> Result<Usage> {
+        let wait = async {
+            let start = Instant::now();
+            while start.elapsed() < MAX_IDLE_WAIT {
+                let sleep = tokio::time::sleep(IDLE_POLL_INTERVAL).map(Ok);
+                let ((), usage) = measure_usage(&*self.system, sleep).await?;
+                let cpu_seconds =
+                    usage.client_cpu_seconds.unwrap_or(0.0) + usage.server_cpu_seconds.unwrap_or(0.0);
+                if cpu_seconds < MAX_IDLE_CORES * usage.seconds {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        Ok(measure_usage(&*self.system, wait).await?.1)
+    }
+
+    /// Runs the same queries alone three times: without the filter cache, filling it, and with it filled. Returns
+    /// `None` for a peer.
+    pub async fn measure_filter_cache(&self, duration: Duration) -> Result<Option<[TrialReport; 3]>> {
+        let Some((_, local_cluster)) = &self.restow else { return Ok(None) };
+        let run_trial = async |name, use_filter_cache| -> Result<_> {
+            let options = ClientOptions { use_filter_cache, ..ClientOptions::without_organizing() };
+            let file =
+                local_cluster.as_ref().map(ProcessCluster::get_cluster_file).or(self.options.cluster.clone());
+            let client = Client::connect_with_options(file.unwrap_or_default(), options).await?;
+            let system = Arc::new(RestowSystem::open(client, &self.options.table)?);
+            self.harness.set_first_random_stream(FILTER_CACHE_RANDOM_STREAM);
+            let trial = self.create_trial(self.get_closed_loop(), BackgroundLoad::default());
+            Ok(print_trial(name, Trial { system, duration, ..trial }.run().await?))
+        };
+        Ok(Some([
+            run_trial("no filter cache", false).await?,
+            run_trial("empty filter cache", true).await?,
+            run_trial("filled filter cache", true).await?,
+        ]))
+    }
+
+    /// Returns the greatest peak resident size of a node, or `None` for a peer.
+    pub async fn read_peak_memory(&self) -> Option<u64> {
+        let reports = self.restow.as_ref()?.0.get_status().await;
+        reports.into_iter().filter_map(|report| Some(report.status.ok()?.memory.peak_resident_bytes)).max()
+    }
+
     pub async fn verify_answers(&self) -> Result<Verification> {
         let (verification, usage) = measure_usage(&*self.system, self.harness.verify_answers()).await?;
         print_progress(format_args!("checked {} answers in {usage}", verification.checked_count));
@@ -193,8 +244,12 @@ async fn connect_to_cluster(
         ));
     }
     let binary = crate::find_restow_binary(options.restow_binary.clone())?;
-    let cluster_options =
-        ClusterOptions { node_count: options.nodes, directory: options.data_dir.clone(), ..cluster_options };
+    let cluster_options = ClusterOptions {
+        node_count: options.nodes,
+        directory: options.data_dir.clone(),
+        version_retention: options.version_retention.or(cluster_options.version_retention),
+        ..cluster_options
+    };
     let cluster = ProcessCluster::start(binary, cluster_options).await?;
     Ok((cluster.create_client_with(options.create_client_options()), Some(cluster)))
 }

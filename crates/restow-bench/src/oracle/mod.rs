@@ -14,7 +14,7 @@ use restow_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use crate::digest::Digest;
-use crate::workload::{Query, Routing};
+use crate::workload::{Query, QueryKind, Routing};
 use segment::{PartialAnswer, Segment};
 
 const SEGMENT_ROWS: u64 = 1 << 18;
@@ -80,12 +80,14 @@ pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Veri
     // For each answer, the expected answer at each version that it may be of.
     let create_candidates =
         |answer: &AnswerRecord| (0..=answer.later_version_count).map(|_| PartialAnswer::default()).collect();
+    let mut answers = history.answers.clone();
+    answers.par_sort_by_key(|answer| get_locality_key(&answer.query));
     let expected_answers: Vec<Mutex<Vec<PartialAnswer>>> =
-        history.answers.iter().map(create_candidates).map(Mutex::new).collect();
+        answers.iter().map(create_candidates).map(Mutex::new).collect();
     divide_into_segments(&history.appends).par_iter().for_each(|appends| {
         let segment = Segment::generate(generator, appends, history.routing.as_ref());
         let newest_version = appends.iter().map(|append| append.version).max().unwrap_or(0);
-        for (answer, expected) in history.answers.iter().zip(&expected_answers) {
+        for (answer, expected) in answers.iter().zip(&expected_answers) {
             let mut partial = None;
             for (index, version) in (answer.version..=answer.version + answer.later_version_count).enumerate()
             {
@@ -98,7 +100,7 @@ pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Veri
             }
         }
     });
-    let mut problems: Vec<_> = (history.answers.iter().zip(expected_answers))
+    let mut problems: Vec<_> = (answers.iter().zip(expected_answers))
         .filter_map(|(answer, expected)| {
             let expected = expected.into_inner().into_iter().map(|candidate| candidate.finish(&answer.query));
             describe_problem(answer, &expected.collect::<Vec<_>>())
@@ -107,6 +109,17 @@ pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Veri
     let wrong_count = problems.len();
     problems.truncate(MAX_REPORTED_PROBLEMS);
     Verification { checked_count: history.answers.len(), wrong_count, problems }
+}
+
+/// Queries with close keys read the same rows of a segment, which then stay in the CPU's cache.
+fn get_locality_key(query: &Query) -> (QueryKind, i64, i64) {
+    match *query {
+        Query::Region(window) | Query::Aggregate(window) | Query::Program { window, .. } => {
+            (query.get_kind(), (window.min_lat * 8.0) as i64, (window.min_lon * 1e4) as i64)
+        }
+        Query::Lookup { shipment_id } => (QueryKind::Lookup, shipment_id, 0),
+        Query::TableScan { .. } => (QueryKind::TableScan, 0, 0),
+    }
 }
 
 fn describe_problem(answer: &AnswerRecord, expected: &[Digest]) -> Option<String> {

@@ -173,7 +173,12 @@ impl PartialAnswer {
     }
 
     fn add_group(&mut self, added: Group) {
-        let Some(group) = self.groups.iter_mut().find(|group| group.carrier == added.carrier) else {
+        // Equal names usually have the same address, which is much faster to compare.
+        let find_group = |is_equal: fn(&str, &str) -> bool| {
+            self.groups.iter().position(|group| is_equal(group.carrier, added.carrier))
+        };
+        let index = find_group(|left, right| std::ptr::eq(left, right)).or_else(|| find_group(str::eq));
+        let Some(group) = index.map(|index| &mut self.groups[index]) else {
             return self.groups.push(added);
         };
         group.row_count += added.row_count;
