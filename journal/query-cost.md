@@ -56,3 +56,20 @@ random fragments.
 
 **Page buffers.** Both sides know a page's schema from the plan, yet each page carried it as a flatbuffer, which the client
 verified. A page is now its buffers with their lengths; Arrow still validates every array.
+
+## Appends
+
+An append of 500 rows took 8.1 to 8.5 ms on an idle cluster, and 5.9 ms with its files in memory. It passes through 48
+threads or processes in sequence, and each hand-off to an idle virtual core takes about 100 µs. Three syncs and the
+encoding are the rest. These changes were timed together, twice, alternating with the previous build:
+
+| Change | Hand-offs saved |
+|---|---|
+| Upload under the cached table version while the current one is read; start again from the kept input if they differ | 10 |
+| Open the upload while the first rows are encoded | 2 |
+| Hash a block of up to 384 KiB on the network thread, on the leader and on followers | 4 |
+| The consensus thread writes its own messages in a round that reaches at most four nodes | 4 |
+
+The median fell from 8.1 and 8.5 ms to 6.4 and 6.6, and the context switches of the nodes' network threads from 132 to 93
+per append. Not built: sending the commit with the last block, and proposing it while that block is still being synced.
+They would save one sync and about six hand-offs, but a leader would then propose blocks that it does not hold yet.

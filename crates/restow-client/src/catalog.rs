@@ -97,7 +97,7 @@ impl Client {
             }
             self.shared.tables_by_name.write().remove(&name.to_ascii_lowercase());
         }
-        match self.call_directory(&FindTable { name: name.to_owned() }).await? {
+        match Box::pin(self.call_directory(&FindTable { name: name.to_owned() })).await? {
             Some(location) => {
                 self.cache_table(location).read_snapshot_unless_dropped(self.get_call_deadline()).await
             }

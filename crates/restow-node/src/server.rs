@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use restow_consensus::{Consensus, ConsensusConfig, MessageSender};
 use restow_protocol::messages::node::{GetNodeStatus, NodeStatus, Ping};
-use restow_protocol::{Authenticator, ClusterConfig, ConnectionPool, Credentials, Router, ServerIdentity};
+use restow_protocol::{
+    Authenticator, ClusterConfig, ConnectionPool, Credentials, Delivery, Router, ServerIdentity,
+};
 use restow_types::{Error, NodeId, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::block_in_place;
@@ -160,7 +162,11 @@ struct PoolSender(Arc<ConnectionPool>);
 
 impl MessageSender for PoolSender {
     fn send_message(&self, to: NodeId, message: Bytes) {
-        self.0.send_consensus_message(to, message);
+        self.0.send_consensus_message(to, message, Delivery::Batched);
+    }
+
+    fn send_message_now(&self, to: NodeId, message: Bytes) {
+        self.0.send_consensus_message(to, message, Delivery::Immediate);
     }
 }
 

@@ -34,4 +34,6 @@ pub use security::{
 pub use table_handle::TableHandle;
 #[cfg(feature = "fuzzing")]
 pub use transport::fuzzing;
-pub use transport::{Credentials, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, Stream, serve};
+pub use transport::{
+    Credentials, Delivery, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, Stream, serve,
+};

@@ -15,7 +15,7 @@ use crate::discovery::Discovery;
 use crate::probe::Probe;
 use crate::read_pacing::ScanCount;
 use crate::transport::Connection;
-use crate::{CallError, Channel, Credentials, NodeEntry, Request};
+use crate::{CallError, Channel, Credentials, Delivery, NodeEntry, Request};
 
 /// Calls fail at once for this long after their connection failed.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
@@ -93,9 +93,9 @@ impl ConnectionPool {
 
     /// Queues a one-way message without blocking, from any thread. Returns `false` if it was dropped because
     /// the connection has failed or is congested. `true` does not promise delivery.
-    pub fn send_consensus_message(&self, node: NodeId, message: Bytes) -> bool {
+    pub fn send_consensus_message(&self, node: NodeId, message: Bytes, delivery: Delivery) -> bool {
         self.find_peer(node).is_some_and(|peer| {
-            self.get_connection(&peer, Channel::Consensus).send_consensus_message(message)
+            self.get_connection(&peer, Channel::Consensus).send_consensus_message(message, delivery)
         })
     }
 

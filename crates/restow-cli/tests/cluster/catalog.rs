@@ -3,12 +3,15 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use restow_client::{ErrorKind, SchemaChange, TableOptions};
+use futures::stream;
+use restow_client::{AppendOptions, ErrorKind, SchemaChange, TableOptions};
 use restow_testkit::ClusterOptions;
 use restow_types::{ColumnId, ColumnType, TableVersion};
 
 use crate::support::{start_cluster, start_cluster_with, wait_until};
-use crate::values::{TABLE, append_batches, append_values, assert_values, create_table, get_schema};
+use crate::values::{
+    TABLE, append_batches, append_values, assert_values, create_batch, create_table, get_schema,
+};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn one_of_many_concurrent_creations_succeeds() {
@@ -65,6 +68,30 @@ async fn a_cached_table_follows_other_clients_changes_and_keeps_its_old_versions
     assert_eq!(cut.containers.iter().map(|position| position.row_count).sum::<u64>(), 10);
     let error = reader.get_table_cut(TABLE, TableVersion(snapshot.version.0 + 1)).await.unwrap_err();
     assert_eq!(error.kind, ErrorKind::InvalidInput);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_that_started_under_a_stale_schema_is_repeated_with_all_its_input() {
+    let cluster = start_cluster().await;
+    let (writer, owner) = (cluster.create_client(), cluster.create_client());
+    create_table(&writer, 1 << 30).await;
+    let rename_column = async |name: &str| {
+        let change = SchemaChange::RenameColumn { column: ColumnId(1), name: name.into() };
+        owner.alter_table(TABLE, change).await.unwrap()
+    };
+    rename_column("amount").await;
+    assert_eq!(append_values(&writer, 0..10).await.unwrap_err().kind, ErrorKind::InvalidInput);
+
+    // The cached schema now refuses the input, and the current one accepts it.
+    rename_column("value").await;
+    append_values(&writer, 0..10).await.unwrap();
+
+    // Both accept it, and it is larger than what an append reads before its version is confirmed.
+    let add_note = SchemaChange::AddColumn { name: "note".into(), column_type: ColumnType::String };
+    owner.alter_table(TABLE, add_note).await.unwrap();
+    let batches = (0..5).map(|index| Ok(create_batch(10 + index * 1_000_000..10 + (index + 1) * 1_000_000)));
+    writer.append(TABLE, stream::iter(batches), &AppendOptions::default()).await.unwrap();
+    assert_values(&cluster, 0..5_000_010).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 mod conversion;
 mod segments;
+mod speculation;
 
 use std::sync::{Arc, LazyLock};
 
@@ -14,7 +15,7 @@ use restow_types::{Error, ErrorKind, Result, TableLayout, TableSchema, TableVers
 
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
 use self::segments::{Segment, SegmentBuilder};
-use crate::{Client, Receipt, TableOptions, TableSnapshot};
+use crate::{Client, Receipt, TableOptions, TableSnapshot, Upload};
 
 /// Each thread holds one segment, so the limit bounds the memory of an append.
 static ENCODING_THREAD_COUNT: LazyLock<usize> =
@@ -34,6 +35,10 @@ pub struct AppendOptions {
 impl AppendOptions {
     pub fn with_id(id: impl Into<String>) -> Self {
         Self { id: id.into(), routing_key: None }
+    }
+
+    fn get_routing_key(&self) -> &str {
+        self.routing_key.as_ref().unwrap_or(&self.id)
     }
 }
 
@@ -71,26 +76,37 @@ impl Client {
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
         options: &AppendOptions,
     ) -> Result<Receipt> {
-        let snapshot = self.get_table_snapshot(table).await?;
-        let routing_key = options.routing_key.as_ref().unwrap_or(&options.id);
-        let mut upload = self.open_append(&snapshot, &options.id, routing_key).await?;
+        self.upload_to_current_version(table, batches.boxed(), options).await?.commit(Vec::new()).await
+    }
 
+    async fn upload_rows(
+        &self,
+        table: &str,
+        snapshot: &Arc<TableSnapshot>,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        options: &AppendOptions,
+    ) -> Result<Upload> {
         let input = AppendInput {
             client: self,
             table,
-            snapshot: &snapshot,
+            snapshot,
             batches: batches.fuse().boxed(),
             remainder: None,
             mapping: None,
             builder: SegmentBuilder::default(),
         };
         let mut blocks = input.encode_blocks();
-        while let Some(segment_blocks) = self.run_until_deadline(blocks.try_next()).await? {
+        let (mut upload, mut segment) = futures::try_join!(
+            self.open_append(snapshot, &options.id, options.get_routing_key()),
+            self.run_until_deadline(blocks.try_next())
+        )?;
+        while let Some(segment_blocks) = segment {
             for block in segment_blocks {
                 upload.write_block(block, Vec::new()).await?;
             }
+            segment = self.run_until_deadline(blocks.try_next()).await?;
         }
-        upload.commit(Vec::new()).await
+        Ok(upload)
     }
 
     /// Like [`Self::append`], for an iterator that may block, such as a file reader. It runs on its own thread.

@@ -33,7 +33,7 @@ impl PageReader {
         }
         let mut exclusions = Vec::new();
         if candidates.iter().map(Range::len).sum::<usize>() > MIN_SUMMARIZED_CONTAINER_COUNT {
-            exclusions = self.read_exclusions().await;
+            exclusions = Box::pin(self.read_exclusions()).await;
         }
         let is_excluded = |index| exclusions.iter().any(|sets| sets.iter().all(|set| set.contains(index)));
         let entries = candidates.into_iter().flatten().filter(|index| !is_excluded(*index));

@@ -168,7 +168,7 @@ impl Client {
         };
         let driver = ScanDriver::new(reader)?;
         let summary = driver.summary.clone();
-        let batches = try_unfold(driver, |mut driver| async move {
+        let batches = try_unfold(Box::new(driver), |mut driver| async move {
             Ok(driver.read_next_batch().await?.map(|batch| (batch, driver)))
         });
         Ok(ScanStream { schema, batches: batches.boxed(), summary })

@@ -67,7 +67,7 @@ impl PageReader {
         service_time: Duration,
     ) -> Result<ReceivedPage> {
         if self.is_local || matches!(route, Route::Fallback { .. }) {
-            return self.scan_locally(*node, tasks.clone(), options).await;
+            return Box::pin(self.scan_locally(*node, tasks.clone(), options)).await;
         }
         let request = ScanPage {
             table: self.view.get_snapshot().id,

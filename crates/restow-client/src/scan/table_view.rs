@@ -19,7 +19,7 @@ impl Client {
     /// Reads the table's current version, or `at_version`. A future version is `InvalidInput`.
     pub async fn get_table_view(&self, name: &str, at_version: Option<TableVersion>) -> Result<TableView> {
         let Some(version) = at_version else { return Ok(self.get_table_snapshot(name).await?.into()) };
-        let (snapshot, cut) = self.get_table_cut(name, version).await?;
+        let (snapshot, cut) = Box::pin(self.get_table_cut(name, version)).await?;
         Ok(TableView { snapshot, cut: Some(Arc::new(cut)) })
     }
 }

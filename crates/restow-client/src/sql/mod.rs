@@ -68,10 +68,19 @@ impl Client {
                 DirectStart::Declined(opened_table) => table = opened_table,
             }
         }
-        match parameters::bind_parameters(parse::parse_statement(statement)?, &options.parameters)? {
+        // Its future is large, and would otherwise be copied by every query.
+        Box::pin(self.parse_and_run(statement, context, table)).await
+    }
+
+    async fn parse_and_run(
+        &self,
+        statement: &str,
+        context: Arc<QueryContext>,
+        table: Option<Arc<QueryTable>>,
+    ) -> Result<SqlResult> {
+        match parameters::bind_parameters(parse::parse_statement(statement)?, &context.options.parameters)? {
             Statement::Query(query) => {
-                let (plan, batches) =
-                    self.run_until_deadline(Box::pin(start_query(&query, &context, table))).await?;
+                let (plan, batches) = self.run_until_deadline(start_query(&query, &context, table)).await?;
                 Ok(SqlResult::new(plan.get_schema(), batches, context))
             }
             Statement::Explain { analyze, statement, format: None, options: None, .. } => {

@@ -28,6 +28,8 @@ const MAX_INPUTS_PER_ROUND: usize = 1024;
 const MAX_MESSAGES_PER_BUFFER: usize = 1024;
 /// The size above which a message gets a network buffer of its own.
 const MAX_SMALL_MESSAGE_BYTES: usize = 4096;
+/// A round that reaches more nodes, such as the heartbeats of many groups, leaves its writes to other threads.
+const MAX_IMMEDIATE_DESTINATIONS: usize = 4;
 
 /// One opening of a replica. A handle of a removed replica never reaches its successor.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -283,8 +285,13 @@ impl Driver {
                 self.sender.send_message(to, serialize(&std::mem::take(buffer)).into());
             }
         }
+        let is_urgent = buffers.len() <= MAX_IMMEDIATE_DESTINATIONS;
         for (to, buffer) in buffers.into_iter().filter(|(_, buffer)| !buffer.is_empty()) {
-            self.sender.send_message(to, serialize(&buffer).into());
+            if is_urgent {
+                self.sender.send_message_now(to, serialize(&buffer).into());
+            } else {
+                self.sender.send_message(to, serialize(&buffer).into());
+            }
         }
     }
 }

@@ -37,6 +37,11 @@ const MAX_QUEUED_MESSAGE_BYTES: usize = 256 << 20;
 pub trait MessageSender: Send + Sync + 'static {
     /// Queues `message` for node `to` without blocking. Messages may be lost, duplicated or reordered.
     fn send_message(&self, to: NodeId, message: Bytes);
+
+    /// Like [`Self::send_message`], but may spend a system call of this thread to spare the message a hand-off.
+    fn send_message_now(&self, to: NodeId, message: Bytes) {
+        self.send_message(to, message);
+    }
 }
 
 /// Durable storage for a group's latest checkpoint. Both methods run on a background thread and may block.

@@ -77,7 +77,7 @@ pub(super) async fn handle_write_block(
     leadership.uploads.lock().check_owner(request.block.upload, &caller)?;
     let upload = leadership.uploads.lock().renew_upload(request.block.upload, Instant::now())?;
     let (workers, class) = (&leadership.replica.shared.workers, get_transfer_class(&upload.purpose));
-    let block = workers.run_for_transfer(class, move || EncodedBlock::from_bytes(bytes)).await?;
+    let block = workers.run_hash(class, bytes.len(), move || EncodedBlock::from_bytes(bytes)).await?;
     let byte_count = block.fingerprint.length;
     match leadership.stage_block(request, block).await {
         Ok(()) => Ok(((), Bytes::new())),

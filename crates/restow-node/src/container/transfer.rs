@@ -285,8 +285,9 @@ pub(super) async fn handle_push_block(
     let replica = service.get_replica(request.key)?;
     replica.check_disk(WriteKind::Append, bytes.len() as u64)?;
     let PushBlock { block: id, hash, class, .. } = request;
+    let byte_count = bytes.len();
     let check = move || check_hash(id, hash, &bytes).map(|()| bytes);
-    let bytes = replica.shared.workers.run_for_transfer(class, check).await?;
+    let bytes = replica.shared.workers.run_hash(class, byte_count, check).await?;
     // A leader refuses its client only for `Overloaded`, so a failed write must report itself as that.
     let result = replica.store_block(id, bytes, class).await;
     result.map_err(|error| replica.check_disk(WriteKind::Append, 0).err().unwrap_or(error))?;

@@ -8,6 +8,9 @@ use tokio::sync::Semaphore;
 use super::write_budget::WriteBudget;
 use crate::memory::MemoryLimit;
 
+/// Hashing this much takes about 100 µs, like the two hand-offs of using another thread.
+const MAX_INLINE_HASH_BYTES: usize = 384 << 10;
+
 /// Appends and reorganizations share no queue, so verifying a reorganization never delays an append (I5).
 pub(super) struct Workers {
     appends: WorkerPool,
@@ -54,6 +57,16 @@ impl Workers {
             TransferClass::Reorganization => self.reorganizations.run_job(work).await,
             TransferClass::Repair => self.repairs.run_job(work).await,
         }
+    }
+
+    /// Like [`Self::run_for_transfer`], for `work` that only hashes a block of `byte_count` bytes.
+    pub async fn run_hash<T: Send + 'static>(
+        &self,
+        class: TransferClass,
+        byte_count: usize,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if byte_count <= MAX_INLINE_HASH_BYTES { work() } else { self.run_for_transfer(class, work).await }
     }
 
     /// Skips `work` if the future is dropped before a thread is free.

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use super::activity::ActivityFlag;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::Stream;
-use super::outbox::Outbox;
+use super::outbox::{Delivery, Outbox};
 use super::{
     Credentials, HEARTBEAT_INTERVAL, IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, create_heartbeat_timer, handshake,
 };
@@ -136,7 +136,7 @@ impl Connection {
         let (sender, receiver) = oneshot::channel();
         self.waiters.lock().as_mut().ok_or_else(|| self.create_unreachable_error())?.insert(call_id, sender);
         let cancel_guard = CancelGuard { connection: self, call_id };
-        self.outbox.push(&frame, permit);
+        self.outbox.push(&frame, permit, Delivery::Batched);
         self.has_sent.set();
         drop(frame);
 
@@ -153,10 +153,10 @@ impl Connection {
     }
 
     /// Queues `message` if the queue has capacity, and returns whether it did.
-    pub fn send_consensus_message(&self, message: Bytes) -> bool {
+    pub fn send_consensus_message(&self, message: Bytes, delivery: Delivery) -> bool {
         let frame = Frame { payload: message, ..Frame::new(FrameKind::Consensus, 0) };
         self.expect_heartbeat();
-        frame.check_limits().is_ok() && self.outbox.try_push(&frame)
+        frame.check_limits().is_ok() && self.outbox.try_push(&frame, delivery)
     }
 
     fn remove_waiter(&self, call_id: u64) -> Option<oneshot::Sender<Frame>> {
@@ -234,7 +234,7 @@ impl Drop for CancelGuard<'_> {
         if self.connection.remove_waiter(self.call_id).is_some() {
             // Without this, a caller that hedges and cancels every call would never detect a paused node.
             self.connection.expect_heartbeat();
-            self.connection.outbox.try_push(&Frame::new(FrameKind::Cancel, self.call_id));
+            self.connection.outbox.try_push(&Frame::new(FrameKind::Cancel, self.call_id), Delivery::Batched);
         }
     }
 }

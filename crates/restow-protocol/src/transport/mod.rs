@@ -22,6 +22,7 @@ use std::time::Duration;
 pub(crate) use connection::Connection;
 pub use frame::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 pub use handshake::{Credentials, ServerIdentity, Stream};
+pub use outbox::Delivery;
 pub(crate) use request_budget::RequestBudget;
 pub use server::serve;
 use tokio::time::{Instant, Interval, MissedTickBehavior};

@@ -21,6 +21,15 @@ const MAX_COPIED_PAYLOAD_BYTES: usize = 4 << 10;
 /// Linux's limit for one vectored write.
 const MAX_WRITTEN_SEGMENTS: usize = 1024;
 
+/// Which thread writes a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// The connection's task does, together with the frames of other tasks.
+    Batched,
+    /// The calling thread does, if the stream takes it without waiting. That saves waking the task from another thread.
+    Immediate,
+}
+
 #[derive(Default)]
 struct Queue {
     segments: VecDeque<Bytes>,
@@ -101,13 +110,14 @@ impl Outbox {
     }
 
     /// Queues `frame` if it fits now, and returns whether it did.
-    pub fn try_push(&self, frame: &Frame) -> bool {
-        self.capacity.try_acquire_many(get_permit_count(frame)).map(|permit| self.push(frame, permit)).is_ok()
+    pub fn try_push(&self, frame: &Frame, delivery: Delivery) -> bool {
+        self.capacity
+            .try_acquire_many(get_permit_count(frame))
+            .map(|permit| self.push(frame, permit, delivery))
+            .is_ok()
     }
 
-    /// Queues `frame`. The thread of a job writes it too, if the stream takes it without waiting: that saves waking
-    /// the connection's task, and the payload is still in this core's cache.
-    pub fn push(&self, frame: &Frame, permit: SemaphorePermit<'_>) {
+    pub fn push(&self, frame: &Frame, permit: SemaphorePermit<'_>, delivery: Delivery) {
         let mut queue = self.queue.lock();
         let was_empty = queue.permit_count == 0;
         queue.permit_count += permit.num_permits();
@@ -123,7 +133,7 @@ impl Outbox {
         if queue.writer.is_none() {
             return;
         }
-        let writer = if restow_scheduler::is_continuing_job() { queue.take_writer() } else { None };
+        let writer = if delivery == Delivery::Immediate { queue.take_writer() } else { None };
         drop(queue);
         if let Some(mut writer) = writer {
             // After an error the connection's task writes again, and fails too.

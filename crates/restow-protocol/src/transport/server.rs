@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable};
 use parking_lot::Mutex;
-use restow_scheduler::start_continuable;
+use restow_scheduler::{is_continuing_job, start_continuable};
 use restow_types::{Error, serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::activity::ActivityFlag;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::{Protocol, Stream};
-use super::outbox::Outbox;
+use super::outbox::{Delivery, Outbox};
 use super::{
     IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake,
 };
@@ -221,13 +221,15 @@ impl Session {
         self.running_calls.lock().remove(&call_id);
         if let Some(permit) = permit {
             self.owes_heartbeat.take();
-            self.outbox.push(&response, permit);
+            // The payload is still in the cache of the core that made it.
+            let delivery = if is_continuing_job() { Delivery::Immediate } else { Delivery::Batched };
+            self.outbox.push(&response, permit, delivery);
         }
     }
 
     async fn send_frame(&self, frame: Frame) {
         if let Some(permit) = self.outbox.reserve(&frame).await {
-            self.outbox.push(&frame, permit);
+            self.outbox.push(&frame, permit, Delivery::Batched);
         }
     }
 
@@ -240,7 +242,7 @@ impl Session {
                 || self.is_waiting_for_memory.load(Ordering::Relaxed)
                 || !self.running_calls.lock().is_empty()
             {
-                self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0));
+                self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0), Delivery::Batched);
                 timer.tick().await;
             }
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use restow_protocol::{
-    CallError, ClusterConfig, ConnectionPool, Credentials, MAX_PAYLOAD_BYTES, Router, Token,
+    CallError, ClusterConfig, ConnectionPool, Credentials, Delivery, MAX_PAYLOAD_BYTES, Router, Token,
 };
 use restow_types::{Error, ErrorKind, NodeId, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -131,11 +131,16 @@ async fn only_nodes_send_consensus_messages_and_they_arrive_in_order() {
     let server = TestServer::start(NODE.0, router).await;
 
     let client_pool = create_client_pool(&[&server]);
-    client_pool.send_consensus_message(NODE, Bytes::from_static(b"forged"));
+    client_pool.send_consensus_message(NODE, Bytes::from_static(b"forged"), Delivery::Batched);
     wait_until(|| client_pool.is_suspected(NODE)).await;
 
     let node_pool = create_pool(Credentials::for_node(&CONFIG, NodeId(2)), &[&server]);
-    assert!((0..100).all(|index| node_pool.send_consensus_message(NODE, vec![index].into())));
+    let get_delivery = |index| if index % 3 == 0 { Delivery::Batched } else { Delivery::Immediate };
+    assert!((0..100).all(|index| node_pool.send_consensus_message(
+        NODE,
+        vec![index].into(),
+        get_delivery(index)
+    )));
     for index in 0..100 {
         assert_eq!(receiver.recv().await, Some((NodeId(2), vec![index].into())));
     }
