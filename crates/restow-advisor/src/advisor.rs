@@ -10,7 +10,7 @@ use std::time::Duration;
 use restow_format::BlockCache;
 use restow_rewrite::ContainerView;
 use restow_rewrite::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
-use restow_types::{BlockDescriptor, Result, StoredSize, TableLayout, Workload};
+use restow_types::{BlockDescriptor, Result, TableLayout, Workload};
 
 use crate::candidate::Selection;
 use crate::cost::{estimate_commit_cost, estimate_index_cost, estimate_rewrite_cost};
@@ -77,23 +77,10 @@ impl Default for AdvisorOptions {
 pub struct ContainerContext {
     /// The bytes of its blocks that were replaced within the version retention.
     pub replaced_bytes: u64,
-    pub size: StoredSize,
     /// The row offset from which its leader gives new rows the learned layout.
     pub first_maintained_row: Option<u64>,
     /// What has paid off on any container of the table.
     pub layout: Arc<TableLayout>,
-}
-
-impl ContainerContext {
-    /// A container that was rewritten lately must earn the next change alone, or alternation would speed up.
-    pub fn uses_table_workload(&self) -> bool {
-        self.replaced_bytes < self.size.data_bytes / 2
-    }
-
-    /// Once a workload has repaid one container, it is expected to last, and the others need not wait as long.
-    fn get_recurrence_factor(&self) -> f64 {
-        if self.layout.cuts.is_some() && self.uses_table_workload() { PROVEN_RECURRENCE } else { 1.0 }
-    }
 }
 
 /// The cost of each query in each block of one part of a container.
@@ -119,6 +106,7 @@ pub struct Advisor {
     context: ContainerContext,
     /// The ratio of the rows that the container's lookups match to the table's mean.
     heat: f64,
+    uses_table_workload: bool,
 }
 
 impl Advisor {
@@ -128,12 +116,21 @@ impl Advisor {
         context: ContainerContext,
         options: &AdvisorOptions,
     ) -> Self {
-        let recurrence =
-            options.recurrence.max(options.recurrence.min(1.0) * context.get_recurrence_factor());
+        // A container that an organizer rewrote lately must earn the next change alone, or alternation would speed up.
+        let uses_table_workload = workload.rewritten_rows < view.manifest.row_count as f64 / 2.0;
+        // Once a workload has repaid one container, it is expected to last, and the others need not wait as long.
+        let factor =
+            if context.layout.cuts.is_some() && uses_table_workload { PROVEN_RECURRENCE } else { 1.0 };
+        let recurrence = options.recurrence.max(options.recurrence.min(1.0) * factor);
         let options = AdvisorOptions { recurrence, ..options.clone() };
         let mut queries = prepare_queries(view.schema, &workload.samples);
         let heat = pool_queries(view, &workload.classes, &mut queries);
-        Self { options, queries, context, heat }
+        Self { options, queries, context, heat, uses_table_workload }
+    }
+
+    /// Returns whether more queries on the table's other containers could justify a change.
+    pub fn uses_table_workload(&self) -> bool {
+        self.uses_table_workload
     }
 
     /// Divides the data blocks into parts that one change can take, in arrival order.
@@ -192,7 +189,7 @@ impl Advisor {
         part: Vec<Arc<BlockDescriptor>>,
         cache: &BlockCache,
     ) -> Result<ReplayedPart> {
-        let replayer = Replayer::new(view, cache, &self.queries, self.context.uses_table_workload());
+        let replayer = Replayer::new(view, cache, &self.queries, self.uses_table_workload);
         let blocks = if self.has_tested_column() { replayer.replay_queries(&part)? } else { Vec::new() };
         Ok(ReplayedPart {
             selections: self.select_blocks(&blocks, view.schema.columns.len() + 1),

@@ -18,6 +18,7 @@ const MAX_CONCENTRATION: f64 = 2.5;
 const MIN_EXEMPT_HEAT: f64 = 2.0;
 /// A container returns space only if it exceeds its share by this factor, which the estimate's error does not.
 const MIN_EXCESS_FACTOR: f64 = 1.1;
+const MIN_SIZE_FACTOR: f64 = 0.7;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct IndexSpace {
@@ -27,23 +28,39 @@ pub struct IndexSpace {
     pub newer_data_bytes: u64,
     /// The least index share of a container that has an index.
     pub least_index_share: f64,
+    /// The expected size of this container's data and of the table's after a rewrite, relative to now.
+    pub size_factors: (f64, f64),
 }
 
 impl IndexSpace {
-    /// Returns the space of each container, given the sizes of all in order.
-    pub fn list_from_sizes(sizes: &[StoredSize]) -> Vec<Self> {
+    /// Returns the space of each container, given the sizes and row counts of all in order.
+    ///
+    /// Ordered rows usually compress better, which shrinks the budget. `reference` is a container that is likely to
+    /// be rewritten already, and shows by how much.
+    pub fn list_from_sizes(containers: &[(StoredSize, u64)], reference: Option<usize>) -> Vec<Self> {
+        let reference =
+            reference.and_then(|index| containers.get(index)).filter(|(_, row_count)| *row_count > 0);
+        let row_bytes =
+            reference.map_or(f64::MAX, |(size, row_count)| size.data_bytes as f64 / *row_count as f64);
+        let compute_factor = |data_bytes: u64, row_count: u64| {
+            (row_bytes * row_count as f64 / data_bytes.max(1) as f64).clamp(MIN_SIZE_FACTOR, 1.0)
+        };
+        let sizes = || containers.iter().map(|(size, _)| size);
         let table = StoredSize {
-            data_bytes: sizes.iter().map(|size| size.data_bytes).sum(),
-            index_bytes: sizes.iter().map(|size| size.index_bytes).sum(),
+            data_bytes: sizes().map(|size| size.data_bytes).sum(),
+            index_bytes: sizes().map(|size| size.index_bytes).sum(),
         };
-        let shares = sizes.iter().filter(|size| size.index_bytes > 0).map(StoredSize::get_index_share);
+        let shares = sizes().filter(|size| size.index_bytes > 0).map(StoredSize::get_index_share);
         let least_index_share = shares.reduce(f64::min).unwrap_or_default();
+        let table_factor =
+            compute_factor(table.data_bytes, containers.iter().map(|(_, row_count)| row_count).sum());
         let mut newer_data_bytes = table.data_bytes;
-        let create_space = |container: &StoredSize| {
+        let create_space = |(container, row_count): &(StoredSize, u64)| {
+            let size_factors = (compute_factor(container.data_bytes, *row_count), table_factor);
             newer_data_bytes -= container.data_bytes;
-            Self { container: *container, table, newer_data_bytes, least_index_share }
+            Self { container: *container, table, newer_data_bytes, least_index_share, size_factors }
         };
-        sizes.iter().map(create_space).collect()
+        containers.iter().map(create_space).collect()
     }
 
     /// Returns whether the table is short of index space, and the container has more than its age allows.
@@ -59,13 +76,15 @@ impl IndexSpace {
         let (data_bytes, table_bytes) =
             (self.container.data_bytes.max(1) as f64, self.table.data_bytes.max(1) as f64);
         let other_index_bytes = self.table.index_bytes.saturating_sub(self.container.index_bytes) as f64;
-        let free_bytes = (INDEX_BUDGET_MARGIN * max_table_share * table_bytes - other_index_bytes).max(0.0);
+        let (container_factor, table_factor) = self.size_factors;
+        let free_bytes =
+            (INDEX_BUDGET_MARGIN * max_table_share * table_factor * table_bytes - other_index_bytes).max(0.0);
         let share = free_bytes * (data_bytes / table_bytes).max(FREE_SPACE_SHARE) / data_bytes;
         let share = share.min(MAX_CONCENTRATION * max_table_share);
         if heat >= MIN_EXEMPT_HEAT {
             share
         } else {
-            share.min(self.allot_by_age(max_table_share, secondary_share))
+            share.min(self.allot_by_age(max_table_share * container_factor, secondary_share))
         }
     }
 
@@ -82,8 +101,9 @@ mod tests {
 
     #[test]
     fn containers_that_decide_at_once_stay_within_the_budget_and_the_oldest_return_space() {
-        let create_spaces =
-            |index_bytes| IndexSpace::list_from_sizes(&[StoredSize { data_bytes: 100, index_bytes }; 100]);
+        let create_spaces = |index_bytes| {
+            IndexSpace::list_from_sizes(&[(StoredSize { data_bytes: 100, index_bytes }, 10); 100], Some(99))
+        };
         for index_share in [0.45, 0.6, 1.2] {
             let count = create_spaces(0)
                 .iter()

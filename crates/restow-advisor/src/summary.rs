@@ -61,6 +61,8 @@ pub struct WorkloadSummary {
     /// The table's progress at the last review.
     reviewed_progress: f64,
     trigger: ReviewTrigger,
+    /// The rows that organizers had rewritten, decayed to this time.
+    rewritten_rows: (f64, Instant),
 }
 
 pub(crate) fn compute_decay(elapsed: Duration) -> f64 {
@@ -86,6 +88,7 @@ impl WorkloadSummary {
             has_prunable_query: false,
             reviewed_progress: 0.0,
             trigger: ReviewTrigger::TableProgress,
+            rewritten_rows: (0.0, now),
         }
     }
 
@@ -173,9 +176,14 @@ impl WorkloadSummary {
         self.reviewed_progress = progress;
     }
 
-    pub fn finish_review(&mut self, trigger: ReviewTrigger, now: Instant) {
+    pub fn finish_review(&mut self, rewritten_rows: u64, trigger: ReviewTrigger, now: Instant) {
         (self.is_under_review, self.next_review_time) = (false, now + MIN_REVIEW_INTERVAL);
         self.trigger = trigger;
+        self.rewritten_rows = (self.count_rewritten_rows(now) + rewritten_rows as f64, now);
+    }
+
+    pub fn count_rewritten_rows(&self, now: Instant) -> f64 {
+        self.rewritten_rows.0 * compute_decay(now.duration_since(self.rewritten_rows.1))
     }
 
     /// Keeps each sample with a chance in proportion to its importance. The draw is systematic, over samples
@@ -285,7 +293,7 @@ mod tests {
             record_queries(&mut summary, now, 1, 1, ROW_COUNT);
             assert_eq!(summary.find_due_rows(0.0, now), Some(scan_count * ROW_COUNT));
             summary.start_review(0.0, now);
-            summary.finish_review(ReviewTrigger::TableProgress, now);
+            summary.finish_review(0, ReviewTrigger::TableProgress, now);
             assert_eq!(summary.find_due_rows(0.0, now), None);
         }
     }
@@ -299,7 +307,7 @@ mod tests {
         summary.start_review(1.0, now);
         assert_eq!(summary.find_due_rows(2.0, now + REVIEW_TIMEOUT / 2), None);
         assert_eq!(summary.find_due_rows(2.0, now + REVIEW_TIMEOUT), Some(0));
-        summary.finish_review(ReviewTrigger::None, now);
+        summary.finish_review(0, ReviewTrigger::None, now);
         assert_eq!(summary.find_due_rows(9.0, now + REVIEW_TIMEOUT), None);
     }
 }

@@ -128,7 +128,7 @@ impl WorkloadService {
 
     async fn finish_review(self: Arc<Self>, request: FinishReview) -> Result<()> {
         if let Some(summary) = self.get_shard(request.key).lock().get_mut(&request.key) {
-            summary.finish_review(request.trigger, Instant::now());
+            summary.finish_review(request.rewritten_rows, request.trigger, Instant::now());
         }
         Ok(())
     }
@@ -144,13 +144,14 @@ impl WorkloadService {
         let classes =
             self.tables.lock().get_mut(&table).map(|summary| summary.list_classes(queried_rows, now));
         let mut shard = self.get_shard(request.key).lock();
-        let samples = shard.get_mut(&request.key).map(|summary| {
+        let record = shard.get_mut(&request.key).map(|summary| {
             if request.starts_review {
                 summary.start_review(progress, now);
             }
-            summary.list_samples(now)
+            (summary.list_samples(now), summary.count_rewritten_rows(now))
         });
-        Ok(Workload { samples: samples.unwrap_or_default(), classes: classes.unwrap_or_default() })
+        let (samples, rewritten_rows) = record.unwrap_or_default();
+        Ok(Workload { samples, classes: classes.unwrap_or_default(), rewritten_rows })
     }
 }
 

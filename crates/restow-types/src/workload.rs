@@ -76,6 +76,8 @@ pub struct QueryClass {
 pub struct Workload {
     pub samples: Vec<QuerySample>,
     pub classes: Vec<QueryClass>,
+    /// The decayed number of the container's rows that organizers have rewritten.
+    pub rewritten_rows: f64,
 }
 
 /// What makes a container due for its next review, apart from the scan time that it wastes itself.

@@ -48,6 +48,12 @@ impl Client {
             };
             layout.indexes = change.indexes.iter().map(keep_covering).collect();
         }
+        for definition in &change.indexes {
+            let IndexDefinition::Covering { key, .. } = *definition else { continue };
+            let inferior =
+                layout.indexes.iter_mut().filter(|other| **other == IndexDefinition::Secondary { key });
+            inferior.for_each(|other| other.clone_from(definition));
+        }
         layout.max_index_percent = (100.0 * INDEX_BUDGET_MARGIN * max_index_share) as u32;
         self.update_layout(&snapshot, layout).await
     }

@@ -202,6 +202,7 @@ impl Client {
         let mut total = Workload::default();
         for workload in self.call_available_nodes(replicas, &request).await? {
             total.samples.extend(workload.samples);
+            total.rewritten_rows = total.rewritten_rows.max(workload.rewritten_rows);
             total.classes.extend(workload.classes);
         }
         Ok(total)

@@ -36,7 +36,6 @@ pub(super) struct Reviewer {
 struct Evidence {
     base: ContainerSnapshot,
     advisor: Advisor,
-    uses_table_workload: bool,
 }
 
 /// Returns the rows that `step` rewrote, if it committed.
@@ -44,7 +43,7 @@ fn get_committed_rows(step: &OrganizeStep) -> Option<u64> {
     Some(step.outcome.as_ref()?.result.as_ref().ok()?.row_count)
 }
 
-fn has_changed_indexes(step: &OrganizeStep) -> bool {
+pub(super) fn has_changed_indexes(step: &OrganizeStep) -> bool {
     get_committed_rows(step) == Some(0)
 }
 
@@ -108,12 +107,12 @@ impl Reviewer {
         let rewritten_rows: u64 = steps.iter().filter_map(get_committed_rows).sum();
         let trigger = if steps.iter().any(has_changed_indexes) {
             ReviewTrigger::Immediate
-        } else if evidence.uses_table_workload && rewritten_rows < manifest.row_count / 2 {
+        } else if evidence.advisor.uses_table_workload() && rewritten_rows < manifest.row_count / 2 {
             ReviewTrigger::TableProgress
         } else {
             ReviewTrigger::None
         };
-        let request = FinishReview { key: table.get_container_key(*id), trigger };
+        let request = FinishReview { key: table.get_container_key(*id), rewritten_rows, trigger };
         let replicas = table.get_container(*id).map(|entry| entry.replicas.clone()).unwrap_or_default();
         // A replica that misses it ends the review after a timeout.
         _ = self.client.call_available_nodes(replicas, &request).await;
@@ -143,14 +142,12 @@ impl Reviewer {
         let (first_container, first_row) = snapshot.layout.first_row;
         let context = ContainerContext {
             replaced_bytes: statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0),
-            size: entry.publication.size,
             layout: snapshot.layout.clone(),
             first_maintained_row: (snapshot.layout.cuts.is_some() && !entry.publication.is_sealed)
                 .then_some(if first_container == container { first_row } else { 0 }),
         };
-        let uses_table_workload = context.uses_table_workload();
         let advisor = Advisor::new(&base.get_view(), &workload, context, &self.options.advisor);
-        Ok(Some(Arc::new(Evidence { base, advisor, uses_table_workload })))
+        Ok(Some(Arc::new(Evidence { base, advisor })))
     }
 
     async fn review_part(
@@ -240,9 +237,11 @@ impl Reviewer {
 
 /// The result is indexed by container id.
 pub(super) fn list_index_spaces(snapshot: &TableSnapshot) -> Vec<IndexSpace> {
-    IndexSpace::list_from_sizes(&Vec::from_iter(
-        snapshot.containers.iter().map(|entry| entry.publication.size),
-    ))
+    let publications = || snapshot.containers.iter().map(|entry| &entry.publication);
+    let sizes: Vec<_> = publications().map(|it| (it.size, it.statistics.row_count)).collect();
+    let newest_sealed =
+        publications().enumerate().filter(|(_, it)| it.is_sealed).map(|(index, _)| index).next_back();
+    IndexSpace::list_from_sizes(&sizes, newest_sealed)
 }
 
 fn create_failed_step(container: ContainerId, error: Error) -> OrganizeStep {

@@ -5,6 +5,8 @@
 //! cost of reviews follows the scan time that is wasted.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -15,7 +17,7 @@ use restow_types::{ContainerId, ErrorKind, NodeId, Result, TableId};
 use tokio::sync::SemaphorePermit;
 
 use super::budget::{count_units, try_acquire_review};
-use super::review::{Reviewer, list_index_spaces};
+use super::review::{Reviewer, has_changed_indexes, list_index_spaces};
 use super::{OrganizeOptions, OrganizeStep};
 use crate::{Client, TableSnapshot};
 
@@ -48,7 +50,9 @@ impl Reviewer {
         is_active: impl Fn() -> bool,
         mut report_step: impl FnMut(OrganizeStep),
     ) -> Result<()> {
+        let has_new_sizes = AtomicBool::new(false);
         let mut finder = WorkFinder {
+            has_new_sizes: &has_new_sizes,
             client: &self.client,
             table,
             max_index_share: self.options.advisor.max_index_share,
@@ -71,7 +75,9 @@ impl Reviewer {
                     claimed = &mut claim => break claimed?,
                     Some((container, steps)) = reviews.next() => {
                         running.remove(&container);
-                        Vec::into_iter(steps).for_each(&mut report_step);
+                        let steps: Vec<_> = steps;
+                        has_new_sizes.fetch_or(steps.iter().any(has_changed_indexes), Relaxed);
+                        steps.into_iter().for_each(&mut report_step);
                         if !may_start {
                             break None;
                         }
@@ -100,6 +106,8 @@ struct WorkFinder<'a> {
     client: &'a Client,
     table: TableId,
     max_index_share: f64,
+    /// Set when this client has changed an index, so that the space budget is checked at the next poll.
+    has_new_sizes: &'a AtomicBool,
     poll_count: usize,
     /// The node that answered the last poll with a container.
     last_source: Option<NodeId>,
@@ -121,7 +129,8 @@ impl WorkFinder<'_> {
         if node.is_none() {
             tokio::time::sleep(POLL_INTERVAL.mul_f64(rand::random_range(0.5..1.5))).await;
             self.poll_count += 1;
-            let is_refresh = self.poll_count.is_multiple_of(POLLS_PER_REFRESH);
+            let is_refresh =
+                self.has_new_sizes.swap(false, Relaxed) || self.poll_count.is_multiple_of(POLLS_PER_REFRESH);
             let snapshot = match self.client.get_table_handle(self.table)?.get_cached_snapshot() {
                 Some(snapshot) if !is_refresh => snapshot,
                 _ => self.client.refresh_table_snapshot(self.table).await?,

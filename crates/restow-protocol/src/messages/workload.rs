@@ -61,6 +61,7 @@ impl Request for ReadWorkload {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FinishReview {
     pub key: ContainerKey,
+    pub rewritten_rows: u64,
     pub trigger: ReviewTrigger,
 }
 

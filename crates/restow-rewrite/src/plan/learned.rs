@@ -81,7 +81,7 @@ pub fn plan_layout_upkeep(
     let blocks = view.manifest.iter_data_blocks().map(|(block, _)| block.clone());
     let (tiny_blocks, mut other_blocks): (Vec<_>, Vec<_>) =
         blocks.partition(|block| get_row_count(block) < MIN_LAID_OUT_ROWS);
-    let mut rewrites = find_first_merges(view, tiny_blocks)?;
+    let mut rewrites = find_first_merges(view, tiny_blocks.clone())?;
     if rewrites.is_empty() {
         rewrites = find_merges(view, MergePolicy::Background, other_blocks.clone())?;
         rewrites.retain_mut(|rewrite| {
@@ -90,7 +90,8 @@ pub fn plan_layout_upkeep(
         });
     }
     // Containers that were sealed before the layout was learned adopt it only as their queries justify.
-    if is_sealed && container >= layout.first_row.0 {
+    let is_final = is_sealed && container >= layout.first_row.0;
+    if is_final {
         rewrites = Some(find_final_merges(view)?).filter(|merges| !merges.is_empty()).unwrap_or(rewrites);
     }
     let mut laid_out_rows = 0;
@@ -102,11 +103,11 @@ pub fn plan_layout_upkeep(
     }
     // A block that will be merged again has few rows of each key, and a covering index would more than double it.
     let choose_indexes = |row_count| match row_count {
-        ..MIN_UNMERGED_ROWS if !is_sealed => layout.list_secondary_indexes(),
+        ..MIN_UNMERGED_ROWS if !is_final => layout.list_secondary_indexes(),
         _ => BTreeSet::from_iter(layout.indexes.iter().map(normalize_index_definition)).into_iter().collect(),
     };
     if let Some(mut plan) = Plan::from_rewrites(view.manifest, rewrites) {
-        if laid_out_rows > 0 && !layout.indexes.is_empty() {
+        if (laid_out_rows > 0 || is_final) && !layout.indexes.is_empty() {
             plan.index_definitions = choose_indexes(laid_out_rows);
         }
         return Ok(Some(plan));
@@ -121,6 +122,10 @@ pub fn plan_layout_upkeep(
     };
     other_blocks
         .retain(|block| block.as_data().is_some_and(is_new_append) && !indexed_ids.contains(&block.id));
+    // A key summary excludes a sealed container only if every block is indexed.
+    if is_final && !indexed_ids.is_empty() {
+        other_blocks.extend(tiny_blocks.into_iter().filter(|block| !indexed_ids.contains(&block.id)));
+    }
     other_blocks.truncate(MAX_INDEXED_BLOCK_COUNT);
     let touched_blocks = collect_ids(&other_blocks);
     let indexes = choose_indexes(other_blocks.iter().map(|block| get_row_count(block)).sum());
