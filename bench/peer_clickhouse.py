@@ -42,6 +42,7 @@ class Tuning:
     granule_rows: int = 1024
     codec: str = "LZ4"
     query_settings: str = ""
+    query_memory_limit_bytes: int = 0
 
 
 class Database:
@@ -97,7 +98,9 @@ class Database:
 
     def get_connection(self) -> Any:
         if not hasattr(self.thread_state, "connection"):
-            self.thread_state.connection = chdb.connect(str(self.directory))
+            limit = self.tuning.query_memory_limit_bytes
+            cache_sizes = f"?uncompressed_cache_size={limit // 2}&mark_cache_size={limit // 4}" if limit else ""
+            self.thread_state.connection = chdb.connect(f"{self.directory}{cache_sizes}")
             self.thread_state.connection.query("USE peer")
             self.thread_state.connection.query(f"SET {QUERY_SETTINGS} {self.tuning.query_settings}")
         return self.thread_state.connection

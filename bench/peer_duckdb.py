@@ -33,6 +33,7 @@ warnings.filterwarnings("ignore", "Arrow output on a DB-API result")
 class Tuning:
     spatial_group_rows: int = 4096
     copy_group_rows: int = 122_880
+    query_memory_limit_bytes: int = 0
     query_disabled_optimizers: str = (
         "statistics_propagation,join_order,compressed_materialization,late_materialization,common_subplan"
     )
@@ -73,6 +74,8 @@ class Database:
         self.connection.execute(
             f"SET threads = 1; SET disabled_optimizers = '{self.tuning.query_disabled_optimizers}'"
         )
+        if self.tuning.query_memory_limit_bytes:
+            self.connection.execute(f"SET memory_limit = '{self.tuning.query_memory_limit_bytes}B'")
         names = self.connection.execute("SELECT table_name FROM duckdb_tables() WHERE table_name LIKE 'day%'")
         self.days = {int(name.removeprefix("day_")) for (name,) in names.fetchall()}
 

@@ -4,6 +4,7 @@
 //! test. `trial` sends the workload to a system for a period and records a digest of each answer, and `oracle`
 //! checks the digests once all timed work is over.
 
+pub mod cold;
 pub mod demo;
 mod digest;
 pub mod faults;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use clap::Parser;
-use restow_bench::{faults, herd, long_scan, main_job, node_failure, organize, scale, second_schema};
+use restow_bench::{cold, faults, herd, long_scan, main_job, node_failure, organize, scale, second_schema};
 use restow_testkit::run_until_signal;
 use restow_types::{Error, Result};
 use serde::Serialize;
@@ -24,6 +24,8 @@ enum Command {
     MainJob(Box<main_job::Options>),
     /// Run the main job, and each kind of query alone, on Restow, ClickHouse and DuckDB in turn
     Compare(Box<main_job::comparison::Options>),
+    /// Run the main job's queries on a table several times larger than memory, on Restow, ClickHouse and DuckDB
+    Cold(Box<cold::Options>),
     /// Time single queries on a request log with string keys, on Restow and DuckDB
     SecondSchema(second_schema::Options),
     /// Kill nodes at 70% of the peak rate, and measure the longest stall and the time to regain three replicas
@@ -66,6 +68,10 @@ async fn run_command(command: Command) -> Result<()> {
             write_report(&report, report.options.job.json.as_deref())?;
             report.check_answers()
         }
+        Command::Cold(options) => {
+            let report = cold::run_benchmark(*options).await?;
+            write_report(&report, report.options.job.json.as_deref())
+        }
         Command::SecondSchema(options) => {
             let report = second_schema::run_benchmark(options).await?;
             write_report(&report, report.options.json.as_deref())
@@ -104,7 +110,7 @@ async fn run_command(command: Command) -> Result<()> {
 /// The main job's load generator shares the cores with the system under test, and spare workers only wake each other.
 fn create_runtime(command: &Command) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
-    if let Command::MainJob(_) | Command::Compare(_) = command {
+    if let Command::MainJob(_) | Command::Compare(_) | Command::Cold(_) = command {
         builder.worker_threads(std::thread::available_parallelism().map_or(1, usize::from).div_ceil(3));
     }
     builder.enable_all().build().map_err(Error::internal)

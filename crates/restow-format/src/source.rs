@@ -21,6 +21,9 @@ pub trait BlockSource: Send + Sync {
         false
     }
 
+    /// Starts reading `range` from the disk without waiting, because [`Self::read_ranges`] will soon need it.
+    fn prefetch_range(&self, _range: Range<u64>) {}
+
     /// Reports that the last read failed its checksum, and returns whether the next one reads another copy.
     fn report_damage(&self) -> bool {
         false

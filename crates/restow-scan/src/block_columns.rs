@@ -3,7 +3,7 @@
 use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DictionaryChunk};
-use restow_types::{Column, ColumnType, Error, Result};
+use restow_types::{Column, ColumnId, ColumnType, Error, Result};
 
 use crate::columns::{ROW_ID_SLOT, Slot};
 use crate::predicate::{ColumnTest, Predicate};
@@ -19,11 +19,24 @@ pub(crate) struct BlockColumns<'a> {
     row_id_base: i64,
     /// Indexed by slot. `None` if no chunk has been loaded, or if the block lacks the column.
     readers: Vec<Option<ColumnReader<'a>>>,
+    /// The columns and zones to prefetch from the disk once a chunk is not cached.
+    read_ahead: Option<(&'a [ColumnId], Vec<usize>)>,
 }
 
 impl<'a> BlockColumns<'a> {
     pub fn new(reader: &'a DataBlockReader, columns: &'a [Column], row_id_base: i64) -> Self {
-        Self { reader, columns, row_id_base, readers: columns.iter().map(|_| None).collect() }
+        Self {
+            reader,
+            columns,
+            row_id_base,
+            readers: columns.iter().map(|_| None).collect(),
+            read_ahead: None,
+        }
+    }
+
+    /// The steps of a scan read one column after another. Requesting them together lets the disk work on them all.
+    pub fn plan_read_ahead(&mut self, columns: &'a [ColumnId], sorted_zones: &[usize]) {
+        self.read_ahead = Some((columns, sorted_zones.to_vec()));
     }
 
     /// Loads the chunks of `slots` in `zones`, with at most one read. The other methods need their chunks loaded.
@@ -38,7 +51,13 @@ impl<'a> BlockColumns<'a> {
             }
             readers.extend(reader);
         }
-        self.reader.load_chunks(&mut readers, zones)
+        self.reader.load_chunks_with(&mut readers, zones, || {
+            if let Some((columns, planned_zones)) = self.read_ahead.take() {
+                let remaining_zones =
+                    &planned_zones[planned_zones.partition_point(|zone| *zone < zones[0])..];
+                columns.iter().for_each(|column| self.reader.prefetch_zones(*column, remaining_zones));
+            }
+        })
     }
 
     /// Drops the loaded chunks, except for those that were loaded together with `next_zone`.

@@ -22,6 +22,8 @@ use crate::zone_pruning::{ZoneBounds, list_undecided_zones, retain_zones};
 /// Amortizes a call to the source, while a group's chunks still fit the L2 cache.
 const MAX_GROUP_ROWS: usize = 1 << 16;
 const MAX_GROUP_ZONES: usize = 64;
+/// Of this many zones or fewer, the output columns are requested from the disk before the filter has run.
+const MAX_SPECULATIVE_ZONES: usize = 16;
 
 pub(crate) struct BlockScan<'a> {
     pub scan: &'a CompiledScan,
@@ -66,6 +68,7 @@ impl<'a> BlockScan<'a> {
             return self.scan_zones_in_slices(&zones, start_position, page);
         }
         let empty_zones = self.find_empty_zones(zones.len());
+        self.plan_read_ahead(zones.get(start_position..).unwrap_or_default());
         let mut position = start_position;
         let max_length = (MAX_GROUP_ROWS / self.reader.get_zone_rows(zones[0]).len()).min(MAX_GROUP_ZONES);
         // The first zones of a top-k scan tighten the bound that prunes the others.
@@ -82,6 +85,18 @@ impl<'a> BlockScan<'a> {
             group_length = max_length.min(group_length * 2);
         }
         Ok(None)
+    }
+
+    fn plan_read_ahead(&mut self, zones: &[usize]) {
+        let scan = self.scan;
+        // A top-k scan skips most of its zones, and the only zone of a block is about one disk request.
+        if scan.get_prunable_top_k().is_none() && self.reader.get_zone_count() > 1 {
+            let is_output_likely = zones.len() <= MAX_SPECULATIVE_ZONES || scan.filter_columns.is_empty();
+            self.columns.plan_read_ahead(
+                if is_output_likely { &scan.read_columns } else { &scan.filter_columns },
+                zones,
+            );
+        }
     }
 
     fn find_empty_zones(&self, listed_zone_count: usize) -> Option<Arc<EmptyZones>> {
@@ -102,7 +117,7 @@ impl<'a> BlockScan<'a> {
         if !self.scan.use_pruning || zone_count == 1 {
             return Ok((0..zone_count).collect());
         }
-        self.reader.load_columns(&self.scan.predicate_columns)?;
+        self.reader.load_columns(&self.scan.filter_columns)?;
         let (mut candidates, mut candidate_count) = (Bitmask::new_filled(zone_count, true), zone_count);
         let mut ranked_predicates = Vec::with_capacity(self.predicates.len());
         for predicate in &self.predicates {

@@ -29,10 +29,11 @@ pub struct CompiledScan {
     pub(crate) predicates: Vec<Predicate>,
     pub(crate) residual: Vec<Node>,
     pub(crate) output: Arc<OutputPlan>,
-    pub(crate) predicate_columns: Vec<ColumnId>,
+    /// The columns of the predicates and the residual conjuncts.
+    pub(crate) filter_columns: Vec<ColumnId>,
     pub(crate) residual_slots: Vec<Slot>,
     pub(crate) output_slots: Vec<Slot>,
-    /// The columns of the predicates and of those slots.
+    /// The columns of the filter and the output.
     pub(crate) read_columns: Vec<ColumnId>,
     /// A block can match only if its bounds overlap each of these ranges.
     pub(crate) key_ranges: Vec<(ColumnId, KeyRange)>,
@@ -62,7 +63,8 @@ impl CompiledScan {
         predicates.iter().for_each(|predicate| predicate.collect_slots(&mut predicate_slots));
         residual.iter().for_each(|conjunct| conjunct.collect_slots(&mut residual_slots));
         let output_slots = output.list_slots();
-        let read_slots = deduplicate_slots([&predicate_slots[..], &residual_slots, &output_slots].concat());
+        let filter_slots = deduplicate_slots([&predicate_slots[..], &residual_slots].concat());
+        let read_slots = deduplicate_slots([&filter_slots[..], &output_slots].concat());
         let tests =
             || predicates.iter().filter_map(Predicate::as_test).filter(|test| test.slot != ROW_ID_SLOT);
         let mut indexable_tests: Vec<_> = tests().cloned().map(IndexableTest::new).collect();
@@ -71,7 +73,7 @@ impl CompiledScan {
             use_pruning: plan.use_pruning,
             filter_identity: FilterIdentity::new(plan, &programs),
             output: Arc::new(output),
-            predicate_columns: predicate_slots.into_iter().map(|slot| columns[slot].id).collect(),
+            filter_columns: filter_slots.into_iter().map(|slot| columns[slot].id).collect(),
             residual_slots: deduplicate_slots(residual_slots),
             output_slots,
             read_columns: read_slots.into_iter().map(|slot| columns[slot].id).collect(),

@@ -21,6 +21,10 @@ pub(super) trait Device: Send + Sync {
     fn get_length(&self) -> io::Result<u64>;
     /// Makes the next read of `range` come from the disk, where the system supports that.
     fn evict_cached_pages(&self, _range: Range<u64>) {}
+    /// Starts reading `range` into the page cache, where the system supports that.
+    fn prefetch_pages(&self, _range: Range<u64>) {}
+    /// A scan reads a few columns of each block, so the system's own read-ahead would mostly read other columns.
+    fn disable_read_ahead(&self) {}
 }
 
 impl Device for File {
@@ -55,6 +59,18 @@ impl Device for File {
     fn evict_cached_pages(&self, range: Range<u64>) {
         let length = std::num::NonZeroU64::new(range.end - range.start);
         let _ = rustix::fs::fadvise(self, range.start, length, rustix::fs::Advice::DontNeed);
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_pages(&self, range: Range<u64>) {
+        if let length @ Some(_) = std::num::NonZeroU64::new(range.end.saturating_sub(range.start)) {
+            let _ = rustix::fs::fadvise(self, range.start, length, rustix::fs::Advice::WillNeed);
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    fn disable_read_ahead(&self) {
+        let _ = rustix::fs::fadvise(self, 0, None, rustix::fs::Advice::Random);
     }
 
     #[cfg(target_os = "linux")]

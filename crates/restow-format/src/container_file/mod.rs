@@ -171,6 +171,7 @@ impl ContainerFile {
         journal: Journal,
         extents: BTreeMap<BlockId, Extent>,
     ) -> Result<Self> {
+        device.disable_read_ahead();
         let root_ranges = journal.roots.iter().flatten().map(Root::get_pages_range);
         let used_ranges = extents.values().map(Extent::get_pages_range).chain(root_ranges).collect();
         let allocator = Allocator::from_used_ranges(used_ranges)

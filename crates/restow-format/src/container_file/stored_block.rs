@@ -97,6 +97,11 @@ impl BlockSource for StoredBlock {
         true
     }
 
+    fn prefetch_range(&self, range: Range<u64>) {
+        let Extent { offset, length, .. } = self.extent;
+        self.device.prefetch_pages(offset + range.start.min(length)..offset + range.end.min(length));
+    }
+
     fn report_damage(&self) -> bool {
         self.damage_listener.get().inspect(|listener| listener(self.id));
         false

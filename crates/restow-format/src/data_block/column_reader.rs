@@ -17,13 +17,15 @@ use restow_types::{ColumnId, ColumnType, Error, Result};
 use super::metadata::ColumnDirectory;
 use crate::chunk_cache::{Entry, Key};
 use crate::encoding::{EntryFilter, prefetch_bytes};
-use crate::envelope::read_section_runs;
+use crate::envelope::{get_run_range, read_section_runs};
 use crate::{Bitmask, ChunkView, DataBlockReader, Section, ValueSet};
 
 /// A top-k scan tests ever new sets, so only the latest are remembered.
 const MAX_ENTRY_FILTERS: usize = 8;
 /// Decoding and testing a row costs about as much as testing this many entries of a shared dictionary.
 const ENTRIES_PER_ROW: usize = 2;
+/// A disk delivers about this much in the time that another request costs.
+const MAX_PREFETCHED_GAP_BYTES: u32 = 32 << 10;
 /// The read of a local segment that caches it.
 const CACHING_READ_COUNT: u8 = 3;
 
@@ -77,6 +79,16 @@ impl DataBlockReader {
     /// Makes the chunks of `zones` available in `columns`, which this block opened. The chunks that are not
     /// cached are read with one call to the source. Each zone is below the zone count.
     pub fn load_chunks(&self, columns: &mut [&mut ColumnReader], zones: &[usize]) -> Result<()> {
+        self.load_chunks_with(columns, zones, || {})
+    }
+
+    /// Like [`Self::load_chunks`]. Calls `before_read` if a chunk is not cached.
+    pub fn load_chunks_with(
+        &self,
+        columns: &mut [&mut ColumnReader],
+        zones: &[usize],
+        before_read: impl FnOnce(),
+    ) -> Result<()> {
         let mut missing = Vec::new();
         for (position, column) in columns.iter_mut().enumerate() {
             column.load_dictionary()?;
@@ -92,7 +104,31 @@ impl DataBlockReader {
                 }
             }
         }
-        if missing.is_empty() { Ok(()) } else { self.read_segments(columns, missing) }
+        if missing.is_empty() {
+            return Ok(());
+        }
+        before_read();
+        self.read_segments(columns, missing)
+    }
+
+    /// Starts reading the chunks of `column` in `zones` from the disk, so that later reads wait less or not at all.
+    /// `zones` are sorted and below the zone count.
+    pub fn prefetch_zones(&self, column: ColumnId, zones: &[usize]) {
+        let Ok(Some(column)) = self.open_column(column) else { return };
+        let sections = &column.directory.chunks;
+        let is_near = |left: &usize, right: &usize| {
+            sections[*right].offset - sections[*left].offset
+                <= sections[*left].length.saturating_add(MAX_PREFETCHED_GAP_BYTES)
+        };
+        for run in zones.chunk_by(is_near) {
+            let is_cached = |zone: &usize| {
+                column.find_cached_entry(column.get_sections(column.get_segment_zones(*zone))).is_some()
+            };
+            let (first, last) = (run[0], run[run.len() - 1]);
+            if ![first, last].iter().all(is_cached) {
+                self.source.prefetch_range(get_run_range(&sections[first..=last]));
+            }
+        }
     }
 
     fn read_segments(&self, columns: &mut [&mut ColumnReader], reads: Vec<SegmentRead>) -> Result<()> {

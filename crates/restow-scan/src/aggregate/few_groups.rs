@@ -25,16 +25,17 @@ pub(super) fn reduce_groups<T: Copy>(
     combine: impl Fn(T, T) -> T,
 ) -> Vec<T> {
     let mut states = vec![[identity; STRIPE_COUNT]; group_count];
-    let mut add_rows = |values: &[T], groups: &[usize]| {
-        for (stripe, (value, group)) in values.iter().zip(groups).enumerate() {
-            let state = &mut states[*group][stripe];
-            *state = combine(*state, *value);
-        }
-    };
     let ((value_chunks, last_values), (group_chunks, last_groups)) =
         (values.as_chunks::<STRIPE_COUNT>(), group_indices.as_chunks::<STRIPE_COUNT>());
-    value_chunks.iter().zip(group_chunks).for_each(|(values, groups)| add_rows(values, groups));
-    add_rows(last_values, last_groups);
+    for (values, groups) in value_chunks.iter().zip(group_chunks) {
+        for stripe in 0..STRIPE_COUNT {
+            let state = &mut states[groups[stripe]][stripe];
+            *state = combine(*state, values[stripe]);
+        }
+    }
+    for (value, group) in last_values.iter().zip(last_groups) {
+        states[*group][0] = combine(states[*group][0], *value);
+    }
     states.into_iter().map(|stripes| stripes.into_iter().fold(identity, &combine)).collect()
 }
 
