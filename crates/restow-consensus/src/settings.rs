@@ -12,6 +12,8 @@ pub const ELECTION_TIMEOUT_TICKS: Range<u32> = 9..13;
 /// The timeout when no leader is known. It grows with each failed attempt. Pre-votes disrupt nothing.
 pub const ELECTION_RETRY_TICKS: Range<u32> = 2..7;
 pub const MAX_ELECTION_BACKOFF_TICKS: u32 = 20;
+/// The time that a term gets to elect a leader doubles with each one that failed, up to this factor.
+pub const MAX_TERM_BACKOFF_FACTOR: u32 = 16;
 /// A leader steps down when no majority has answered for this long.
 pub const QUORUM_TIMEOUT_TICKS: u32 = 20;
 /// A leader without requests for this long makes its group idle.

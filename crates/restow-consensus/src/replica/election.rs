@@ -12,7 +12,7 @@ use super::{Replica, to_raft_id};
 use crate::message::Body;
 use crate::settings::{
     ELECTION_RETRY_TICKS, ELECTION_TIMEOUT_TICKS, HEARTBEAT_TICKS, LEADER_STICKINESS_TICKS,
-    MAX_ELECTION_BACKOFF_TICKS, QUORUM_TIMEOUT_TICKS, RETRY_TICKS,
+    MAX_ELECTION_BACKOFF_TICKS, MAX_TERM_BACKOFF_FACTOR, QUORUM_TIMEOUT_TICKS, RETRY_TICKS,
 };
 use crate::{LogPosition, StateMachine};
 
@@ -22,6 +22,8 @@ pub struct Election {
     elapsed_ticks: u32,
     timeout_ticks: u32,
     failed_attempt_count: u32,
+    /// The terms in which this replica has voted since it last knew a leader.
+    vote_count: u32,
     /// The term whose leader asked this replica to take over.
     transfer_term: Option<u64>,
     /// Whether this replica starts the first election of a new group without a timeout.
@@ -84,6 +86,15 @@ impl<M: StateMachine> Replica<M> {
     pub(super) fn extend_election_timeout(&mut self) {
         self.schedule_early_election();
         self.election.timeout_ticks += RETRY_TICKS;
+        self.back_off_after_vote();
+    }
+
+    /// An election takes two syncs in a row. If they outlast the timeout, a new term replaces each one before it ends.
+    pub(super) fn back_off_after_vote(&mut self) {
+        let factor = 2_u32.saturating_pow(self.election.vote_count).min(MAX_TERM_BACKOFF_FACTOR);
+        self.election.vote_count += 1;
+        self.election.timeout_ticks += (factor - 1)
+            * self.random.random_range(ELECTION_TIMEOUT_TICKS.start / 2..ELECTION_TIMEOUT_TICKS.end);
     }
 
     /// Lets the first voter campaign at once, when it or a peer has just become able to vote.
@@ -96,7 +107,7 @@ impl<M: StateMachine> Replica<M> {
 
     pub(super) fn record_leader_contact(&mut self) {
         self.raft.election_elapsed = 0;
-        self.election.failed_attempt_count = 0;
+        (self.election.failed_attempt_count, self.election.vote_count) = (0, 0);
         self.election.is_first_candidate = false;
         self.idleness.is_idle = false;
         self.restart_election_timer();

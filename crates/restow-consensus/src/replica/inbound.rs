@@ -1,5 +1,6 @@
 //! Checks each message, and passes it to raft-rs or to the module that handles it.
 
+use raft::Raft;
 use raft::eraftpb::{self, MessageType};
 use restow_types::NodeId;
 
@@ -165,7 +166,9 @@ impl<M: StateMachine> Replica<M> {
         commit: LogPosition,
     ) {
         let is_same_round = kind == VoteKind::PreVote && sender.term == self.raft.term + 1;
-        if self.gate.is_some() || (is_same_round && self.wins_pre_vote_tie(sender.node, last)) {
+        // A granted pre-vote would start a term in which this replica cannot store its vote.
+        let can_vote = self.gate.is_none() && self.persistence.failure.is_none();
+        if !can_vote || (is_same_round && self.wins_pre_vote_tie(sender.node, last)) {
             return;
         }
         self.record_activity();
@@ -177,9 +180,12 @@ impl<M: StateMachine> Replica<M> {
         if kind == VoteKind::PreVote {
             return self.step_raft(sender, MessageType::MsgRequestPreVote, message);
         }
+        let has_voted = |raft: &Raft<_>| raft.term == sender.term && raft.vote == to_raft_id(sender.node);
+        let is_repeated = has_voted(&self.raft);
         self.step_raft(sender, MessageType::MsgRequestVote, message);
-        if self.raft.term == sender.term && self.raft.vote == to_raft_id(sender.node) {
+        if !is_repeated && has_voted(&self.raft) {
             self.restart_election_timer();
+            self.back_off_after_vote();
         }
     }
 

@@ -72,6 +72,8 @@ impl<M: StateMachine> Replica<M> {
             self.peers.entry(added).or_default().silent_ticks = 0;
         }
         self.membership = target;
+        // A restart that forgot this commit would wait for the peers that the new membership no longer needs.
+        self.persistence.must_write_commit_index = true;
         if self.is_leader() && !self.membership.is_voter(self.node_id) {
             self.raft.msgs.clear();
             self.become_follower(self.raft.term);

@@ -231,11 +231,12 @@ impl<M: StateMachine> Replica<M> {
         self.raft.raft_log.slice(first_index, last_index + 1, max_bytes, context).unwrap_or_default()
     }
 
-    /// Commits up to `commit` if the log holds that entry.
+    /// Commits up to `commit` if this replica is a follower whose log holds that entry.
     ///
     /// The leader's record of this log may predate a disk rollback, so its index alone proves nothing.
     fn learn_commit(&mut self, commit: LogPosition) {
-        if self.has_position(commit) {
+        // raft-rs assumes that a candidate's membership is fixed, and panics if one that was removed wins.
+        if self.has_position(commit) && self.raft.state == StateRole::Follower {
             self.raft.raft_log.commit_to(commit.index);
         }
     }

@@ -27,6 +27,7 @@ pub struct Persistence {
     pending_writes: VecDeque<PendingWrite>,
     /// What the next write does to the checkpoint in the log store.
     pub checkpoint_change: CheckpointChange,
+    pub must_write_commit_index: bool,
     pub released_messages: Vec<OutboundMessage>,
     pub failure: Option<String>,
 }
@@ -38,6 +39,7 @@ impl Persistence {
             durable_header: header,
             pending_writes: VecDeque::new(),
             checkpoint_change: CheckpointChange::Keep,
+            must_write_commit_index: false,
             released_messages: Vec::new(),
             failure: None,
         }
@@ -101,7 +103,7 @@ impl<M: StateMachine> Replica<M> {
         };
         // The commit index can be learned again, so it gets a write of its own only when the group goes idle.
         let mut written_header = self.persistence.written_header;
-        if !self.is_idle() {
+        if !std::mem::take(&mut self.persistence.must_write_commit_index) && !self.is_idle() {
             written_header.commit_index = header.commit_index;
         }
         if header == written_header && entries.is_empty() && matches!(checkpoint, CheckpointChange::Keep) {

@@ -111,9 +111,7 @@ impl<M: StateMachine> Replica<M> {
 
     pub(super) fn receive_read_index(&mut self, context: ReadContext, commit: LogPosition) {
         if self.reads.is_own_context(context) {
-            if !self.is_leader() {
-                self.learn_commit(commit);
-            }
+            self.learn_commit(commit);
             self.confirm_rounds(context.round, commit);
         }
     }

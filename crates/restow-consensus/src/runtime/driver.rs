@@ -296,7 +296,6 @@ impl Driver {
     }
 }
 
-/// Also runs when a state machine panics, so that no caller waits for a thread that is gone.
 impl Drop for Driver {
     fn drop(&mut self) {
         let _ = self.log_tasks.send(LogTask::Stop);

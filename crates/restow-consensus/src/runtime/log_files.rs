@@ -21,8 +21,8 @@ type DefaultHandle = <DefaultFileSystem as FileSystem>::Handle;
 #[derive(Default)]
 struct SyncFailure {
     message: Option<String>,
-    /// The files whose sync failed, each with the length that was synced before.
-    synced_lengths: Vec<(PathBuf, u64)>,
+    /// The files whose sync failed, each with its synced length if this process wrote what follows.
+    synced_lengths: Vec<(PathBuf, Option<u64>)>,
 }
 
 #[derive(Clone, Default)]
@@ -38,7 +38,11 @@ impl LogFileSystem {
     pub fn discard_unsynced_writes(&self) -> io::Result<()> {
         let mut failure = self.0.lock();
         for (path, length) in &failure.synced_lengths {
-            File::options().write(true).open(path)?.set_len(*length)?;
+            let file = File::options().write(true).open(path)?;
+            length.map_or(Ok(()), |length| file.set_len(length))?;
+            // The next opening must read what the disk holds, and not the pages that were never written.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed);
         }
         *failure = SyncFailure::default();
         Ok(())
@@ -65,7 +69,14 @@ impl FileSystem for LogFileSystem {
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<LogFile> {
-        Ok(self.wrap_handle(path.as_ref(), DefaultFileSystem.open(&path, permission)?))
+        let is_last_file = matches!(permission, Permission::ReadWrite);
+        let file = self.wrap_handle(path.as_ref(), DefaultFileSystem.open(&path, permission)?);
+        // After a process crash, it can end with a write that is only in the page cache.
+        if is_last_file {
+            file.sync()?;
+            self.check_synced()?;
+        }
+        Ok(file)
     }
 
     /// A purge deletes a file after it has synced a copy of its live records, so that sync must have succeeded.
@@ -117,7 +128,7 @@ impl LogFile {
         if let Err(error) = result {
             let mut failure = self.file_system.0.lock();
             failure.message = Some(format!("cannot sync {}: {error}", self.path.display()));
-            failure.synced_lengths.extend(unsynced_offset.map(|offset| (self.path.clone(), offset)));
+            failure.synced_lengths.push((self.path.clone(), unsynced_offset));
         }
     }
 }

@@ -8,42 +8,27 @@
 //! Entries are stored as key-value pairs, because raft-engine's entry index panics on the gaps that a damaged
 //! log can have.
 
-use std::collections::HashMap;
-use std::fmt::Display;
-use std::fs::{self, File};
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, HashMap};
+use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
-use raft_engine::{Command, Config, LogBatch, ReadableSize, RecoveryMode};
-use restow_types::{Error, GroupId, Result, deserialize, serialize};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use raft_engine::{Command, LogBatch};
+use restow_types::{Error, GroupId, Result, serialize};
 
+use super::log_engine::{Engine, OpenedEngine, catch_engine_panic, open_or_replace_engine};
 use super::log_files::LogFileSystem;
-use crate::storage::{CheckpointChange, GroupWrite, LogHeader, StoredGroup};
+use super::log_records::{
+    CHECKPOINT_KEY, GroupHeader, HEADER_KEY, RecordKey, STORE_REGION, StoreHeader, get_entry_key, get_region,
+    hash_record, read_value, scan_region,
+};
+use crate::storage::{CheckpointChange, GroupWrite, StoredGroup};
 
-type Engine = raft_engine::Engine<LogFileSystem>;
-
-const STORE_REGION: u64 = 0;
-const HEADER_KEY: &[u8] = b"header";
-const CHECKPOINT_KEY: &[u8] = b"checkpoint";
 const PURGE_INTERVAL_BYTES: usize = 8 << 20;
-
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-struct StoreHeader {
-    write_count: u64,
-    /// The number of the write that recorded the latest loss of synced records, or 0.
-    damage_write: u64,
-}
-
-#[derive(Serialize, Deserialize)]
-struct GroupHeader {
-    log: LogHeader,
-    /// The store's `damage_write` when the group was last written.
-    damage_write: u64,
-}
 
 pub struct LogStore {
     directory: PathBuf,
@@ -51,73 +36,21 @@ pub struct LogStore {
     engine: Option<Engine>,
     file_system: LogFileSystem,
     header: StoreHeader,
+    /// The deleted records that came back when the engine was opened. The next write deletes them again.
+    stale_records: Vec<RecordKey>,
     /// Holds `header.write_count`. It is not synced, so after a power loss it may be lower.
     count_file: File,
     bytes_since_purge: usize,
 }
 
-fn get_region(group_id: GroupId) -> u64 {
-    match group_id {
-        GroupId::Directory => 1,
-        GroupId::Table(table) => 1 << 62 | u64::from(table.0),
-        GroupId::Container(key) => 1 << 63 | u64::from(key.table.0) << 30 | u64::from(key.container.0),
-    }
-}
-
-fn get_entry_key(index: u64) -> Vec<u8> {
-    [&b"e"[..], &index.to_be_bytes()].concat()
-}
-
-fn read_value<T: DeserializeOwned>(engine: &Engine, region: u64, key: &[u8]) -> Option<T> {
-    deserialize(&engine.get(region, key)?).ok()
-}
-
-/// raft-engine panics on some corrupt files and some I/O errors.
-fn catch_engine_panic<T>(operation: impl FnOnce() -> raft_engine::Result<T>) -> raft_engine::Result<T> {
-    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map_or("raft-engine panicked", String::as_str);
-        Err(raft_engine::Error::Other(message.into()))
-    })
-}
-
-fn open_engine(directory: &Path, file_system: &LogFileSystem) -> raft_engine::Result<Engine> {
-    file_system.discard_unsynced_writes()?;
-    let config = Config {
-        dir: directory.join("engine").to_string_lossy().into_owned(),
-        recovery_mode: RecoveryMode::TolerateTailCorruption,
-        recovery_threads: 1,
-        target_file_size: ReadableSize::mb(16),
-        purge_threshold: ReadableSize::mb(64),
-        purge_rewrite_threshold: Some(ReadableSize::mb(64)),
-        enable_log_recycle: false,
-        ..Config::default()
-    };
-    catch_engine_panic(|| Engine::open_with_file_system(config, Arc::new(file_system.clone())))
-}
-
-fn describe_failure(directory: &Path, cause: impl Display) -> Error {
-    Error::unavailable(format!(
-        "the Raft log in {} failed: {cause}; free space on that disk or replace it",
-        directory.display()
-    ))
-}
-
-/// Opens the engine. A log that cannot be read is moved to `corrupt`, and replaced by an empty one.
-fn open_or_replace_engine(
-    directory: &Path,
-    file_system: &LogFileSystem,
-) -> raft_engine::Result<(Engine, bool)> {
-    match open_engine(directory, file_system) {
-        Err(error @ (raft_engine::Error::Corruption(_) | raft_engine::Error::Codec(_))) => {
-            let corrupt_directory = directory.join("corrupt");
-            tracing::error!("moving the unreadable Raft log to {}: {error}", corrupt_directory.display());
-            if corrupt_directory.exists() {
-                fs::remove_dir_all(&corrupt_directory)?;
-            }
-            fs::rename(directory.join("engine"), corrupt_directory)?;
-            Ok((open_engine(directory, file_system)?, true))
+/// The kind is `Unavailable` unless waiting cannot help.
+fn describe_failure(directory: &Path, cause: raft_engine::Error) -> Error {
+    let context = format!("the Raft log in {} failed: {cause}", directory.display());
+    match cause {
+        raft_engine::Error::Io(cause) if cause.kind() == io::ErrorKind::PermissionDenied => {
+            Error::invalid_input(context)
         }
-        result => Ok((result?, false)),
+        _ => Error::unavailable(format!("{context}; free space on that disk or replace it")),
     }
 }
 
@@ -127,58 +60,58 @@ impl LogStore {
     }
 
     fn open_and_check(directory: &Path) -> raft_engine::Result<Self> {
-        fs::create_dir_all(directory)?;
-        let file_system = LogFileSystem::default();
-        let (engine, was_replaced) = open_or_replace_engine(directory, &file_system)?;
+        std::fs::create_dir_all(directory)?;
         let path = directory.join("write-count");
         let count_file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        for synced_directory in directory.ancestors().take(2).filter(|path| path.is_dir()) {
-            File::open(synced_directory)?.sync_all()?;
-        }
         let mut count_bytes = [0; 16];
         let is_readable = count_file.read_exact_at(&mut count_bytes, 0).is_ok();
         let count = u128::from_le_bytes(count_bytes);
-        let synced_count =
+        let write_count =
             if is_readable && count as u64 == !((count >> 64) as u64) { count as u64 } else { 0 };
-        let header: StoreHeader = read_value(&engine, STORE_REGION, HEADER_KEY).unwrap_or_default();
         let mut store = Self {
             directory: directory.to_owned(),
-            engine: Some(engine),
-            file_system,
-            header,
+            engine: None,
+            file_system: LogFileSystem::default(),
+            header: StoreHeader { write_count, ..StoreHeader::default() },
+            stale_records: Vec::new(),
             count_file,
             bytes_since_purge: 0,
         };
-        if was_replaced || header.write_count < synced_count {
-            tracing::error!(
-                "the Raft log in {} ends at write {} of {synced_count}; its replicas must recover from peers",
-                directory.display(),
-                header.write_count
-            );
-            store.header = StoreHeader { write_count: synced_count, damage_write: synced_count + 1 };
-        }
+        store.open_engine()?;
         Ok(store)
     }
 
-    /// After a failure the engine's state is unknown, so it is reopened from the files.
-    fn open_if_closed(&mut self) -> Result<()> {
-        if self.engine.is_some() {
-            return Ok(());
-        }
-        let engine = open_engine(&self.directory, &self.file_system)
-            .map_err(|error| describe_failure(&self.directory, error))?;
+    /// Marks every group as damaged if the log lacks a write that is known to have been synced.
+    fn open_engine(&mut self) -> raft_engine::Result<()> {
+        let OpenedEngine { engine, stale_records, was_replaced } =
+            open_or_replace_engine(&self.directory, &self.file_system)?;
         let stored: StoreHeader = read_value(&engine, STORE_REGION, HEADER_KEY).unwrap_or_default();
-        if stored.write_count < self.header.write_count {
-            self.header.damage_write = self.header.write_count + 1;
-        }
-        self.engine = Some(engine);
+        let synced_count = self.header.write_count;
+        self.header = if was_replaced || stored.write_count < synced_count {
+            tracing::error!(
+                "the Raft log in {} ends at write {} of {synced_count}; its replicas must recover from peers",
+                self.directory.display(),
+                stored.write_count
+            );
+            StoreHeader { write_count: synced_count, damage_write: synced_count + 1, ..stored }
+        } else {
+            StoreHeader { damage_write: stored.damage_write.max(self.header.damage_write), ..stored }
+        };
+        (self.engine, self.stale_records) = (Some(engine), stale_records);
         Ok(())
+    }
+
+    /// After a failure the engine's state is unknown, so it is reopened from the files.
+    fn open_if_closed(&mut self) -> Result<&Engine> {
+        if self.engine.is_none() {
+            self.open_engine().map_err(|error| describe_failure(&self.directory, error))?;
+        }
+        Ok(self.engine.as_ref().expect("the engine has just been opened"))
     }
 
     /// Runs `operation`, and fails if any sync since the engine was opened has failed.
     fn change_engine<T>(&mut self, operation: impl FnOnce(&Engine) -> raft_engine::Result<T>) -> Result<T> {
-        self.open_if_closed()?;
-        let engine = self.engine.as_ref().expect("the engine has just been opened");
+        let engine = self.open_if_closed()?;
         let result = catch_engine_panic(|| operation(engine));
         self.file_system.check_synced().map_err(Into::into).and(result).map_err(|error| {
             self.engine = None;
@@ -188,15 +121,20 @@ impl LogStore {
         })
     }
 
+    /// `fill` adds to the batch, and updates the header's checksum.
     fn write_synced(
         &mut self,
-        fill: impl FnOnce(&Engine, &mut LogBatch, StoreHeader) -> raft_engine::Result<()>,
+        fill: impl FnOnce(&Engine, &mut LogBatch, &mut StoreHeader) -> raft_engine::Result<()>,
     ) -> Result<()> {
         self.open_if_closed()?;
-        let header = StoreHeader { write_count: self.header.write_count + 1, ..self.header };
+        let mut header = StoreHeader { write_count: self.header.write_count + 1, ..self.header };
+        let stale_records = std::mem::take(&mut self.stale_records);
         self.bytes_since_purge += self.change_engine(|engine| {
             let mut batch = LogBatch::default();
-            fill(engine, &mut batch, header)?;
+            stale_records.into_iter().for_each(|(region, key)| batch.delete(region, key));
+            engine.write(&mut batch, false)?;
+            let mut batch = LogBatch::default();
+            fill(engine, &mut batch, &mut header)?;
             batch.put(STORE_REGION, HEADER_KEY.to_vec(), serialize(&header))?;
             engine.write(
                 &mut batch,
@@ -213,32 +151,16 @@ impl LogStore {
 
     /// Stores `writes` atomically and syncs them. It can be repeated after a failure.
     pub fn write_groups(&mut self, writes: &[GroupWrite]) -> Result<()> {
-        self.write_synced(|engine, batch, StoreHeader { damage_write, .. }| {
-            let mut headers: HashMap<u64, LogHeader> = HashMap::new();
-            for write in writes {
-                let (region, new) = (get_region(write.group_id), write.header);
-                let old = headers.insert(region, new).unwrap_or_else(|| {
-                    read_value::<GroupHeader>(engine, region, HEADER_KEY)
-                        .map(|header| header.log)
-                        .unwrap_or_default()
-                });
-                let compacted = old.start.index + 1..=old.last_index.min(new.start.index);
-                let truncated = new.last_index.max(old.start.index) + 1..=old.last_index;
-                for index in compacted.chain(truncated) {
-                    batch.delete(region, get_entry_key(index));
+        self.write_synced(|engine, batch, header| {
+            for ((region, key), value) in list_changes(engine, writes, header.damage_write) {
+                let hash =
+                    |value: &Option<Vec<u8>>| value.as_ref().map_or(0, |it| hash_record(region, &key, it));
+                let difference = hash(&value).wrapping_sub(hash(&engine.get(region, &key)));
+                header.checksum = header.checksum.wrapping_add(difference);
+                match value {
+                    Some(value) => batch.put(region, key, value)?,
+                    None => batch.delete(region, key),
                 }
-                for (index, entry) in (new.last_index + 1 - write.entries.len() as u64..).zip(&write.entries)
-                {
-                    batch.put(region, get_entry_key(index), serialize(entry))?;
-                }
-                match &write.checkpoint {
-                    CheckpointChange::Keep => {}
-                    CheckpointChange::Store(checkpoint) => {
-                        batch.put(region, CHECKPOINT_KEY.to_vec(), serialize(checkpoint))?;
-                    }
-                    CheckpointChange::Delete => batch.delete(region, CHECKPOINT_KEY.to_vec()),
-                }
-                batch.put(region, HEADER_KEY.to_vec(), serialize(&GroupHeader { log: new, damage_write }))?;
             }
             Ok(())
         })
@@ -246,22 +168,24 @@ impl LogStore {
 
     pub fn load_group(&mut self, group_id: GroupId) -> Result<StoredGroup> {
         self.open_if_closed()?;
-        let engine = self.engine.as_ref().expect("the engine has just been opened");
         let (region, damage_write) = (get_region(group_id), self.header.damage_write);
-        let stored = read_value(engine, region, HEADER_KEY);
-        let GroupHeader { log: mut header, damage_write: known_damage_write } =
-            stored.unwrap_or(GroupHeader { log: LogHeader::default(), damage_write: 0 });
+        let engine = self.open_if_closed()?;
+        let stored: GroupHeader = read_value(engine, region, HEADER_KEY).unwrap_or_default();
+        let mut header = stored.log;
         let indexes = header.start.index + 1..=header.last_index;
         let entries: Vec<_> =
             indexes.map_while(|index| read_value(engine, region, &get_entry_key(index))).collect();
-        header.is_damaged |= known_damage_write != damage_write
+        header.is_damaged |= stored.damage_write != damage_write
             || header.start.index + entries.len() as u64 != header.last_index;
-        Ok(StoredGroup { header, entries, checkpoint: read_value(engine, region, CHECKPOINT_KEY) })
+        let checkpoint = read_value(engine, region, CHECKPOINT_KEY).filter(|_| stored.has_checkpoint);
+        Ok(StoredGroup { header, entries, checkpoint })
     }
 
     pub fn remove_group(&mut self, group_id: GroupId) -> Result<()> {
-        self.write_synced(|_, batch, _| {
-            batch.add_command(get_region(group_id), Command::Clean);
+        let region = get_region(group_id);
+        self.write_synced(|engine, batch, header| {
+            header.checksum = header.checksum.wrapping_sub(scan_region(engine, region)?.0);
+            batch.add_command(region, Command::Clean);
             Ok(())
         })
     }
@@ -277,40 +201,39 @@ impl LogStore {
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::storage::Entry;
-
-    const ENTRY_COUNT: u64 = 3;
-
-    #[test]
-    fn any_flipped_byte_leaves_a_log_that_opens_and_is_complete_or_marked_as_damaged() {
-        let directory = tempfile::tempdir().unwrap();
-        let mut store = LogStore::open(directory.path()).unwrap();
-        for last_index in 1..=ENTRY_COUNT {
-            let write = GroupWrite {
-                group_id: GroupId::Directory,
-                header: LogHeader { term: 1, last_index, ..LogHeader::default() },
-                entries: vec![Entry { term: 1, is_membership: false, data: "command".into() }],
-                checkpoint: CheckpointChange::Keep,
-            };
-            store.write_groups(&[write]).unwrap();
+/// Returns the last value that `writes` give each record. `None` deletes it.
+fn list_changes(
+    engine: &Engine,
+    writes: &[GroupWrite],
+    damage_write: u64,
+) -> BTreeMap<RecordKey, Option<Vec<u8>>> {
+    let (mut changes, mut headers) = (BTreeMap::new(), HashMap::new());
+    for write in writes {
+        let (region, new) = (get_region(write.group_id), write.header);
+        let header: &mut GroupHeader = headers
+            .entry(region)
+            .or_insert_with(|| read_value(engine, region, HEADER_KEY).unwrap_or_default());
+        let old = std::mem::replace(&mut header.log, new);
+        let compacted = old.start.index + 1..=old.last_index.min(new.start.index);
+        let truncated = new.last_index.max(old.start.index) + 1..=old.last_index;
+        changes.extend(compacted.chain(truncated).map(|index| ((region, get_entry_key(index)), None)));
+        for (index, entry) in (new.last_index + 1 - write.entries.len() as u64..).zip(&write.entries) {
+            changes.insert(
+                (region, get_entry_key(index)),
+                Some(serialize(entry)).filter(|_| index > new.start.index),
+            );
         }
-        let expected = store.load_group(GroupId::Directory).unwrap();
-        drop(store);
-
-        let path = directory.path().join("engine/0000000000000001.raftlog");
-        let original = fs::read(&path).unwrap();
-        for (offset, mask) in (0..original.len()).zip([1, 0x80, 0xff].into_iter().cycle()) {
-            let mut bytes = original.clone();
-            bytes[offset] ^= mask;
-            fs::write(&path, bytes).unwrap();
-            let store = LogStore::open(directory.path());
-            let mut store = store.unwrap_or_else(|error| panic!("offset {offset}: {error}"));
-            let stored = store.load_group(GroupId::Directory).unwrap();
-            let is_complete = (stored.header, &stored.entries) == (expected.header, &expected.entries);
-            assert!(is_complete || stored.header.is_damaged, "offset {offset}");
-        }
+        let checkpoint = match &write.checkpoint {
+            CheckpointChange::Keep => continue,
+            CheckpointChange::Store(checkpoint) => Some(serialize(checkpoint)),
+            CheckpointChange::Delete => None,
+        };
+        header.has_checkpoint = checkpoint.is_some();
+        changes.insert((region, CHECKPOINT_KEY.to_vec()), checkpoint);
     }
+    let encode_header = |(region, header)| {
+        ((region, HEADER_KEY.to_vec()), Some(serialize(&GroupHeader { damage_write, ..header })))
+    };
+    changes.extend(headers.into_iter().map(encode_header));
+    changes
 }

@@ -7,10 +7,13 @@
 mod driver;
 mod erased;
 mod group;
+mod log_engine;
 mod log_files;
+mod log_records;
 mod log_store;
 mod workers;
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -135,7 +138,9 @@ fn create_shutdown_error() -> Error {
     Error::unavailable("the node is shutting down; retry on another node")
 }
 
+/// A panic aborts the process. Otherwise the node would answer probes, so its dead replicas would never be repaired.
 fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) -> Result<JoinHandle<()>> {
+    let run = || catch_unwind(AssertUnwindSafe(run)).unwrap_or_else(|_| std::process::abort());
     let builder = std::thread::Builder::new().name(name.to_owned());
     builder.spawn(run).map_err(|error| Error::internal(format!("cannot start thread {name}: {error}")))
 }
@@ -152,6 +157,8 @@ async fn call_thread<T, R>(
 
 impl Consensus {
     /// Opens the log store and starts the threads. It blocks while the log store is read.
+    ///
+    /// Fails with `Unavailable` while the disk's syncs fail, or while a new log store has no space.
     pub fn start(config: ConsensusConfig, sender: Arc<dyn MessageSender>) -> Result<Self> {
         let store = LogStore::open(&config.log_directory)?;
         let (inputs, input_queue) = mpsc::channel();
@@ -262,7 +269,6 @@ impl Consensus {
     pub fn shut_down(&self) {
         self.threads.request_stop();
         for handle in self.threads.handles.lock().drain(..) {
-            // A panic has been reported by the thread itself.
             let _ = handle.join();
         }
     }

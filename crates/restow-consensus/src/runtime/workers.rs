@@ -38,7 +38,7 @@ fn count_entry_bytes(writes: &[GroupWrite]) -> usize {
 
 /// Runs tasks in order. All write batches that queue up during one sync share the next.
 pub fn run_log_tasks(mut store: LogStore, queue: &Receiver<LogTask>, inputs: &Sender<Input>) {
-    // After a process crash, the log can end with a write that is only in the page cache. An empty batch syncs it.
+    // An empty batch stores what the opening found, and shows whether the disk takes writes.
     let mut tasks = VecDeque::from([LogTask::Write(WriteBatch { sequence: 0, writes: Vec::new() })]);
     while let Some(task) = tasks.pop_front().or_else(|| queue.recv().ok()) {
         match task {

@@ -66,13 +66,17 @@ impl<W: Workload> World<W> {
         }
     }
 
-    /// Adds a learner, or swaps the learner with a voter.
+    /// Adds a learner, or swaps the learner with a voter. A group of three also shrinks to two, and grows again.
     fn change_membership(&mut self, index: usize) -> Verdict {
         let Some(process) = &self.nodes[index].process else { return Ok(()) };
         let membership = process.status.membership.clone();
         let (mut voters, mut learners) = (membership.voters.clone(), membership.learners.clone());
-        if let Some(learner) = learners.pop_first() {
-            let removed = *voters.iter().choose(&mut self.random).expect("a group has voters");
+        let removed = *voters.iter().choose(&mut self.random).expect("a group has voters");
+        if voters.len() == 3 && self.random.random_bool(0.15) {
+            voters.remove(&removed);
+        } else if voters.len() < self.config.voter_count && !learners.is_empty() {
+            voters.extend(learners.pop_first());
+        } else if let Some(learner) = learners.pop_first() {
             voters.remove(&removed);
             voters.insert(learner);
             if self.random.random_bool(0.2) {
@@ -168,7 +172,7 @@ impl<W: Workload> World<W> {
             .filter(|&voter| voter != leader)
             .collect();
         majority.shuffle(&mut self.random);
-        majority.truncate(self.config.voter_count / 2);
+        majority.truncate(self.membership.voters.len() / 2);
         let Some(&damaged) = majority.first() else { return Ok(()) };
         majority.push(leader);
         self.isolate_nodes(&majority);

@@ -1,5 +1,7 @@
 //! The second phase of a run: without faults, the group must commit, converge and become silent.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
 use restow_types::NodeId;
 
@@ -7,6 +9,7 @@ use super::Workload;
 use super::node::Process;
 use super::oracle::Verdict;
 use super::world::World;
+use crate::effects::Request;
 use crate::settings::TICK_INTERVAL;
 use crate::{Membership, StateMachine};
 
@@ -44,7 +47,7 @@ impl<W: Workload> World<W> {
         self.check_availability_with_dead_voter(&membership)
     }
 
-    /// Kills a voter of the idle group, and restarts another if the group can tolerate that.
+    /// Kills a voter of the idle group, and restarts others. Three voters without a witness first shrink to two.
     fn check_availability_with_dead_voter(&mut self, membership: &Membership) -> Verdict {
         let mut voters: Vec<usize> = membership.voters.iter().map(|voter| voter.0 as usize).collect();
         if voters.len() < 3 {
@@ -52,11 +55,21 @@ impl<W: Workload> World<W> {
         }
         let dead = voters.swap_remove(self.random.random_range(0..voters.len()));
         self.crash_node(dead);
-        if self.config.has_witness || voters.len() >= 4 {
-            for index in voters.into_iter().take(self.random.random_range(0..5)) {
-                self.crash_node(index);
-                self.start_node(index, false)?;
-            }
+        if !self.config.has_witness && voters.len() == 2 {
+            let target = Membership::from_voters(voters.iter().map(|index| NodeId(*index as u32)));
+            self.wait_until("the removal of the dead voter", |world| {
+                let request =
+                    Request::ChangeMembership { voters: target.voters.clone(), learners: BTreeSet::new() };
+                voters.iter().try_for_each(|index| world.submit_request(*index, request.clone()))?;
+                let has_target = |process: &Process<_>| {
+                    process.status.membership == target && process.unsynced_batches.is_empty()
+                };
+                Ok(voters.iter().all(|index| world.nodes[*index].process.as_ref().is_some_and(has_target)))
+            })?;
+        }
+        for index in voters.into_iter().take(self.random.random_range(0..5)) {
+            self.crash_node(index);
+            self.start_node(index, false)?;
         }
         self.wait_for_commit("with a dead voter")
     }

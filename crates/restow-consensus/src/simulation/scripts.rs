@@ -28,6 +28,10 @@ struct Script {
     outcomes: BTreeMap<RequestId, Outcome<()>>,
     write_count: usize,
     is_sync_stalled: bool,
+    /// How many of a node's ticks its syncs take.
+    sync_ticks: BTreeMap<u32, u32>,
+    /// The node, the sequence number and the remaining ticks of each write.
+    slow_syncs: Vec<(u32, u64, u32)>,
 }
 
 impl Script {
@@ -76,7 +80,10 @@ impl Script {
             self.outcomes.extend(effects.outcomes);
             self.write_count += usize::from(effects.write_batch.is_some());
             let Some(batch) = effects.write_batch.filter(|_| !self.is_sync_stalled) else { return };
-            core.complete_writes(batch.sequence);
+            match self.sync_ticks.get(&node) {
+                Some(tick_count) => self.slow_syncs.push((node, batch.sequence, *tick_count)),
+                None => core.complete_writes(batch.sequence),
+            }
         }
     }
 
@@ -109,12 +116,16 @@ impl Script {
 
     fn tick_among(&mut self, nodes: &[u32]) {
         nodes.iter().for_each(|&node| self.run_on(node, MultiRaft::tick));
+        self.slow_syncs.iter_mut().for_each(|(_, _, tick_count)| *tick_count -= 1);
+        for (node, sequence, _) in Vec::from_iter(self.slow_syncs.extract_if(.., |sync| sync.2 == 0)) {
+            self.run_on(node, |core| core.complete_writes(sequence));
+        }
         self.deliver_among(nodes);
     }
 
     /// Ticks `nodes` until one of them is a ready leader, and returns it with the number of ticks.
     fn elect_among(&mut self, nodes: &[u32]) -> (u32, u32) {
-        for tick_count in 1..200 {
+        for tick_count in 1..1200 {
             self.tick_among(nodes);
             if let Some(&leader) = nodes.iter().find(|node| self.statuses[node].is_ready_leader) {
                 return (leader, tick_count);
@@ -184,6 +195,43 @@ fn failover_takes_at_most_one_election_timeout() {
     let mut script = Script::start(3);
     let (_, tick_count) = script.elect_among(&[1, 2]);
     assert!(tick_count <= ELECTION_TIMEOUT_TICKS.end, "{tick_count} ticks");
+}
+
+#[test]
+fn slow_syncs_delay_an_election_and_do_not_prevent_it() {
+    for (first_ticks, second_ticks) in [(10, 10), (20, 20), (40, 40), (1, 40), (60, 20)] {
+        let mut script = Script::start(3);
+        script.sync_ticks = [(1, first_ticks), (2, second_ticks)].into();
+        let (_, tick_count) = script.elect_among(&[1, 2]);
+        println!("syncs of {first_ticks} and {second_ticks} ticks: a leader after {tick_count}");
+        assert!(tick_count <= 15 * first_ticks.max(second_ticks));
+    }
+}
+
+#[test]
+fn late_read_index_does_not_remove_a_candidate_from_its_own_election() {
+    let mut script = Script::start(3);
+    let voters = [0, 1].map(NodeId).into();
+    script.submit(0, 1, Request::ChangeMembership { voters, learners: Default::default() });
+    script.submit(2, 2, Request::ReadBarrier);
+    let read_request = script.take_messages(2, 0);
+    script.deliver_among(&[0, 1]);
+    // Node 2 gets both membership entries, and not the commit of the second.
+    let appends = script.take_messages(0, 2);
+    let has_entries = |(.., message): &Delivery| matches!(message, Message::Group(_, Envelope { body: Body::Append(segment), .. }) if !segment.entries.is_empty());
+    script.deliver(appends.into_iter().filter(has_entries).collect());
+    assert!(script.has_succeeded(1) && script.statuses[&2].membership.is_joint());
+    script.deliver(read_request);
+    script.deliver_among(&[0, 1]);
+    let read_response = script.take_messages(0, 2);
+
+    let term = script.statuses[&2].term;
+    let timeout_now = Envelope { term, session: 0, challenge: 0, body: Body::TimeoutNow };
+    script.deliver(vec![(0, 2, Message::Group(GROUP, timeout_now))]);
+    script.deliver(read_response);
+    script.deliver_among(&[0, 1, 2]);
+    assert!(!script.statuses[&2].is_ready_leader);
+    script.elect_among(&[0, 1]);
 }
 
 #[test]

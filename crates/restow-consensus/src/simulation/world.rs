@@ -40,7 +40,7 @@ pub struct Config {
 impl Config {
     fn generate(random: &mut ChaCha8Rng) -> Self {
         let mut choose = |values: &[u64]| *values.choose(random).expect("values is not empty");
-        let voter_count = choose(&[1, 2, 3, 3, 3, 3, 3, 3, 5, 5, 5]) as usize;
+        let voter_count = choose(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5]) as usize;
         Self {
             voter_count,
             has_witness: choose(&[0, 1]) == 1,

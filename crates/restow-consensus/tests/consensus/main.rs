@@ -4,7 +4,8 @@
 mod cluster;
 mod log_store;
 mod measurements;
+mod model_check;
 mod recovery;
+mod recovery_model;
 mod replication;
 mod simulation;
-mod witness_model;

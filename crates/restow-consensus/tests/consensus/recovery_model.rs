@@ -1,18 +1,18 @@
-//! An exhaustive check of recovery through the witness, on an abstract Raft.
+//! Recovery through the witness, and through the gate alone, on an abstract Raft.
 //!
 //! A vote or an acknowledgement is recorded by its receiver at once and stays there, so it can count after its
-//! sender has lost it. A publication stays in flight for any time. A recovering replica trusts the witness alone,
-//! which is weaker than the real gate. Each variant of the design removes one rule, and must fail.
+//! sender has lost it. A publication stays in flight for any time. With a witness, a recovering replica trusts it
+//! alone, which is weaker than the real gate. Without one, a publication stands for the reply to a client.
 
-use stateright::{Checker, Model, Property};
+use stateright::{Model, Property};
 
 const TERMS_PER_EPOCH: u8 = 16;
-/// Sets of nodes, as bit masks. The membership change replaces node 2 with node 3.
-const OLD_VOTERS: u8 = 0b0111;
-const NEW_VOTERS: u8 = 0b1011;
+
+/// The voters before and after a membership change, as bit masks. If they are equal, there is no change.
+pub type Voters = (u8, u8);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Design {
+pub enum Design {
     Complete,
     /// The replica reads the published position and fences nothing.
     NoFence,
@@ -22,10 +22,14 @@ enum Design {
     UnpublishedJointEntry,
     /// The leader publishes the joint entry itself, and no entry after it.
     NoEntryAfterJointEntry,
+    /// There is no witness, and the replica probes until the answers intersect every quorum.
+    Gate,
+    /// There is no witness, and the replica is content with peers that form a quorum with it.
+    GateWithAnyQuorum,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Kind {
+pub enum Kind {
     Command,
     EnterJoint,
     LeaveJoint,
@@ -40,6 +44,10 @@ struct Entry {
 }
 
 type Position = (u8, usize);
+
+fn has_majority(nodes: u8, voters: u8) -> bool {
+    (nodes & voters).count_ones() > voters.count_ones() / 2
+}
 
 fn get_last_position(log: &[Entry]) -> Position {
     (log.last().map_or(0, |entry| entry.term), log.len())
@@ -70,10 +78,9 @@ impl Node {
         self.log[..self.commit_count].iter().any(|entry| entry.kind == kind)
     }
 
-    fn is_quorum(&self, nodes: u8) -> bool {
-        let has_majority = |voters: u8| (nodes & voters).count_ones() >= 2;
-        (self.has_applied(Kind::LeaveJoint) || has_majority(OLD_VOTERS))
-            && (!self.has_applied(Kind::EnterJoint) || has_majority(NEW_VOTERS))
+    fn is_quorum(&self, nodes: u8, (old_voters, new_voters): Voters) -> bool {
+        (self.has_applied(Kind::LeaveJoint) || has_majority(nodes, old_voters))
+            && (!self.has_applied(Kind::EnterJoint) || has_majority(nodes, new_voters))
     }
 
     fn is_muted(&self) -> bool {
@@ -83,6 +90,12 @@ impl Node {
     fn append_entry(&mut self, id: usize, kind: Kind) {
         self.log.push(Entry { term: self.term, kind, commit_count: self.commit_count as u8 });
         self.role = Role::Leader(1 << id);
+    }
+
+    fn adopt_floor(&mut self, term: u8, floor: Position) {
+        self.term = term;
+        self.role =
+            if get_last_position(&self.log) < floor { Role::CatchingUp(floor) } else { Role::Follower };
     }
 
     fn copy_log(&mut self, source: &Self) {
@@ -95,7 +108,7 @@ impl Node {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-struct State {
+pub struct State {
     nodes: Vec<Node>,
     fence_term: u8,
     published: Vec<Entry>,
@@ -105,12 +118,13 @@ struct State {
     led_terms: u64,
     election_count: u8,
     rollback_count: u8,
+    has_recovered_without_peer: bool,
     has_duplicate_leader: bool,
     has_conflicting_publication: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Action {
+pub enum Action {
     Campaign(usize),
     Vote { voter: usize, candidate: usize },
     Append(usize, Kind),
@@ -118,26 +132,58 @@ enum Action {
     Publish(usize),
     RollBack { node: usize, entry_count: usize },
     Fence { node: usize, peer: usize },
+    Probe { node: usize, peers: u8 },
     Copy { node: usize, source: usize },
     ObserveFence(usize),
 }
 
 #[derive(Clone, Copy)]
-struct WitnessModel {
-    design: Design,
-    has_membership_change: bool,
-    max_elections: u8,
-    max_rollbacks: u8,
+pub struct RecoveryModel {
+    pub design: Design,
+    pub voters: Voters,
+    pub max_elections: u8,
+    pub max_rollbacks: u8,
 }
 
-impl WitnessModel {
+impl RecoveryModel {
+    fn has_membership_change(&self) -> bool {
+        self.voters.0 != self.voters.1
+    }
+
+    fn has_witness(&self) -> bool {
+        !matches!(self.design, Design::Gate | Design::GateWithAnyQuorum)
+    }
+
+    /// Passes the gate on the reports of `peers`, as `replica/gate.rs` does, if they suffice.
+    fn probe_peers(&self, state: &mut State, node: usize, peers: u8) -> Option<()> {
+        let reporters = peers | 1 << node;
+        let reports =
+            || state.nodes.iter().zip(0..).filter(|(_, id)| reporters >> id & 1 == 1).map(|(it, _)| it);
+        let best = reports().max_by_key(|report| get_last_position(&report.log))?;
+        let is_sufficient = |voters: u8| match self.design {
+            Design::Gate => voters & !reporters == 0 || !has_majority(!peers, voters),
+            _ => has_majority(reporters, voters),
+        };
+        let needs_old_voters = !reports().any(|report| report.has_applied(Kind::LeaveJoint));
+        let needs_new_voters = best.log.iter().any(|entry| entry.kind == Kind::EnterJoint);
+        if (needs_old_voters && !is_sufficient(self.voters.0))
+            || (needs_new_voters && !is_sufficient(self.voters.1))
+        {
+            return None;
+        }
+        let (term, floor) = (reports().map(|report| report.term).max()?, get_last_position(&best.log));
+        state.has_recovered_without_peer |= (reporters.count_ones() as usize) < state.nodes.len();
+        state.nodes[node].adopt_floor(term, floor);
+        Some(())
+    }
+
     fn may_append(&self, state: &State, leader: &Node, id: usize, kind: Kind) -> bool {
         let joint_offset = leader.log.iter().position(|entry| entry.kind == Kind::EnterJoint);
         let is_after_joint =
             |entry: &Entry| joint_offset.is_some_and(|offset| offset < entry.commit_count.into());
         let has_marker = |log: &[Entry]| log.iter().any(is_after_joint);
         let may_leave = match self.design {
-            Design::UnpublishedJointEntry => true,
+            Design::UnpublishedJointEntry | Design::Gate | Design::GateWithAnyQuorum => true,
             Design::NoEntryAfterJointEntry => {
                 joint_offset.is_some_and(|offset| offset < state.published.len())
             }
@@ -145,11 +191,11 @@ impl WitnessModel {
         };
         leader.commit_count == leader.log.len()
             && match (kind, joint_offset) {
-                (Kind::Command, None) => !self.has_membership_change && leader.log.len() < 2,
+                (Kind::Command, None) => !self.has_membership_change() && leader.log.len() < 2,
                 (Kind::Command, Some(_)) => !has_marker(&leader.log),
-                (Kind::EnterJoint, None) => self.has_membership_change,
+                (Kind::EnterJoint, None) => self.has_membership_change(),
                 (Kind::LeaveJoint, Some(_)) => {
-                    may_leave && !leader.has_applied(kind) && NEW_VOTERS >> id & 1 == 1
+                    may_leave && !leader.has_applied(kind) && self.voters.1 >> id & 1 == 1
                 }
                 _ => false,
             }
@@ -162,15 +208,11 @@ impl WitnessModel {
             Design::FenceWithoutEpoch => state.fence_term.max(seen_term) + 1,
             _ => (state.fence_term / TERMS_PER_EPOCH + 1) * TERMS_PER_EPOCH,
         };
-        let node = &mut state.nodes[node];
-        let floor = get_last_position(&state.published);
-        node.term = seen_term.max(state.fence_term);
-        node.role =
-            if get_last_position(&node.log) < floor { Role::CatchingUp(floor) } else { Role::Follower };
+        state.nodes[node].adopt_floor(seen_term.max(state.fence_term), get_last_position(&state.published));
     }
 }
 
-impl Model for WitnessModel {
+impl Model for RecoveryModel {
     type State = State;
     type Action = Action;
 
@@ -178,7 +220,7 @@ impl Model for WitnessModel {
     fn init_states(&self) -> Vec<State> {
         let log = vec![Entry { term: 1, kind: Kind::Command, commit_count: 0 }];
         let node = Node { term: 1, role: Role::Follower, log, commit_count: 1 };
-        let mut nodes = vec![node; if self.has_membership_change { 4 } else { 3 }];
+        let mut nodes = vec![node; (self.voters.0 | self.voters.1).count_ones() as usize];
         nodes[0].role = Role::Leader(0);
         vec![State { nodes, led_terms: 1 << 1, ..State::default() }]
     }
@@ -205,10 +247,16 @@ impl Model for WitnessModel {
                     (0..=node.log.len()).map(|entry_count| Action::RollBack { node: id, entry_count }),
                 );
             }
+            if node.role == Role::Restarted && !self.has_witness() {
+                let peer_sets = (1..1 << state.nodes.len()).filter(|peers| peers >> id & 1 == 0);
+                actions.extend(peer_sets.map(|peers| Action::Probe { node: id, peers }));
+            }
             for (other_id, other) in state.nodes.iter().enumerate().filter(|&(other_id, _)| other_id != id) {
                 let is_up_to_date = get_last_position(&other.log) >= get_last_position(&node.log);
                 match node.role {
-                    Role::Restarted => actions.push(Action::Fence { node: id, peer: other_id }),
+                    Role::Restarted if self.has_witness() => {
+                        actions.push(Action::Fence { node: id, peer: other_id })
+                    }
                     Role::CatchingUp(floor) if get_last_position(&other.log) >= floor => {
                         actions.push(Action::Copy { node: id, source: other_id });
                     }
@@ -242,7 +290,7 @@ impl Model for WitnessModel {
                 (state.nodes[voter].term, state.nodes[voter].role) = (term, Role::Follower);
                 let node = &mut state.nodes[candidate];
                 node.role = Role::Candidate(votes | 1 << voter);
-                if node.is_quorum(votes | 1 << voter) {
+                if node.is_quorum(votes | 1 << voter, self.voters) {
                     node.append_entry(candidate, Kind::Command);
                     state.has_duplicate_leader |= state.led_terms >> term & 1 == 1;
                     state.led_terms |= 1 << term;
@@ -253,7 +301,9 @@ impl Model for WitnessModel {
                 state.nodes[follower].copy_log(&old.nodes[leader]);
                 let node = &mut state.nodes[leader];
                 let Role::Leader(acknowledgements) = node.role else { return None };
-                if node.is_quorum(acknowledgements | 1 << follower) && node.commit_count < node.log.len() {
+                if node.is_quorum(acknowledgements | 1 << follower, self.voters)
+                    && node.commit_count < node.log.len()
+                {
                     (node.commit_count, node.role) = (node.log.len(), Role::Leader(0));
                     state.publications[usize::from(node.term > 1)] = node.log.clone();
                 } else if node.commit_count < node.log.len() {
@@ -275,6 +325,7 @@ impl Model for WitnessModel {
                 state.nodes[node] = Node { term, role: Role::Restarted, log, commit_count };
             }
             Action::Fence { node, peer } => self.fence_terms(&mut state, node, &old.nodes[peer]),
+            Action::Probe { node, peers } => self.probe_peers(&mut state, node, peers)?,
             Action::Copy { node, source } => state.nodes[node].copy_log(&old.nodes[source]),
             Action::ObserveFence(id) => {
                 (state.nodes[id].term, state.nodes[id].role) = (old.fence_term, Role::Follower)
@@ -284,12 +335,20 @@ impl Model for WitnessModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        // A term with two leaders would repeat upload ids. A conflicting publication loses an acknowledged commit,
+        // or gives one container version two manifests.
+        let is_safe = Property::always("safe", |_, state: &State| {
+            !state.has_duplicate_leader && !state.has_conflicting_publication
+        });
+        if !self.has_witness() {
+            let recovers = Property::sometimes("recovers without a peer", |_, state: &State| {
+                state.has_recovered_without_peer && get_last_position(&state.published).0 > 1
+            });
+            let can_miss_peer = self.voters != (0b111, 0b111);
+            return [is_safe].into_iter().chain(can_miss_peer.then_some(recovers)).collect();
+        }
         vec![
-            // A term with two leaders would repeat upload ids. A conflicting publication loses an acknowledged
-            // commit, or gives one container version two manifests.
-            Property::always("safe", |_, state: &State| {
-                !state.has_duplicate_leader && !state.has_conflicting_publication
-            }),
+            is_safe,
             Property::sometimes("publishes while the old leader is dead", |_, state: &State| {
                 state.nodes[0].term == 1 && get_last_position(&state.published).0 > TERMS_PER_EPOCH
             }),
@@ -299,52 +358,4 @@ impl Model for WitnessModel {
             }),
         ]
     }
-}
-
-fn check_model(has_membership_change: bool, max_elections: u8, max_rollbacks: u8) {
-    let model =
-        WitnessModel { design: Design::Complete, has_membership_change, max_elections, max_rollbacks };
-    let checker = model.checker().threads(4).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
-}
-
-fn expect_counterexample(design: Design, has_membership_change: bool) {
-    let model = WitnessModel { design, has_membership_change, max_elections: 2, max_rollbacks: 1 };
-    let checker =
-        model.checker().threads(4).finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
-    println!("{:?}", checker.assert_any_discovery("safe").into_actions());
-}
-
-#[test]
-fn witness_is_safe_with_one_bad_disk() {
-    check_model(false, 2, 1);
-}
-
-#[test]
-#[ignore = "visits millions of states; run it with --release"]
-fn witness_is_safe_with_more_faults() {
-    check_model(false, 2, 2);
-    check_model(false, 3, 1);
-    check_model(true, 2, 1);
-}
-
-#[test]
-fn witness_is_unsafe_without_a_fence() {
-    expect_counterexample(Design::NoFence, false);
-}
-
-#[test]
-fn witness_is_unsafe_if_the_fence_starts_no_epoch() {
-    expect_counterexample(Design::FenceWithoutEpoch, false);
-}
-
-#[test]
-fn witness_is_unsafe_if_a_membership_change_is_not_published() {
-    expect_counterexample(Design::UnpublishedJointEntry, true);
-}
-
-#[test]
-fn witness_is_unsafe_if_only_the_joint_entry_is_published() {
-    expect_counterexample(Design::NoEntryAfterJointEntry, true);
 }

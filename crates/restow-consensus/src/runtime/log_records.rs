@@ -1,0 +1,98 @@
+//! The key-value records of the log store, and the checksum over all that are in use.
+//!
+//! raft-engine can silently return other records than were written. It drops a damaged end of its rewrite queue and
+//! skips the files before a missing one, which loses records or uncovers their earlier values. The checksum detects
+//! that. It also forgets a deletion once it has purged the file with it, so a deleted record can come back.
+
+use restow_types::{GroupId, deserialize};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::log_engine::Engine;
+use crate::storage::LogHeader;
+
+pub const STORE_REGION: u64 = 0;
+pub const HEADER_KEY: &[u8] = b"header";
+pub const CHECKPOINT_KEY: &[u8] = b"checkpoint";
+const ENTRY_PREFIX: &[u8] = b"e";
+
+/// A region and a key in it.
+pub type RecordKey = (u64, Vec<u8>);
+
+/// It is part of every write.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct StoreHeader {
+    pub write_count: u64,
+    /// The number of the write that recorded the latest loss of synced records, or 0.
+    pub damage_write: u64,
+    /// The sum of [`hash_record`] over the records that the groups use.
+    pub checksum: u64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct GroupHeader {
+    pub log: LogHeader,
+    /// The store's `damage_write` when the group was last written.
+    pub damage_write: u64,
+    pub has_checkpoint: bool,
+}
+
+impl GroupHeader {
+    fn uses_key(&self, key: &[u8]) -> bool {
+        match key.strip_prefix(ENTRY_PREFIX).and_then(|index| index.try_into().ok()).map(u64::from_be_bytes) {
+            Some(index) => (self.log.start.index + 1..=self.log.last_index).contains(&index),
+            None => key == HEADER_KEY || self.has_checkpoint,
+        }
+    }
+}
+
+pub fn get_region(group_id: GroupId) -> u64 {
+    match group_id {
+        GroupId::Directory => 1,
+        GroupId::Table(table) => 1 << 62 | u64::from(table.0),
+        GroupId::Container(key) => 1 << 63 | u64::from(key.table.0) << 30 | u64::from(key.container.0),
+    }
+}
+
+pub fn get_entry_key(index: u64) -> Vec<u8> {
+    [ENTRY_PREFIX, &index.to_be_bytes()].concat()
+}
+
+pub fn read_value<T: DeserializeOwned>(engine: &Engine, region: u64, key: &[u8]) -> Option<T> {
+    deserialize(&engine.get(region, key)?).ok()
+}
+
+pub fn hash_record(region: u64, key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64_with_seed(key, region))
+}
+
+/// Returns the checksum of the records that the region's group uses, and the keys of the others.
+pub fn scan_region(engine: &Engine, region: u64) -> raft_engine::Result<(u64, Vec<RecordKey>)> {
+    let header: Option<GroupHeader> = read_value(engine, region, HEADER_KEY);
+    let (mut checksum, mut stale_records) = (0_u64, Vec::new());
+    engine.scan_raw_messages(region, None, None, false, |key, value| {
+        match header.is_some_and(|header| header.uses_key(key)) {
+            true => checksum = checksum.wrapping_add(hash_record(region, key, value)),
+            false => stale_records.push((region, key.to_vec())),
+        }
+        true
+    })?;
+    Ok((checksum, stale_records))
+}
+
+/// Fails with `Corruption` unless the records in use are those of one write. Returns the keys of the others.
+pub fn check_records(engine: &Engine) -> raft_engine::Result<Vec<RecordKey>> {
+    let header: StoreHeader = read_value(engine, STORE_REGION, HEADER_KEY).unwrap_or_default();
+    let (mut checksum, mut stale_records) = (0_u64, Vec::new());
+    for region in engine.raft_groups().into_iter().filter(|region| *region != STORE_REGION) {
+        let (region_checksum, keys) = scan_region(engine, region)?;
+        checksum = checksum.wrapping_add(region_checksum);
+        stale_records.extend(keys);
+    }
+    if checksum != header.checksum {
+        let message = format!("the records differ from those after write {}", header.write_count);
+        return Err(raft_engine::Error::Corruption(message));
+    }
+    Ok(stale_records)
+}

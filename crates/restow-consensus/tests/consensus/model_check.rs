@@ -1,0 +1,83 @@
+//! Exhaustive checks of `recovery_model`. Each variant of a design that removes one rule must fail.
+
+use stateright::{Checker, Model};
+
+use crate::recovery_model::{Design, RecoveryModel, Voters};
+
+const THREE_VOTERS: Voters = (0b111, 0b111);
+const FOUR_VOTERS: Voters = (0b1111, 0b1111);
+/// Node 3 replaces node 2.
+const REPLACEMENT: Voters = (0b0111, 0b1011);
+const SHRINKING: Voters = (0b111, 0b011);
+const GROWTH: Voters = (0b011, 0b111);
+
+fn check_model(design: Design, voters: Voters, max_elections: u8, max_rollbacks: u8) {
+    let model = RecoveryModel { design, voters, max_elections, max_rollbacks };
+    let checker = model.checker().threads(4).spawn_dfs().join();
+    println!("voters {voters:?}, {max_elections} elections: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn expect_counterexample(design: Design, voters: Voters) {
+    let model = RecoveryModel { design, voters, max_elections: 2, max_rollbacks: 1 };
+    let checker =
+        model.checker().threads(4).finish_when(stateright::HasDiscoveries::AnyFailures).spawn_bfs().join();
+    println!("{:?}", checker.assert_any_discovery("safe").into_actions());
+}
+
+#[test]
+fn witness_is_safe_with_one_bad_disk() {
+    check_model(Design::Complete, THREE_VOTERS, 2, 1);
+}
+
+#[test]
+#[ignore = "visits millions of states; run it with --release"]
+fn witness_is_safe_with_more_faults() {
+    check_model(Design::Complete, THREE_VOTERS, 2, 2);
+    check_model(Design::Complete, THREE_VOTERS, 3, 1);
+    check_model(Design::Complete, REPLACEMENT, 2, 1);
+}
+
+#[test]
+fn witness_is_unsafe_without_a_fence() {
+    expect_counterexample(Design::NoFence, THREE_VOTERS);
+}
+
+#[test]
+fn witness_is_unsafe_if_the_fence_starts_no_epoch() {
+    expect_counterexample(Design::FenceWithoutEpoch, THREE_VOTERS);
+}
+
+#[test]
+fn witness_is_unsafe_if_a_membership_change_is_not_published() {
+    expect_counterexample(Design::UnpublishedJointEntry, REPLACEMENT);
+}
+
+#[test]
+fn witness_is_unsafe_if_only_the_joint_entry_is_published() {
+    expect_counterexample(Design::NoEntryAfterJointEntry, REPLACEMENT);
+}
+
+#[test]
+fn gate_is_safe_with_three_voters_and_while_they_shrink_to_two_or_grow_again() {
+    for voters in [THREE_VOTERS, SHRINKING, GROWTH] {
+        check_model(Design::Gate, voters, 2, 1);
+    }
+}
+
+#[test]
+fn gate_is_safe_with_four_voters() {
+    check_model(Design::Gate, FOUR_VOTERS, 1, 1);
+}
+
+#[test]
+#[ignore = "visits millions of states; run it with --release"]
+fn gate_is_safe_with_more_elections() {
+    check_model(Design::Gate, FOUR_VOTERS, 2, 1);
+    check_model(Design::Gate, SHRINKING, 3, 1);
+}
+
+#[test]
+fn gate_is_unsafe_if_one_of_three_voters_recovers_from_one_peer() {
+    expect_counterexample(Design::GateWithAnyQuorum, THREE_VOTERS);
+}
