@@ -16,6 +16,9 @@ use super::leadership::Leadership;
 use super::uploads::RESERVATION_TIMEOUT;
 use super::workers::run_blocking;
 
+/// How often a sealed container with commit ids records its clock.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(3600);
+
 /// The periods of garbage collection, which scale with `version_retention`.
 struct CollectionTiming {
     /// The retention plus slack for differences in clock rate.
@@ -120,9 +123,24 @@ impl Leadership {
         }
     }
 
-    pub async fn close_abandoned_uploads(&self) {
-        // Any command of this term closes the uploads of earlier terms.
+    /// Any command of this term closes the uploads of earlier terms, and a publication after it makes that final.
+    pub async fn close_earlier_uploads(&self) {
         self.commit_command("close earlier uploads", ContainerCommand::CloseUploads(Vec::new())).await;
+        self.retry_step("publish", || self.publish_version(ContainerVersion(0))).await;
+        self.commit_command("free earlier uploads", ContainerCommand::FinalizeEarlierTerms).await;
+    }
+
+    /// Only commits advance the clock otherwise, so a sealed container would keep a day's ids of its stream forever.
+    pub async fn expire_commit_ids(&self) {
+        loop {
+            self.replica.storage.wait_for_state(|state| state.is_sealed() && state.has_commit_ids()).await;
+            tokio::time::sleep(CLOCK_INTERVAL).await;
+            let command = ContainerCommand::AdvanceClock { clock_ms: self.get_clock_ms() };
+            self.commit_command("expire commit ids", command).await;
+        }
+    }
+
+    pub async fn close_abandoned_uploads(&self) {
         let timing = self.replica.get_collection_timing();
         loop {
             if self.uploads.lock().is_empty() {

@@ -93,7 +93,9 @@ impl Leadership {
         tokio::join!(
             self.inherit_commit_ids(),
             self.publish_commits(),
+            self.close_earlier_uploads(),
             self.close_abandoned_uploads(),
+            self.expire_commit_ids(),
             self.expire_versions(),
             self.record_version_ages(),
             self.merge_small_blocks(),

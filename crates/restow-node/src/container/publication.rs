@@ -59,7 +59,7 @@ impl Leadership {
     }
 
     /// Returns a publication that ends at or after `version`, which has been applied.
-    async fn publish_version(&self, version: ContainerVersion) -> Result<PublishedRange> {
+    pub async fn publish_version(&self, version: ContainerVersion) -> Result<PublishedRange> {
         let deadline = get_call_deadline();
         let mut last_publication = tokio::time::timeout_at(deadline.into(), self.last_publication.lock())
             .await

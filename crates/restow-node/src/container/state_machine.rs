@@ -101,3 +101,43 @@ fn read_checkpoint(file: &ContainerFile) -> Result<Option<Checkpoint>> {
 fn deserialize_stored<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     deserialize(bytes).map_err(|error| error.with_kind(ErrorKind::Corruption))
 }
+
+#[cfg(test)]
+mod tests {
+    use restow_state::container::{Commit, CommitId, CommitKind, ContainerDefinition};
+    use restow_types::{BlockContent, BlockDescriptor, BlockId, ContainerId, DataBlockInfo, UploadId};
+
+    use super::*;
+
+    /// Otherwise its acknowledgement of the snapshot would let the commit complete with the leader's copy alone.
+    #[test]
+    fn diverged_replica_accepts_no_snapshot_without_the_blocks_of_an_upload_that_it_had_closed() {
+        let definition = ContainerDefinition { id: ContainerId(0), row_limit: 10, predecessor: None };
+        let upload = UploadId { term: 2, sequence: 0 };
+        let data = DataBlockInfo { statistics: Default::default(), row_offset_base: 0, row_offsets: 0..0 };
+        let id = BlockId { upload, index: 0 };
+        let commit = Commit {
+            id: CommitId::default(),
+            content_digest: 0,
+            upload,
+            kind: CommitKind::Append,
+            added_blocks: vec![BlockDescriptor {
+                id,
+                fingerprint: Default::default(),
+                content: BlockContent::Data(data),
+            }],
+            clock_ms: 0,
+            annotation: Default::default(),
+        };
+        let mut leader_state = ContainerState::new(definition);
+        leader_state.apply(2, ContainerCommand::Commit(Box::new(commit))).unwrap();
+
+        let directory = tempfile::tempdir().unwrap();
+        let file = ContainerFile::create(&directory.path().join("container"), Default::default()).unwrap();
+        let mut diverged = ContainerStateMachine(Arc::new(ReplicaStorage::new(file, definition)));
+        let lost_command = serialize(&ContainerCommand::CloseUploads(Vec::new()));
+        diverged.apply(LogPosition { term: 3, index: 2 }, &lost_command).unwrap();
+        let position = LogPosition { term: 2, index: 2 };
+        assert!(!diverged.has_snapshot_payload(NodeId(1), position, &serialize(&leader_state)));
+    }
+}

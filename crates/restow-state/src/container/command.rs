@@ -36,6 +36,13 @@ pub enum ContainerCommand {
     Commit(Box<Commit>),
     /// Makes the uploads unable to commit, so that their blocks can be freed (invariant I10).
     CloseUploads(Vec<UploadId>),
+    /// Lets the blocks of all uploads of earlier terms be freed. The leader proposes it after a publication in its
+    /// own term, which no recovery can lose.
+    FinalizeEarlierTerms,
+    /// Expires commit ids in a container that has no more commits; see [`Commit::clock_ms`].
+    AdvanceClock {
+        clock_ms: u64,
+    },
     /// Expires older versions, and drops the blocks that only they contain (invariant I9). The leader
     /// proposes it once `oldest_readable_version` has been published for the whole retention period.
     Collect {

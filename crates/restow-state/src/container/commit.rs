@@ -76,8 +76,7 @@ impl ContainerState {
         self.versions.push_back(VersionRecord { manifest_hash, row_count: self.get_row_count() });
         self.version_term = term;
 
-        self.clock_ms = self.clock_ms.max(commit.clock_ms);
-        self.commit_records.remove_expired(self.clock_ms);
+        self.advance_clock(commit.clock_ms);
         let record = CommitRecord {
             receipt,
             content_digest: commit.content_digest,

@@ -91,7 +91,7 @@ impl ContainerState {
 
     /// Applies a committed log entry of `term`. Only a [`ContainerCommand::Commit`] has a receipt.
     pub fn apply(&mut self, term: u64, command: ContainerCommand) -> Result<Option<CommitReceipt>, Refusal> {
-        self.observe_term(term);
+        self.closed_uploads.close_earlier_terms(term);
         match command {
             ContainerCommand::Commit(commit) => return self.apply_commit(term, *commit).map(Some),
             ContainerCommand::CloseUploads(uploads) => {
@@ -99,6 +99,8 @@ impl ContainerState {
                     self.closed_uploads.close(upload);
                 }
             }
+            ContainerCommand::FinalizeEarlierTerms => self.closed_uploads.finalize_earlier_terms(),
+            ContainerCommand::AdvanceClock { clock_ms } => self.advance_clock(clock_ms),
             ContainerCommand::Collect { oldest_readable_version } => {
                 let version = oldest_readable_version.clamp(self.oldest_readable_version, self.get_version());
                 self.versions.drain(..(version.0 - self.oldest_readable_version.0) as usize);
@@ -120,9 +122,9 @@ impl ContainerState {
         Ok(None)
     }
 
-    /// Records that an entry of `term` is committed, which closes the uploads of earlier terms.
-    pub fn observe_term(&mut self, term: u64) {
-        self.closed_uploads.close_earlier_terms(term);
+    fn advance_clock(&mut self, clock_ms: u64) {
+        self.clock_ms = self.clock_ms.max(clock_ms);
+        self.commit_records.remove_expired(self.clock_ms);
     }
 
     pub fn get_definition(&self) -> &ContainerDefinition {
@@ -219,9 +221,13 @@ impl ContainerState {
         self.closed_uploads.contains(upload)
     }
 
-    /// Returns whether no readable or future version contains the block. Once true, it stays true.
+    /// Returns whether no readable or future version contains the block, even if unpublished entries are lost.
     pub fn is_block_garbage(&self, id: BlockId) -> bool {
-        self.is_upload_closed(id.upload) && self.get_block(id).is_none()
+        self.closed_uploads.is_final(id.upload) && self.get_block(id).is_none()
+    }
+
+    pub fn has_commit_ids(&self) -> bool {
+        !self.commit_records.by_id.is_empty()
     }
 
     /// Returns the receipt of an earlier commit with this id, if its contents were the same.

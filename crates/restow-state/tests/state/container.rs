@@ -114,6 +114,7 @@ fn an_upload_of_an_earlier_term_cannot_commit() {
     assert!(!state.is_block_garbage(get_block_id(0, 0)));
     let outcome = state.apply(TERM + 1, ContainerCommand::Commit(Box::new(commit.clone())));
     assert_eq!(outcome, Err(Refusal::UploadClosed(commit.upload)));
+    state.apply(TERM + 1, ContainerCommand::FinalizeEarlierTerms).unwrap();
     assert!(state.is_block_garbage(get_block_id(0, 0)));
 }
 
@@ -157,4 +158,30 @@ fn commit_ids_expire_only_after_the_retention_period() {
     assert!(state.find_receipt(original.id, 0).unwrap().is_some());
     apply_commit(&mut state, Commit { clock_ms: COMMIT_ID_RETENTION_MS + 1, ..create_append(2, 1) }).unwrap();
     assert_eq!(state.find_receipt(original.id, 0), Ok(None));
+
+    let clock_ms = 2 * COMMIT_ID_RETENTION_MS + 1;
+    state.apply(TERM, ContainerCommand::AdvanceClock { clock_ms }).unwrap();
+    assert!(state.has_commit_ids());
+    state.apply(TERM, ContainerCommand::AdvanceClock { clock_ms: clock_ms + 1 }).unwrap();
+    assert!(!state.has_commit_ids());
+}
+
+/// A recovery through the witness can lose the entry of the later term, and continue from a log that has the commit.
+#[test]
+fn a_block_is_not_garbage_while_another_log_can_still_commit_it() {
+    let (mut diverged, mut survivor) = (create_container(100), create_container(100));
+    diverged.apply(TERM + 1, ContainerCommand::CloseUploads(Vec::new())).unwrap();
+    apply_commit(&mut survivor, create_append(0, 5)).unwrap();
+    assert_eq!(list_blocks(&survivor, 1), [get_block_id(0, 0)]);
+    assert!(!diverged.is_block_garbage(get_block_id(0, 0)));
+}
+
+/// A lagging follower needs this answer to accept the old entries, before which the new term commits nothing.
+#[test]
+fn a_collected_block_stays_garbage_in_a_term_that_is_not_published_yet() {
+    let (mut state, first, _) = create_loaded_container();
+    apply_commit(&mut state, create_rewrite(1, 1, first)).unwrap();
+    state.apply(TERM, ContainerCommand::Collect { oldest_readable_version: ContainerVersion(2) }).unwrap();
+    state.apply(TERM + 1, ContainerCommand::CloseUploads(Vec::new())).unwrap();
+    assert!(state.is_block_garbage(first));
 }
