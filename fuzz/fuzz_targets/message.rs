@@ -42,7 +42,7 @@ const MESSAGE_CHECKS: &[fn(&[u8])] = &[
     check_message::<directory::RegisterNode>,
     check_message::<directory::PlaceContainers>,
     check_message::<directory::ReleaseTable>,
-    check_message::<directory::WatchAssignments>,
+    check_message::<directory::ReadAssignments>,
     check_message::<node::Ping>,
     check_message::<node::GetNodeStatus>,
     check_message::<query::ScanPage>,
@@ -58,7 +58,7 @@ const MESSAGE_CHECKS: &[fn(&[u8])] = &[
     check_message::<token::CreateToken>,
     check_message::<token::RevokeToken>,
     check_message::<token::ListTokens>,
-    check_message::<token::WatchAccess>,
+    check_message::<token::ReadAccess>,
 ];
 
 static CONTAINER: LazyLock<(Arc<Manifest>, MemoryBlockStore, ScanCache)> = LazyLock::new(|| {

@@ -20,6 +20,7 @@ pub mod overload;
 mod report;
 pub mod scale;
 pub mod second_schema;
+pub mod sizing;
 mod systems;
 mod trial;
 mod worker;

@@ -40,6 +40,9 @@ enum Command {
     Organize(organize::Options),
     /// Run the main job on a large cluster, as one of several load generators
     Scale(Box<scale::Options>),
+    /// Measure what a large cluster, an idle node and a full container cost
+    #[command(subcommand)]
+    Sizing(restow_bench::sizing::Command),
     /// Inject faults into a cluster under load, and check every request and reply against the promises
     Faults(faults::Options),
     /// Check a history that `faults` recorded
@@ -92,6 +95,10 @@ async fn run_command(command: Command) -> Result<()> {
         }
         Command::Organize(options) => {
             write_report(&organize::run_benchmark(&options).await?, options.json.as_deref())
+        }
+        Command::Sizing(command) => {
+            let lines = restow_bench::sizing::run_benchmark(command).await?;
+            writeln!(std::io::stdout(), "{}", lines.join("\n")).map_err(Error::internal)
         }
         Command::HerdClient(options) => herd::run_client(options).await,
         Command::Faults(options) => faults::run_faults(options).await?.print_and_check(),

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use restow_protocol::TableHandle;
 use restow_protocol::messages::directory::{CreateTable, FindTable, ListTables, TableLocation};
 use restow_protocol::messages::table::{AlterTable, DropTable, ListPublications, ReadTableCut};
-use restow_types::{Error, Result, TableId, TableSchema, TableVersion};
+use restow_types::{Error, ErrorKind, Result, TableId, TableSchema, TableVersion};
 
 use crate::{Client, ContainerEntry, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
 
@@ -183,7 +183,13 @@ impl Client {
             if response.is_created
                 || handle.read_snapshot_unless_dropped(self.get_call_deadline()).await?.is_some()
             {
-                return Ok((self.wait_for_placement(table).await?, response.is_created));
+                let snapshot = self.wait_for_placement(table).await.map_err(|error| match error.kind {
+                    ErrorKind::Unavailable | ErrorKind::Overloaded if response.is_created => error
+                        .with_context(format_args!("table {name:?} was created, but it is not usable yet"))
+                        .with_kind(ErrorKind::OutcomeUnknown),
+                    _ => error,
+                })?;
+                return Ok((snapshot, response.is_created));
             }
             // The name belongs to a table whose drop was interrupted. Repeating the drop releases it.
             handle.call_leader(&DropTable { table }, self.get_call_deadline()).await?;

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use restow_protocol::{ClusterConfig, read_checksummed_file, write_checksummed_file};
-use restow_types::{Error, NodeId, Result};
+use restow_types::{Error, ErrorKind, NodeId, Result};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 const FORMAT_VERSION: u32 = 1;
@@ -37,9 +38,15 @@ pub struct DataDirectory {
 
 impl DataDirectory {
     /// Locks `path`, and initializes it if it is missing or empty. Refuses the data of another node.
+    ///
+    /// An error of kind `InvalidInput` is final, and any other ends once the disk works.
     pub fn open(path: &Path, config: &ClusterConfig, node_id: NodeId) -> Result<Self> {
-        let describe =
-            |error| Error::invalid_input(format!("cannot use --data-dir {}: {error}", path.display()));
+        let describe = |error: std::io::Error| {
+            let is_transient =
+                [Errno::NOSPC, Errno::DQUOT, Errno::IO].map(Some).contains(&Errno::from_io_error(&error));
+            let kind = if is_transient { ErrorKind::Unavailable } else { ErrorKind::InvalidInput };
+            Error::new(kind, format!("cannot use --data-dir {}: {error}", path.display()))
+        };
         let directory = Self {
             log_directory: path.join("raft"),
             container_directory: path.join("containers"),

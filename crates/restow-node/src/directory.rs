@@ -2,34 +2,32 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::RwLock;
 use restow_consensus::{GroupHandle, GroupOptions};
 use restow_protocol::messages::directory::{
-    Assignment, AssignmentCursor, AssignmentPage, CreateTable, CreateTableResponse, FindTable, ListTables,
-    PlaceContainers, RegisterNode, ReleaseContainer, ReleaseTable, TableLocation, WatchAssignments,
+    CreateTable, CreateTableResponse, FindTable, ListTables, PlaceContainers, ReadAssignments, RegisterNode,
+    ReleaseContainer, ReleaseTable, SetContainerWeights, TableLocation,
 };
 use restow_protocol::messages::placement::{
     ClusterDescription, DescribeCluster, GetPlacement, ResetPlacement, SetNodeState,
 };
 use restow_protocol::{Authenticated, HandlerError, NodeEntry, Router};
 use restow_state::directory::{
-    CONTAINER_REPLICA_COUNT, ChangeStep, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, Placement,
-    TableEntry,
+    AssignmentPage, BackgroundIntervals, CONTAINER_REPLICA_COUNT, ChangeStep, DirectoryCommand,
+    DirectoryState, NodeHealth, NodeInfo, NodeState, Placement, TableEntry,
 };
 use restow_types::{ContainerKey, Error, GroupId, NodeId, Result};
-use tokio::time::timeout;
+use tokio::sync::watch;
 
 use crate::Node;
 use crate::data_directory::FOUNDER_MISMATCH_MESSAGE;
 use crate::repair::{Coordinator, probe_nodes};
 use crate::replicated::{Replicated, ReplicatedState};
 
-/// After an empty page, the node asks another replica, in case this one is partitioned.
-const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_PAGE_ASSIGNMENTS: usize = 64;
+/// In a larger cluster, a placement relies on the latest round of probes, and probes only the nodes in doubt.
+const MAX_FULLY_PROBED_NODE_COUNT: usize = 16;
 
 impl ReplicatedState for DirectoryState {
     type Command = DirectoryCommand;
@@ -52,11 +50,13 @@ pub fn describe_node(entry: &NodeEntry) -> NodeInfo {
 pub struct DirectoryService {
     node: Arc<Node>,
     replica: RwLock<Option<Arc<Replicated<DirectoryState>>>>,
+    /// The result of the latest round of probes, while this node leads.
+    health: watch::Sender<Option<NodeHealth>>,
 }
 
 impl DirectoryService {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self { node, replica: RwLock::default() })
+        Arc::new(Self { node, replica: RwLock::default(), health: watch::Sender::default() })
     }
 
     pub async fn open_replica(&self, options: GroupOptions) -> Result<GroupHandle> {
@@ -64,7 +64,8 @@ impl DirectoryService {
         let replica = Arc::new(Replicated::open(&self.node.consensus, options, initial_state).await?);
         *self.replica.write() = Some(Arc::clone(&replica));
         let group = replica.get_group();
-        tokio::spawn(Coordinator { node: Arc::clone(&self.node), directory: replica }.run());
+        let (node, health) = (Arc::clone(&self.node), self.health.clone());
+        tokio::spawn(Coordinator { node, directory: replica, health }.run());
         Ok(group)
     }
 
@@ -89,7 +90,8 @@ impl DirectoryService {
         router.register(self, Self::release_table);
         router.register(self, Self::release_container);
         router.register(self, Self::place_containers);
-        router.register(self, Self::watch_assignments);
+        router.register(self, Self::set_container_weights);
+        router.register(self, Self::read_assignments);
         router.register(self, Self::get_placement);
         router.register(self, Self::reset_placement);
         router.register(self, Self::describe_cluster);
@@ -182,17 +184,28 @@ impl DirectoryService {
         try_join_all(request.containers.iter().cloned().map(place_container)).await
     }
 
-    async fn watch_assignments(self: Arc<Self>, request: WatchAssignments) -> Result<AssignmentPage> {
-        let WatchAssignments { node, cursor } = request;
-        let replica = self.get_replica()?;
-        let has_new_entries = |state: &DirectoryState| {
-            state.get_assignment_log(node).len() > cursor.group_count
-                || state.get_dropped_tables().len() > cursor.dropped_table_count
-                || state.get_released_containers().len() > cursor.released_container_count
-                || state.get_topology().version > cursor.topology_version
+    async fn set_container_weights(
+        self: Arc<Self>,
+        request: SetContainerWeights,
+    ) -> Result<(), HandlerError> {
+        let (replica, SetContainerWeights { table, mut weights }) = (self.get_replica()?, request);
+        let remove_recorded_weights = |state: &DirectoryState| {
+            weights.retain(|&(container, weight)| {
+                let placement = state.get_placement(GroupId::Container(ContainerKey { table, container }));
+                placement.is_some_and(|placement| placement.weight != weight)
+            });
         };
-        timeout(WATCH_TIMEOUT, replica.wait_until(has_new_entries)).await.unwrap_or(Ok(()))?;
-        Ok(replica.read_applied(|state| create_page(state, node, cursor)))
+        replica.read_linearizable(remove_recorded_weights).await?;
+        if weights.is_empty() {
+            return Ok(());
+        }
+        replica.propose(&DirectoryCommand::SetContainerWeights { table, weights }).await
+    }
+
+    async fn read_assignments(self: Arc<Self>, request: ReadAssignments) -> Result<AssignmentPage> {
+        Ok(self
+            .get_replica()?
+            .read_applied(|state| state.create_assignment_page(request.node, request.cursor)))
     }
 
     async fn get_placement(
@@ -234,10 +247,26 @@ impl DirectoryService {
 
     /// These nodes get a new replica only if too few others can take it.
     async fn find_unavailable_nodes(&self) -> Result<Vec<NodeId>> {
-        let (pool, states) = (&self.node.pool, self.get_replica()?.subscribe_to_state());
-        let NodeHealth { mut unavailable, full, .. } = probe_nodes(pool, &states).await;
+        let pool = &self.node.pool;
+        let mut nodes: Vec<_> = self.get_replica()?.read_applied(|state| {
+            state.iter_nodes().filter(|node| node.state == NodeState::Active).map(|it| it.info.id).collect()
+        });
+        let active_node_count = nodes.len();
+        let mut known_unavailable = BTreeSet::new();
+        if nodes.len() > MAX_FULLY_PROBED_NODE_COUNT {
+            let health = self.health.borrow().clone().unwrap_or_default();
+            known_unavailable = &health.unavailable - &health.unsettled;
+            nodes.retain(|node| {
+                !known_unavailable.contains(node)
+                    && (health.unavailable.contains(node)
+                        || health.full.contains(node)
+                        || pool.is_suspected(*node))
+            });
+        }
+        let NodeHealth { mut unavailable, full, .. } =
+            probe_nodes(pool, nodes, BackgroundIntervals::MESSAGE_SPACING).await;
+        unavailable.extend(known_unavailable);
         // If too few nodes answered in time, a slow node is a better choice than one whose connection has failed.
-        let active_node_count = states.borrow().count_active_nodes();
         let replica_count = CONTAINER_REPLICA_COUNT.min(active_node_count.saturating_sub(1));
         if unavailable.len() + replica_count > active_node_count {
             unavailable.retain(|node| pool.is_suspected(*node));
@@ -250,45 +279,10 @@ impl DirectoryService {
     }
 }
 
-fn get_replicas(state: &DirectoryState, group: GroupId) -> Vec<NodeId> {
-    state.get_placement(group).map(Placement::list_holders).unwrap_or_default()
-}
-
 fn locate_table(state: &DirectoryState, table: &TableEntry) -> TableLocation {
     TableLocation {
         id: table.id,
         name: table.name.clone(),
-        replicas: get_replicas(state, GroupId::Table(table.id)),
+        replicas: state.list_table_log_replicas(table.id),
     }
-}
-
-fn create_page(state: &DirectoryState, node: NodeId, cursor: AssignmentCursor) -> AssignmentPage {
-    let groups = state.get_assignment_log(node).get(cursor.group_count..).unwrap_or_default();
-    let groups = &groups[..groups.len().min(MAX_PAGE_ASSIGNMENTS)];
-    let dropped_tables = state.get_dropped_tables().get(cursor.dropped_table_count..).unwrap_or_default();
-    let released_containers =
-        state.get_released_containers().get(cursor.released_container_count..).unwrap_or_default();
-    AssignmentPage {
-        released_containers: released_containers.to_vec(),
-        assignments: groups.iter().filter_map(|group| describe_assignment(state, *group)).collect(),
-        dropped_tables: dropped_tables.to_vec(),
-        topology_delta: state.get_topology().get_delta(cursor.topology_version),
-        next_cursor: AssignmentCursor {
-            group_count: cursor.group_count + groups.len(),
-            dropped_table_count: cursor.dropped_table_count + dropped_tables.len(),
-            released_container_count: cursor.released_container_count + released_containers.len(),
-            topology_version: cursor.topology_version.max(state.get_topology().version),
-        },
-    }
-}
-
-/// Returns `None` for a group that was dropped or released.
-fn describe_assignment(state: &DirectoryState, group: GroupId) -> Option<Assignment> {
-    let table = group.get_table();
-    Some(Assignment {
-        group,
-        placement: state.get_placement(group)?.clone(),
-        table: table.and_then(|table| state.get_table(table)).cloned(),
-        table_log_replicas: table.map(|table| get_replicas(state, GroupId::Table(table))).unwrap_or_default(),
-    })
 }

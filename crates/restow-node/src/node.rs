@@ -12,6 +12,7 @@ use restow_types::{Error, NodeId, Result, TableId};
 
 use crate::disk::Disk;
 use crate::memory::MemoryLimit;
+use crate::repair::Announcements;
 
 /// How long one call of a node to a leader is retried.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -26,6 +27,7 @@ pub struct Node {
     /// The existing directory for container files.
     pub container_directory: PathBuf,
     pub(crate) disk: Arc<Disk>,
+    pub(crate) announcements: Announcements,
     /// The tables of which this node holds a replica of the log or of a container.
     pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,
 }

@@ -11,7 +11,7 @@ use restow_protocol::messages::node::{GetNodeStatus, NodeStatus, Ping};
 use restow_protocol::{
     Authenticator, ClusterConfig, ConnectionPool, Credentials, Delivery, Router, ServerIdentity,
 };
-use restow_types::{Error, NodeId, Result};
+use restow_types::{Error, ErrorKind, NodeId, Result};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::block_in_place;
 
@@ -24,7 +24,7 @@ use crate::http::HttpService;
 use crate::key_summary::KeySummaryService;
 use crate::memory::{MemoryLimit, MemoryUse, count_nodes_on_host, disable_huge_pages};
 use crate::query::QueryService;
-use crate::repair::start_topology_service;
+use crate::repair::{Announcements, start_topology_service};
 use crate::replicas::ReplicaManager;
 use crate::table_log::TableLogService;
 use crate::tokens::{read_access_snapshot, synchronize_access};
@@ -34,6 +34,7 @@ const LISTEN_BACKLOG: u32 = 4096;
 /// A killed predecessor can release its port slightly after its lock.
 const BIND_TIMEOUT: Duration = Duration::from_secs(1);
 const BIND_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const DISK_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 pub struct NodeOptions {
     pub config: ClusterConfig,
@@ -70,17 +71,17 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         (None, None) => entry.address.clone(),
     };
     let data_directory = data_directory.or(entry.data_dir.clone()).unwrap_or(settings.data_dir.clone());
-    let data_directory = block_in_place(|| DataDirectory::open(&data_directory, &config, id))?;
-    let listener = bind_listener(&address)
-        .await
-        .map_err(|error| Error::invalid_input(format!("cannot listen on {address}: {error}")))?;
-
+    let data_directory = wait_for_disk(|| DataDirectory::open(&data_directory, &config, id)).await?;
     let identity = ServerIdentity::new(&config, id, read_access_snapshot(&data_directory.access_file))?;
     let credentials = Credentials::for_node(&config, id);
     let pool = Arc::new(ConnectionPool::new(credentials, &config.cluster.nodes));
     let consensus_config = ConsensusConfig::new(id, &data_directory.log_directory);
-    let consensus =
-        block_in_place(|| Consensus::start(consensus_config, Arc::new(PoolSender(Arc::clone(&pool)))))?;
+    let sender = Arc::new(PoolSender(Arc::clone(&pool)));
+    let consensus = wait_for_disk(|| Consensus::start(consensus_config.clone(), sender.clone())).await?;
+    // Until here, a refused connection sends callers to other nodes at once.
+    let listener = bind_listener(&address)
+        .await
+        .map_err(|error| Error::invalid_input(format!("cannot listen on {address}: {error}")))?;
     let container_directory = data_directory.container_directory.clone();
     let disk = Disk::start(name.clone(), container_directory.clone())?;
     let node = Arc::new(Node {
@@ -91,6 +92,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         memory_limit,
         container_directory,
         disk,
+        announcements: Announcements::default(),
         tables: Default::default(),
     });
 
@@ -101,6 +103,22 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     tracing::info!("{name} is listening on {address}");
     restow_protocol::serve(listener, identity, router).await;
     Ok(())
+}
+
+/// Repeats a step of the start while the disk is full or failing.
+async fn wait_for_disk<T>(step: impl Fn() -> Result<T>) -> Result<T> {
+    let mut last_error = None;
+    loop {
+        match block_in_place(&step) {
+            Err(error) if error.kind != ErrorKind::InvalidInput => {
+                if last_error.replace(error.clone()).as_ref() != Some(&error) {
+                    tracing::error!("the node starts once its disk works: {error}");
+                }
+                tokio::time::sleep(DISK_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
 }
 
 async fn start_services(
@@ -117,6 +135,7 @@ async fn start_services(
     node.pool.set_consensus_failure_handler(move |peer| consensus.report_connection_failure(peer));
 
     start_topology_service(&node, data_directory.topology_file.clone(), &mut router);
+    Announcements::register_handlers(&node, &mut router);
     let directory = DirectoryService::new(Arc::clone(&node));
     directory.register_handlers(&mut router);
     let table_logs = TableLogService::new(Arc::clone(&node));

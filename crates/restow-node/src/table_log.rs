@@ -21,6 +21,7 @@ use restow_types::{ContainerId, Error, GroupId, Result, TableId, TableVersion, W
 
 use crate::Node;
 use crate::data_retention::apply_retention;
+use crate::repair::report_container_weights;
 use crate::replicated::{Replicated, ReplicatedState};
 use crate::version_relay::DirectReaders;
 
@@ -80,6 +81,7 @@ impl TableLogService {
         self.logs.write().insert(table.id, Arc::clone(&log));
         let group = log.get_group();
         tokio::spawn(apply_retention(Arc::clone(&self.node), table.id, Arc::clone(&log)));
+        tokio::spawn(report_container_weights(Arc::clone(&self.node), table.id, Arc::clone(&log)));
         tokio::spawn(run_leader_tasks(Arc::clone(&self.node), table.id, log));
         Ok(group)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use restow_protocol::messages::token::{
-    AccessUpdate, CreateToken, ListTokens, ReadTokenVersion, RevokeToken, TokenInfo, WatchAccess,
+    AccessUpdate, CreateToken, ListTokens, ReadAccess, ReadTokenVersion, RevokeToken, TokenInfo,
 };
 use restow_protocol::{
     AccessSnapshot, Authenticated, Authenticator, HandlerError, Router, read_json_file,
@@ -17,10 +17,9 @@ use tokio::sync::Notify;
 
 use crate::Node;
 use crate::directory::DirectoryService;
+use crate::repair::DirectoryReader;
 
-/// After an empty update a node asks the next replica, so a stale replica delays a revocation by this much.
-const WATCH_TIMEOUT: Duration = Duration::from_secs(2);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
+const SAVE_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Bounds the load that callers without a valid token can put on the directory through one node.
 const VERSION_READ_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_UPDATE_TABLE_NAMES: usize = 4096;
@@ -31,7 +30,7 @@ impl DirectoryService {
         router.register(self, Self::revoke_token);
         router.register(self, Self::list_tokens);
         router.register(self, Self::read_token_version);
-        router.register(self, Self::watch_access);
+        router.register(self, Self::read_access);
     }
 
     async fn create_token(
@@ -73,7 +72,7 @@ impl DirectoryService {
         self.get_replica()?.read_linearizable(|state| state.get_tokens().get_version()).await
     }
 
-    async fn watch_access(self: Arc<Self>, request: WatchAccess) -> Result<AccessUpdate> {
+    async fn read_access(self: Arc<Self>, request: ReadAccess) -> Result<AccessUpdate> {
         let create_update = |state: &DirectoryState| {
             let tables =
                 (request.table_count..=u32::MAX as usize).map_while(|id| state.get_table(TableId(id as u32)));
@@ -82,9 +81,6 @@ impl DirectoryService {
                 table_names: tables.take(MAX_UPDATE_TABLE_NAMES).map(|table| table.name.clone()).collect(),
             }
         };
-        let replica = self.get_replica()?;
-        let has_changed = replica.wait_until(|state| !create_update(state).is_empty());
-        tokio::time::timeout(WATCH_TIMEOUT, has_changed).await.unwrap_or(Ok(()))?;
         Ok(self.get_replica()?.read_applied(create_update))
     }
 }
@@ -107,7 +103,7 @@ pub(crate) async fn synchronize_access(node: Arc<Node>, authenticator: Arc<Authe
             let result = tokio::task::spawn_blocking(move || write_private_json_file(&path, &snapshot)).await;
             if let Ok(Err(error)) = result {
                 tracing::warn!("{error}; retrying");
-                tokio::time::sleep(WATCH_TIMEOUT).await;
+                tokio::time::sleep(SAVE_RETRY_DELAY).await;
                 has_changed.notify_one();
             }
         }
@@ -131,21 +127,17 @@ async fn check_unknown_tokens(node: &Node, authenticator: &Authenticator) {
 }
 
 async fn follow_directory(node: &Node, authenticator: &Authenticator, has_changed: &Notify) {
-    for source_index in node.id.0 as usize.. {
-        let sources = node.pool.get_directory_replicas();
-        let source = sources[source_index % sources.len()];
-        let update = if node.pool.is_suspected(source) {
-            None
-        } else {
-            node.pool.call(source, &authenticator.create_watch_request()).await.ok()
-        };
-        match update {
-            Some(update) if update.is_empty() => {}
-            Some(update) => {
-                authenticator.apply_update(update);
-                has_changed.notify_one();
+    let mut reader = DirectoryReader::new(node, &node.announcements.access);
+    loop {
+        let update = reader.call_replica(&authenticator.create_read_request()).await;
+        if let Some(update) = update.ok().filter(|update| !update.is_empty()) {
+            let has_more = update.table_names.len() == MAX_UPDATE_TABLE_NAMES;
+            authenticator.apply_update(update);
+            has_changed.notify_one();
+            if has_more {
+                continue;
             }
-            None => tokio::time::sleep(RETRY_DELAY).await,
         }
+        reader.wait_for_change().await;
     }
 }

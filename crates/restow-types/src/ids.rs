@@ -94,6 +94,10 @@ pub enum GroupId {
 }
 
 impl GroupId {
+    pub fn is_container(self) -> bool {
+        matches!(self, Self::Container(_))
+    }
+
     pub fn get_table(self) -> Option<TableId> {
         match self {
             Self::Directory => None,

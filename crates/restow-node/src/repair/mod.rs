@@ -1,12 +1,14 @@
 //! What the directory's leader does to keep every group at full size, on live nodes, and in balance.
 //!
 //! `monitor` probes the nodes, the directory's state plans the changes, and `change` carries out each one. All
-//! progress is in the directory's log, so a new leader resumes the work.
+//! progress is in the directory's log, so a new leader resumes the work. `announcement` tells the nodes.
 
+mod announcement;
 mod change;
 mod monitor;
 mod throttle;
 mod topology;
+mod weights;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -20,9 +22,11 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 
+pub use self::announcement::{Announcements, DirectoryReader};
 pub use self::monitor::probe_nodes;
 pub use self::throttle::RepairThrottle;
 pub use self::topology::start_topology_service;
+pub use self::weights::report_container_weights;
 use crate::Node;
 use crate::replicated::Replicated;
 
@@ -36,6 +40,7 @@ const LEADER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Coordinator {
     pub node: Arc<Node>,
     pub directory: Arc<Replicated<DirectoryState>>,
+    pub health: watch::Sender<Option<NodeHealth>>,
 }
 
 impl Coordinator {
@@ -45,14 +50,16 @@ impl Coordinator {
             tokio::select! {
                 result = self.directory.wait_until_leader() => result?,
                 () = self.watch_leader() => {}
+                () = self.announce_changes() => {}
             }
             let mut statuses = self.directory.get_group().subscribe_to_status();
-            let (health, health_changes) = watch::channel(None);
             tokio::select! {
                 _ = statuses.wait_for(|status| !status.is_ready_leader) => {}
-                () = self.monitor_nodes(health) => {}
-                () = self.run_changes(health_changes) => {}
+                () = self.monitor_nodes() => {}
+                () = self.run_changes() => {}
+                () = self.announce_changes() => {}
             }
+            self.health.send_replace(None);
         }
     }
 
@@ -70,8 +77,8 @@ impl Coordinator {
     }
 
     /// Plans after each change of the state or of the nodes' health, and does nothing in between.
-    async fn run_changes(&self, mut health: watch::Receiver<Option<NodeHealth>>) {
-        let mut states = self.directory.subscribe_to_state();
+    async fn run_changes(&self) {
+        let (mut states, mut health) = (self.directory.subscribe_to_state(), self.health.subscribe());
         let mut tasks = JoinSet::new();
         // A cancellation replaces the task of its change.
         let mut running_changes: HashMap<(GroupId, u64, bool), AbortHandle> = HashMap::new();

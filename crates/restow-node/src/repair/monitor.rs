@@ -1,4 +1,4 @@
-//! Detects dead nodes. Only the directory's leader probes, so a cluster of N nodes sends N probes per interval.
+//! Detects dead nodes. Only the directory's leader probes, at most 100 nodes a second.
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
@@ -6,10 +6,9 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use restow_protocol::ConnectionPool;
 use restow_protocol::messages::placement::ProbeNode;
-use restow_state::directory::{DirectoryCommand, DirectoryState, NodeHealth, NodeState};
+use restow_state::directory::{BackgroundIntervals, DirectoryCommand, NodeHealth, NodeState};
 use restow_types::NodeId;
-use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Coordinator;
 
@@ -18,24 +17,19 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 const SUSPECTED_NODE_PROBE_TIMEOUT: Duration = Duration::from_millis(20);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A node takes part in balancing once it has answered for this long, or for the repair delay if that is shorter.
+/// A node is settled once it has answered, or been silent, for this long or for the repair delay if that is shorter.
 const MAX_SETTLING_TIME: Duration = Duration::from_secs(10);
 
-/// Probes the nodes that are not removed. The result has no unsettled nodes.
-pub async fn probe_nodes(pool: &ConnectionPool, states: &watch::Receiver<DirectoryState>) -> NodeHealth {
-    let nodes: Vec<_> = states
-        .borrow()
-        .iter_nodes()
-        .filter(|node| node.state != NodeState::Removed)
-        .map(|node| node.info.id)
-        .collect();
-    let probe_node = async |node: NodeId| {
+/// Probes one of `nodes` every `spacing`. The result has no unsettled nodes.
+pub async fn probe_nodes(pool: &ConnectionPool, nodes: Vec<NodeId>, spacing: Duration) -> NodeHealth {
+    let probe_node = async |(node, index): (NodeId, u32)| {
+        sleep(spacing * index).await;
         let probe_timeout =
             if pool.is_suspected(node) { SUSPECTED_NODE_PROBE_TIMEOUT } else { PROBE_TIMEOUT };
         (node, timeout(probe_timeout, pool.call(node, &ProbeNode)).await)
     };
     let mut health = NodeHealth::default();
-    for (node, result) in join_all(nodes.into_iter().map(probe_node)).await {
+    for (node, result) in join_all(nodes.into_iter().zip(0..).map(probe_node)).await {
         match result {
             Ok(Ok(true)) => {}
             Ok(Ok(false)) => _ = health.full.insert(node),
@@ -47,30 +41,37 @@ pub async fn probe_nodes(pool: &ConnectionPool, states: &watch::Receiver<Directo
 
 impl Coordinator {
     /// Publishes the nodes' health, and records in the directory which nodes are dead.
-    pub(super) async fn monitor_nodes(&self, health_sender: watch::Sender<Option<NodeHealth>>) {
+    pub(super) async fn monitor_nodes(&self) {
         let repair_delay = self.node.config.repair_delay;
         let interval = (repair_delay / 4).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
         let states = self.directory.subscribe_to_state();
-        // Whether each node answers, and for how long that has been so. A new leader starts from 0.
-        let mut observations: HashMap<NodeId, (bool, Duration)> = HashMap::new();
+        // Each node's boot nonce, whether it answers, and for how long both have been so. A new leader starts from 0.
+        let mut observations: HashMap<NodeId, ((Option<u64>, bool), Duration)> = HashMap::new();
         let mut round_time = Instant::now();
         loop {
             let nodes: Vec<_> = (states.borrow().iter_nodes())
                 .filter(|node| node.state != NodeState::Removed)
-                .map(|node| (node.info.id, node.is_dead))
+                .map(|node| (node.info.id, node.boot_nonce, node.is_dead))
                 .collect();
-            let mut health = probe_nodes(&self.node.pool, &states).await;
+            let node_ids = nodes.iter().map(|(id, ..)| *id).collect();
+            let mut health = probe_nodes(&self.node.pool, node_ids, BackgroundIntervals::PROBE_SPACING).await;
+            let round_duration = BackgroundIntervals::new(nodes.len()).probe;
             // A pause of this process is not a silence of the others.
-            let elapsed =
-                std::mem::replace(&mut round_time, Instant::now()).elapsed().min(interval + PROBE_TIMEOUT);
+            let max_elapsed = interval.max(round_duration) + PROBE_TIMEOUT;
+            let elapsed = std::mem::replace(&mut round_time, Instant::now()).elapsed().min(max_elapsed);
             let mut commands = Vec::new();
-            for (node, was_dead) in nodes {
+            for (node, boot_nonce, was_dead) in nodes {
                 let is_available = !health.unavailable.contains(&node);
                 let duration = match observations.get(&node) {
-                    Some((was_available, duration)) if *was_available == is_available => *duration + elapsed,
+                    Some((previous, duration)) if *previous == (boot_nonce, is_available) => {
+                        *duration + elapsed
+                    }
                     _ => Duration::ZERO,
                 };
-                observations.insert(node, (is_available, duration));
+                observations.insert(node, ((boot_nonce, is_available), duration));
+                if !is_available {
+                    health.boot_nonces.insert(node, boot_nonce);
+                }
                 if duration < repair_delay.min(MAX_SETTLING_TIME) {
                     health.unsettled.insert(node);
                 }
@@ -82,11 +83,11 @@ impl Coordinator {
                 }
             }
             let health = Some(health);
-            if *health_sender.borrow() != health {
-                health_sender.send_replace(health);
+            if *self.health.borrow() != health {
+                self.health.send_replace(health);
             }
             join_all(commands.iter().map(|command| self.directory.propose(command))).await;
-            tokio::time::sleep(interval).await;
+            sleep(interval.saturating_sub(round_duration)).await;
         }
     }
 }

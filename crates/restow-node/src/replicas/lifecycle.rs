@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use restow_consensus::{GroupHandle, GroupOptions};
-use restow_protocol::messages::directory::Assignment;
 use restow_state::container::ContainerDefinition;
+use restow_state::directory::Assignment;
 use restow_types::{ContainerKey, Error, GroupId, Result};
 use tokio::sync::{SetOnce, watch};
 

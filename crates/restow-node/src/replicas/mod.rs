@@ -19,9 +19,10 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use restow_consensus::{GroupHandle, Role};
-use restow_protocol::messages::directory::{Assignment, TableLocation};
+use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::messages::node::ReplicaStatus;
 use restow_protocol::{Router, TableHandle};
+use restow_state::directory::{Assignment, CONTAINER_REPLICA_COUNT};
 use restow_types::{ContainerKey, Error, GroupId, Result, TableId};
 use tokio::sync::{SetOnce, watch};
 
@@ -111,7 +112,13 @@ impl ReplicaManager {
         let describe_replica = |(group, replica): (GroupId, Result<OpenReplica>)| match replica {
             Ok(replica) => {
                 let status = replica.group.get_status();
-                let problem = status.failure.or_else(|| status.mute_reason.as_ref().map(ToString::to_string));
+                // A log can have shrunk to the other two nodes, which then tolerate no failure.
+                let is_missing_voter = !group.is_container()
+                    && status.membership.voters.len() < CONTAINER_REPLICA_COUNT
+                    && !status.membership.is_voter(self.node.id);
+                let problem = (status.failure)
+                    .or_else(|| status.mute_reason.as_ref().map(ToString::to_string))
+                    .or_else(|| is_missing_voter.then(|| "the replica is not a voter yet".to_owned()));
                 ReplicaStatus { group, is_leader: status.role == Role::Leader, term: status.term, problem }
             }
             Err(error) => {

@@ -4,9 +4,9 @@
 
 use std::path::{Path, PathBuf};
 
-use restow_protocol::messages::directory::Assignment;
 use restow_protocol::{read_json_file, write_private_json_file};
 use restow_state::container::ContainerDefinition;
+use restow_state::directory::Assignment;
 use restow_types::{ContainerKey, ContentHash, Error, GroupId, Result, serialize};
 use serde::{Deserialize, Serialize};
 

@@ -4,18 +4,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use restow_protocol::messages::directory::{
-    Assignment, AssignmentCursor, AssignmentPage, RegisterNode, WatchAssignments,
-};
+use restow_protocol::messages::directory::{ReadAssignments, RegisterNode};
 use restow_protocol::messages::placement::GetTopology;
-use restow_state::directory::Placement;
-use restow_types::{ErrorKind, GroupId};
+use restow_state::directory::{Assignment, AssignmentCursor, AssignmentPage, Placement};
+use restow_types::GroupId;
 
 use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, ReplicaManager};
 use crate::directory::describe_node;
-
-/// After this many failures in a row, the directory may have moved.
-const FAILURES_PER_TOPOLOGY_REFRESH: usize = 20;
+use crate::repair::DirectoryReader;
 
 impl ReplicaManager {
     pub(super) async fn follow_directory(self: Arc<Self>, has_directory_record: bool) {
@@ -23,30 +19,23 @@ impl ReplicaManager {
             assignment_count = self.register_node() => assignment_count,
             never = self.create_directory_replica(), if !has_directory_record => match never {},
         };
-        let pool = &self.node.pool;
-        let (mut source_index, mut failure_count) = (self.node.id.0 as usize, 0_usize);
-        let topology_version = pool.subscribe_to_topology().borrow().version;
+        let mut reader = DirectoryReader::new(&self.node, &self.node.announcements.assignments);
+        let topology_version = self.node.pool.subscribe_to_topology().borrow().version;
         let mut cursor = AssignmentCursor { topology_version, ..AssignmentCursor::default() };
         loop {
-            self.is_registered.store(cursor.group_count >= assignment_count, Ordering::Release);
-            let sources = pool.get_directory_replicas();
-            let source = sources[source_index % sources.len()];
-            let request = WatchAssignments { node: self.node.id, cursor };
-            let page = if pool.is_suspected(source) { None } else { pool.call(source, &request).await.ok() };
-            failure_count = if page.is_some() { 0 } else { failure_count + 1 };
-            match page {
-                Some(page) if page.next_cursor == cursor => source_index += 1,
-                Some(page) => {
-                    cursor = page.next_cursor;
-                    self.apply_page(page);
+            if let Ok(page) = reader.call_replica(&ReadAssignments { node: self.node.id, cursor }).await {
+                let has_more = page.has_more;
+                cursor = page.next_cursor;
+                self.apply_page(page);
+                if has_more {
+                    continue;
                 }
-                None if failure_count.is_multiple_of(FAILURES_PER_TOPOLOGY_REFRESH) => {
-                    pool.refresh_topology().await
-                }
-                None => {
-                    source_index += 1;
-                    tokio::time::sleep(MIN_RETRY_DELAY).await;
-                }
+            }
+            if cursor.group_count < assignment_count {
+                reader.wait_before_retry().await;
+            } else {
+                self.is_registered.store(true, Ordering::Release);
+                reader.wait_for_change().await;
             }
         }
     }
@@ -93,16 +82,13 @@ impl ReplicaManager {
         let info = describe_node(entry.expect("the node's id comes from its configuration"));
         let request =
             RegisterNode { info, boot_nonce: self.boot_nonce, founder_hash: cluster.hash_founders() };
+        let mut reader = DirectoryReader::new(&self.node, &self.node.announcements.assignments);
         loop {
-            match self.node.call_directory(&request).await {
+            match reader.call_replica(&request).await {
                 Ok(assignment_count) => return assignment_count,
-                Err(error) if error.kind == ErrorKind::InvalidInput => {
-                    tracing::error!("the directory refuses this node: {error}");
-                    tokio::time::sleep(MAX_RETRY_DELAY).await;
-                }
-                Err(error) => tracing::warn!("cannot register with the directory; retrying: {error}"),
+                Err(error) => tracing::error!("the directory refuses this node: {error}"),
             }
-            tokio::time::sleep(MIN_RETRY_DELAY).await;
+            tokio::time::sleep(MAX_RETRY_DELAY).await;
         }
     }
 

@@ -1,8 +1,8 @@
-//! Requests to the directory. All but [`WatchAssignments`] go to its leader.
+//! Requests to the directory. All but [`ReadAssignments`] and [`AnnounceChange`] go to its leader.
 
-use restow_state::directory::{NodeInfo, Placement, TableEntry, Topology};
+use restow_state::directory::{Announcement, AssignmentCursor, AssignmentPage, NodeInfo, Placement};
 use restow_state::table::TableOptions;
-use restow_types::{ContainerId, ContainerKey, ContentHash, GroupId, NodeId, TableId, TableSchema};
+use restow_types::{ContainerId, ContainerKey, ContentHash, NodeId, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Request, Right};
@@ -123,46 +123,51 @@ impl Request for ReleaseTable {
     }
 }
 
-/// How much a node has read of the topology and of three append-only lists: its assignment log, the dropped tables
-/// and the released containers.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AssignmentCursor {
-    pub group_count: usize,
-    pub dropped_table_count: usize,
-    pub released_container_count: usize,
-    pub topology_version: u64,
-}
-
-/// Waits a few seconds for entries after `cursor`. Any replica answers, since a stale one only answers late.
+/// Reads the entries after `cursor`. Any replica answers, since a stale one only returns them later.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct WatchAssignments {
+pub struct ReadAssignments {
     pub node: NodeId,
     pub cursor: AssignmentCursor,
 }
 
-/// The placement of a group that a node must hold, or has held.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Assignment {
-    pub group: GroupId,
-    /// `None` for the directory.
-    pub table: Option<TableEntry>,
-    pub table_log_replicas: Vec<NodeId>,
-    pub placement: Placement,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AssignmentPage {
-    pub assignments: Vec<Assignment>,
-    pub dropped_tables: Vec<TableId>,
-    pub released_containers: Vec<ContainerKey>,
-    pub topology_delta: Option<Topology>,
-    pub next_cursor: AssignmentCursor,
-}
-
-impl Request for WatchAssignments {
-    const METHOD: &'static str = "directory.watch_assignments";
+impl Request for ReadAssignments {
+    const METHOD: &'static str = "directory.read_assignments";
     const IS_READ_ONLY: bool = true;
     type Response = AssignmentPage;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// From a replica of the directory to a node: it should read a change from `source`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AnnounceChange {
+    pub source: NodeId,
+    pub announcement: Announcement,
+}
+
+impl Request for AnnounceChange {
+    const METHOD: &'static str = "node.announce_change";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Reports [`Placement::weight`] of some of a table's containers.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SetContainerWeights {
+    pub table: TableId,
+    pub weights: Vec<(ContainerId, u32)>,
+}
+
+impl Request for SetContainerWeights {
+    const METHOD: &'static str = "directory.set_container_weights";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

@@ -1,4 +1,4 @@
-//! Requests about tokens. All but [`WatchAccess`] go to the directory's leader.
+//! Requests about tokens. All but [`ReadAccess`] go to the directory's leader.
 
 use restow_state::directory::{TokenDelta, TokenVerifier};
 use restow_types::TokenId;
@@ -74,9 +74,9 @@ impl Request for ReadTokenVersion {
     }
 }
 
-/// Waits up to 2 seconds for changes past what a node holds. Any replica of the directory answers.
+/// Reads the changes past what a node holds. Any replica of the directory answers.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct WatchAccess {
+pub struct ReadAccess {
     pub token_version: u64,
     pub table_count: usize,
 }
@@ -94,8 +94,8 @@ impl AccessUpdate {
     }
 }
 
-impl Request for WatchAccess {
-    const METHOD: &'static str = "token.watch_access";
+impl Request for ReadAccess {
+    const METHOD: &'static str = "token.read_access";
     const IS_READ_ONLY: bool = true;
     type Response = AccessUpdate;
 

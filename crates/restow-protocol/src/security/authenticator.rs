@@ -10,7 +10,7 @@ use tokio::sync::{Notify, watch};
 
 use super::access::{Caller, TableNames};
 use super::token::{Token, is_client_key_valid};
-use crate::messages::token::{AccessUpdate, WatchAccess};
+use crate::messages::token::{AccessUpdate, ReadAccess};
 
 /// How long a token that is newer than the copy waits for it. A caller's silence timeout is 2 seconds.
 const NEW_TOKEN_TIMEOUT: Duration = Duration::from_millis(500);
@@ -67,14 +67,14 @@ impl Authenticator {
     }
 
     /// Returns the request for what this copy lacks.
-    pub fn create_watch_request(&self) -> WatchAccess {
-        WatchAccess {
+    pub fn create_read_request(&self) -> ReadAccess {
+        ReadAccess {
             token_version: self.tokens.borrow().get_version(),
             table_count: self.table_names.read().len(),
         }
     }
 
-    /// Applies the response to the latest [`Self::create_watch_request`]. Revoked tokens lose their connections.
+    /// Applies the response to the latest [`Self::create_read_request`]. Revoked tokens lose their connections.
     pub fn apply_update(&self, update: AccessUpdate) {
         self.table_names.write().extend(update.table_names);
         if let Some(delta) = update.tokens {

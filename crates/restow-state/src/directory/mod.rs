@@ -1,5 +1,8 @@
 //! The directory: nodes, table names and the placement of groups.
 
+mod announcements;
+mod assignments;
+mod balancing;
 mod nodes;
 mod permissions;
 mod placement;
@@ -14,10 +17,13 @@ use serde::{Deserialize, Serialize};
 
 use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result, TableId, TableSchema};
 
+pub use announcements::{Announcement, Announcer, BackgroundIntervals};
+pub use assignments::{Assignment, AssignmentCursor, AssignmentPage};
 pub use nodes::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};
 pub use placement::{
-    CONTAINER_REPLICA_COUNT, ChangeStep, InitialReplica, Placement, ReplicaChange, get_replica_count,
+    CONTAINER_REPLICA_COUNT, ChangeStep, InitialReplica, Placement, ReplicaChange, compute_weight,
+    get_replica_count,
 };
 pub use planner::NodeHealth;
 pub use runs::find_run_nodes;
@@ -78,6 +84,11 @@ pub enum DirectoryCommand {
         run_nodes: Vec<NodeId>,
         unavailable_nodes: Vec<NodeId>,
     },
+    /// Replaces [`Placement::weight`] of each container that is placed.
+    SetContainerWeights {
+        table: TableId,
+        weights: Vec<(ContainerId, u32)>,
+    },
     /// Makes the nodes delete a container that its table's log has expired, after the version retention.
     ReleaseContainer {
         key: ContainerKey,
@@ -98,12 +109,13 @@ pub struct DirectoryState {
     table_ids: BTreeMap<String, TableId>,
     placements: BTreeMap<GroupId, Placement>,
     changing_groups: BTreeSet<GroupId>,
+    /// The groups that can need a change while all their nodes are healthy. The planner skips the others.
+    irregular_groups: BTreeSet<GroupId>,
     topology: Topology,
     /// These lists and the next only grow, so a node reads them incrementally from any replica.
     assignment_logs: BTreeMap<NodeId, Vec<GroupId>>,
     dropped_tables: Vec<TableId>,
-    /// In order of release, and as a set.
-    released_containers: (Vec<ContainerKey>, BTreeSet<ContainerKey>),
+    released_containers: BTreeSet<ContainerKey>,
 }
 
 impl DirectoryState {
@@ -116,10 +128,11 @@ impl DirectoryState {
             table_ids: BTreeMap::new(),
             placements: BTreeMap::new(),
             changing_groups: BTreeSet::new(),
+            irregular_groups: BTreeSet::new(),
             topology: Topology::default(),
             assignment_logs: BTreeMap::new(),
             dropped_tables: Vec::new(),
-            released_containers: Default::default(),
+            released_containers: BTreeSet::new(),
         };
         state.set_placement(GroupId::Directory, Some(Placement::for_founders(state.nodes.keys().copied())));
         state
@@ -164,14 +177,22 @@ impl DirectoryState {
                 if self.get_table(key.table).is_none_or(|table| table.is_dropped) {
                     return Err(Error::invalid_input(format!("table {} does not exist", key.table)));
                 }
-                if !self.released_containers.1.contains(&key) {
+                if !self.released_containers.contains(&key) {
                     self.place_group(GroupId::Container(key), &run_nodes, &unavailable_nodes);
                 }
             }
             DirectoryCommand::ReleaseContainer { key } => {
-                if self.released_containers.1.insert(key) {
-                    self.released_containers.0.push(key);
-                    self.set_placement(GroupId::Container(key), None);
+                self.released_containers.insert(key);
+                let group = GroupId::Container(key);
+                let holders = self.get_placement(group).map(Placement::list_holders).unwrap_or_default();
+                self.log_assignment(group, holders);
+                self.set_placement(group, None);
+            }
+            DirectoryCommand::SetContainerWeights { table, weights } => {
+                for (container, weight) in weights {
+                    let group = GroupId::Container(ContainerKey { table, container });
+                    let placement = self.get_placement(group).cloned();
+                    self.set_placement(group, placement.map(|it| Placement { weight: weight.max(1), ..it }));
                 }
             }
             DirectoryCommand::DropTable { table } => {
@@ -199,6 +220,11 @@ impl DirectoryState {
         &self.tokens
     }
 
+    /// Counts the dropped tables too.
+    pub fn get_table_count(&self) -> usize {
+        self.tables.len()
+    }
+
     /// Returns a table even if it is dropped.
     pub fn get_table(&self, id: TableId) -> Option<&TableEntry> {
         self.tables.get(id.0 as usize)
@@ -207,16 +233,6 @@ impl DirectoryState {
     /// Finds a table that is not dropped, by name in any letter case.
     pub fn find_table(&self, name: &str) -> Option<&TableEntry> {
         self.get_table(*self.table_ids.get(&name.to_ascii_lowercase())?)
-    }
-
-    /// Returns the dropped tables, in order of their drop.
-    pub fn get_dropped_tables(&self) -> &[TableId] {
-        &self.dropped_tables
-    }
-
-    /// Returns the containers that data retention has removed, in order of their release.
-    pub fn get_released_containers(&self) -> &[ContainerKey] {
-        &self.released_containers.0
     }
 
     /// The nodes delete these replicas because the table is in `dropped_tables`.

@@ -3,8 +3,8 @@
 use restow_types::{Error, GroupId, NodeId, Result};
 use serde::{Deserialize, Serialize};
 
-use super::DirectoryState;
 use super::placement::CONTAINER_REPLICA_COUNT;
+use super::{DirectoryState, Placement};
 
 /// Removed nodes count too, because their ids are never reused.
 const MAX_NODE_COUNT: usize = 65_536;
@@ -31,6 +31,8 @@ pub enum NodeState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub container_count: u32,
+    /// The sum of the containers' [`Placement::weight`].
+    pub container_weight: u64,
     /// Table logs and the directory.
     pub log_count: u32,
     /// The groups in which the node is the first replica, which leads at first.
@@ -38,15 +40,25 @@ pub struct NodeLoad {
 }
 
 impl NodeLoad {
-    /// Returns the number of groups of the same kind as `group`. A log takes almost no disk space.
-    pub(super) fn get_group_count(&self, group: GroupId) -> u32 {
-        if matches!(group, GroupId::Container(_)) { self.container_count } else { self.log_count }
+    /// Returns the weight of the groups of the same kind as `group`. A log takes almost no disk space.
+    pub(super) fn get_weight(&self, group: GroupId) -> u64 {
+        if group.is_container() { self.container_weight } else { self.log_count.into() }
     }
 
-    pub(super) fn add_groups(&mut self, group: GroupId, is_first_replica: bool, count: i32) {
-        let is_container = matches!(group, GroupId::Container(_));
-        let total = if is_container { &mut self.container_count } else { &mut self.log_count };
-        *total = total.saturating_add_signed(count);
+    pub(super) fn add_groups(
+        &mut self,
+        group: GroupId,
+        placement: &Placement,
+        is_first_replica: bool,
+        count: i32,
+    ) {
+        if group.is_container() {
+            let weight = i64::from(count) * i64::from(placement.weight);
+            self.container_weight = self.container_weight.saturating_add_signed(weight);
+            self.container_count = self.container_count.saturating_add_signed(count);
+        } else {
+            self.log_count = self.log_count.saturating_add_signed(count);
+        }
         if is_first_replica {
             self.first_replica_count = self.first_replica_count.saturating_add_signed(count);
         }
@@ -83,7 +95,11 @@ impl DirectoryState {
         self.nodes.values()
     }
 
-    /// Counts the nodes that determine the size of groups. A dead node counts, so a failure never shrinks a group.
+    pub(super) fn get_nodes(&self, ids: &[NodeId]) -> Vec<&NodeEntry> {
+        ids.iter().map(|id| &self.nodes[id]).collect()
+    }
+
+    /// Counts the nodes that determine the size of groups. A dead node counts.
     pub fn count_active_nodes(&self) -> usize {
         self.iter_nodes().filter(|node| node.state == NodeState::Active).count()
     }
@@ -107,8 +123,17 @@ impl DirectoryState {
             _ => {}
         }
         let node = self.nodes.entry(info.id).or_insert_with(|| NodeEntry::new(info.clone()));
+        let (id, has_new_rack) = (info.id, node.info.rack != info.rack);
         (node.info, node.boot_nonce, node.is_dead) = (info, Some(boot_nonce), false);
         self.topology.set_node(&node.info, node.state == NodeState::Removed);
+        if node.state == NodeState::Active {
+            self.rejoin_logs(id)?;
+        }
+        if has_new_rack {
+            for group in self.get_assignment_log(id).to_vec() {
+                self.set_placement(group, self.get_placement(group).cloned());
+            }
+        }
         Ok(())
     }
 

@@ -9,13 +9,19 @@ use super::{DirectoryState, NodeEntry, NodeState};
 
 pub const CONTAINER_REPLICA_COUNT: usize = 3;
 const LOG_REPLICA_COUNT: usize = 5;
+const WEIGHT_UNIT_BYTES: u64 = 256 << 20;
 
 /// Returns how many replicas `group` has in a cluster of `node_count` nodes.
+///
+/// A log has no witness. Four replicas tolerate no more failures than three, but a restarted one can recover while
+/// another is dead (journal/recovery-gate.md).
 pub fn get_replica_count(group: GroupId, node_count: usize) -> usize {
-    match group {
-        GroupId::Directory | GroupId::Table(_) if node_count >= LOG_REPLICA_COUNT => LOG_REPLICA_COUNT,
-        _ => CONTAINER_REPLICA_COUNT.min(node_count),
-    }
+    node_count.min(if group.is_container() { CONTAINER_REPLICA_COUNT } else { LOG_REPLICA_COUNT })
+}
+
+/// Returns the [`Placement::weight`] of a container of `byte_count` bytes.
+pub fn compute_weight(byte_count: u64) -> u32 {
+    byte_count.div_ceil(WEIGHT_UNIT_BYTES).clamp(1, u16::MAX.into()) as u32
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -42,12 +48,14 @@ pub struct Placement {
     /// The voters before `change`.
     pub replicas: Vec<NodeId>,
     pub change: Option<ReplicaChange>,
+    /// A container's size, rounded up to units of 256 MiB, so that small containers are balanced by their count.
+    pub weight: u32,
 }
 
 impl Placement {
     pub fn new(initial_replicas: Vec<InitialReplica>) -> Self {
         let replicas = initial_replicas.iter().map(|replica| replica.node).collect();
-        Self { version: 0, initial_replicas, replicas, change: None }
+        Self { version: 0, initial_replicas, replicas, change: None, weight: 1 }
     }
 
     /// Returns the placement of the directory of a new cluster.
@@ -108,12 +116,7 @@ impl DirectoryState {
         self.changing_groups.iter().map(|group| (*group, &self.placements[group]))
     }
 
-    /// Lists a group once for each version of its placement that includes `node` or has just ceased to.
-    pub fn get_assignment_log(&self, node: NodeId) -> &[GroupId] {
-        self.assignment_logs.get(&node).map_or(&[], Vec::as_slice)
-    }
-
-    /// Prefers available nodes, then unused racks, then `run_nodes`, then nodes with few replicas. The first replica is the
+    /// Prefers available nodes, then unused racks, then `run_nodes`, then nodes with little load. The first replica is the
     /// available one that is first in the fewest groups.
     ///
     /// An unavailable node is chosen only when too few are available, so that the group has its full size and
@@ -122,6 +125,7 @@ impl DirectoryState {
         if self.placements.contains_key(&group) {
             return;
         }
+        let unavailable_nodes = BTreeSet::from_iter(unavailable_nodes);
         let is_unavailable = |node: &NodeEntry| node.is_dead || unavailable_nodes.contains(&node.info.id);
         let compute_tie_breaker = create_tie_breaker(group);
         let run_nodes = if self.may_extend_run(run_nodes) { run_nodes } else { &[] };
@@ -131,7 +135,7 @@ impl DirectoryState {
                 node.state == NodeState::Active && chosen.iter().all(|other| other.info.id != node.info.id)
             });
             let best = candidates.min_by_key(|node| {
-                let load = node.load.get_group_count(group);
+                let load = node.load.get_weight(group);
                 let ends_run = !run_nodes.contains(&node.info.id);
                 (
                     is_unavailable(node),
@@ -146,7 +150,31 @@ impl DirectoryState {
         chosen.sort_by_key(|node| (is_unavailable(node), node.load.first_replica_count));
         let replicas =
             chosen.iter().map(|node| InitialReplica { node: node.info.id, boot_nonce: node.boot_nonce });
-        self.set_placement(group, Some(Placement::new(replicas.collect())));
+        let weight = if group.is_container() { self.compute_mean_weight() } else { 1 };
+        self.set_placement(group, Some(Placement { weight, ..Placement::new(replicas.collect()) }));
+    }
+
+    /// A new container has this weight until its table's log reports one. With its actual size, the containers of
+    /// many write streams would all go to the same lightest nodes.
+    pub(super) fn compute_mean_weight(&self) -> u32 {
+        let weight: u64 = self.iter_nodes().map(|node| node.load.container_weight).sum();
+        let count: u64 = self.iter_nodes().map(|node| u64::from(node.load.container_count)).sum();
+        weight.checked_div(count).unwrap_or(1) as u32
+    }
+
+    /// Adds a node that has returned to the logs that shrank to two replicas without it.
+    ///
+    /// The planner would do so a moment later, when the node has already reported that it is ready.
+    pub(super) fn rejoin_logs(&mut self, node: NodeId) -> Result<()> {
+        let is_log = |(group, _): &(GroupId, _)| !group.is_container();
+        let logs: Vec<_> = (self.iter_placements().take_while(is_log))
+            .filter(|(_, placement)| placement.replicas.len() == 2 && !placement.replicas.contains(&node))
+            .map(|(group, placement)| (group, placement.version, [&placement.replicas[..], &[node]].concat()))
+            .collect();
+        for (group, version, target) in logs {
+            self.change_placement(group, version, ChangeStep::Start { target })?;
+        }
+        Ok(())
     }
 
     pub(super) fn change_placement(&mut self, group: GroupId, version: u64, step: ChangeStep) -> Result<()> {
@@ -183,7 +211,9 @@ impl DirectoryState {
         for (placement, count) in [(&previous, -1), (&placement, 1)] {
             let Some(placement) = placement else { continue };
             for (index, id) in placement.get_final_replicas().iter().enumerate() {
-                self.nodes.entry(*id).and_modify(|node| node.load.add_groups(group, index == 0, count));
+                self.nodes
+                    .entry(*id)
+                    .and_modify(|node| node.load.add_groups(group, placement, index == 0, count));
             }
             for id in placement.list_holders() {
                 holders.insert(id);
@@ -193,12 +223,20 @@ impl DirectoryState {
             }
         }
         self.changing_groups.remove(&group);
+        self.irregular_groups.remove(&group);
         let Some(placement) = placement else { return };
         if previous.is_none_or(|previous| previous.version != placement.version) {
-            holders.into_iter().for_each(|id| self.assignment_logs.entry(id).or_default().push(group));
+            self.log_assignment(group, holders);
         }
         if placement.change.is_some() {
             self.changing_groups.insert(group);
+        }
+        let nodes = self.get_nodes(&placement.replicas);
+        if !group.is_container()
+            || nodes.len() != CONTAINER_REPLICA_COUNT
+            || nodes.iter().any(|node| count_rack_mates(node, &nodes) > 0)
+        {
+            self.irregular_groups.insert(group);
         }
         if group == GroupId::Directory {
             self.topology.set_directory_replicas(placement.list_holders());

@@ -1,4 +1,4 @@
-//! Decides which replicas to move: first to repair, drain and resize groups, then to balance the nodes.
+//! Decides which replicas to move to repair, drain and resize groups. `balancing` follows when none is left.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,36 +10,38 @@ use super::{ChangeStep, DirectoryCommand, DirectoryState, NodeEntry, Placement, 
 
 /// A node copies at most this many replicas at once.
 const MAX_INCOMING_CHANGES: u32 = 4;
-/// Balancing adds or removes at most this many of a node's replicas at once, which leaves room for repairs.
-const MAX_BALANCING_CHANGES: u32 = 2;
-/// This and the next limit bound the time of one plan. The next plan continues the work.
+/// The leader runs a task for each change, which makes a few calls every few seconds.
+const MAX_RUNNING_CHANGES: usize = 1024;
+/// It bounds the time of one plan. The next plan continues the work.
 const MAX_PLANNED_CHANGES: usize = 128;
-const MAX_BALANCING_TARGETS: usize = 8;
-/// Nodes whose container counts are within this fraction of the mean are balanced.
-pub(super) const BALANCE_TOLERANCE: f64 = 0.05;
 
 /// What the directory's leader observes. It is not replicated.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeHealth {
     /// The nodes that did not answer the latest probe.
     pub unavailable: BTreeSet<NodeId>,
-    /// The nodes that began to answer recently. They take part in repairs, but not in balancing.
+    /// The nodes that began or ceased to answer recently. They take no part in balancing.
     pub unsettled: BTreeSet<NodeId>,
     /// The nodes that lack the disk space for another replica.
     pub full: BTreeSet<NodeId>,
+    /// The run of each unavailable node before its probe. The node may have registered again since.
+    pub boot_nonces: BTreeMap<NodeId, Option<u64>>,
 }
 
-struct Planner<'a> {
-    state: &'a DirectoryState,
-    health: &'a NodeHealth,
+pub(super) struct Planner<'a> {
+    pub state: &'a DirectoryState,
+    pub health: &'a NodeHealth,
     active_node_count: usize,
     /// The racks of the nodes that keep replicas. A node without a rack counts as one.
-    rack_count: usize,
+    pub rack_count: usize,
     /// The nodes that can take a replica.
-    targets: Vec<&'a NodeEntry>,
+    pub targets: Vec<&'a NodeEntry>,
     /// The number of changes that add each node, and that remove it.
-    incoming: BTreeMap<NodeId, u32>,
-    outgoing: BTreeMap<NodeId, u32>,
+    pub incoming: BTreeMap<NodeId, u32>,
+    pub outgoing: BTreeMap<NodeId, u32>,
+    running_change_count: usize,
+    /// The racks of the kept replicas of each group whose best target was busy. Other groups on them wait too.
+    blocked_racks: BTreeSet<Vec<&'a Option<String>>>,
     commands: Vec<DirectoryCommand>,
 }
 
@@ -57,6 +59,8 @@ impl DirectoryState {
             targets: keepers().filter(|node| is_target(&node.info.id)).collect(),
             incoming: BTreeMap::new(),
             outgoing: BTreeMap::new(),
+            running_change_count: 0,
+            blocked_racks: BTreeSet::new(),
             commands: Vec::new(),
         };
         planner.review_running_changes();
@@ -85,13 +89,24 @@ impl<'a> Planner<'a> {
         }
     }
 
+    /// Returns the groups that can need a repair, in time that does not grow with the number of healthy containers.
+    fn list_suspect_groups(&self) -> BTreeSet<GroupId> {
+        let nodes = self.state.iter_nodes().filter(|node| !node.keeps_replicas() && node.replica_count > 0);
+        let groups = nodes.flat_map(|node| self.state.get_assignment_log(node.info.id));
+        groups.chain(&self.state.irregular_groups).copied().collect()
+    }
+
     fn plan_repairs(&mut self) {
         let mut candidates = Vec::new();
-        for (group, placement) in self.state.iter_placements().filter(|(_, it)| it.change.is_none()) {
-            let nodes = self.get_nodes(&placement.replicas);
+        for group in self.list_suspect_groups() {
+            let Some(placement) = self.state.get_placement(group).filter(|it| it.change.is_none()) else {
+                continue;
+            };
+            let nodes = self.state.get_nodes(&placement.replicas);
             let expected_count = get_replica_count(group, self.active_node_count);
             let needs_change = nodes.len() != expected_count
-                || nodes.iter().any(|node| !node.keeps_replicas() || self.is_rack_crowded(node, &nodes));
+                || nodes.iter().any(|node| !node.keeps_replicas() || self.is_rack_crowded(node, &nodes))
+                || self.shrink_log(group, placement).is_some();
             if needs_change && self.has_majority(&placement.replicas) {
                 let live_count = nodes.iter().filter(|node| !node.is_dead).count();
                 candidates.push((Reverse(expected_count.saturating_sub(live_count)), group, placement));
@@ -100,18 +115,37 @@ impl<'a> Planner<'a> {
         // The groups that miss most replicas come first. Among equals, the directory and the table logs do.
         candidates.sort_by_key(|(missing_count, group, _)| (*missing_count, *group));
         for (_, group, placement) in candidates {
-            if self.commands.len() >= MAX_PLANNED_CHANGES {
-                break;
+            let is_at_limit = group.is_container() && self.running_change_count >= MAX_RUNNING_CHANGES;
+            if is_at_limit || self.commands.len() >= MAX_PLANNED_CHANGES {
+                continue;
             }
-            if let Some(target) = self.choose_repair(group, placement).filter(|it| self.has_majority(it)) {
+            let target = self.choose_repair(group, placement).or_else(|| self.shrink_log(group, placement));
+            if let Some(target) = target.filter(|target| self.has_majority(target)) {
                 self.start_change(group, placement, target);
             }
         }
     }
 
+    /// Returns the other two replicas of a log of three whose third has been silent for a while.
+    ///
+    /// Commits need both of them already. Once that is the membership, each can recover from the other alone.
+    fn shrink_log(&self, group: GroupId, placement: &Placement) -> Option<Vec<NodeId>> {
+        if group.is_container() || placement.replicas.len() != 3 {
+            return None;
+        }
+        let has_restarted = |id: &NodeId| {
+            self.health.boot_nonces.get(id).is_some_and(|it| *it != self.state.nodes[id].boot_nonce)
+        };
+        let is_silent = |id: &NodeId| {
+            !self.is_available(*id) && !self.health.unsettled.contains(id) && !has_restarted(id)
+        };
+        let others: Vec<_> = placement.replicas.iter().copied().filter(|id| !is_silent(id)).collect();
+        (others.len() == 2).then_some(others)
+    }
+
     /// Returns the replicas after adding, removing or replacing one.
-    fn choose_repair(&self, group: GroupId, placement: &Placement) -> Option<Vec<NodeId>> {
-        let mut nodes = self.get_nodes(&placement.replicas);
+    fn choose_repair(&mut self, group: GroupId, placement: &Placement) -> Option<Vec<NodeId>> {
+        let mut nodes = self.state.get_nodes(&placement.replicas);
         let expected_count = get_replica_count(group, self.active_node_count);
         let worst = *nodes.iter().max_by_key(|node| {
             let is_surplus_and_down = nodes.len() > expected_count && !self.is_available(node.info.id);
@@ -132,81 +166,32 @@ impl<'a> Planner<'a> {
 
     /// Returns `None` while the nodes of the best racks are busy, because a worse rack would need a second move.
     fn choose_target(
-        &self,
+        &mut self,
         group: GroupId,
         placement: &Placement,
-        kept: &[&NodeEntry],
+        kept: &[&'a NodeEntry],
     ) -> Option<&'a NodeEntry> {
+        let mut racks: Vec<_> = kept.iter().map(|node| &node.info.rack).collect();
+        racks.sort_unstable();
+        if self.blocked_racks.contains(&racks) {
+            return None;
+        }
         let compute_tie_breaker = create_tie_breaker(group);
         let candidates = self.targets.iter().filter(|node| !placement.replicas.contains(&node.info.id));
         let get_incoming_count = |node: &NodeEntry| get_count(&self.incoming, node.info.id);
-        let best = candidates.min_by_key(|node| {
+        let best = *candidates.min_by_key(|node| {
             // The least busy nodes finish a repair soonest. Balancing corrects their loads later.
-            let load = node.load.get_group_count(group);
+            let load = node.load.get_weight(group);
             (count_rack_mates(node, kept), get_incoming_count(node), load, compute_tie_breaker(node))
-        });
-        best.copied().filter(|node| get_incoming_count(node) < MAX_INCOMING_CHANGES)
-    }
-
-    /// Moves containers from the nodes with most of them to the nodes with fewest, oldest first.
-    fn plan_balancing(&mut self) {
-        let keepers = self.state.iter_nodes().filter(|node| node.keeps_replicas());
-        let mut loads: BTreeMap<_, _> =
-            keepers.map(|node| (node.info.id, node.load.container_count)).collect();
-        let mean_load = loads.values().map(|load| f64::from(*load)).sum::<f64>() / loads.len() as f64;
-        let is_balanced = |load: u32| (f64::from(load) - mean_load).abs() <= mean_load * BALANCE_TOLERANCE;
-        let mut sources: Vec<_> = loads.keys().copied().filter(|id| self.is_settled(*id)).collect();
-        let mut targets = self.targets.clone();
-        targets.retain(|node| self.is_settled(node.info.id) && has_capacity(&self.incoming, node.info.id));
-        targets.sort_by_key(|node| node.load.container_count);
-        let mut moved_groups = BTreeSet::new();
-        for target in targets.into_iter().take(MAX_BALANCING_TARGETS) {
-            let target_load = loads[&target.info.id];
-            sources.sort_by_key(|id| Reverse(loads[id]));
-            let is_worth_moving =
-                |load| load > target_load + 1 && !(is_balanced(load) && is_balanced(target_load));
-            let found = (sources.iter().copied())
-                .take_while(|source| is_worth_moving(loads[source]))
-                .filter(|source| has_capacity(&self.outgoing, *source))
-                .find_map(|source| {
-                    Some((source, self.find_movable_container(source, target, &moved_groups)?))
-                });
-            let Some((source, (group, placement))) = found else { continue };
-            let kept = placement.replicas.iter().copied().filter(|id| *id != source);
-            self.start_change(group, placement, kept.chain([target.info.id]).collect());
-            moved_groups.insert(group);
-            loads.entry(source).and_modify(|load| *load -= 1);
-            loads.insert(target.info.id, target_load + 1);
+        })?;
+        if get_incoming_count(best) >= MAX_INCOMING_CHANGES {
+            self.blocked_racks.insert(racks);
+            return None;
         }
+        Some(best)
     }
 
-    fn find_movable_container(
-        &self,
-        source: NodeId,
-        target: &NodeEntry,
-        moved_groups: &BTreeSet<GroupId>,
-    ) -> Option<(GroupId, &'a Placement)> {
-        let groups = self.state.get_assignment_log(source).iter().copied();
-        let containers =
-            groups.filter(|group| matches!(group, GroupId::Container(_)) && !moved_groups.contains(group));
-        containers.filter_map(|group| Some((group, self.state.get_placement(group)?))).find(
-            |(_, placement)| {
-                let replicas = &placement.replicas;
-                if placement.change.is_some()
-                    || !replicas.contains(&source)
-                    || replicas.contains(&target.info.id)
-                {
-                    return false;
-                }
-                let mut kept = self.get_nodes(replicas);
-                kept.retain(|node| node.info.id != source);
-                kept.iter().all(|node| node.keeps_replicas() && self.is_available(node.info.id))
-                    && count_rack_mates(target, &kept) <= count_rack_mates(&self.state.nodes[&source], &kept)
-            },
-        )
-    }
-
-    fn start_change(&mut self, group: GroupId, placement: &Placement, target: Vec<NodeId>) {
+    pub fn start_change(&mut self, group: GroupId, placement: &Placement, target: Vec<NodeId>) {
         self.count_change(&placement.replicas, &target);
         self.add_command(group, placement, ChangeStep::Start { target });
     }
@@ -216,6 +201,7 @@ impl<'a> Planner<'a> {
     }
 
     fn count_change(&mut self, replicas: &[NodeId], target: &[NodeId]) {
+        self.running_change_count += 1;
         for (counts, nodes, others) in
             [(&mut self.incoming, target, replicas), (&mut self.outgoing, replicas, target)]
         {
@@ -226,21 +212,13 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn get_nodes(&self, ids: &[NodeId]) -> Vec<&'a NodeEntry> {
-        ids.iter().map(|id| &self.state.nodes[id]).collect()
-    }
-
     /// Returns whether the rack of `node` has more of `nodes` than an even spread over all racks would give it.
     fn is_rack_crowded(&self, node: &NodeEntry, nodes: &[&NodeEntry]) -> bool {
         count_rack_mates(node, nodes) >= nodes.len().div_ceil(self.rack_count)
     }
 
-    fn is_available(&self, id: NodeId) -> bool {
+    pub fn is_available(&self, id: NodeId) -> bool {
         !self.health.unavailable.contains(&id)
-    }
-
-    fn is_settled(&self, id: NodeId) -> bool {
-        self.is_available(id) && !self.health.unsettled.contains(&id)
     }
 
     fn has_majority(&self, replicas: &[NodeId]) -> bool {
@@ -248,10 +226,6 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn get_count(counts: &BTreeMap<NodeId, u32>, id: NodeId) -> u32 {
+pub(super) fn get_count(counts: &BTreeMap<NodeId, u32>, id: NodeId) -> u32 {
     counts.get(&id).copied().unwrap_or(0)
-}
-
-fn has_capacity(change_counts: &BTreeMap<NodeId, u32>, id: NodeId) -> bool {
-    get_count(change_counts, id) < MAX_BALANCING_CHANGES
 }

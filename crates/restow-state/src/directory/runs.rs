@@ -6,7 +6,7 @@
 use restow_types::{ContainerId, NodeId};
 
 use super::DirectoryState;
-use super::planner::BALANCE_TOLERANCE;
+use super::balancing::BALANCE_TOLERANCE;
 use crate::table::{ContainerEntry, TableSnapshot};
 
 /// Longer runs would put the newest rows, which get most reads, on too few nodes.
@@ -30,11 +30,14 @@ impl DirectoryState {
     /// containers it never does, so a small table still spreads over all nodes.
     pub(super) fn may_extend_run(&self, nodes: &[NodeId]) -> bool {
         let keepers = self.iter_nodes().filter(|node| node.keeps_replicas());
-        let loads: Vec<_> = keepers.map(|node| f64::from(node.load.container_count)).collect();
+        let loads: Vec<_> = keepers.map(|node| node.load.container_weight as f64).collect();
         let mean_load = loads.iter().sum::<f64>() / loads.len() as f64;
         let max_load = loads.into_iter().fold(mean_load, f64::min) + mean_load * BALANCE_TOLERANCE;
+        let added_weight = u64::from(self.compute_mean_weight());
         nodes.iter().all(|id| {
-            self.nodes.get(id).is_some_and(|node| f64::from(node.load.container_count + 1) <= max_load)
+            self.nodes
+                .get(id)
+                .is_some_and(|node| (node.load.container_weight + added_weight) as f64 <= max_load)
         })
     }
 }

@@ -1,6 +1,8 @@
 use std::collections::BTreeSet;
 
-use restow_state::directory::{DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, find_run_nodes};
+use restow_state::directory::{
+    Announcer, AssignmentCursor, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, find_run_nodes,
+};
 use restow_state::table::{Publication, TableCommand, TableOptions, TableState};
 use restow_types::{ContainerId, ContainerKey, ContainerVersion, GroupId, LogPosition, NodeId, TableId};
 
@@ -100,4 +102,43 @@ fn a_table_name_is_reused_only_after_a_drop_and_its_id_never() {
     create_table(&mut directory, "trips", 3);
     directory.apply(DirectoryCommand::DropTable { table: TableId(0) }).unwrap();
     assert_eq!(directory.find_table("trips").unwrap().id, TableId(1));
+}
+
+#[test]
+fn the_followers_share_the_announcements_of_a_large_cluster() {
+    for (node_count, expected_counts) in [(30, vec![30]), (100, vec![25; 4])] {
+        let mut directory = create_directory(node_count);
+        for info in Vec::from_iter(directory.iter_nodes().map(|node| node.info.clone())) {
+            directory.apply(DirectoryCommand::RegisterNode { info, boot_nonce: 1 }).unwrap();
+        }
+        let topology = directory.get_topology();
+        let leader = topology.directory_replicas[1];
+        let mut counts = std::collections::BTreeMap::new();
+        for node in (0..node_count).map(NodeId) {
+            *counts.entry(topology.choose_announcer(node, leader)).or_insert(0) += 1;
+        }
+        assert_eq!(counts.contains_key(&leader), node_count == 30);
+        assert_eq!(Vec::from_iter(counts.into_values()), expected_counts);
+    }
+}
+
+#[test]
+fn a_placement_and_its_release_reach_only_the_nodes_that_hold_the_container() {
+    let (mut directory, mut announcer) = (create_directory(30), Announcer::default());
+    announcer.take_assigned_nodes(&directory);
+    announcer.take_broadcast(&directory);
+    let mut replicas = place_container(&mut directory, 0, &[]);
+    replicas.sort_unstable();
+    assert_eq!(announcer.take_assigned_nodes(&directory), replicas);
+    let cursor = directory.create_assignment_page(replicas[0], AssignmentCursor::default()).next_cursor;
+
+    let key = ContainerKey { table: TableId(0), container: ContainerId(0) };
+    directory.apply(DirectoryCommand::ReleaseContainer { key }).unwrap();
+    assert_eq!(announcer.take_assigned_nodes(&directory), replicas);
+    assert_eq!(announcer.take_broadcast(&directory), None);
+    assert_eq!(directory.create_assignment_page(replicas[0], cursor).released_containers, [key]);
+    for node in (0..30).map(NodeId) {
+        let page = directory.create_assignment_page(node, AssignmentCursor::default());
+        assert_eq!(page.released_containers.contains(&key), replicas.contains(&node));
+    }
 }

@@ -1,11 +1,7 @@
-// The planner itself has no clock; the measurement times it.
-#![allow(clippy::disallowed_methods)]
-
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
 
 use restow_state::directory::{
-    ChangeStep, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, NodeState,
+    ChangeStep, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, NodeState, Placement, compute_weight,
 };
 use restow_types::{GroupId, NodeId, TableId};
 
@@ -31,17 +27,10 @@ fn kill_nodes(directory: &mut DirectoryState, ids: &[u32]) -> NodeHealth {
     NodeHealth { unavailable, ..NodeHealth::default() }
 }
 
-/// Starts changes until the planner has none left. Returns the duration of the slowest plan.
-fn start_changes(directory: &mut DirectoryState, health: &NodeHealth) -> Duration {
-    let mut max_duration = Duration::ZERO;
-    loop {
-        let start = Instant::now();
-        let commands = directory.plan_changes(health);
-        max_duration = max_duration.max(start.elapsed());
-        if commands.is_empty() {
-            return max_duration;
-        }
-        commands.into_iter().for_each(|command| directory.apply(command).unwrap());
+/// Starts changes until the planner has none left.
+fn start_changes(directory: &mut DirectoryState, health: &NodeHealth) {
+    while let commands @ [_, ..] = &directory.plan_changes(health)[..] {
+        commands.iter().for_each(|command| directory.apply(command.clone()).unwrap());
     }
 }
 
@@ -158,21 +147,59 @@ fn a_dropped_table_leaves_no_load_and_no_change() {
 }
 
 #[test]
-#[ignore = "a measurement"]
-fn measure_planning_at_the_design_limit() {
-    let start = Instant::now();
-    let mut directory = create_filled_directory(1000, 40_000);
-    println!("placement: {:.1?} each", start.elapsed() / 40_000);
-    println!("state: {} bytes", restow_types::serialize(&directory).len());
-    println!("slowest plan, no work: {:.1?}", start_changes(&mut directory, &NodeHealth::default()));
-    for dead_nodes in [vec![7], Vec::from_iter((10..100).step_by(3))] {
-        let dead_count = dead_nodes.len();
-        let health = kill_nodes(&mut directory, &[dead_nodes, vec![7]].concat());
-        let duration = start_changes(&mut directory, &health);
-        println!(
-            "{dead_count} dead: slowest plan {duration:.1?}; (moves, rounds) {:?}",
-            run_changes(&mut directory, &health)
-        );
-    }
+fn nodes_are_balanced_by_bytes_and_no_container_moves_twice() {
+    let mut directory = create_filled_directory(12, 240);
+    let has_first_node = |placement: &Placement| placement.replicas.contains(&NodeId(0));
+    let large_containers = directory.iter_placements().filter_map(|(group, placement)| match group {
+        GroupId::Container(key) if has_first_node(placement) => {
+            Some((key.container, compute_weight(22_000_000_000)))
+        }
+        _ => None,
+    });
+    let weights = large_containers.collect();
+    directory.apply(DirectoryCommand::SetContainerWeights { table: TableId(0), weights }).unwrap();
+    let initial = directory.clone();
+    let (change_count, _) = run_changes(&mut directory, &NodeHealth::default());
+    let weights: BTreeSet<_> = directory.iter_nodes().map(|node| node.load.container_weight).collect();
+    assert!(weights.last().unwrap() * 100 <= weights.first().unwrap() * 111, "{weights:?}");
+    assert_full_groups(&directory);
+    let count_moves = |(group, placement): (GroupId, &Placement)| {
+        placement
+            .replicas
+            .iter()
+            .filter(|id| !initial.get_placement(group).unwrap().replicas.contains(id))
+            .count()
+    };
+    let net_move_count: usize = directory.iter_placements().map(count_moves).sum();
+    assert!(change_count * 10 <= net_move_count * 12, "{change_count} changes for {net_move_count} moves");
+}
+
+#[test]
+fn logs_of_three_nodes_shrink_to_two_while_one_is_silent_and_grow_when_it_returns() {
+    let mut directory = create_filled_directory(3, 1);
+    let list_sizes = |directory: &DirectoryState| {
+        Vec::from_iter(directory.iter_placements().map(|(_, placement)| placement.list_holders().len()))
+    };
+    let silent_nodes = BTreeSet::from([NodeId(2)]);
+    let health = NodeHealth { unavailable: silent_nodes.clone(), ..NodeHealth::default() };
+    assert_eq!(directory.plan_changes(&NodeHealth { unsettled: silent_nodes, ..health.clone() }), []);
+    run_changes(&mut directory, &health);
+    assert_eq!(list_sizes(&directory), [2, 2, 3]);
+
+    let mut after_partition = directory.clone();
+    run_changes(&mut after_partition, &NodeHealth::default());
+    assert_eq!(list_sizes(&after_partition), [3, 3, 3]);
+    join_node(&mut directory, 2, "2");
+    assert_eq!(list_sizes(&directory), [3, 3, 3]);
+    // The latest probe is from before that registration.
+    run_changes(&mut directory, &NodeHealth { boot_nonces: [(NodeId(2), None)].into(), ..health });
+    assert_eq!(list_sizes(&directory), [3, 3, 3]);
+}
+
+#[test]
+fn a_change_of_rack_spreads_the_replicas_again() {
+    let mut directory = create_filled_directory(12, 60);
+    join_node(&mut directory, 0, "1");
+    run_changes(&mut directory, &NodeHealth::default());
     assert_full_groups(&directory);
 }

@@ -97,3 +97,39 @@ async fn benchmark_loses_no_request_with_the_leader_of_the_table_log() {
     let failure = &report.failures[0];
     assert!(failure.container_count > 0 && failure.load.interactive.count > 0, "{failure}");
 }
+
+/// Kills the first node, and then restarts or wipes the others.
+async fn check_restarts_with_a_dead_node(node_count: usize, repair_delay: Option<Duration>) {
+    let (mut cluster, client) = start_with_table(node_count, repair_delay).await;
+    cluster.kill_node(0);
+    if node_count == 3 {
+        wait_until("the logs have shrunk to two replicas", async || {
+            let description = client.describe_cluster().await.unwrap();
+            description.nodes[0].load.log_count == 0 && description.changes.is_empty()
+        })
+        .await;
+    }
+    (1..node_count).for_each(|index| cluster.spawn_node(index).unwrap());
+    append_batches(&client, 100..130).await;
+    cluster.wait_until_ready().await.unwrap();
+    cluster.wipe_node(1).unwrap();
+    cluster.spawn_node(1).unwrap();
+    append_batches(&client, 130..160).await;
+    assert_values(&cluster, 0..160).await;
+
+    // Once the node is ready again, another may fail.
+    cluster.restart_stopped_nodes().await.unwrap();
+    cluster.kill_node(2);
+    append_batches(&client, 160..190).await;
+    assert_values(&cluster, 0..190).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn three_nodes_survive_restarts_after_one_has_died() {
+    check_restarts_with_a_dead_node(3, SHORT_REPAIR_DELAY).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn four_nodes_survive_restarts_while_one_dies() {
+    check_restarts_with_a_dead_node(4, None).await;
+}

@@ -56,7 +56,7 @@ async fn wait_for_full_groups(cluster: &ProcessCluster, client: &Client, indexes
             holders.len() == nodes.len().min(3) && holders == entry.replicas.iter().copied().collect()
         });
         let logs = [GroupId::Directory, GroupId::Table(snapshot.id)];
-        let log_size = if nodes.len() >= 5 { 5 } else { nodes.len().min(3) };
+        let log_size = nodes.len().min(5);
         has_its_replicas
             && logs.iter().all(|log| find_holders(*log).len() >= log_size)
             && client.describe_cluster().await.unwrap().changes.is_empty()

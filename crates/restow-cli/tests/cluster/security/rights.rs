@@ -99,8 +99,8 @@ async fn each_request_needs_exactly_its_right() {
         placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery);
     check_requests!(Level::Node;
         container::PushBlock, container::FetchBlock, container::ReadAppendRecords, table::Publish,
-        directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::WatchAssignments,
-        token::WatchAccess, token::ReadTokenVersion,
+        directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,
+        directory::AnnounceChange, directory::SetContainerWeights, token::ReadAccess, token::ReadTokenVersion,
         directory::ReleaseContainer, container::CheckDisk, container::FindGarbage, key_summary::ReadKeyFilters,
         table::ReadTableHeader, table::ReadContainerEntry, table::UpdateWitness, table::SetReplicas, table::RewindContainer,
         placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);

@@ -145,3 +145,46 @@ async fn collection_frees_full_disks_also_on_a_follower_that_lags_for_lack_of_sp
         verify_table(&fixture).await;
     }
 }
+
+#[tokio::test]
+async fn a_node_starts_on_a_full_disk_and_waits_while_its_syncs_fail() {
+    let mut fixture = start_fixture(1, SHORT_RETENTION).await;
+    fixture.append_rows("first", 0..100).await;
+    fixture.set_disk_faults(&[0], Some(DiskFault::FailedSync));
+    fixture.cluster.spawn_node(0).unwrap();
+    let log_file = fixture.cluster.get_log_file(0);
+    let has_logged = |text| std::fs::read_to_string(&log_file).unwrap().contains(text);
+    wait_until("the node waits", async || has_logged("starts once its disk works")).await;
+    fixture.set_disk_faults(&[0], None);
+    fixture.cluster.wait_until_ready().await.unwrap();
+    fixture.assert_rows(0..100).await;
+
+    let mut fixture = start_fixture(3, SHORT_RETENTION).await;
+    fixture.append_rows("first", 0..100).await;
+    fixture.wait_for_replicas("the append is applied", ALL_NODES, |status| status.version.0 == 1).await;
+    let follower = (fixture.find_leader().await + 1) % 3;
+    fixture.set_disk_faults(&[follower], Some(DiskFault::Full));
+    fixture.append_rows("second", 100..200).await;
+    fixture.cluster.spawn_node(follower).unwrap();
+    fixture.wait_for_replicas("the replica opens", &[follower], |_| true).await;
+    fixture.assert_rows(0..200).await;
+    fixture.set_disk_faults(&[follower], None);
+    fixture.wait_for_replicas("the replica catches up", &[follower], |status| status.version.0 == 2).await;
+}
+
+/// The timeouts end the creations at each of their steps, as a table log on full disks does at the last.
+#[tokio::test]
+async fn a_creation_that_the_directory_has_committed_is_never_reported_as_not_submitted() {
+    let fixture = start_fixture(3, SHORT_RETENTION).await;
+    for index in 0..60 {
+        let (name, timeout) = (format!("table_{index}"), Duration::from_micros(500 * index));
+        let result = fixture
+            .client
+            .with_timeout(timeout)
+            .create_table(&name, get_schema(), TableOptions::default())
+            .await;
+        if result.is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+            assert!(!fixture.client.list_tables().await.unwrap().contains(&name), "{name}");
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! The fixed costs of nodes, containers and the directory. docs/sizing.md has the results.
+
+mod full_container;
+mod idle_node;
+mod process;
+mod simulated_cluster;
+mod simulation;
+
+use restow_types::Result;
+
+#[derive(Clone, Debug, clap::Subcommand)]
+pub enum Command {
+    /// Run the directory, the repair planner and a table log of a large cluster in one process, without I/O
+    Simulate(simulation::Options),
+    /// Measure the CPU use of idle nodes with many replicas, and the time of a restart
+    IdleNode(idle_node::Options),
+    /// Measure the memory, the start and the repair of one large container
+    FullContainer(full_container::Options),
+}
+
+/// Returns the lines of the report.
+pub async fn run_benchmark(command: Command) -> Result<Vec<String>> {
+    match command {
+        Command::Simulate(options) => tokio::task::block_in_place(|| simulation::run_simulation(&options)),
+        Command::IdleNode(options) => idle_node::run_benchmark(options).await,
+        Command::FullContainer(options) => full_container::run_benchmark(options).await,
+    }
+}
+
+/// Formats the median and the maximum.
+fn format_spread(values: impl IntoIterator<Item = f64>, precision: usize) -> String {
+    let mut values = Vec::from_iter(values);
+    values.sort_by(f64::total_cmp);
+    let get_value = |index: usize| values.get(index).copied().unwrap_or_default();
+    let (median, max) = (get_value(values.len() / 2), get_value(values.len().saturating_sub(1)));
+    format!("median {median:.precision$}, max {max:.precision$}")
+}
