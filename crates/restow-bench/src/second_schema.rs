@@ -1,6 +1,7 @@
 //! A request log with string keys and full-precision floats, and results of 1 row to a third of the table.
 //!
-//! DuckDB generates the rows, and both systems sort them by the key. Every answer is compared with DuckDB's.
+//! DuckDB generates the rows, and both systems sort them by the key after the first shape of query. Every
+//! answer is compared with DuckDB's.
 
 use std::fmt;
 use std::path::PathBuf;
@@ -19,7 +20,7 @@ use serde_json::json;
 
 use crate::digest::Digest;
 use crate::options::{parse_duration, serialize_duration};
-use crate::systems::read_cpu_time;
+use crate::systems::{read_cpu_time, read_process_field};
 use crate::worker::{Connection, PythonOptions, start_worker};
 use crate::workload::QueryKind;
 
@@ -65,6 +66,8 @@ pub struct ShapeReport {
     pub row_count: f64,
     pub restow: Times,
     pub duckdb: Times,
+    /// How far the resident memory of a node rose at most, its caches included.
+    pub node_growth_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -144,7 +147,9 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let (restow_bytes, parquet_bytes) = systems.load_rows(options.rows).await?;
     let row_counts =
         [100, 10_000, 1_000_000, 10_000_000].into_iter().filter(|count| count * 2 <= options.rows);
-    let mut shapes = Vec::new();
+    let name = "OneRow, in arrival order".to_owned();
+    let mut shapes = vec![ShapeReport { name, ..systems.measure_shape(Shape::OneRow, &options).await? }];
+    systems.sort_rows().await?;
     for shape in (std::iter::once(Shape::OneRow)
         .chain(row_counts.map(|row_count| Shape::KeyRange { row_count })))
     .chain([Shape::ArithmeticScan, Shape::GroupedScan, Shape::TopTen])
@@ -173,20 +178,36 @@ impl Systems {
             restow_bytes +=
                 self.client.append(TABLE, batches, &AppendOptions::default()).await?.bytes_written;
         }
-        self.client.recluster(TABLE, &["session"], &ReorganizeOptions::default()).await?.into_receipts()?;
-
         let parquet_file = self.cluster.get_directory().join("requests.parquet");
         let database_file = parquet_file.with_extension("duckdb");
         self.run_on_duckdb(&format!(
             "COPY ({generator}) TO '{parquet}' (COMPRESSION zstd, ROW_GROUP_SIZE {BATCH_ROWS});
             ATTACH '{database}' AS peer (STORAGE_VERSION 'latest'); USE peer;
-            CREATE TABLE {TABLE} AS FROM '{parquet}' ORDER BY session, ts; CHECKPOINT",
+            CREATE TABLE {TABLE} AS FROM '{parquet}'; CHECKPOINT",
             generator = format_generator(0, row_count),
             parquet = parquet_file.display(),
             database = database_file.display(),
         ))
         .await?;
         Ok((restow_bytes, parquet_file.metadata().map_err(Error::internal)?.len()))
+    }
+
+    async fn sort_rows(&mut self) -> Result<()> {
+        self.client.recluster(TABLE, &["session"], &ReorganizeOptions::default()).await?.into_receipts()?;
+        let sort =
+            format!("CREATE OR REPLACE TABLE {TABLE} AS FROM {TABLE} ORDER BY session, ts; CHECKPOINT");
+        self.run_on_duckdb(&sort).await.map(drop)
+    }
+
+    /// Returns the peak resident memory of each node since the last call.
+    fn take_peak_bytes(&self) -> Vec<u64> {
+        let take_peak = |process_id: u32| {
+            let peak_kib = read_process_field(process_id, "status", "VmHWM:").unwrap_or(0);
+            // This resets the peak to the present size.
+            let _ = std::fs::write(format!("/proc/{process_id}/clear_refs"), "5");
+            peak_kib << 10
+        };
+        self.cluster.get_nodes().iter().filter_map(|node| node.pid).map(take_peak).collect()
     }
 
     fn read_restow_cpu_seconds(&self) -> f64 {
@@ -199,7 +220,8 @@ impl Systems {
     async fn measure_shape(&mut self, shape: Shape, options: &Options) -> Result<ShapeReport> {
         let (start, mut random) = (Instant::now(), ChaCha8Rng::seed_from_u64(1));
         let mut total = ShapeReport { name: format!("{shape:?}"), ..ShapeReport::default() };
-        let mut query_count = 0.0;
+        self.take_peak_bytes();
+        let (start_bytes, mut query_count) = (self.take_peak_bytes(), 0.0);
         while query_count == 0.0 || start.elapsed() < options.duration {
             let (batch_start, cpu_start, mut answers) =
                 (Instant::now(), self.read_restow_cpu_seconds(), Vec::new());
@@ -227,7 +249,13 @@ impl Systems {
             seconds: times.seconds / query_count,
             cpu_seconds: times.cpu_seconds / query_count,
         };
+        let growths = self
+            .take_peak_bytes()
+            .into_iter()
+            .zip(start_bytes)
+            .map(|(peak, start)| peak.saturating_sub(start));
         Ok(ShapeReport {
+            node_growth_bytes: growths.max().unwrap_or(0),
             row_count: total.row_count / query_count,
             restow: divide(total.restow),
             duckdb: divide(total.duckdb),
@@ -240,13 +268,17 @@ impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
             formatter,
-            "{:<34}{:>10}{:>24}{:>24}",
-            "query", "rows", "Restow ms (CPU ms)", "DuckDB ms (CPU ms)"
+            "{:<34}{:>10}{:>24}{:>24}{:>16}",
+            "query", "rows", "Restow ms (CPU ms)", "DuckDB ms (CPU ms)", "node growth MB"
         )?;
-        for ShapeReport { name, row_count, restow, duckdb } in &self.shapes {
+        for ShapeReport { name, row_count, restow, duckdb, node_growth_bytes } in &self.shapes {
             let [restow, duckdb] = [restow, duckdb]
                 .map(|times| format!("{:.2} ({:.2})", times.seconds * 1e3, times.cpu_seconds * 1e3));
-            writeln!(formatter, "{name:<34}{row_count:>10.0}{restow:>24}{duckdb:>24}")?;
+            writeln!(
+                formatter,
+                "{name:<34}{row_count:>10.0}{restow:>24}{duckdb:>24}{:>16}",
+                node_growth_bytes / 1_000_000
+            )?;
         }
         let [restow, parquet] =
             [self.restow_bytes, self.parquet_bytes].map(|bytes| bytes as f64 / self.options.rows as f64);

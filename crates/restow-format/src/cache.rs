@@ -1,47 +1,65 @@
 //! A byte-bounded cache of parsed block metadata, and optionally of chunks.
 
-use std::any::{Any, TypeId};
+use std::hash::Hash;
 use std::sync::Arc;
 
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
-use restow_types::{BlockDescriptor, ContentHash, Error, Result};
+use quick_cache::{OptionsBuilder, Weighter};
+use restow_types::{BlockDescriptor, BlockFingerprint, ContentHash, Result};
 
 use crate::chunk_cache::{ChunkCache, create_chunk_cache};
-use crate::{BlockKind, BlockStore, DataBlockMetadata, DataBlockReader};
+use crate::{BlockKind, BlockSource, BlockStore, DataBlockMetadata, DataBlockReader};
 
 const ESTIMATED_ENTRY_BYTES: u64 = 16 << 10;
+/// A shard refuses an entry that is nearly as large as itself, and an entry can have several megabytes.
+const MIN_SHARD_BYTES: u64 = 32 << 20;
+const MAX_SHARD_COUNT: u64 = 64;
 
-/// What is parsed from a block: a function of its bytes alone.
+/// The metadata, and its size when it was last weighed.
 ///
-/// An entry must not hold a [`crate::BlockSource`]. Blocks of different containers can have equal bytes, and
-/// one of them can be freed while the other is being read.
-pub trait CacheEntry: Any + Send + Sync {
-    /// Returns the bytes of memory that the entry holds once all its lazy parts are loaded.
-    fn get_memory_size(&self) -> usize;
-}
-
-type Key = (ContentHash, TypeId);
+/// It holds no [`BlockSource`]: blocks of different containers can have equal bytes, and one of them can be freed
+/// while the other is being read.
+type Entry = (Arc<DataBlockMetadata>, u64);
 
 #[derive(Clone)]
 struct MemoryWeighter;
 
-impl Weighter<Key, Arc<dyn CacheEntry>> for MemoryWeighter {
-    fn weight(&self, _: &Key, entry: &Arc<dyn CacheEntry>) -> u64 {
-        (size_of::<Key>() + entry.get_memory_size()) as u64
+impl Weighter<ContentHash, Entry> for MemoryWeighter {
+    fn weight(&self, _: &ContentHash, (_, byte_count): &Entry) -> u64 {
+        *byte_count
     }
 }
 
-/// Entries of any type, keyed by content hash (invariant I2).
+pub(crate) fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    capacity_bytes: u64,
+    estimated_entry_bytes: u64,
+    weighter: W,
+) -> Cache<K, V, W> {
+    let options = OptionsBuilder::new()
+        .shards(1 << (capacity_bytes / MIN_SHARD_BYTES).clamp(1, MAX_SHARD_COUNT).ilog2())
+        .estimated_items_capacity((capacity_bytes / estimated_entry_bytes).max(1) as usize)
+        .weight_capacity(capacity_bytes)
+        .build();
+    Cache::with_options(
+        options.expect("both capacities are set"),
+        weighter,
+        Default::default(),
+        Default::default(),
+    )
+}
+
+/// Entries are keyed by content hash (invariant I2).
 pub struct BlockCache {
-    entries: Cache<Key, Arc<dyn CacheEntry>, MemoryWeighter>,
+    entries: Arc<Cache<ContentHash, Entry, MemoryWeighter>>,
     chunks: Option<Arc<ChunkCache>>,
 }
 
 impl BlockCache {
     pub fn new(capacity_bytes: u64) -> Self {
-        let estimated_count = (capacity_bytes / ESTIMATED_ENTRY_BYTES).max(1) as usize;
-        Self { entries: Cache::with_weighter(estimated_count, capacity_bytes, MemoryWeighter), chunks: None }
+        Self {
+            entries: Arc::new(create_cache(capacity_bytes, ESTIMATED_ENTRY_BYTES, MemoryWeighter)),
+            chunks: None,
+        }
     }
 
     /// Makes the readers that this cache opens share their chunks, in another `capacity_bytes`.
@@ -49,22 +67,33 @@ impl BlockCache {
         Self { chunks: Some(Arc::new(create_chunk_cache(capacity_bytes))), ..self }
     }
 
-    /// Returns the `T` of the block with `hash`, and calls `load` on a miss.
+    /// Returns the metadata of a block of `kind`, and calls `open_source` on a miss.
     ///
-    /// Concurrent misses each call their own `load`, so a slow source delays only its own reader.
-    pub fn get_or_load<T: CacheEntry>(
+    /// Concurrent misses each read their own source, so a slow source delays only its own reader.
+    pub fn load_metadata(
         &self,
-        hash: ContentHash,
-        load: impl FnOnce() -> Result<T>,
-    ) -> Result<Arc<T>> {
-        let key = (hash, TypeId::of::<T>());
-        if let Some(entry) = self.entries.get(&key) {
-            let entry: Arc<dyn Any + Send + Sync> = entry;
-            return entry.downcast().map_err(|_| Error::internal("a cache entry has the wrong type"));
+        fingerprint: &BlockFingerprint,
+        kind: BlockKind,
+        open_source: impl FnOnce() -> Result<Arc<dyn BlockSource>>,
+    ) -> Result<Arc<DataBlockMetadata>> {
+        let hash = fingerprint.hash;
+        if let Some((metadata, _)) = self.entries.get(&hash) {
+            return Ok(metadata);
         }
-        let entry = Arc::new(load()?);
-        self.entries.insert(key, entry.clone());
-        Ok(entry)
+        let mut metadata = DataBlockMetadata::read(&*open_source()?, fingerprint, kind)?;
+        // Most scans load few of the directories, so each is charged when it is loaded.
+        let entries = Arc::downgrade(&self.entries);
+        metadata.growth_listener = Some(Box::new(move || {
+            if let Some(entries) = entries.upgrade()
+                && let Some((metadata, _)) = entries.peek(&hash)
+            {
+                let byte_count = metadata.get_memory_size() as u64;
+                let _ = entries.replace(hash, (metadata, byte_count), true);
+            }
+        }));
+        let metadata = Arc::new(metadata);
+        self.entries.insert(hash, (metadata.clone(), metadata.get_memory_size() as u64));
+        Ok(metadata)
     }
 
     /// Opens a data block of `store` with cached metadata.
@@ -84,9 +113,7 @@ impl BlockCache {
         kind: BlockKind,
     ) -> Result<DataBlockReader> {
         let source = store.open_block(block)?;
-        let metadata = self.get_or_load(block.fingerprint.hash, || {
-            DataBlockMetadata::read(source.as_ref(), &block.fingerprint, kind)
-        })?;
+        let metadata = self.load_metadata(&block.fingerprint, kind, || Ok(source.clone()))?;
         let chunk_cache = self.chunks.clone().map(|chunks| (chunks, block.fingerprint.hash));
         Ok(DataBlockReader::new(metadata, source).with_chunk_cache(chunk_cache))
     }

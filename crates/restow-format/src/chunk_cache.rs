@@ -37,9 +37,5 @@ impl Weighter<Key, Entry> for MemoryWeighter {
 pub(crate) type ChunkCache = Cache<Key, Entry, MemoryWeighter>;
 
 pub(crate) fn create_chunk_cache(capacity_bytes: u64) -> ChunkCache {
-    Cache::with_weighter(
-        (capacity_bytes / ESTIMATED_ENTRY_BYTES).max(1) as usize,
-        capacity_bytes,
-        MemoryWeighter,
-    )
+    crate::cache::create_cache(capacity_bytes, ESTIMATED_ENTRY_BYTES, MemoryWeighter)
 }

@@ -100,7 +100,7 @@ impl BlockParts {
             decoded_size: self.decoded_size,
             columns: self.columns.iter().map(|parts| parts.column.clone()).collect(),
             locations: Vec::new(),
-            index_header: self.index_header.clone(),
+            index_header: self.index_header.clone().into(),
         };
         let get_chunks = |parts: &ColumnParts| EncodedColumn {
             dictionary: parts.dictionary.clone(),

@@ -16,7 +16,7 @@ mod row_digest;
 mod source;
 mod values;
 
-pub use cache::{BlockCache, CacheEntry};
+pub use cache::BlockCache;
 pub use container_file::{ContainerFile, StoredBlock};
 pub use data_block::*;
 pub use encoding::{

@@ -47,8 +47,6 @@ impl ScanCache {
         index: &IndexSummary,
     ) -> Result<Arc<DataBlockMetadata>> {
         let block = &manifest.blocks[index.position];
-        self.blocks.get_or_load(block.fingerprint.hash, || {
-            DataBlockMetadata::read(&*store.open_block(block)?, &block.fingerprint, index.kind)
-        })
+        self.blocks.load_metadata(&block.fingerprint, index.kind, || store.open_block(block))
     }
 }

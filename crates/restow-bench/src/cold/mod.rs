@@ -6,7 +6,7 @@
 mod page_cache;
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use clap::{ValueEnum, value_parser};
@@ -18,8 +18,8 @@ use tempfile::TempDir;
 use crate::main_job::{self, Subject, SystemName};
 use crate::options::get_value_name;
 use crate::print_progress;
-use crate::trial::BackgroundLoad;
-use crate::workload::QueryKind;
+use crate::trial::{BackgroundLoad, Trial};
+use crate::workload::{QueryKind, Workload};
 use page_cache::SystemFiles;
 
 const PAGE_CACHE_DIVISOR: u64 = 4;
@@ -62,6 +62,8 @@ pub struct SystemReport {
     /// For whole files read in order, before each repetition.
     pub disk_bytes_per_second: Vec<f64>,
     pub workloads: Vec<WorkloadReport>,
+    /// One table scan at a time, each with an empty page cache. Concurrent scans share their reads.
+    pub single_scans: WorkloadReport,
     pub checked_count: u64,
 }
 
@@ -116,6 +118,7 @@ async fn measure_system(system: SystemName, options: &Options) -> Result<SystemR
     let kinds =
         [None].into_iter().chain(QueryKind::INTERACTIVE.map(Some)).chain([Some(QueryKind::TableScan)]);
     let mut workloads: Vec<_> = kinds.map(|kind| WorkloadReport { kind, trials: Vec::new() }).collect();
+    let mut single_scans = WorkloadReport { kind: Some(QueryKind::TableScan), trials: Vec::new() };
     let mut disk_bytes_per_second = Vec::new();
     for _ in 0..options.repetitions {
         disk_bytes_per_second.push(files.measure_bandwidth());
@@ -126,12 +129,21 @@ async fn measure_system(system: SystemName, options: &Options) -> Result<SystemR
             print_progress(format_args!("{}: {trial:.1?}", workload.get_name()));
             workload.trials.push(trial);
         }
+        single_scans.trials.push(run_single_scans(&subject, &files).await?);
     }
     let (resident_bytes, verification) = (files.count_resident_bytes(), subject.verify_answers().await?);
     verification.check_answers()?;
     let stored_bytes = subject.read_storage_usage().await?.map(|size| size.data_bytes + size.index_bytes);
     let checked_count = verification.checked_count as u64;
-    Ok(SystemReport { system, stored_bytes, resident_bytes, disk_bytes_per_second, workloads, checked_count })
+    Ok(SystemReport {
+        system,
+        stored_bytes,
+        resident_bytes,
+        disk_bytes_per_second,
+        workloads,
+        single_scans,
+        checked_count,
+    })
 }
 
 async fn run_trial(subject: &Subject, files: &SystemFiles, kind: Option<QueryKind>) -> Result<ColdTrial> {
@@ -147,6 +159,25 @@ async fn run_trial(subject: &Subject, files: &SystemFiles, kind: Option<QueryKin
         queries_per_second: kind.map_or(report.answered_rate, |kind| report.get_kind_rate(kind)),
         miss_count: report.kinds.values().map(|summary| summary.miss_count).sum(),
         read_bytes_per_second: (files.count_read_bytes() - read_bytes) as f64 / report.usage.seconds,
+    })
+}
+
+async fn run_single_scans(subject: &Subject, files: &SystemFiles) -> Result<ColdTrial> {
+    let Trial { harness, system, duration, query_timeout, .. } =
+        subject.create_trial(subject.get_closed_loop(), BackgroundLoad::default());
+    let (mut random, read_bytes) = (harness.create_random_stream(), files.count_read_bytes());
+    let (mut elapsed, mut scan_count) = (Duration::ZERO, 0.0);
+    while elapsed < duration {
+        files.evict_pages();
+        let query = Workload::draw_table_scan(&mut random);
+        elapsed +=
+            harness.run_query(&*system, query, Instant::now(), duration + query_timeout).await?.latency;
+        scan_count += 1.0;
+    }
+    Ok(ColdTrial {
+        queries_per_second: scan_count / elapsed.as_secs_f64(),
+        miss_count: 0,
+        read_bytes_per_second: (files.count_read_bytes() - read_bytes) as f64 / elapsed.as_secs_f64(),
     })
 }
 
@@ -174,8 +205,9 @@ impl fmt::Display for Report {
                 formatter,
                 "{name}: {resident} resident{stored}; whole files are read at {bandwidths:?} MB/s"
             )?;
-            for workload in &report.workloads {
-                write!(formatter, "  {:<12}", workload.get_name())?;
+            let workloads = report.workloads.iter().map(|workload| (workload.get_name(), workload));
+            for (name, workload) in workloads.chain([("single scan".to_owned(), &report.single_scans)]) {
+                write!(formatter, "  {name:<12}")?;
                 for ColdTrial { queries_per_second, read_bytes_per_second, .. } in &workload.trials {
                     write!(formatter, "{queries_per_second:>10.1} ({:>4.0})", read_bytes_per_second / 1e6)?;
                 }

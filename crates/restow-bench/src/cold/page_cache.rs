@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
+use crate::systems::read_process_field;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const READ_BYTES: usize = 4 << 20;
 const MAX_MEASUREMENT_DURATION: Duration = Duration::from_secs(2);
@@ -62,7 +64,7 @@ impl SystemFiles {
             << 10
     }
 
-    fn evict_pages(&self) {
+    pub fn evict_pages(&self) {
         #[cfg(target_os = "linux")]
         for file in self.paths.iter().filter_map(|path| File::open(path).ok()) {
             let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
@@ -108,9 +110,4 @@ impl SystemFiles {
         disk_bytes.map_or(byte_count as u64, |(after, before)| after - before) as f64
             / start.elapsed().as_secs_f64()
     }
-}
-
-fn read_process_field(process_id: u32, file_name: &str, label: &str) -> Option<u64> {
-    let text = std::fs::read_to_string(format!("/proc/{process_id}/{file_name}")).ok()?;
-    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
 }

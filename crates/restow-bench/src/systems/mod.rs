@@ -86,3 +86,9 @@ pub fn read_cpu_time(process_id: u32) -> Option<Duration> {
     let fields = status.rsplit_once(')')?.1.split_whitespace().skip(FIELDS_BETWEEN_NAME_AND_USER_TIME);
     fields.take(2).map(|ticks| Some(TICK * ticks.parse().ok()?)).sum()
 }
+
+/// Returns the number after `label` in a file of a process under `/proc`, on Linux.
+pub fn read_process_field(process_id: u32, file_name: &str, label: &str) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{process_id}/{file_name}")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+}

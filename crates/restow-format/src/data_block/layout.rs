@@ -1,5 +1,6 @@
 //! The stored structures of a data block, apart from its chunks.
 
+use bytes::Bytes;
 use restow_types::{
     Column, ColumnId, ColumnStatistics, ColumnType, MAX_COLUMN_COUNT, TableSchema, serialize,
 };
@@ -74,7 +75,7 @@ pub(crate) struct Footer {
     pub columns: Vec<StoredColumn>,
     /// One for each of `columns`.
     pub locations: Vec<ColumnLocation>,
-    pub index_header: Vec<u8>,
+    pub index_header: Bytes,
 }
 
 impl Footer {

@@ -7,9 +7,7 @@ use std::sync::atomic::AtomicU8;
 use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result, deserialize};
 
 use super::layout::{ColumnLocation, DirectoryEntry, Footer, MAX_DIRECTORY_ENTRY_BYTES, MAX_FOOTER_BYTES};
-use crate::{
-    BlockKind, BlockSource, CacheEntry, Section, StoredColumn, ZoneStatistics, read_footer, read_sections,
-};
+use crate::{BlockKind, BlockSource, Section, StoredColumn, ZoneStatistics, read_footer, read_sections};
 
 /// The mean size of a segment is at most this, unless it has one chunk.
 const TARGET_SEGMENT_BYTES: u64 = 16 << 10;
@@ -32,6 +30,8 @@ pub struct DataBlockMetadata {
     /// The position of the first row of each zone, then the row count.
     zone_starts: Vec<u32>,
     directories: Vec<OnceLock<ColumnDirectory>>,
+    /// Called after directories were loaded.
+    pub(crate) growth_listener: Option<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl DataBlockMetadata {
@@ -54,6 +54,7 @@ impl DataBlockMetadata {
             zone_starts,
             directories: footer.columns.iter().map(|_| OnceLock::new()).collect(),
             footer,
+            growth_listener: None,
         })
     }
 
@@ -124,6 +125,7 @@ impl DataBlockMetadata {
                 })?;
             self.directories[index].get_or_init(|| directory);
         }
+        self.growth_listener.iter().for_each(|listener| listener());
         Ok(())
     }
 
@@ -181,23 +183,25 @@ impl DataBlockMetadata {
             read_counts: (0..=zone_count >> segment_shift).map(|_| AtomicU8::new(0)).collect(),
         })
     }
-}
 
-impl CacheEntry for DataBlockMetadata {
-    fn get_memory_size(&self) -> usize {
+    /// Counts only the directories that are loaded.
+    pub(crate) fn get_memory_size(&self) -> usize {
         let zone_count = self.get_zone_count();
-        let get_column_size = |(column, location): (&StoredColumn, &ColumnLocation)| {
-            size_of::<(StoredColumn, ColumnLocation, OnceLock<ColumnDirectory>)>()
-                + zone_count * size_of::<Section>()
+        let get_directory_size = |index: usize| {
+            let (column, location) = (&self.footer.columns[index], &self.footer.locations[index]);
+            zone_count * (size_of::<Section>() + size_of::<AtomicU8>())
                 + ZoneStatistics::estimate_size(
                     &column.column_type,
                     zone_count,
                     location.directory.length as usize,
                 )
         };
+        let loaded_indexes =
+            (0..self.directories.len()).filter(|index| self.directories[*index].get().is_some());
         size_of::<Self>()
             + self.footer.index_header.len()
             + zone_count * (size_of::<u16>() + size_of::<u32>())
-            + self.footer.columns.iter().zip(&self.footer.locations).map(get_column_size).sum::<usize>()
+            + self.directories.len() * size_of::<(StoredColumn, ColumnLocation, OnceLock<ColumnDirectory>)>()
+            + loaded_indexes.map(get_directory_size).sum::<usize>()
     }
 }

@@ -35,7 +35,7 @@ impl DataBlockWriter {
             kind,
             encoders: columns.iter().map(|_| ChunkEncoder::default()).collect(),
             chunks: vec![EncodedColumn::default(); columns.len()],
-            footer: Footer { columns, index_header, ..Footer::default() },
+            footer: Footer { columns, index_header: index_header.into(), ..Footer::default() },
             row_count: 0,
             encoded_size: 0,
         }
@@ -122,7 +122,7 @@ impl DataBlockWriter {
 
     /// Returns an empty writer of the same kind and columns.
     pub(super) fn create_successor(&self) -> Self {
-        Self::for_index(self.kind, self.footer.columns.clone(), self.footer.index_header.clone())
+        Self::for_index(self.kind, self.footer.columns.clone(), self.footer.index_header.to_vec())
     }
 
     fn share_dictionaries(&mut self) -> Result<()> {

@@ -232,7 +232,7 @@ impl ValueSet {
         let column_type = get_column_type(array)?;
         self.check_type(&column_type)?;
         let matches = match_column_type!(column_type,
-            T => filter_keys(&T::get_values(array), T::get_order_key, &self.key_ranges),
+            T => self.filter_numbers::<T>(&T::get_values(array)),
             decimal => self.filter_decimals(array.as_primitive::<Decimal128Type>().values()),
             bytes => {
                 let strings = StringBuffers::new(array);
@@ -243,6 +243,30 @@ impl ValueSet {
             Some(nulls) => &matches.into_buffer() & nulls.inner(),
             None => matches.into_buffer(),
         })
+    }
+
+    fn filter_numbers<T: Number>(&self, values: &[T]) -> Bitmask {
+        // Comparing floats takes a third of the instructions of comparing their keys.
+        let finite_keys = f64::MIN.get_order_key()..=f64::MAX.get_order_key();
+        // The key just below that of zero belongs to no value.
+        let get_bound =
+            |key: &i64| (finite_keys.contains(key) && *key != -1).then(|| f64::from_order_key(*key));
+        if T::IS_FLOAT
+            && let [range] = &self.key_ranges[..]
+        {
+            match (get_bound(range.start()), get_bound(range.end())) {
+                (Some(min), None) if *range.end() == i64::MAX => {
+                    return Bitmask::from_values(values, move |value| {
+                        (value.to_f64() >= min) | value.to_f64().is_nan()
+                    });
+                }
+                (None, Some(max)) if *range.start() == i64::MIN => {
+                    return Bitmask::from_values(values, move |value| value.to_f64() <= max);
+                }
+                _ => {}
+            }
+        }
+        filter_keys(values, T::get_order_key, &self.key_ranges)
     }
 
     pub(crate) fn filter_decimals(&self, values: &[i128]) -> Bitmask {

@@ -136,6 +136,17 @@ fn a_cached_block_is_read_through_the_store_of_each_caller() {
 }
 
 #[test]
+fn a_cached_block_is_charged_for_each_directory_that_is_loaded() {
+    let (block, cache, mut store) =
+        (write_zones(1000), BlockCache::new(1 << 20), MemoryBlockStore::default());
+    store.insert_block(&block);
+    let reader = cache.open_data_block(&store, &describe_block(&block)).unwrap();
+    assert!(cache.get_used_bytes() < 10_000);
+    reader.load_columns(&[ColumnId(1)]).unwrap();
+    assert!((30_000..50_000).contains(&cache.get_used_bytes()));
+}
+
+#[test]
 fn the_cache_stays_within_its_capacity() {
     let (cache, mut store) = (BlockCache::new(100_000), MemoryBlockStore::default());
     for block in (1..100).map(write_zones) {

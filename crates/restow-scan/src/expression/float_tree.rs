@@ -31,13 +31,11 @@ enum Tree<'a> {
 pub(super) fn evaluate_float_tree(node: &Node, rows: &DecodedRows) -> Option<ArrayRef> {
     let mut nulls = None;
     let tree = Tree::bind(node, rows, &mut nulls)?;
-    let (mut values, mut tiles) =
-        (Vec::with_capacity(rows.row_count), vec![0.0; tree.count_tiles() * TILE_ROWS]);
-    let (tile, scratch) = tiles.split_at_mut(TILE_ROWS);
+    let (mut values, mut scratch) =
+        (Vec::with_capacity(rows.row_count), vec![0.0; tree.count_scratch_tiles() * TILE_ROWS]);
     for start in (0..rows.row_count).step_by(TILE_ROWS) {
-        let tile = &mut tile[..TILE_ROWS.min(rows.row_count - start)];
-        tree.evaluate_tile(start, tile, scratch);
-        values.extend_from_slice(tile);
+        values.resize(rows.row_count.min(start + TILE_ROWS), 0.0);
+        tree.evaluate_tile(start, &mut values[start..], &mut scratch);
     }
     Some(Arc::new(Float64Array::new(values.into(), nulls)))
 }
@@ -72,12 +70,13 @@ impl<'a> Tree<'a> {
         })
     }
 
-    /// Returns the number of tiles that evaluation uses at once, its output included.
-    fn count_tiles(&self) -> usize {
+    fn count_scratch_tiles(&self) -> usize {
         match self {
-            Self::Abs(input) => input.count_tiles(),
-            Self::Arithmetic(_, operands) => operands[0].count_tiles().max(operands[1].count_tiles() + 1),
-            _ => 1,
+            Self::Abs(input) => input.count_scratch_tiles(),
+            Self::Arithmetic(_, operands) => {
+                operands[0].count_scratch_tiles().max(operands[1].count_scratch_tiles() + 1)
+            }
+            _ => 0,
         }
     }
 

@@ -1,5 +1,6 @@
 //! Tests of the scan engine through its public API, over blocks in memory.
 
+mod batches;
 mod contract;
 mod edge_values;
 mod filter_cache;
