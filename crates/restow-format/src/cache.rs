@@ -118,6 +118,12 @@ impl BlockCache {
         Ok(DataBlockReader::new(metadata, source).with_chunk_cache(chunk_cache))
     }
 
+    /// Changes the capacities, and evicts what no longer fits.
+    pub fn set_capacities(&self, metadata_bytes: u64, chunk_bytes: u64) {
+        self.entries.set_capacity(metadata_bytes);
+        self.chunks.iter().for_each(|chunks| chunks.set_capacity(chunk_bytes));
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.entries.weight() + self.chunks.as_ref().map_or(0, |chunks| chunks.weight())
     }

@@ -21,4 +21,5 @@ mod version_relay;
 mod workload;
 
 pub use node::{Node, check_leadership, convert_consensus_error};
+pub use restow_scheduler::shorten_time_slice;
 pub use server::{NodeOptions, get_network_thread_count, run_node};

@@ -59,6 +59,10 @@ impl MemoryLimit {
         MemoryStatus { limit_bytes: self.0, peak_resident_bytes: peak.unwrap_or(0) }
     }
 
+    pub fn get_bytes(self) -> u64 {
+        self.0
+    }
+
     pub fn get_share(self, memory_use: MemoryUse) -> u64 {
         let percentage = match memory_use {
             MemoryUse::ChunkCache => 25,
@@ -91,6 +95,11 @@ pub fn disable_huge_pages() {
     if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
         tracing::debug!("cannot disable transparent huge pages: {error}");
     }
+}
+
+/// Returns `None` where there is no `/proc`.
+pub fn read_resident_bytes() -> Option<u64> {
+    parse_size(&read_text_file(Path::new("/proc/self/status"))?, "VmRSS:")
 }
 
 fn read_text_file(path: &Path) -> Option<String> {

@@ -12,4 +12,4 @@ mod priority;
 pub use continuation::{is_continuing_job, start_continuable};
 pub use fair_queue::{JobCounts, Owner};
 pub use pool::{Backlog, JobOptions, WorkerPool};
-pub use priority::{Priority, get_core_count, read_thread_cpu_time};
+pub use priority::{Priority, get_core_count, read_thread_cpu_time, shorten_time_slice};

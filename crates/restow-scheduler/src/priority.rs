@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Less than the kernel's default on any machine, which is at least 0.7 ms.
+const SHORT_TIME_SLICE: Duration = Duration::from_micros(300);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
     /// That of the network and consensus threads.
@@ -24,8 +27,39 @@ impl Priority {
         if cfg!(target_os = "linux") {
             let _ = rustix::process::nice(niceness);
         }
+        set_time_slice(None);
     }
 }
+
+/// Lets the calling thread, and those that it starts at [`Priority::Normal`], preempt others as soon as they wake.
+///
+/// A nice value only divides the time. Whatever it is, a thread that wakes waits up to 3 ms for the running one to
+/// finish its slice, and an append wakes dozens. This needs Linux 6.12, and no privilege.
+pub fn shorten_time_slice() {
+    set_time_slice(Some(SHORT_TIME_SLICE));
+}
+
+/// `None` is the kernel's default. After a failure the thread keeps its slice.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+fn set_time_slice(slice: Option<Duration>) {
+    let Ok(niceness) = rustix::process::getpriority_process(None) else { return };
+    let attributes = libc::sched_attr {
+        size: size_of::<libc::sched_attr>() as u32,
+        sched_policy: 0,
+        sched_flags: libc::SCHED_FLAG_KEEP_POLICY as u64,
+        sched_nice: niceness,
+        sched_priority: 0,
+        sched_runtime: slice.map_or(0, |slice| slice.as_nanos() as u64),
+        sched_deadline: 0,
+        sched_period: 0,
+    };
+    // SAFETY: the kernel reads `size` bytes of `attributes`, which outlives the call. libc has no wrapper for it.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+}
+
+#[cfg(not(target_os = "linux"))]
+fn set_time_slice(_slice: Option<Duration>) {}
 
 pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -34,4 +68,23 @@ pub fn get_core_count() -> usize {
 /// Returns the CPU time that the calling thread has used.
 pub fn read_thread_cpu_time() -> Duration {
     cpu_time::ThreadTime::try_now().map_or(Duration::ZERO, |time| time.as_duration())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_time_slice_leaves_the_nice_value_of_its_priority() {
+        let read_niceness = || rustix::process::getpriority_process(None).unwrap();
+        let read_values = move || {
+            let initial = read_niceness();
+            shorten_time_slice();
+            let shortened = read_niceness();
+            Priority::Low.apply_to_current_thread();
+            (initial, shortened, read_niceness())
+        };
+        let (initial, shortened, lowered) = std::thread::spawn(read_values).join().unwrap();
+        assert_eq!((shortened, lowered), (initial, (initial + 10).min(19)));
+    }
 }

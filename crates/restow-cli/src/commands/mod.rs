@@ -73,6 +73,9 @@ pub enum Command {
 impl Command {
     pub fn create_runtime(&self) -> Result<tokio::runtime::Runtime> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
+        if matches!(self, Self::Node(_)) {
+            restow_node::shorten_time_slice();
+        }
         if let Self::Node(arguments) = self
             && let Some(worker_count) = arguments.get_worker_count()
         {

@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use restow_format::EncodedBlock;
 use restow_rewrite::{BlockSink, ContainerView};
-use restow_scheduler::{Priority, WorkerPool};
+use restow_scheduler::{Priority, WorkerPool, get_core_count};
 use restow_types::{BlockDescriptor, BlockId, ContainerId, ContainerVersion, Error, Manifest, Result};
 use tokio::sync::{mpsc, oneshot};
 
@@ -14,6 +14,10 @@ use crate::{Client, OpenOutcome, Receipt, ReorganizationRequest, TableSnapshot, 
 /// Rewrites yield to this process's appends and queries, and to nodes on the same machine. Callers bound their number.
 pub(crate) static REWRITE_THREADS: LazyLock<WorkerPool> =
     LazyLock::new(|| WorkerPool::new("rewrite", Priority::Low, 512));
+/// For the rewrites beyond half of the cores. Nice values add up: ten threads of the pool above weigh as much as an
+/// append's.
+static SURPLUS_REWRITE_THREADS: LazyLock<WorkerPool> =
+    LazyLock::new(|| WorkerPool::new("surplus rewrite", Priority::Background, 512));
 
 /// One version of one container. It stays readable for the version retention period after it is replaced.
 #[derive(Clone)]
@@ -114,7 +118,13 @@ pub(super) async fn upload_blocks(
     write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     let (sender, mut receiver) = mpsc::channel(1);
-    let producer = REWRITE_THREADS.run_job(move || write_blocks(&base.get_view(), &mut ChannelSink(sender)));
+    let running_count = REWRITE_THREADS.get_backlog(&Default::default()).jobs.total;
+    let threads = if running_count < get_core_count().div_ceil(2) {
+        &REWRITE_THREADS
+    } else {
+        &SURPLUS_REWRITE_THREADS
+    };
+    let producer = threads.run_job(move || write_blocks(&base.get_view(), &mut ChannelSink(sender)));
     let consumer = async {
         while let Some((block, covered_blocks, id_sender)) = receiver.recv().await {
             _ = id_sender.send(upload.write_block(block, covered_blocks).await?);

@@ -1,6 +1,6 @@
 //! Reads one page of a scan, on a node or in this process.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -8,6 +8,7 @@ use bytes::Bytes;
 use restow_protocol::messages::page_payload::decode_batches;
 use restow_protocol::messages::query::{ScanPage, ScanPageResponse, ScanTask};
 use restow_scan::{CompiledScan, PageOptions};
+use restow_scheduler::{Priority, WorkerPool, get_core_count};
 use restow_types::{Error, NodeId, Result};
 
 use tokio::sync::SemaphorePermit;
@@ -19,6 +20,10 @@ use crate::Client;
 
 /// A local page includes round trips, and no other query waits for its thread.
 const LOCAL_PAGE_DURATION: Duration = Duration::from_millis(200);
+
+/// A client that filters for busy nodes may share their cores, so it does so at the priority of their scans.
+static FALLBACK_THREADS: LazyLock<WorkerPool> =
+    LazyLock::new(|| WorkerPool::new("local filter", Priority::Low, get_core_count()));
 
 /// What every page of one scan shares.
 pub(super) struct PageReader {
@@ -123,6 +128,7 @@ impl PageReader {
             store.prefer_replica(node);
             inputs.push((task, self.client.get_manifest(snapshot, container, version).await?, store));
         }
+        let is_fallback = !self.is_local;
         let scan = move || {
             let targets: Vec<_> =
                 inputs.iter().map(|(task, manifest, store)| task.to_target(manifest, store)).collect();
@@ -137,6 +143,9 @@ impl PageReader {
             let byte_count = inputs.iter().map(|(_, _, store)| store.get_received_bytes()).sum();
             Ok(ReceivedPage { response, batches: page.batches, byte_count, is_hedged: false })
         };
+        if is_fallback {
+            return FALLBACK_THREADS.run_job(scan).await;
+        }
         tokio::task::spawn_blocking(scan).await.map_err(Error::internal)?
     }
 }

@@ -1,12 +1,14 @@
 //! Chooses the queue of each scan page, and refuses a page that would wait too long.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use restow_protocol::ClusterConfig;
 use restow_protocol::messages::query::LONG_SCAN_SERVICE_TIME;
 use restow_scheduler::{Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count};
 use restow_types::{Error, NodeId, Result};
 
+use super::recent_counts::{RecentCount, RecentCounts};
 use crate::memory::count_nodes_on_host;
 
 /// The longest expected wait of a new query. It is also about how long a backlog outlasts the load that caused it.
@@ -16,7 +18,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const MAX_SMALL_BACKLOG_DELAY: Duration = Duration::from_secs(10);
 const SMALL_CONNECTION_BACKLOG: usize = 4;
 const SMALL_TOTAL_BACKLOG: usize = 256;
-/// A caller is light if its competitors have on average this many times as many pages in the queue.
+/// A caller is light if its competitors have on average this many times as many pages in the queue, or a user
+/// if the others have sent that many lately.
 const LIGHT_CALLER_RATIO: usize = 4;
 const LIGHT_JOBS_PER_THREAD: usize = 4;
 /// A new query of a backlogged connection may wait for this share of its remaining time. The rest is for the estimate's error and later pages.
@@ -30,6 +33,8 @@ pub(super) struct ScanPools {
     long: WorkerPool,
     /// Separate, because these threads wait for other nodes on a cache miss.
     read_cache: WorkerPool,
+    /// A flood can wait in its clients or in sockets, where the queues do not show it.
+    pages_by_user: RecentCounts<Arc<str>>,
 }
 
 /// What admission knows about a page.
@@ -38,15 +43,17 @@ pub(super) struct PageDemand<'a> {
     pub service_time: Duration,
     pub timeout: Option<Duration>,
     pub uses_read_cache: bool,
+    pub arrival_time: Instant,
 }
 
 impl ScanPools {
     pub fn new(thread_count: usize) -> Self {
         Self {
-            light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4)),
+            light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4) + 1),
             interactive: WorkerPool::new("scan", Priority::Low, thread_count),
             long: WorkerPool::new("long scan", Priority::Background, thread_count),
             read_cache: WorkerPool::new("read cache scan", Priority::Low, thread_count),
+            pages_by_user: RecentCounts::new(),
         }
     }
 
@@ -69,21 +76,24 @@ impl ScanPools {
             _ => &self.interactive,
         };
         let backlog = pool.get_backlog(demand.owner);
-        if std::ptr::eq(pool, &self.interactive) && self.is_light_pool_open(backlog.jobs, demand.owner) {
+        let recent = self.pages_by_user.record_events(&demand.owner.user, 1, demand.arrival_time);
+        if std::ptr::eq(pool, &self.interactive)
+            && self.is_light_pool_open(backlog.jobs, recent, demand.owner)
+        {
             return Ok(&self.light);
         }
         check_delay(&backlog, demand)?;
         Ok(pool)
     }
 
-    /// `jobs` are those of the interactive pool.
-    fn is_light_pool_open(&self, jobs: JobCounts, owner: &Owner) -> bool {
-        let (light_jobs, thread_count) =
-            (self.light.get_backlog(owner).jobs, self.light.get_max_thread_count());
-        if is_light_caller(jobs) {
-            light_jobs.of_user < LIGHT_JOBS_PER_THREAD * thread_count
+    /// `jobs` are those of the interactive pool. One thread is only for light callers.
+    fn is_light_pool_open(&self, jobs: JobCounts, recent: RecentCount, owner: &Owner) -> bool {
+        let (get_light_jobs, thread_count) =
+            (|| self.light.get_backlog(owner).jobs, self.light.get_max_thread_count());
+        if is_light_caller(jobs) || is_light_flow(recent.of_key, recent.total, recent.key_count) {
+            get_light_jobs().of_user < LIGHT_JOBS_PER_THREAD * thread_count
         } else {
-            jobs.total == 0 && light_jobs.total < thread_count
+            jobs.total == 0 && get_light_jobs().total + 1 < thread_count
         }
     }
 }
@@ -95,12 +105,13 @@ pub(super) fn get_scan_thread_count(config: &ClusterConfig, id: NodeId) -> usize
     config.settings.scan_threads.unwrap_or(default_count)
 }
 
+fn is_light_flow(own_count: usize, total_count: usize, flow_count: usize) -> bool {
+    flow_count > 1 && total_count - own_count >= LIGHT_CALLER_RATIO * (own_count + 1) * (flow_count - 1)
+}
+
 fn is_light_caller(jobs: JobCounts) -> bool {
-    let is_light = |own_count: usize, total_count: usize, flow_count: usize| {
-        flow_count > 1 && total_count - own_count >= LIGHT_CALLER_RATIO * (own_count + 1) * (flow_count - 1)
-    };
-    is_light(jobs.of_user, jobs.total, jobs.user_count)
-        || (jobs.of_connection == 0 && is_light(0, jobs.of_user, jobs.connection_count))
+    is_light_flow(jobs.of_user, jobs.total, jobs.user_count)
+        || (jobs.of_connection == 0 && is_light_flow(0, jobs.of_user, jobs.connection_count))
 }
 
 fn check_delay(backlog: &Backlog, demand: &PageDemand) -> Result<()> {
@@ -155,6 +166,7 @@ mod tests {
                 service_time: Duration::from_millis(service_ms),
                 timeout: timeout_ms.map(Duration::from_millis),
                 uses_read_cache: false,
+                arrival_time: Instant::now(),
             };
             check_delay(&backlog, &demand).is_ok()
         };

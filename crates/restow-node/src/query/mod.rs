@@ -1,7 +1,9 @@
 //! Serves scans and raw reads. Any replica that has the named version answers alone (invariant I2).
 
 mod admission;
+mod cache_limit;
 mod read_cache;
+mod recent_counts;
 mod response_budget;
 
 use std::sync::Arc;
@@ -28,9 +30,12 @@ use crate::memory::MemoryUse;
 use crate::metrics::metric;
 use crate::workload::WorkloadService;
 use admission::{PageDemand, ScanPools, get_scan_thread_count};
-use read_cache::{ReadCache, ScanCounts};
+use read_cache::ReadCache;
+use recent_counts::RecentCounts;
 use response_budget::ResponseBudget;
 
+/// A container is hot while this many narrow scans of it start on this node in a second.
+const HOT_SCAN_COUNT: usize = 20;
 const MAX_PROGRAM_COUNT: usize = 64;
 const MAX_READ_CACHE_SOURCES: usize = 8;
 /// A replica that lags for longer refuses, and the client tries another.
@@ -45,7 +50,7 @@ pub struct QueryService {
     cache: ScanCache,
     workload: Arc<WorkloadService>,
     read_cache: ReadCache,
-    scan_counts: ScanCounts,
+    scan_counts: RecentCounts<ContainerKey>,
     scans: ScanPools,
     /// Separate from `scans`, so that reorganizations, read caches and local filtering go on while filters pile up.
     raw_reads: WorkerPool,
@@ -58,13 +63,15 @@ impl QueryService {
         restow_sandbox::set_memory_limit(memory.get_share(MemoryUse::Sandboxes) as usize);
         let blocks = BlockCache::new(memory.get_share(MemoryUse::MetadataCache))
             .with_chunk_cache(memory.get_share(MemoryUse::ChunkCache));
+        let blocks = Arc::new(blocks);
+        tokio::spawn(cache_limit::limit_caches(memory, blocks.clone()));
         let thread_count = memory.limit_thread_count(get_scan_thread_count(&node.config, node.id));
         Arc::new(Self {
             containers,
-            cache: ScanCache::new(Arc::new(blocks)),
+            cache: ScanCache::new(blocks),
             workload: Arc::default(),
             read_cache: ReadCache::new(node.pool.clone()),
-            scan_counts: ScanCounts::new(),
+            scan_counts: RecentCounts::new(),
             scans: ScanPools::new(thread_count),
             raw_reads: WorkerPool::new("raw read", Priority::Low, thread_count),
             responses: ResponseBudget::new(memory.get_share(MemoryUse::Responses)),
@@ -119,7 +126,8 @@ impl QueryService {
         let tasks = request.tasks.iter().filter(|_| request.tasks.len() <= MAX_HOT_SCAN_TASKS);
         let counts = tasks.map(|task| {
             let key = ContainerKey { table: request.table, container: task.manifest.container };
-            self.scan_counts.record_scans(key, u32::from(task.cursor == ScanCursor::default()), now)
+            let scan_count = usize::from(task.cursor == ScanCursor::default());
+            self.scan_counts.record_events(&key, scan_count, now).of_key >= HOT_SCAN_COUNT
         });
         counts.collect()
     }
@@ -152,6 +160,7 @@ impl QueryService {
             service_time,
             timeout,
             uses_read_cache,
+            arrival_time,
         })?;
         let (service, connection_id) = (self.clone(), caller.connection_id);
         pool.run_job_with(&options, move || service.scan_page(connection_id, &request, &versions)).await

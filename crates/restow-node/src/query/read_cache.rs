@@ -3,13 +3,11 @@
 //! Manifests and chunks are immutable and keyed by hash (invariant I2), so the cache needs no invalidation. The
 //! chunks go to the node's ordinary chunk cache, after the reader has verified their checksums.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use restow_format::{BlockSource, BlockStore};
 use restow_protocol::messages::query::{ManifestReference, ReadBlockRanges, ReadManifest};
@@ -20,35 +18,9 @@ use restow_types::{
 };
 use tokio::runtime::Handle;
 
-/// A container is hot while at least this many narrow scans of it start on this node in each window.
-const HOT_SCAN_COUNT: u32 = 20;
-const HOT_WINDOW: Duration = Duration::from_secs(1);
 const CACHED_MANIFEST_COUNT: usize = 64;
 /// After this long a fetch tries the next replica.
 const FETCH_TIMEOUT: Duration = Duration::from_millis(500);
-
-/// Counts the scans of each container in the current and the previous window.
-pub(super) struct ScanCounts(Mutex<(Instant, [HashMap<ContainerKey, u32>; 2])>);
-
-impl ScanCounts {
-    pub fn new() -> Self {
-        Self(Mutex::new((Instant::now(), Default::default())))
-    }
-
-    /// Adds `scan_count` scans, and returns whether the container is hot.
-    pub fn record_scans(&self, key: ContainerKey, scan_count: u32, now: Instant) -> bool {
-        let (window_start, [current, previous]) = &mut *self.0.lock();
-        let age = now.saturating_duration_since(*window_start);
-        if age >= HOT_WINDOW {
-            *previous = std::mem::take(current);
-            previous.retain(|_, _| age < 2 * HOT_WINDOW);
-            *window_start = now;
-        }
-        let count = current.entry(key).or_default();
-        *count += scan_count;
-        (*count).max(previous.get(&key).copied().unwrap_or(0)) >= HOT_SCAN_COUNT
-    }
-}
 
 pub(super) struct ReadCache {
     pool: Arc<ConnectionPool>,
@@ -133,23 +105,5 @@ impl BlockSource for RemoteBlock {
         let (key, version) = (container.key, container.version);
         let request = ReadBlockRanges { container: key, version, block: *block, ranges: ranges.to_vec() };
         request.split_payload(container.runtime.block_on(container.call_replicas(&request))?.1)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use restow_types::ContainerId;
-
-    use super::*;
-
-    #[test]
-    fn a_container_is_hot_until_a_window_passes_with_few_scans() {
-        let (counts, start) = (ScanCounts::new(), Instant::now());
-        let key = ContainerKey { table: TableId(0), container: ContainerId(0) };
-        assert!(!counts.record_scans(key, HOT_SCAN_COUNT - 1, start));
-        assert!(counts.record_scans(key, 1, start));
-        assert!(!counts.record_scans(ContainerKey { container: ContainerId(1), ..key }, 1, start));
-        assert!(counts.record_scans(key, 1, start + HOT_WINDOW));
-        assert!(!counts.record_scans(key, 1, start + 2 * HOT_WINDOW));
     }
 }
