@@ -229,17 +229,26 @@ impl Trial {
     ) -> Result<Vec<Task::Output>> {
         let trial = Arc::new(self.clone());
         let tasks = tokio::task::spawn_blocking(move || {
-            let mut wake_time = start;
+            let mut timer = SendTimer(start);
             let tasks = iter_send_times(start, trial.duration, offsets).map(|send_time| {
-                if send_time > wake_time {
-                    wake_time = send_time.max(wake_time + MIN_WAKE_INTERVAL);
-                    std::thread::sleep(wake_time.saturating_duration_since(Instant::now()));
-                }
+                timer.sleep_until(send_time);
                 tokio::spawn(create_task(trial.clone(), send_time))
             });
             tasks.collect::<Vec<_>>()
         });
         try_join_all(tasks.await.map_err(Error::internal)?).await.map_err(Error::internal)
+    }
+}
+
+/// Holds the time at which its thread last woke.
+pub struct SendTimer(pub Instant);
+
+impl SendTimer {
+    pub fn sleep_until(&mut self, send_time: Instant) {
+        if send_time > self.0 {
+            self.0 = send_time.max(self.0 + MIN_WAKE_INTERVAL);
+            std::thread::sleep(self.0.saturating_duration_since(Instant::now()));
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use restow_types::{Error, ErrorKind, Result, TableId};
 
 use crate::OrganizeOptions;
 use crate::organize::BackgroundOrganizer;
-use crate::scan::{OverflowPolicy, ScanResources};
+use crate::scan::{Admission, OverflowPolicy, ScanResources};
 
 /// The environment variable that names the cluster file when the user passes none.
 pub const CLUSTER_FILE_VARIABLE: &str = "RESTOW_CLUSTER";
@@ -47,8 +47,8 @@ pub struct Client {
     pub(crate) shared: Arc<SharedState>,
     deadline: Option<Instant>,
     pub(crate) overflow_policy: OverflowPolicy,
-    /// Set in the clone that runs one query. Its scans wait for admission in the order of this time.
-    pub(crate) query_start_time: Option<Instant>,
+    /// Set in the clone that runs one query.
+    pub(crate) admission: Option<Admission>,
 }
 
 pub(crate) struct SharedState {
@@ -95,7 +95,7 @@ impl Client {
             shared: Arc::new(shared),
             deadline: None,
             overflow_policy: OverflowPolicy::default(),
-            query_start_time: None,
+            admission: None,
         }
     }
 

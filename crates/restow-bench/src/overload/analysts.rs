@@ -16,6 +16,7 @@ use super::fixture::Fixture;
 use crate::harness::{Harness, Sample};
 use crate::report::Summary;
 use crate::systems::{RestowSystem, is_transient};
+use crate::trial::SendTimer;
 use crate::workload::Query;
 
 /// How long an analyst in a closed loop waits after a refusal, as a well-behaved caller would.
@@ -128,8 +129,9 @@ impl Analysts {
         let tasks = tokio::task::spawn_blocking(move || {
             let queries: Vec<_> = offsets.iter().map(|_| analysts.draw_query(&mut random)).collect();
             let start = Instant::now();
+            let mut timer = SendTimer(start);
             let tasks = offsets.into_iter().zip(queries).enumerate().map(|(index, (offset, query))| {
-                std::thread::sleep(offset.saturating_sub(start.elapsed()));
+                timer.sleep_until(start + offset);
                 let analysts = analysts.clone();
                 tokio::spawn(async move { analysts.run_query(index, query, start, start + offset).await })
             });

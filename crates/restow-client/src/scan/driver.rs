@@ -24,7 +24,7 @@ use tokio::sync::Semaphore;
 use super::ScanSummary;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::replica_choice::RetryState;
-use super::throttle::{ScanSlot, SlotOutcome};
+use super::throttle::ScanSlot;
 
 const MAX_RUNNING_REQUESTS: usize = 256;
 /// A scan that needs more than one page is divided until it has this many requests. Without pushdown, it is
@@ -176,7 +176,7 @@ impl ScanDriver {
         let is_refused = error.is_some_and(|error| error.kind == ErrorKind::Overloaded);
         self.needs_slot = is_refused && self.service_time.is_zero();
         if let Some(slot) = self.slot.take() {
-            slot.release(if is_refused { SlotOutcome::Refused } else { SlotOutcome::Answered });
+            slot.release(is_refused);
         }
     }
 

@@ -28,6 +28,7 @@ use restow_types::{ContentHash, Manifest, Result, serialize};
 
 pub use remote_store::RemoteBlockStore;
 pub use table_view::TableView;
+pub(crate) use throttle::Admission;
 
 use crate::Client;
 use driver::ScanDriver;

@@ -54,9 +54,8 @@ enum DirectStart {
 impl Client {
     /// Runs one statement. A query reads one version of each table that it names.
     pub async fn sql(&self, statement: &str, options: &SqlOptions) -> Result<SqlResult> {
-        let start_time = Instant::now();
-        let _permit = self.admit_query(start_time)?;
-        let context = QueryContext::new(self, options, start_time);
+        let (client, _permit) = self.admit_query().await?;
+        let context = QueryContext::new(client, options);
         let mut table = None;
         if let Some(TemplateQuery { query, literals }) =
             options.parameters.is_empty().then(|| TemplateQuery::parse(statement)).flatten()

@@ -192,7 +192,7 @@ impl Client {
         let Statement::Query(query) = bind_parameters((statement, parameter_count), &nulls)? else {
             return Ok(StatementDescription { parameter_count, schema: None });
         };
-        let context = QueryContext::new(self, options, std::time::Instant::now());
+        let context = QueryContext::new(self.clone(), options);
         let schema = match plan_directly(&query, &[], &context).await? {
             (Some(plan), _) => Some(plan.schema.clone()),
             (None, table) => match Box::pin(general::plan_query(&query, &context, table)).await {

@@ -46,7 +46,7 @@ async fn print_median_time<T>(label: &str, operation: impl AsyncFn() -> T) {
 #[ignore = "a measurement"]
 async fn measure_planning_time() {
     let client = Client::new(ClusterFile::new(Token::generate(), Vec::new()));
-    let context = QueryContext::new(&client, &SqlOptions::default(), Instant::now());
+    let context = QueryContext::new(client.clone(), &SqlOptions::default());
     let table = create_table(&context);
     for text in [
         format!("SELECT ts, shipment_id, lat, lon, temperature_c FROM telemetry WHERE {REGION}"),

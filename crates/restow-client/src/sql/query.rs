@@ -2,7 +2,6 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::Instant;
 
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
@@ -36,9 +35,7 @@ pub(super) struct QueryTable {
 }
 
 impl QueryContext {
-    pub fn new(client: &Client, options: &SqlOptions, start_time: Instant) -> Arc<Self> {
-        let mut client = client.clone();
-        client.query_start_time = Some(start_time);
+    pub fn new(client: Client, options: &SqlOptions) -> Arc<Self> {
         Arc::new(Self {
             client,
             options: options.clone(),

@@ -21,6 +21,9 @@ const MIN_SLOT_COUNT: usize = 128;
 const MIN_LIMIT: f64 = 4.0;
 /// Each answered scan raises a lowered limit by this much, so nodes refuse about one scan for 20 that they answer.
 const LIMIT_GAIN: f64 = 0.05;
+/// A scan that holds its slot for half of its longest queue delay lowers the limit by this much. That detects the queues
+/// that no node sees, such as the client's own.
+const LATE_SCAN_LOSS: f64 = 0.25;
 /// A lowered limit, and the state of overload, end this long after the last refusal.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(1);
 /// A growing queue is an overload once its first scan has waited this long, or this share of its timeout.
@@ -60,11 +63,21 @@ pub(super) struct Throttle(Mutex<State>);
 /// Counts as a query that is being planned.
 pub(crate) struct PlanningPermit<'a>(&'a Throttle);
 
+/// What the scans of one query know of its admission.
+#[derive(Clone)]
+pub(crate) struct Admission {
+    start_time: Instant,
+    /// Behind a backlog, a query waits for its first slot before it is parsed, so that a refusal wastes nothing.
+    early_slot: Option<Arc<Mutex<Option<ScanSlot>>>>,
+}
+
 /// The right to request a scan's first page.
 pub(super) struct ScanSlot {
     throttle: Arc<Throttle>,
     state: SlotState,
     outcome: Option<SlotOutcome>,
+    max_delay: Duration,
+    grant_time: Instant,
 }
 
 enum SlotState {
@@ -73,8 +86,9 @@ enum SlotState {
 }
 
 #[derive(Clone, Copy)]
-pub(super) enum SlotOutcome {
+enum SlotOutcome {
     Answered,
+    Late,
     Refused,
 }
 
@@ -97,7 +111,8 @@ impl Throttle {
         })))
     }
 
-    fn admit_query(&self, now: Instant) -> Result<PlanningPermit<'_>> {
+    /// Returns `None` if the query must wait for a slot first.
+    fn admit_query(&self, now: Instant) -> Result<Option<PlanningPermit<'_>>> {
         let mut state = self.0.lock();
         let queued_count = state.planning_count + state.waiters.len();
         if state.overload_end.is_some_and(|end| now < end) && queued_count >= state.get_limit(now) {
@@ -105,8 +120,11 @@ impl Throttle {
             drop(state);
             return Err(create_overload_error());
         }
+        if state.waiters.len() >= state.get_limit(now) {
+            return Ok(None);
+        }
         state.planning_count += 1;
-        Ok(PlanningPermit(self))
+        Ok(Some(PlanningPermit(self)))
     }
 
     fn request_slot(
@@ -115,12 +133,12 @@ impl Throttle {
         deadline: Option<Instant>,
         now: Instant,
     ) -> ScanSlot {
+        let timeout = deadline.map_or(Duration::MAX, |time| time.saturating_duration_since(start_time));
+        let max_delay = MAX_QUEUE_DELAY.min(timeout / TIMEOUT_DIVISOR);
         let mut state = self.0.lock();
         let slot_state = if state.waiters.is_empty() && state.has_free_slot(now) {
             SlotState::Held { period: state.take_slot() }
         } else {
-            let timeout = deadline.map_or(Duration::MAX, |time| time.saturating_duration_since(start_time));
-            let max_delay = MAX_QUEUE_DELAY.min(timeout / TIMEOUT_DIVISOR);
             let (sender, receiver) = oneshot::channel();
             state.arrival_count += 1;
             let key = (start_time, state.arrival_count);
@@ -130,7 +148,7 @@ impl Throttle {
             state.serve_waiters(now);
             SlotState::Waiting(key, receiver)
         };
-        ScanSlot { throttle: self.clone(), state: slot_state, outcome: None }
+        ScanSlot { throttle: self.clone(), state: slot_state, outcome: None, max_delay, grant_time: now }
     }
 }
 
@@ -160,6 +178,11 @@ impl State {
                 let limit = self.get_limit(now).min(self.held_counts.iter().sum());
                 self.lowered_limit = Some(((limit as f64).max(MIN_LIMIT), now + REFUSAL_PERIOD));
             }
+            (Some(SlotOutcome::Late), lowered_limit) if !self.waiters.is_empty() => {
+                let limit =
+                    lowered_limit.filter(|(_, end)| now < *end).map_or(self.slot_count as f64, |it| it.0);
+                *lowered_limit = Some(((limit - LATE_SCAN_LOSS).max(MIN_LIMIT), now + REFUSAL_PERIOD));
+            }
             (Some(SlotOutcome::Answered), Some((limit, _))) => {
                 *limit = (*limit + LIMIT_GAIN).min(self.slot_count as f64);
             }
@@ -171,9 +194,10 @@ impl State {
     fn serve_waiters(&mut self, now: Instant) {
         if self.is_overloaded(now) {
             self.overload_end = Some(now + REFUSAL_PERIOD);
-            while self.waiters.len() > self.get_limit(now) {
-                self.waiters.pop_first();
-            }
+        }
+        // The margin is for a limit that has fallen since the waiters were admitted.
+        while self.overload_end.is_some_and(|end| now < end) && self.waiters.len() > 2 * self.get_limit(now) {
+            self.waiters.pop_first();
         }
         while self.has_free_slot(now)
             && let Some((_, waiter)) = self.waiters.pop_first()
@@ -211,11 +235,16 @@ impl ScanSlot {
                 Err(_) => self.throttle.0.lock().serve_waiters(Instant::now()),
             }
         }
+        self.grant_time = Instant::now();
         Ok(())
     }
 
-    pub fn release(mut self, outcome: SlotOutcome) {
-        self.outcome = Some(outcome);
+    pub fn release(mut self, is_refused: bool) {
+        self.outcome = Some(match is_refused {
+            true => SlotOutcome::Refused,
+            false if self.grant_time.elapsed() >= self.max_delay / 2 => SlotOutcome::Late,
+            false => SlotOutcome::Answered,
+        });
     }
 }
 
@@ -246,15 +275,27 @@ fn create_overload_error() -> Error {
 }
 
 impl Client {
-    /// Refuses a query before it is parsed, during an overload.
-    pub(crate) fn admit_query(&self, now: Instant) -> Result<PlanningPermit<'_>> {
-        self.shared.scan_resources.throttle.admit_query(now)
+    /// Returns the clone that runs one query. During an overload it refuses the query before it is parsed.
+    pub(crate) async fn admit_query(&self) -> Result<(Self, Option<PlanningPermit<'_>>)> {
+        let start_time = Instant::now();
+        let permit = self.shared.scan_resources.throttle.admit_query(start_time)?;
+        let early_slot = match permit {
+            Some(_) => None,
+            None => Some(Arc::new(Mutex::new(Some(self.acquire_scan_slot().await?)))),
+        };
+        let mut client = self.clone();
+        client.admission = Some(Admission { start_time, early_slot });
+        Ok((client, permit))
     }
 
     /// Waits for a slot, at most until the call deadline.
     pub(super) async fn acquire_scan_slot(&self) -> Result<ScanSlot> {
+        if let Some(slot) = self.admission.as_ref().and_then(|it| it.early_slot.as_ref()?.lock().take()) {
+            return Ok(slot);
+        }
         let (throttle, now) = (&self.shared.scan_resources.throttle, Instant::now());
-        let mut slot = throttle.request_slot(self.query_start_time.unwrap_or(now), self.get_deadline(), now);
+        let start_time = self.admission.as_ref().map_or(now, |admission| admission.start_time);
+        let mut slot = throttle.request_slot(start_time, self.get_deadline(), now);
         if matches!(slot.state, SlotState::Waiting(..)) {
             let wait =
                 Box::pin(tokio::time::timeout_at(self.get_call_deadline().into(), slot.wait_until_held()));

@@ -103,6 +103,17 @@ fn a_refusal_lowers_the_limit_until_answers_or_time_raise_it() {
     assert_eq!((state.get_limit(now), state.get_limit(now + REFUSAL_PERIOD)), (10, SLOT_COUNT));
 }
 
+#[test]
+fn late_scans_lower_the_limit_only_while_others_wait() {
+    for (request_count, expected_limit) in [(SLOT_COUNT, SLOT_COUNT), (2 * SLOT_COUNT, SLOT_COUNT - 2)] {
+        let (throttle, now) = (Throttle::with_slot_count(SLOT_COUNT), Instant::now());
+        let mut slots = request_slots(&throttle, request_count, now);
+        assert_eq!(throttle.admit_query(now).unwrap().is_none(), request_count > SLOT_COUNT);
+        slots.drain(..8).for_each(|mut slot| slot.outcome = Some(SlotOutcome::Late));
+        assert_eq!(throttle.0.lock().get_limit(now), expected_limit);
+    }
+}
+
 #[tokio::test]
 async fn slots_of_streams_that_are_not_polled_lapse() {
     let (throttle, now) = (Throttle::with_slot_count(SLOT_COUNT), Instant::now());
