@@ -143,3 +143,17 @@ def test_a_client_and_its_errors_cross_to_a_spawned_process(cluster):
                 print(error.id)
     """
     assert run_script(cluster.cluster_file, script) == "a\n"
+
+
+def test_a_trap_is_an_error_after_other_code_has_replaced_the_signal_handlers(cluster):
+    script = """
+        import faulthandler
+        program = b'(module (func (export "filter") (param i64) (result i32) unreachable))'
+        for _ in range(2):
+            try:
+                client.sql("SELECT p(1)", programs={"p": program}).to_arrow()
+            except restow.InvalidInputError:
+                print("refused")
+            faulthandler.enable()
+    """
+    assert run_script(cluster.cluster_file, script) == "refused\n" * 2

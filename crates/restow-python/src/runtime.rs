@@ -29,7 +29,11 @@ fn is_forked() -> bool {
 /// Starts the runtime at the first call.
 pub fn get_runtime() -> Result<&'static Runtime> {
     check_process()?;
-    let start_runtime = || Builder::new_multi_thread().enable_all().thread_name("restow").build();
+    let start_runtime = || {
+        // After `faulthandler.enable()`, a trap's signal would end the process.
+        restow_sandbox::disable_signal_handlers();
+        Builder::new_multi_thread().enable_all().thread_name("restow").build()
+    };
     let (_, runtime) = RUNTIME.get_or_init(|| (std::process::id(), start_runtime()));
     runtime.as_ref().map_err(|error| Error::internal(format!("cannot start the client's threads: {error}")))
 }

@@ -1,6 +1,7 @@
 //! The wasmtime configuration and the math functions that a program may import.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use restow_types::{Error, Result};
 use wasmparser::{FuncType, ValType};
@@ -11,6 +12,16 @@ use crate::limits::MAX_NATIVE_STACK_BYTES;
 
 /// The module name that C and Rust linkers give to an undefined function.
 const IMPORT_MODULE: &str = "env";
+
+static USES_SIGNALS: AtomicBool = AtomicBool::new(true);
+
+/// Makes programs detect traps by explicit checks, in a process whose signal handlers other code may replace.
+///
+/// It must precede the first compilation. It also turns off the Spectre mitigations, so it is not for a process
+/// that runs other users' programs.
+pub fn disable_signal_handlers() {
+    USES_SIGNALS.store(false, Ordering::Relaxed);
+}
 
 /// Defines the imports. They come from the `libm` crate, whose results do not depend on the platform.
 macro_rules! define_math_imports {
@@ -59,6 +70,7 @@ fn create_linker(canonicalizes_nans: bool) -> Result<Linker<()>> {
     let mut config = Config::new();
     config
         .cranelift_nan_canonicalization(canonicalizes_nans)
+        .signals_based_traps(USES_SIGNALS.load(Ordering::Relaxed))
         .max_wasm_stack(MAX_NATIVE_STACK_BYTES)
         .wasm_backtrace_max_frames(None)
         .native_unwind_info(false)

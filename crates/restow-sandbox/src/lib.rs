@@ -34,6 +34,7 @@ mod program;
 mod rewrite;
 
 pub use arguments::{Argument, ParameterType};
+pub use engine::disable_signal_handlers;
 pub use filter::Filter;
 pub use interruption::run_unless_slow;
 pub use limits::{MAX_FILE_BYTES, MAX_PROGRAM_BYTES};
