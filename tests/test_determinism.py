@@ -56,6 +56,8 @@ QUERIES = [
     "SELECT f32 FROM {t} INTERSECT SELECT -f32 FROM {t} WHERE id < 999 ORDER BY 1",
     "WITH RECURSIVE chain AS (SELECT 0::BIGINT AS n UNION ALL SELECT n + 1 FROM chain JOIN {t} ON n = id"
     " WHERE n < 5) SELECT n FROM chain ORDER BY n",
+    "WITH RECURSIVE r AS (SELECT id, 0 AS depth FROM {t} UNION ALL SELECT * FROM (SELECT id, depth + 1 FROM r"
+    " WHERE depth = 0 AND id >= 10000 [ORDER BY id] LIMIT 5)) SELECT sum(id) FROM r WHERE depth = 1",
 ]
 
 
@@ -124,3 +126,17 @@ def test_order_is_kept_across_the_ranges_of_a_long_table(cluster, table_name):
     query = f"SELECT count(*) FROM (SELECT id, row_number() OVER () AS n FROM {table_name}) WHERE n = id + 1"
     assert cluster.fetch_column(query) == [row_count]
     assert cluster.fetch_column(limited_query) == [0, 2, 4, 6, 8]
+
+
+@pytest.mark.parametrize("join", ["JOIN {t} b ON a.k = b.i16 WHERE", "LEFT JOIN {t} b ON a.k = b.i16 AND"])
+def test_a_predicate_on_a_join_key_does_not_fail_on_the_other_side(
+    cluster, layouts, oracle, table_name, join
+):
+    """Only `b` has a zero."""
+    keys = pa.table({"k": pa.array([1, 2, 24], pa.int16())})
+    cluster.append_rows(table_name, keys)
+    oracle.register(table_name, keys)
+    query = f"SELECT count(*) FROM {table_name} a {join} 12 % a.k = 0"
+    assert cluster.fetch_column(query.format(t=layouts[0])) == [
+        oracle.sql(query.format(t="sample")).fetchall()[0][0]
+    ]

@@ -118,6 +118,12 @@ def test_invalid_input_is_refused_with_its_cause(connection, layouts, query, par
         run_query(connection, query, parameters)
 
 
+@pytest.mark.parametrize("statement", ["SHOW TABLES", "DESCRIBE split", "EXPLAIN SELECT 1"])
+def test_a_prepared_statement_with_rows_has_their_schema(connection, layouts, statement):
+    with connection.cursor() as cursor:
+        assert cursor.adbc_execute_schema(statement) == run_query(connection, statement).schema
+
+
 def test_ddl_and_metadata(connection, table_name):
     run_query(connection, f"CREATE TABLE {table_name} (id BIGINT)")
     with connection.cursor() as cursor:

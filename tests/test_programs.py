@@ -93,6 +93,7 @@ def test_a_program_in_a_filter_runs_on_the_nodes(cluster, layouts):
         "SELECT count(*), count(b.id) FROM {t} a LEFT JOIN {t} b ON p(b.i16) AND a.id + 1 = b.i16",
         "SELECT count(*), count(a.id) FROM {t} a FULL JOIN {t} b ON p(b.i16) AND a.id + 1 = b.i16",
         "SELECT count(*) FROM {t} a LEFT JOIN {t} b ON a.id = b.id AND p(b.i16) WHERE a.i16 + b.i16 > 0",
+        "SELECT count(*) FROM (SELECT i16, unnest(range(least(abs(i16::INT), 1))) FROM {t}) WHERE p(i16)",
         *CORRELATED_QUERIES,
     ],
 )

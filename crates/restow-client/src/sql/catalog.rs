@@ -13,7 +13,7 @@ use restow_types::{Error, Result, TableSchema};
 
 use super::parse::get_table_name;
 use super::query::QueryContext;
-use super::{create_text_batch, general};
+use super::{COLUMN_LIST_COLUMNS, TABLE_LIST_COLUMNS, create_text_batch, general};
 use crate::{SchemaChange, TableOptions};
 
 const MAX_QUOTED_CHARACTERS: usize = 60;
@@ -27,14 +27,14 @@ pub(super) async fn execute_statement(
     let client = &context.client;
     match &statement {
         Statement::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => {
-            return create_text_batch([("table_name", client.list_tables().await?)]);
+            return create_text_batch(TABLE_LIST_COLUMNS, [client.list_tables().await?]);
         }
         Statement::ExplainTable { table_name, .. } => {
             let table = context.open_table(get_table_name(table_name)?).await?;
             let columns = table.get_schema().columns.iter();
             let (names, types) =
                 columns.map(|column| (column.name.clone(), column.column_type.to_string())).unzip();
-            return create_text_batch([("column_name", names), ("data_type", types)]);
+            return create_text_batch(COLUMN_LIST_COLUMNS, [names, types]);
         }
         _ if context.options.at_version.is_some() => {
             return Err(Error::invalid_input(

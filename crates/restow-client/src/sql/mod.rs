@@ -24,7 +24,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::sql::sqlparser::ast::{Query, Statement};
 use futures::{TryStreamExt, future};
 use restow_types::{Error, Result};
@@ -39,6 +39,10 @@ use self::query::{QueryContext, QueryTable};
 use self::result::BatchStream;
 pub use self::result::{SqlResult, SqlStatistics};
 use crate::Client;
+
+const PLAN_COLUMNS: [&str; 1] = ["plan"];
+const TABLE_LIST_COLUMNS: [&str; 1] = ["table_name"];
+const COLUMN_LIST_COLUMNS: [&str; 2] = ["column_name", "data_type"];
 
 enum Plan {
     Direct(DirectPlan),
@@ -88,7 +92,7 @@ impl Client {
                 };
                 let lines =
                     self.run_until_deadline(Box::pin(explain_query(&query, analyze, &context))).await?;
-                Ok(SqlResult::from_batch(create_text_batch([("plan", lines)])?, context))
+                Ok(SqlResult::from_batch(create_text_batch(PLAN_COLUMNS, [lines])?, context))
             }
             statement => {
                 let batch = Box::pin(catalog::execute_statement(statement, &context)).await?;
@@ -170,7 +174,21 @@ async fn explain_query(query: &Query, analyze: bool, context: &Arc<QueryContext>
     Ok(lines)
 }
 
-fn create_text_batch<const N: usize>(columns: [(&str, Vec<String>); N]) -> Result<RecordBatch> {
-    let convert_column = |(name, values)| (name, Arc::new(StringArray::from(values)) as ArrayRef, true);
-    Ok(RecordBatch::try_from_iter_with_nullable(columns.map(convert_column))?)
+/// Returns the schema of a statement that has rows but is not a query.
+fn get_text_schema(statement: &Statement) -> Option<SchemaRef> {
+    match statement {
+        Statement::Explain { .. } => Some(create_text_schema(&PLAN_COLUMNS)),
+        Statement::ShowTables { .. } => Some(create_text_schema(&TABLE_LIST_COLUMNS)),
+        Statement::ExplainTable { .. } => Some(create_text_schema(&COLUMN_LIST_COLUMNS)),
+        _ => None,
+    }
+}
+
+fn create_text_schema(names: &[&str]) -> SchemaRef {
+    Arc::new(Schema::new(Vec::from_iter(names.iter().map(|name| Field::new(*name, DataType::Utf8, true)))))
+}
+
+fn create_text_batch<const N: usize>(names: [&str; N], columns: [Vec<String>; N]) -> Result<RecordBatch> {
+    let columns = columns.map(|values| Arc::new(StringArray::from(values)) as ArrayRef);
+    Ok(RecordBatch::try_new(create_text_schema(&names), columns.into())?)
 }

@@ -18,7 +18,7 @@ use restow_types::{ColumnType, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::query::QueryContext;
-use super::{SqlOptions, general, parse, plan_directly};
+use super::{SqlOptions, general, get_text_schema, parse, plan_directly};
 use crate::Client;
 
 const MAX_PARAMETER_COUNT: usize = 8192;
@@ -48,8 +48,8 @@ pub enum SqlParameter {
 #[derive(Clone, Debug)]
 pub struct StatementDescription {
     pub parameter_count: usize,
-    /// The schema of a `SELECT` whose parameters are all null. `None` for another statement, or if it needs
-    /// other values to be planned.
+    /// The schema of the result if all parameters are null. `None` for a statement without rows, or if it
+    /// needs other values to be planned.
     pub schema: Option<SchemaRef>,
 }
 
@@ -189,8 +189,11 @@ impl Client {
     pub async fn describe_sql(&self, statement: &str, options: &SqlOptions) -> Result<StatementDescription> {
         let (statement, parameter_count) = parse::parse_statement(statement)?;
         let nulls = vec![SqlParameter::Null; parameter_count];
-        let Statement::Query(query) = bind_parameters((statement, parameter_count), &nulls)? else {
-            return Ok(StatementDescription { parameter_count, schema: None });
+        let query = match bind_parameters((statement, parameter_count), &nulls)? {
+            Statement::Query(query) => query,
+            statement => {
+                return Ok(StatementDescription { parameter_count, schema: get_text_schema(&statement) });
+            }
         };
         let context = QueryContext::new(self.clone(), options);
         let schema = match plan_directly(&query, &[], &context).await? {

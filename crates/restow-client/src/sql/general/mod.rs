@@ -13,6 +13,8 @@ mod constants;
 mod expression;
 mod floats;
 mod geography;
+mod ignored_clauses;
+mod join_inference;
 mod join_programs;
 mod long_numbers;
 mod mixed_numbers;
@@ -69,6 +71,7 @@ pub(super) async fn plan_query(
     opened_table: Option<Arc<QueryTable>>,
 ) -> Result<GeneralPlan> {
     let has_row_id = shape::check_query_shape(query)?;
+    ignored_clauses::refuse_ignored_clauses(query)?;
     let mut query = query.clone();
     let names = names::resolve_names(&mut query, has_row_id)?;
     let mut tables = Vec::from_iter(opened_table);

@@ -11,6 +11,7 @@ use datafusion::execution::FunctionRegistry;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, lit};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
+use super::join_inference::push_without_fallible_inference;
 use super::ordinal::ORDINAL;
 use super::programs::{contains_program_call, split_filter};
 use super::session::SESSION;
@@ -20,6 +21,10 @@ const MAX_SUBSTITUTED_NODES: usize = 1024;
 const MAX_MERGED_DEPTH: usize = 256;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+
+/// `push_down_filter`, under [`push_without_fallible_inference`].
+#[derive(Debug)]
+struct FilterRule(Rule);
 
 /// One of DataFusion's rules, with a replacement for some nodes.
 #[derive(Debug)]
@@ -42,7 +47,7 @@ pub(super) fn create_optimizer_rules() -> Vec<Rule> {
                 replacement: |plan| Ok(Transformed::no(plan)),
             }),
             "push_down_filter" => Arc::new(OverriddenRule {
-                rule,
+                rule: Arc::new(FilterRule(rule)),
                 is_overridden: |plan| {
                     calls_program_on_combined_rows(plan) || is_too_large_to_substitute(plan)
                 },
@@ -59,14 +64,21 @@ fn has_plain_aggregate(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Aggregate(node) if !node.aggr_expr.iter().all(is_distinct))
 }
 
-/// Below a join or a grouping, the program could trap on a row that the query drops (invariant I8).
+/// Below a join, a grouping or an `unnest`, the program could trap on a row that the query drops (invariant I8).
 fn calls_program_on_combined_rows(mut plan: &LogicalPlan) -> bool {
     let mut has_call = false;
     while let LogicalPlan::Filter(filter) = plan {
         has_call |= contains_program_call(&filter.predicate);
         plan = &filter.input;
     }
-    has_call && matches!(plan, LogicalPlan::Join(_) | LogicalPlan::AsOfJoin(_) | LogicalPlan::Aggregate(_))
+    has_call
+        && matches!(
+            plan,
+            LogicalPlan::Join(_)
+                | LogicalPlan::AsOfJoin(_)
+                | LogicalPlan::Aggregate(_)
+                | LogicalPlan::Unnest(_)
+        )
 }
 
 /// Moving a filter below a projection substitutes the projection's expressions, which can double its size at
@@ -125,6 +137,20 @@ impl OptimizerRule for OverriddenRule {
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         if (self.is_overridden)(&plan) { (self.replacement)(plan) } else { self.rule.rewrite(plan, config) }
+    }
+}
+
+impl OptimizerRule for FilterRule {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        push_without_fallible_inference(plan, |plan| self.0.rewrite(plan, config))
     }
 }
 

@@ -42,6 +42,8 @@ pub(super) fn enforce_row_order(plan: LogicalPlan, is_order_needed: bool) -> Res
     }
     let needs_input_order = match &plan {
         LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::AsOfJoin(_) => true,
+        // The output of each term is the input of the next iteration, which may need its order.
+        LogicalPlan::RecursiveQuery(_) => true,
         LogicalPlan::Sort(sort) => {
             can_tie(&sort.input, sort.expr.iter().filter_map(|key| key.expr.try_as_col()).collect())
         }
