@@ -1,7 +1,7 @@
 """Times a tiny and a 10-million-row result through each client, against the Rust client.
 
-Starts its own cluster and gateway, and first checks that all clients give the same answers. docs/benchmarks.md has
-the build commands.
+Starts its own cluster and gateway, and first checks that all clients give the same answers.
+docs/benchmarks.md has the build commands.
 """
 
 import argparse

@@ -7,11 +7,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use restow_types::{NodeId, deserialize, serialize};
+use restow_types::{Error, NodeId, deserialize, serialize};
 
 use crate::request::compute_method_id;
 use crate::transport::RequestBudget;
 use crate::{Caller, Channel, HandlerError, Request, Stream};
+
+/// A decoded list can take 32 times the bytes of its encoding, and its length is checked only afterwards.
+const MAX_CLIENT_MESSAGE_BYTES: usize = 8 << 20;
 
 /// Resolves to the encoded response and its payload.
 type HandlerFuture = BoxFuture<'static, Result<(Vec<u8>, Bytes), HandlerError>>;
@@ -106,6 +109,7 @@ impl Router {
         let handler = Box::new(move |caller: Arc<Caller>, message: Vec<u8>, payload| {
             let service = Arc::clone(&service);
             async move {
+                check_message_size(&caller, &message)?;
                 let request: I::Request = deserialize(&message)?;
                 drop(message);
                 caller.check_access(request.get_required_access())?;
@@ -152,4 +156,14 @@ impl Router {
     pub(crate) fn find_route(&self, method_id: u32) -> Option<&Route> {
         self.routes.get(&method_id)
     }
+}
+
+fn check_message_size(caller: &Caller, message: &[u8]) -> Result<(), Error> {
+    if caller.node.is_none() && message.len() > MAX_CLIENT_MESSAGE_BYTES {
+        return Err(Error::invalid_input(format!(
+            "the request has {} bytes; the limit is {MAX_CLIENT_MESSAGE_BYTES}",
+            message.len()
+        )));
+    }
+    Ok(())
 }

@@ -217,7 +217,8 @@ impl TableSchema {
             } else {
                 continue;
             };
-            return Err(Error::invalid_input(format!("column {:?} {problem}", column.name)));
+            let name = &column.name[..column.name.floor_char_boundary(MAX_COLUMN_NAME_BYTES)];
+            return Err(Error::invalid_input(format!("column {name:?} {problem}")));
         }
         Ok(())
     }

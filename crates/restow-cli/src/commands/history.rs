@@ -11,8 +11,8 @@ use crate::output::{print_json, print_table};
 pub struct Arguments {
     table: String,
     /// Show only the latest N table versions that published commits
-    #[arg(long, value_name = "N", default_value_t = 1000)]
-    limit: usize,
+    #[arg(long, value_name = "N", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    limit: u32,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -23,7 +23,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.client.connect().await?;
     let (version, entries) =
-        client.run_until_deadline(client.read_history(&arguments.table, arguments.limit)).await?;
+        client.run_until_deadline(client.read_history(&arguments.table, arguments.limit as usize)).await?;
     if arguments.json {
         return print_json(&json!({ "version": version, "commits": entries }));
     }

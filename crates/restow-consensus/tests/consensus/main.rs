@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cluster;
+mod limits;
 mod log_store;
 mod measurements;
 mod model_check;

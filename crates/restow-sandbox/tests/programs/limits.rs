@@ -45,6 +45,8 @@ fn oversized_programs_are_refused() {
         (&*format!(r#"(memory 32) (data (i32.const 0) "{}")"#, "a".repeat(1 << 20)), "", "size in bytes"),
         ("(memory 257)", "", "memory size"),
         ("(table 100000 funcref)", "", "table size"),
+        (&format!("(func (param {}))", "i32 ".repeat(65)), "", "parameter count"),
+        (&format!("(func (result {}) unreachable)", "i32 ".repeat(9)), "", "result count"),
         (&"(func)".repeat(1001), "", "function count"),
         (&format!("(func {})", "nop ".repeat(20_000)).repeat(4), "", "code size"),
         ("", &"nop ".repeat(30_000), "function size"),

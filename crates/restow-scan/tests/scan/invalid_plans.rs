@@ -83,6 +83,10 @@ fn invalid_outputs_are_refused() {
         (aggregate(AggregateFunction::Sum, Some(*create_column(2)), 1), "Sum does not apply"),
         (aggregate(AggregateFunction::Count, None, 0), "needs a group key"),
         (aggregate(AggregateFunction::Count, None, 1000), "1000 aggregates"),
+        (
+            ScanOutput::Aggregates { group_keys: vec![*create_column(1); 33], aggregates: Vec::new() },
+            "33 group keys",
+        ),
     ] {
         assert_refused(
             &ScanPlan { output, ..create_select_plan(&create_test_schema(), Expression::from_boolean(true)) },

@@ -1,6 +1,7 @@
 mod container;
 mod directory;
 mod fixtures;
+mod limits;
 mod model;
 mod planner;
 mod specification;

@@ -1,6 +1,7 @@
 //! Rights, tokens, quotas, TLS, secrets and the HTTP endpoints.
 
 mod deployment;
+mod request_limits;
 mod rights;
 mod tokens;
 mod uploads;

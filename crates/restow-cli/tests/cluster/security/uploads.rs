@@ -9,9 +9,9 @@ use restow_types::{
 
 use super::*;
 
-const KEY: ContainerKey = ContainerKey { table: TableId(0), container: ContainerId(0) };
+pub(super) const KEY: ContainerKey = ContainerKey { table: TableId(0), container: ContainerId(0) };
 
-fn create_append_request(request_id: u128) -> OpenUpload {
+pub(super) fn create_append_request(request_id: u128) -> OpenUpload {
     OpenUpload {
         key: KEY,
         request_id,
@@ -21,7 +21,7 @@ fn create_append_request(request_id: u128) -> OpenUpload {
     }
 }
 
-async fn open_upload(client: &Client, request: &OpenUpload) -> Result<(UploadId, NodeId)> {
+pub(super) async fn open_upload(client: &Client, request: &OpenUpload) -> Result<(UploadId, NodeId)> {
     let (replicas, deadline) = ([1, 2, 3].map(NodeId), client.get_call_deadline());
     match client.get_pool().call_leader(GroupId::Container(KEY), &replicas, request, deadline).await? {
         (OpenUploadResponse::Opened(upload), leader) => Ok((upload, leader)),
