@@ -137,6 +137,6 @@ def test_a_predicate_on_a_join_key_does_not_fail_on_the_other_side(
     cluster.append_rows(table_name, keys)
     oracle.register(table_name, keys)
     query = f"SELECT count(*) FROM {table_name} a {join} 12 % a.k = 0"
-    assert cluster.fetch_column(query.format(t=layouts[0])) == [
-        oracle.sql(query.format(t="sample")).fetchall()[0][0]
-    ]
+    # The other engine copies the predicate to `b`.
+    [(expected,)] = oracle.sql(query.format(t="sample").replace("% a.k", "% nullif(a.k, 0)")).fetchall()
+    assert cluster.fetch_column(query.format(t=layouts[0])) == [expected]
