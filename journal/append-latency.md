@@ -1,0 +1,65 @@
+# Append latency beside other work
+
+## Problem
+
+Appends had their own threads at nice 0, and scans ran at nice 10. Yet append p99 rose 2 to 3 times under 3,000 filters, and
+4 to 10 times beside 40 splitting clients.
+
+## Where an append waited
+
+Timestamps at each stage, beside the split herd on 8 shared cores, in ms (median / 97th percentile):
+
+| Stage | Idle | Beside the herd | The same, with the data in memory |
+|---|---|---|---|
+| Version read | 1.3 / 1.5 | 2.3 / 13 | 3.6 / 13 |
+| Open the upload | 0.4 / 0.5 | 0.7 / 6.9 | 0.8 / 7.4 |
+| Write and sync the block | 1.0 / 1.6 | 4.3 / 19 | 0.0 / 0.6 |
+| Push it to a follower | 1.6 / 2.4 | 8.7 / 29 | 1.5 / 9.8 |
+| Propose | 1.4 / 1.7 | 5.6 / 15 | 2.4 / 9.9 |
+| Publish | 1.4 / 2.1 | 6.5 / 17 | 3.8 / 16 |
+| The whole append, p99 | 13 | 56 | 55 |
+
+Wrong guess: that the disk was the cause. Stages that touch no disk grew as much, and data in memory left the p99 as it
+was. Each stage wakes several threads, and each wake-up waited for a core. Linux's scheduler lets a running thread finish
+its slice of about 3 ms, whatever the nice values, unless the waking thread has a shorter slice.
+
+## Options
+
+Set from outside with `sched_setattr`, one run of 3 s each beside the split herd, with the data in memory:
+
+| Rewrites, verification and raw reads | The nodes' network, consensus and append threads | Append p50, p99 (ms); idle 6, 9 |
+|---|---|---|
+| nice 10 | default | 20, 55 |
+| nice 19, slices of 0.1 and 0.5 ms | default | 13, 45 and 12, 59 |
+| nice 19, a slice of 100 ms (on disk) | default | 27, 128 |
+| nice 10, a slice of 0.1 ms | 0.1 ms | 13, 37 |
+| nice 19 | 0.1 ms | 8.1, 17 |
+| `SCHED_IDLE` | default | 7.6, 22 |
+
+`SCHED_IDLE` and nice 19 would nearly stop scans and rewrites beside any busy program, and a thread cannot leave either.
+So the threads that appends need get a slice of 0.3 ms, which takes nothing from anyone's share. Rewrites beyond half of
+the cores run at nice 15, because 40 threads at nice 10 outweigh four at nice 0. Local filtering moved from nice 0 to 10.
+
+On 8 cores of an otherwise idle machine, three alternating runs of 4 s, all these changes together:
+
+| p99 over idle | Before | After |
+|---|---|---|
+| 300 filters | 2.4, 2.1, 1.9 | 1.4, 1.4, 1.9 |
+| 3,000 filters | 2.5, 2.3, 2.5 | 1.6, 1.9, 2.1 |
+| 3,000 slow programs | 1.7, 1.7, 2.6 | 1.8, 2.3, 1.6 |
+| The split herd | 9.2, 5.5, 5.3 | 4.0, 3.0, 3.6 |
+| Another user's queries beside a flood | 3.3, 3.8, 5.2 | 2.7, 2.5, 2.2 |
+| The flood's own queries a second | 16,028, 14,629, 15,256 | 13,662, 13,256, 14,364 |
+
+The last row suggested a cost of 10%. To isolate the slice, it was switched every 0.28 s within one saturated run of the
+main job: throughput with it was 1.05 times that without. The flood's loss is not explained. It also came with a second
+light thread, and with counting a user as light by its recent pages, since a flood can wait outside the node's queues.
+
+## A disk budget
+
+An append's sync writes every dirty page of its file, and its push shared a connection with 24 MiB blocks. Appends now have
+their own connection between nodes, and while a node takes appends, other blocks may have 2 MiB unsynced. With that bound,
+append p99 beside the herd was 56 ms at 54 splits a second; without it, 131 ms at 65. That is one run each.
+
+`sync_file_range` would be cheaper than a sync per piece, but it consumes the write error that the next sync must report.
+The writes stay at nice 0, because they hold the file's locks.
