@@ -5,6 +5,7 @@
 //! checks the digests once all timed work is over.
 
 pub mod cold;
+mod core_assignment;
 pub mod demo;
 mod digest;
 pub mod faults;

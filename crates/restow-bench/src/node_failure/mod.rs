@@ -12,6 +12,7 @@ use restow_types::{Error, GroupId, NodeId, Result};
 use serde::Serialize;
 use tokio::time::sleep;
 
+use crate::core_assignment::CoreAssignment;
 use crate::main_job::{self, Subject};
 use crate::options::{get_value_name, parse_duration, parse_rate, serialize_duration};
 use crate::print_progress;
@@ -45,6 +46,9 @@ pub struct Options {
     /// Send SIGSTOP instead of SIGKILL, so that no connection is closed, as after a loss of power
     #[arg(long, help_heading = "Failure")]
     pub pause: bool,
+    /// Give each node this many cores of its own, so that a failure takes capacity too [default: all share all]
+    #[arg(long, value_name = "N", help_heading = "Failure", value_parser = clap::value_parser!(u16).range(1..))]
+    pub node_cores: Option<u16>,
     /// The query rate during a failure, as a share of the peak rate
     #[arg(long, value_name = "SHARE", help_heading = "Failure", default_value_t = 0.7, value_parser = parse_rate)]
     pub load_share: f64,
@@ -81,6 +85,10 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let cluster_options = ClusterOptions { repair_delay, repair_rate, ..ClusterOptions::default() };
     let mut subject = Subject::start_with(job.clone(), cluster_options).await?;
     let mut cluster = subject.take_local_cluster().ok_or(usage_error)?;
+    let cores = match options.node_cores {
+        Some(cores_per_node) => Some(CoreAssignment::apply(&mut cluster, cores_per_node).await?),
+        None => None,
+    };
     let peak_rate = find_peak_rate(&subject).await?;
     let pacing = Pacing::Open { rate: peak_rate * options.load_share };
     // A trial stops sending when many queries pass its latency limit.
@@ -122,6 +130,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         print_progress(&failure);
         failures.push(failure);
         cluster.kill_node(index);
+        cores.iter().try_for_each(|cores| cores.spawn_node(&mut cluster, index))?;
         cluster.restart_stopped_nodes().await?;
         wait_for_balance(&client, node, container_count).await?;
     }

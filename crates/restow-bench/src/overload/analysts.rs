@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -21,6 +22,8 @@ use crate::workload::Query;
 
 /// How long an analyst in a closed loop waits after a refusal, as a well-behaved caller would.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(100);
+/// Of the queries that are due at once, one task starts at most this many.
+const MAX_BATCH_LENGTH: usize = 16;
 
 #[derive(Clone)]
 pub struct Analysts {
@@ -130,18 +133,44 @@ impl Analysts {
             let queries: Vec<_> = offsets.iter().map(|_| analysts.draw_query(&mut random)).collect();
             let start = Instant::now();
             let mut timer = SendTimer(start);
-            let tasks = offsets.into_iter().zip(queries).enumerate().map(|(index, (offset, query))| {
-                timer.sleep_until(start + offset);
-                let analysts = analysts.clone();
-                tokio::spawn(async move { analysts.run_query(index, query, start, start + offset).await })
-            });
-            tasks.collect::<Vec<_>>()
+            let mut schedule =
+                offsets.into_iter().map(|offset| start + offset).zip(queries).enumerate().peekable();
+            let mut tasks = Vec::new();
+            while let Some((_, (send_time, _))) = schedule.peek() {
+                timer.sleep_until(*send_time);
+                let batch =
+                    std::iter::from_fn(|| schedule.next_if(|(_, (send_time, _))| *send_time <= timer.0));
+                let batch = batch.take(MAX_BATCH_LENGTH).collect();
+                tasks.push(tokio::spawn(analysts.clone().run_batch(start, batch)));
+            }
+            tasks
         });
         let mut outcomes = Vec::new();
         for task in tasks.await.map_err(Error::internal)? {
-            outcomes.push(task.await.map_err(Error::internal)??);
+            outcomes.extend(task.await.map_err(Error::internal)??);
         }
         Ok(Outcomes(outcomes))
+    }
+
+    /// Only a query that waits gets a task. One for each refusal would cost more than the refusal does.
+    async fn run_batch(
+        self: Arc<Self>,
+        start: Instant,
+        batch: Vec<(usize, (Instant, Query))>,
+    ) -> Result<Vec<Outcome>> {
+        let (mut outcomes, mut tasks) = (Vec::with_capacity(batch.len()), Vec::new());
+        for (index, (send_time, query)) in batch {
+            let analysts = self.clone();
+            let mut run = Box::pin(async move { analysts.run_query(index, query, start, send_time).await });
+            match (&mut run).now_or_never() {
+                Some(outcome) => outcomes.push(outcome?),
+                None => tasks.push(tokio::spawn(run)),
+            }
+        }
+        for task in tasks {
+            outcomes.push(task.await.map_err(Error::internal)??);
+        }
+        Ok(outcomes)
     }
 }
 

@@ -1,6 +1,5 @@
 //! The cluster and the table of a scenario, and the appends beside it.
 
-use std::process::{Command, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
 use restow_types::{DiskFault, Error, Result};
 
 use super::{Options, Scenario};
+use crate::core_assignment::CoreAssignment;
 use crate::harness::Harness;
 use crate::report::TrialReport;
 use crate::systems::{RestowSystem, System};
@@ -206,42 +206,8 @@ async fn start_local_cluster(options: &Options) -> Result<ProcessCluster> {
         },
     )
     .await?;
-    let Some(cores_per_node) = options.node_cores.map(usize::from) else { return Ok(cluster) };
-    let cores = list_allowed_cores()?;
-    let split = cores.split_at_checked(node_count * cores_per_node);
-    let (node_cores, client_cores) = split.filter(|(_, rest)| !rest.is_empty()).ok_or_else(|| {
-        Error::invalid_input(format!(
-            "--node-cores is {cores_per_node}, which for {node_count} nodes leaves the clients none of the {} cores",
-            cores.len()
-        ))
-    })?;
-    // A node sizes its thread pools at its start, from the affinity that it inherits.
-    for (index, cores) in node_cores.chunks(cores_per_node).enumerate() {
-        pin_process(cores)?;
-        cluster.spawn_node(index)?;
+    if let Some(cores_per_node) = options.node_cores {
+        CoreAssignment::apply(&mut cluster, cores_per_node).await?;
     }
-    pin_process(client_cores)?;
-    cluster.wait_until_ready().await?;
     Ok(cluster)
-}
-
-fn list_allowed_cores() -> Result<Vec<usize>> {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let parse_range = |range: &str| {
-        let (first, last) = range.split_once('-').unwrap_or((range, range));
-        Some(first.parse().ok()?..=last.parse().ok()?)
-    };
-    let list = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"));
-    let ranges: Option<Vec<_>> = list.and_then(|list| list.trim().split(',').map(parse_range).collect());
-    let ranges = ranges.ok_or_else(|| Error::invalid_input("--node-cores works only on Linux"))?;
-    Ok(ranges.into_iter().flatten().collect())
-}
-
-fn pin_process(cores: &[usize]) -> Result<()> {
-    let list = cores.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-    let arguments = ["--all-tasks", "--cpu-list", "--pid", &list, &std::process::id().to_string()];
-    match Command::new("taskset").args(arguments).stdout(Stdio::null()).status() {
-        Ok(status) if status.success() => Ok(()),
-        result => Err(Error::internal(format!("taskset cannot pin the process to cores {list}: {result:?}"))),
-    }
 }

@@ -182,12 +182,13 @@ impl Client {
     ) -> Result<(ContainerSnapshot, Option<Plan>)> {
         let base = self.open_container(&task.snapshot, container, base_version).await?;
         let task = task.clone();
-        run_blocking(move || {
-            let filter = |block: &_| task.selection.may_match_block(container, block);
-            let plan = plan_reorganization(&base.get_view(), &task.reorganization, &filter)?;
-            Ok((base, plan))
-        })
-        .await
+        REWRITE_THREADS
+            .run_job(move || {
+                let filter = |block: &_| task.selection.may_match_block(container, block);
+                let plan = plan_reorganization(&base.get_view(), &task.reorganization, &filter)?;
+                Ok((base, plan))
+            })
+            .await
     }
 
     async fn find_earlier_commit(

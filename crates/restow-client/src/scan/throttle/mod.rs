@@ -4,6 +4,10 @@
 //! A backlog that shrinks, such as that of a failover or of a batch, only delays its queries. A backlog that is old
 //! and still grows is an overload: the oldest queries fail, and new ones are refused before they are parsed.
 
+mod admission;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,7 +17,7 @@ use restow_scheduler::get_core_count;
 use restow_types::{Error, Result};
 use tokio::sync::oneshot;
 
-use crate::Client;
+pub(crate) use admission::Admission;
 
 const SLOTS_PER_CORE: usize = 64;
 const MIN_SLOT_COUNT: usize = 128;
@@ -21,9 +25,12 @@ const MIN_SLOT_COUNT: usize = 128;
 const MIN_LIMIT: f64 = 4.0;
 /// Each answered scan raises a lowered limit by this much, so nodes refuse about one scan for 20 that they answer.
 const LIMIT_GAIN: f64 = 0.05;
-/// A scan that holds its slot for half of its longest queue delay lowers the limit by this much. That detects the queues
-/// that no node sees, such as the client's own.
+/// A scan is late after this long with its slot, or half of its longest queue delay. That detects the queues that no
+/// node sees, such as the client's own.
+const MAX_SLOT_TIME: Duration = Duration::from_millis(125);
+/// A late scan lowers the limit by this much. The cause may be a slow network, so it leaves this share of the slots.
 const LATE_SCAN_LOSS: f64 = 0.25;
+const LATE_SCAN_MIN_SHARE: f64 = 0.125;
 /// A lowered limit, and the state of overload, end this long after the last refusal.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(1);
 /// A growing queue is an overload once its first scan has waited this long, or this share of its timeout.
@@ -62,14 +69,6 @@ pub(super) struct Throttle(Mutex<State>);
 
 /// Counts as a query that is being planned.
 pub(crate) struct PlanningPermit<'a>(&'a Throttle);
-
-/// What the scans of one query know of its admission.
-#[derive(Clone)]
-pub(crate) struct Admission {
-    start_time: Instant,
-    /// Behind a backlog, a query waits for its first slot before it is parsed, so that a refusal wastes nothing.
-    early_slot: Option<Arc<Mutex<Option<ScanSlot>>>>,
-}
 
 /// The right to request a scan's first page.
 pub(super) struct ScanSlot {
@@ -181,7 +180,8 @@ impl State {
             (Some(SlotOutcome::Late), lowered_limit) if !self.waiters.is_empty() => {
                 let limit =
                     lowered_limit.filter(|(_, end)| now < *end).map_or(self.slot_count as f64, |it| it.0);
-                *lowered_limit = Some(((limit - LATE_SCAN_LOSS).max(MIN_LIMIT), now + REFUSAL_PERIOD));
+                let min_limit = limit.min(self.slot_count as f64 * LATE_SCAN_MIN_SHARE);
+                *lowered_limit = Some(((limit - LATE_SCAN_LOSS).max(min_limit), now + REFUSAL_PERIOD));
             }
             (Some(SlotOutcome::Answered), Some((limit, _))) => {
                 *limit = (*limit + LIMIT_GAIN).min(self.slot_count as f64);
@@ -242,7 +242,7 @@ impl ScanSlot {
     pub fn release(mut self, is_refused: bool) {
         self.outcome = Some(match is_refused {
             true => SlotOutcome::Refused,
-            false if self.grant_time.elapsed() >= self.max_delay / 2 => SlotOutcome::Late,
+            false if self.grant_time.elapsed() >= MAX_SLOT_TIME.min(self.max_delay / 2) => SlotOutcome::Late,
             false => SlotOutcome::Answered,
         });
     }
@@ -273,37 +273,3 @@ impl Drop for PlanningPermit<'_> {
 fn create_overload_error() -> Error {
     Error::overloaded("this client's queries arrive faster than the nodes answer them; retry later")
 }
-
-impl Client {
-    /// Returns the clone that runs one query. During an overload it refuses the query before it is parsed.
-    pub(crate) async fn admit_query(&self) -> Result<(Self, Option<PlanningPermit<'_>>)> {
-        let start_time = Instant::now();
-        let permit = self.shared.scan_resources.throttle.admit_query(start_time)?;
-        let early_slot = match permit {
-            Some(_) => None,
-            None => Some(Arc::new(Mutex::new(Some(self.acquire_scan_slot().await?)))),
-        };
-        let mut client = self.clone();
-        client.admission = Some(Admission { start_time, early_slot });
-        Ok((client, permit))
-    }
-
-    /// Waits for a slot, at most until the call deadline.
-    pub(super) async fn acquire_scan_slot(&self) -> Result<ScanSlot> {
-        if let Some(slot) = self.admission.as_ref().and_then(|it| it.early_slot.as_ref()?.lock().take()) {
-            return Ok(slot);
-        }
-        let (throttle, now) = (&self.shared.scan_resources.throttle, Instant::now());
-        let start_time = self.admission.as_ref().map_or(now, |admission| admission.start_time);
-        let mut slot = throttle.request_slot(start_time, self.get_deadline(), now);
-        if matches!(slot.state, SlotState::Waiting(..)) {
-            let wait =
-                Box::pin(tokio::time::timeout_at(self.get_call_deadline().into(), slot.wait_until_held()));
-            wait.await.map_err(|_| Error::overloaded("timed out behind this client's earlier queries"))??;
-        }
-        Ok(slot)
-    }
-}
-
-#[cfg(test)]
-mod tests;
