@@ -1,6 +1,7 @@
 """Draws the figures of docs/benchmarks.md from the JSON report of `restow-bench compare`."""
 
 import argparse
+import itertools
 import json
 import statistics
 from pathlib import Path
@@ -38,6 +39,15 @@ def draw_kinds(axes: Any, report: dict[str, Any]) -> None:
     axes.set_title("Each kind alone: median and range")
 
 
+def draw_learning(axes: Any, report: dict[str, Any]) -> None:
+    for system in report["systems"]:
+        if trials := system["learning"]:
+            seconds = list(itertools.accumulate(trial["usage"]["seconds"] for trial in trials))
+            axes.plot(seconds, [trial["answered_rate"] for trial in trials])
+    axes.set(yscale="log", xlabel="seconds since the first query", ylabel="queries/s, one analyst per core")
+    axes.set_title("Restow organizes itself, from arrival order")
+
+
 def compute_rate(trial: dict[str, Any], kind: str) -> float:
     summary = trial["kinds"][kind]
     return float((summary["count"] - summary["miss_count"]) / trial["usage"]["seconds"])
@@ -49,9 +59,10 @@ def main() -> None:
     parser.add_argument("image", type=Path)
     arguments = parser.parse_args()
     report = json.loads(arguments.report.read_text())
-    figure, (left, right) = plt.subplots(1, 2, figsize=(11, 4), layout="constrained")
+    figure, (left, middle, right) = plt.subplots(1, 3, figsize=(15, 4), layout="constrained")
     draw_latency(left, report)
-    draw_kinds(right, report)
+    draw_kinds(middle, report)
+    draw_learning(right, report)
     figure.savefig(arguments.image, dpi=100)
 
 

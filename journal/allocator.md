@@ -33,6 +33,22 @@ growth at the start: in a later period it was 1.4%.
 Reusing buffers in the scan engine would avoid the allocator, but not for Arrow's kernels, the SQL parser or the
 transport, and the stacks serve them all.
 
+## Measured again, after the scan engine stopped allocating per zone
+
+`unsafe` belongs in the encoding kernels and at the sandbox's boundary, so the stacks were to go if fewer allocations had
+made them unnecessary. Three clusters of one binary, on 30 million rows, took turns for a second each with 128 analysts on
+the same 8 cores. CPU microseconds per query, of the client and the nodes, in each of seven rounds:
+
+| | 1 | 2 | 3 | 4 | 5 | 6 | 7 | Queries a second, mean |
+|---|---|---|---|---|---|---|---|---|
+| mimalloc | 645 | 611 | 595 | 616 | 612 | 558 | 579 | 11,100 |
+| **With the stacks** | 544 | 550 | 586 | 557 | 590 | 504 | 518 | 12,500 |
+| With the stacks, and huge pages on the nodes | 535 | 532 | 518 | 532 | 515 | 505 | 507 | 13,000 |
+
+The stacks won every round, and give 12% more queries, so they stay. Their `unsafe` is confined to one crate of one
+file, and no other crate calls it. Huge pages would give 4% more; they stay off, for the memory and the stalls that
+[overload.md](overload.md#huge-pages) records. That `prctl` now goes through `nix`, without `unsafe`.
+
 ## Cost
 
 A thread keeps under 11 MiB of freed blocks, and reaches that only if it frees many blocks of every size. The memory

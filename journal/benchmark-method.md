@@ -61,3 +61,13 @@ the search is therefore somewhat harder than an earlier one.
 Send times are kept on a plain thread, because tokio's timers round up to a millisecond, which is about the
 latency of a query. The search starts from 80% of the closed-loop rate; it took three or four trials in the runs
 here, at a precision of 15 to 30%. One noisy trial can send the bisection the wrong way, so repeat the whole run.
+
+## At 10,000 queries a second
+
+The harness was written for a tenth of that rate, and then showed in its own figures:
+
+- Open-loop trials at half of the capacity had a p99 of 65 to 90 ms and a median of 4. All answers were in one list behind
+  one lock, and growing it copied tens of megabytes into fresh pages. They are now recorded in chunks.
+- The sender woke for every query, and the digest hashed one value at a time: see [query-cost.md](query-cost.md).
+- In a comparison, a system's background reorganizations ran on into the next system's turn. A turn now waits for them.
+- Restow runs table scans at a low priority and the peers did not. Their table-scan threads now have the same nice value.

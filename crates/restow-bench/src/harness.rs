@@ -20,6 +20,7 @@ use crate::workload::{Query, Workload};
 
 const MIN_LOAD_BATCH_ROWS: u64 = 1 << 15;
 const MAX_LOAD_BATCH_ROWS: u64 = 1 << 19;
+const ANSWER_CHUNK_LENGTH: usize = 1024;
 const MAX_LOAD_CONCURRENCY: usize = 8;
 /// An append is retried for this long, because the oracle must learn its outcome.
 const APPEND_RETRY_PERIOD: Duration = Duration::from_secs(120);
@@ -61,6 +62,8 @@ pub struct Harness {
     /// The attempts that failed and were repeated.
     append_failure_count: AtomicU64,
     history: Mutex<History>,
+    /// The answers that `history` lacks. Growing one large list would stall every query for up to a second.
+    answer_chunks: Mutex<Vec<Vec<AnswerRecord>>>,
 }
 
 impl Harness {
@@ -72,6 +75,7 @@ impl Harness {
             random_stream_count: AtomicU64::new(0),
             append_failure_count: AtomicU64::new(0),
             history: Mutex::default(),
+            answer_chunks: Mutex::default(),
         })
     }
 
@@ -93,7 +97,17 @@ impl Harness {
     }
 
     pub fn lock_history(&self) -> MutexGuard<'_, History> {
-        self.history.lock()
+        let mut history = self.history.lock();
+        history.answers.extend(std::mem::take(&mut *self.answer_chunks.lock()).into_iter().flatten());
+        history
+    }
+
+    fn record_answer(&self, answer: AnswerRecord) {
+        let mut chunks = self.answer_chunks.lock();
+        match chunks.last_mut() {
+            Some(chunk) if chunk.len() < ANSWER_CHUNK_LENGTH => chunk.push(answer),
+            _ => chunks.push(vec![answer]),
+        }
     }
 
     /// Keeps this harness's queries apart from those of other harnesses with the same seed.
@@ -173,7 +187,7 @@ impl Harness {
         let latency = send_time.elapsed();
         let answer = answer.map_err(|_| Error::unavailable(format!("no answer within {timeout:?}")))??;
         let digest = Digest::from_batches(query.get_kind(), &answer.batches)?;
-        self.history.lock().answers.push(AnswerRecord {
+        self.record_answer(AnswerRecord {
             query,
             min_version,
             version: answer.version,
@@ -192,7 +206,7 @@ impl Harness {
     /// Checks every answer so far. No append may be in flight.
     pub async fn verify_answers(self: &Arc<Self>) -> Result<Verification> {
         let harness = self.clone();
-        let verify = move || verify_history(&harness.workload.generator, &harness.history.lock());
+        let verify = move || verify_history(&harness.workload.generator, &harness.lock_history());
         tokio::task::spawn_blocking(verify).await.map_err(Error::internal)
     }
 }

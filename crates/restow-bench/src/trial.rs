@@ -9,6 +9,7 @@ use rand::Rng;
 use rand_distr::Exp1;
 use restow_types::{Error, Result};
 use serde::Serialize;
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use crate::get_core_count;
@@ -158,7 +159,7 @@ impl Trial {
             *seconds += arrival_random.sample::<f64, _>(Exp1) / rate;
             (schedule_counters.late.load(Ordering::Relaxed) <= max_late_count).then_some(*seconds)
         });
-        self.run_schedule(start, offsets, move |trial, send_time| {
+        self.run_schedule(Handle::current(), start, offsets, move |trial, send_time| {
             let query = trial.harness.workload.draw_query(&mut random, trial.harness.get_row_count());
             let counters = counters.clone();
             let is_sent = counters.in_flight.fetch_add(1, Ordering::Relaxed) < MAX_QUERIES_IN_FLIGHT;
@@ -181,16 +182,18 @@ impl Trial {
 
     async fn run_appends(&self, start: Instant) -> Result<Vec<Sample>> {
         let offsets = iter_fixed_offsets(self.background.append_rate);
-        let results = self.run_schedule(start, offsets, |trial, send_time| {
-            let row_indexes = trial.harness.allocate_rows(trial.background.append_rows);
-            async move { trial.harness.append_rows(&*trial.system, row_indexes, send_time).await }
-        });
+        let results =
+            self.run_schedule(self.system.get_append_runtime(), start, offsets, |trial, send_time| {
+                let row_indexes = trial.harness.allocate_rows(trial.background.append_rows);
+                async move { trial.harness.append_rows(&*trial.system, row_indexes, send_time).await }
+            });
         results.await?.into_iter().collect()
     }
 
     async fn run_table_scans(&self, start: Instant) -> Result<Vec<QueryOutcome>> {
         let mut random = self.harness.create_random_stream();
         self.run_schedule(
+            Handle::current(),
             start,
             iter_fixed_offsets(self.background.table_scan_rate),
             move |trial, send_time| {
@@ -218,11 +221,12 @@ impl Trial {
         Ok(total)
     }
 
-    /// Starts a task at each of `offsets`, in seconds after `start`, and returns the tasks' outputs.
+    /// Starts a task on `runtime` at each of `offsets`, in seconds after `start`, and returns the tasks' outputs.
     ///
     /// It keeps time on its own thread: tokio's timers round up to a millisecond, which would count as latency.
     async fn run_schedule<Task: Future<Output: Send> + Send + 'static>(
         &self,
+        runtime: Handle,
         start: Instant,
         offsets: impl Iterator<Item = f64> + Send + 'static,
         mut create_task: impl FnMut(Arc<Self>, Instant) -> Task + Send + 'static,
@@ -232,7 +236,8 @@ impl Trial {
             let mut timer = SendTimer(start);
             let tasks = iter_send_times(start, trial.duration, offsets).map(|send_time| {
                 timer.sleep_until(send_time);
-                tokio::spawn(create_task(trial.clone(), send_time))
+                // A finished task keeps its own memory until the trial ends, but frees a box.
+                runtime.spawn(Box::pin(create_task(trial.clone(), send_time)))
             });
             tasks.collect::<Vec<_>>()
         });

@@ -87,8 +87,12 @@ impl ConnectionPool {
         request: &R,
         payload: Bytes,
     ) -> Result<(R::Response, Bytes), CallError> {
-        let _scan = (R::CHANNEL == Channel::Scan).then(|| self.scan_count.add_scan());
         self.connect(node, request.get_channel()).await?.call(request, payload).await
+    }
+
+    /// Counts a short scan as in flight until the guard is dropped. Version reads wait for more callers meanwhile.
+    pub fn track_short_scan(&self) -> impl Drop {
+        self.scan_count.add_scan()
     }
 
     /// Queues a one-way message without blocking, from any thread. Returns `false` if it was dropped because

@@ -13,7 +13,8 @@ use tokio::sync::Notify;
 /// A read is sent this long after the previous one at the latest.
 const MAX_READ_INTERVAL: Duration = Duration::from_millis(2);
 
-/// The number of a client's scan calls that await their response.
+/// The number of a client's first pages that await their response. Later pages are of long scans, which yield to new
+/// queries and so give no reason to delay them.
 #[derive(Default)]
 pub(crate) struct ScanCount(AtomicUsize);
 

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use restow_client::{Client, ClientOptions, TableOptions};
+use restow_protocol::ClusterFile;
 use restow_testkit::{ClusterOptions, ProcessCluster, TelemetryOptions};
 use restow_types::Result;
 
@@ -68,7 +69,8 @@ impl Subject {
             *options.container_rows.get_or_insert(rows_per_day.max(MIN_DEFAULT_CONTAINER_ROWS));
         let (client, local_cluster) = connect_to_cluster(&options, cluster_options).await?;
         let table_options = TableOptions { container_rows, ..TableOptions::default() };
-        let system = Arc::new(RestowSystem::create(client.clone(), &options.table, table_options).await?);
+        let system = RestowSystem::create(client.clone(), &options.table, table_options).await?;
+        let system = Arc::new(system.with_producer(read_cluster_file(&options, local_cluster.as_ref())?)?);
         Ok(Self { options, harness, system, restow: Some((client, local_cluster)) })
     }
 
@@ -80,8 +82,19 @@ impl Subject {
     pub async fn load_rows(&self) -> Result<Usage> {
         let ((), usage) =
             measure_usage(&*self.system, self.harness.load_rows(&self.system, self.options.rows)).await?;
-        print_progress(format_args!("loaded {} rows in {usage}", self.options.rows));
+        let megabytes_per_second = self.estimate_arrow_bytes() / 1e6 / usage.seconds;
+        print_progress(format_args!(
+            "loaded {} rows in {usage}, {megabytes_per_second:.0} MB/s of Arrow",
+            self.options.rows
+        ));
         Ok(usage)
+    }
+
+    fn estimate_arrow_bytes(&self) -> f64 {
+        const SAMPLE_ROWS: u64 = 10_000;
+        let sample = self.harness.workload.generator.generate_batch(0..SAMPLE_ROWS);
+        let sizes = sample.columns().iter().filter_map(|array| array.to_data().get_slice_memory_size().ok());
+        sizes.sum::<usize>() as f64 * self.options.rows as f64 / SAMPLE_ROWS as f64
     }
 
     /// Returns `None` unless the layout is manual.
@@ -194,9 +207,8 @@ impl Subject {
         let Some((_, local_cluster)) = &self.restow else { return Ok(None) };
         let run_trial = async |name, use_filter_cache| -> Result<_> {
             let options = ClientOptions { use_filter_cache, ..ClientOptions::without_organizing() };
-            let file =
-                local_cluster.as_ref().map(ProcessCluster::get_cluster_file).or(self.options.cluster.clone());
-            let client = Client::connect_with_options(file.unwrap_or_default(), options).await?;
+            let client =
+                Client::with_options(read_cluster_file(&self.options, local_cluster.as_ref())?, options);
             let system = Arc::new(RestowSystem::open(client, &self.options.table)?);
             self.harness.set_first_random_stream(FILTER_CACHE_RANDOM_STREAM);
             let trial = self.create_trial(self.get_closed_loop(), BackgroundLoad::default());
@@ -226,6 +238,11 @@ impl Subject {
         let Some((client, _)) = &self.restow else { return Ok(None) };
         Ok(Some(client.get_table_snapshot(&self.options.table).await?.sum_sizes()))
     }
+}
+
+fn read_cluster_file(options: &Options, local_cluster: Option<&ProcessCluster>) -> Result<ClusterFile> {
+    let path = local_cluster.map(ProcessCluster::get_cluster_file).or(options.cluster.clone());
+    ClusterFile::read(&path.unwrap_or_default())
 }
 
 fn print_trial(name: &str, trial: TrialReport) -> TrialReport {

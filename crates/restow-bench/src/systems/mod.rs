@@ -10,6 +10,7 @@ use arrow::array::RecordBatch;
 use async_trait::async_trait;
 use restow_types::{Error, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 
 use crate::workload::Query;
 pub use peer::{PeerOptions, PeerSystem};
@@ -52,6 +53,11 @@ impl AddAssign for ReorganizationCost {
 pub trait System: Send + Sync {
     /// Appends `rows` at most once per `id`, and returns the first table version that contains them.
     async fn append_rows(&self, id: &str, rows: RecordBatch) -> Result<u64>;
+
+    /// Returns the runtime on which timed appends run.
+    fn get_append_runtime(&self) -> Handle {
+        Handle::current()
+    }
 
     /// Gives the whole table the layout that an expert would choose for the workload.
     async fn create_layout(&self) -> Result<ReorganizationCost>;

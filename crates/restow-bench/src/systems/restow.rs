@@ -1,7 +1,7 @@
 //! Drives Restow through its Rust client.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -9,11 +9,14 @@ use async_trait::async_trait;
 use futures::stream;
 use parking_lot::Mutex;
 use restow_client::{
-    AppendOptions, Client, Operation, OrganizeTotals, ReorganizeOptions, SqlOptions, TableOptions,
+    AppendOptions, Client, ClientOptions, Operation, OrganizeTotals, ReorganizeOptions, SqlOptions,
+    TableOptions,
 };
 use restow_format::quad_tree::BoundingBox;
+use restow_protocol::ClusterFile;
 use restow_testkit::TelemetryGenerator;
 use restow_types::{Error, ErrorKind, Result, TableSchema};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 use super::{Answer, ReorganizationCost, System, is_transient, read_cpu_time};
 use crate::get_core_count;
@@ -31,6 +34,8 @@ const LAYOUT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Clone)]
 pub struct RestowSystem {
     client: Client,
+    /// The client that appends, if it is not `client`, and the runtime of its connections.
+    producer: Option<(Client, Handle)>,
     table: String,
     sql_options: SqlOptions,
     /// `None` unless every node runs on this machine.
@@ -58,6 +63,7 @@ impl RestowSystem {
         Ok(Self {
             node_process_ids: None,
             client,
+            producer: None,
             table: table.to_owned(),
             sql_options,
             reported_totals: Arc::default(),
@@ -72,6 +78,18 @@ impl RestowSystem {
     /// Returns a driver of the same table that sends its requests through `client`.
     pub fn with_client(&self, client: Client) -> Self {
         Self { client, ..self.clone() }
+    }
+
+    /// Returns a driver that appends through connections and threads of its own, as a producer's process would.
+    /// Otherwise an append waits behind the queries in this process, which a peer's connection for writes does not.
+    pub fn with_producer(self, cluster: ClusterFile) -> Result<Self> {
+        static RUNTIME: LazyLock<std::io::Result<Runtime>> = LazyLock::new(|| {
+            Builder::new_multi_thread().worker_threads(1).thread_name("producer").enable_all().build()
+        });
+        let runtime = RUNTIME.as_ref().map_err(Error::internal)?;
+        let _context = runtime.enter();
+        let client = Client::with_options(cluster, ClientOptions::without_organizing());
+        Ok(Self { producer: Some((client, runtime.handle().clone())), ..self })
     }
 
     /// Replaces the filter program by one that gives the same verdicts.
@@ -108,7 +126,12 @@ impl RestowSystem {
 impl System for RestowSystem {
     async fn append_rows(&self, id: &str, rows: RecordBatch) -> Result<u64> {
         let options = AppendOptions::with_id(id);
-        Ok(self.client.append(&self.table, stream::iter([Ok(rows)]), &options).await?.version.0)
+        let client = self.producer.as_ref().map_or(&self.client, |(client, _)| client);
+        Ok(client.append(&self.table, stream::iter([Ok(rows)]), &options).await?.version.0)
+    }
+
+    fn get_append_runtime(&self) -> Handle {
+        self.producer.as_ref().map_or_else(Handle::current, |(_, runtime)| runtime.clone())
     }
 
     async fn create_layout(&self) -> Result<ReorganizationCost> {

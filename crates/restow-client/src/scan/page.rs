@@ -91,6 +91,7 @@ impl PageReader {
                 Vec::new()
             },
         };
+        let _short_scan = service_time.is_zero().then(|| self.client.get_pool().track_short_scan());
         let (response, payload) = self.client.call_replica(*node, &request, retry).await?;
         if response.outcomes.len() != tasks.len() {
             let (outcome_count, task_count) = (response.outcomes.len(), tasks.len());
