@@ -11,7 +11,7 @@ use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot};
 use crate::zone::Zone;
 
 /// Amortizes the fixed cost of each array and kernel call, while the arrays still fit the L2 cache.
-const BATCH_ROWS: usize = 4096;
+const DEFAULT_BATCH_ROWS: usize = 4096;
 const BATCH_BYTES: usize = 1 << 20;
 
 enum SlotBuilder {
@@ -19,11 +19,11 @@ enum SlotBuilder {
     Stored(ColumnBuilder),
 }
 
-#[derive(Default)]
 pub(crate) struct RowBuilder {
     builders: Vec<(Slot, SlotBuilder)>,
     slot_count: usize,
     row_count: usize,
+    batch_rows: usize,
 }
 
 impl RowBuilder {
@@ -33,7 +33,16 @@ impl RowBuilder {
             ROW_ID_SLOT => (*slot, SlotBuilder::RowIds(Vec::new())),
             slot => (slot, SlotBuilder::Stored(ColumnBuilder::new(&columns[slot].column_type))),
         };
-        Self { builders: slots.iter().map(create_builder).collect(), slot_count: columns.len(), row_count: 0 }
+        Self {
+            builders: slots.iter().map(create_builder).collect(),
+            slot_count: columns.len(),
+            row_count: 0,
+            batch_rows: DEFAULT_BATCH_ROWS,
+        }
+    }
+
+    pub fn with_batch_rows(self, batch_rows: usize) -> Self {
+        Self { batch_rows, ..self }
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -49,7 +58,7 @@ impl RowBuilder {
     }
 
     pub fn has_full_batch(&self) -> bool {
-        self.row_count >= BATCH_ROWS || self.get_byte_count() >= BATCH_BYTES
+        self.row_count >= self.batch_rows || self.get_byte_count() >= BATCH_BYTES
     }
 
     /// Appends the selected rows of `zones[0]`. The other zones follow, so room is made for those of this batch.
@@ -57,7 +66,7 @@ impl RowBuilder {
         let mut end = self.row_count;
         for zone in zones {
             end += zone.get_selected_count();
-            if end >= BATCH_ROWS {
+            if end >= self.batch_rows {
                 break;
             }
         }

@@ -18,6 +18,8 @@ use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatisti
 
 /// A page that waits for a core or for the disk may last this many times its `max_duration`.
 const MAX_WALL_TIME_FACTOR: u32 = 5;
+/// A batch costs a dozen small arrays for each conjunct.
+const RESIDUAL_BATCH_ROWS: usize = 8192;
 
 /// The page being built.
 pub(crate) struct PageState<'a> {
@@ -84,7 +86,8 @@ impl CompiledScan {
         }
         let mut page = PageState {
             output,
-            residual_rows: RowBuilder::new(&self.residual_slots, &self.columns),
+            residual_rows: RowBuilder::new(&self.residual_slots, &self.columns)
+                .with_batch_rows(RESIDUAL_BATCH_ROWS),
             statistics: ScanStatistics::default(),
             row_index,
             options,

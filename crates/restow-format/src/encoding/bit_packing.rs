@@ -6,6 +6,7 @@ use restow_types::Result;
 use super::Selection;
 use super::bitmask::{Bitmask, set_matching_bits};
 use super::cursor::Cursor;
+use super::vector_loops::extend_mapped;
 #[cfg(target_arch = "x86_64")]
 use super::x86_kernels;
 
@@ -70,7 +71,7 @@ pub(super) struct PackedCodes<'a> {
 }
 
 impl<'a> PackedCodes<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
         let width = cursor.read_bounded("the bit width", 64)?;
         Ok(Self { width, count, bytes: cursor.read_bytes(get_packed_size(count, width))? })
@@ -86,16 +87,31 @@ impl<'a> PackedCodes<'a> {
         read_bits(self.bytes, index * self.width, self.width) & get_max_code(self.width)
     }
 
-    /// Returns the selected codes. `L` has at least `width` bits.
-    pub fn unpack_codes<L: Lane>(self, selection: Selection) -> Vec<L> {
+    /// Appends `convert` of each selected code. `L` has at least `width` bits.
+    pub fn append_mapped<L: Lane, T>(
+        self,
+        output: &mut Vec<T>,
+        selection: Selection,
+        convert: impl Fn(L) -> T + Copy,
+    ) {
         #[cfg(target_arch = "x86_64")]
-        if let Some(codes) = x86_kernels::unpack_codes(self, selection) {
+        if x86_kernels::append_mapped(self, output, selection, convert) {
+            return;
+        }
+        extend_mapped(output, &self.unpack_codes(selection), convert);
+    }
+
+    fn unpack_codes<L: Lane>(self, selection: Selection) -> Vec<L> {
+        #[cfg(target_arch = "x86_64")]
+        if let Selection::All = selection
+            && let Some(codes) = x86_kernels::unpack_with_avx2(self)
+        {
             return codes;
         }
         self.unpack_codes_portably(selection)
     }
 
-    pub fn unpack_codes_portably<L: Lane>(self, selection: Selection) -> Vec<L> {
+    fn unpack_codes_portably<L: Lane>(self, selection: Selection) -> Vec<L> {
         let get_lane = |index: usize| L::from_code(self.get_code(index));
         match selection {
             Selection::All => (0..self.count).map(get_lane).collect(),
@@ -113,7 +129,7 @@ impl<'a> PackedCodes<'a> {
         self.filter_codes_portably(ranges)
     }
 
-    pub fn filter_codes_portably(self, ranges: &[(u64, u64)]) -> Bitmask {
+    fn filter_codes_portably(self, ranges: &[(u64, u64)]) -> Bitmask {
         let mut mask = Bitmask::new_unset(self.count);
         if self.width <= 32 {
             let codes = self.unpack_codes::<u32>(Selection::All);
@@ -167,11 +183,10 @@ mod tests {
         ] {
             let expected: Vec<L> = expected.into_iter().map(L::from_code).collect();
             assert_eq!(packed.unpack_codes::<L>(selection), expected, "width {}", packed.width);
+            let mut appended = vec![L::default()];
+            packed.append_mapped(&mut appended, selection, |code: L| code);
+            assert_eq!(appended[1..], expected, "width {}", packed.width);
             assert_eq!(packed.unpack_codes_portably::<L>(selection), expected, "width {}", packed.width);
-        }
-        #[cfg(target_arch = "x86_64")]
-        if let Some(unpacked) = x86_kernels::unpack_with_avx2::<L>(packed) {
-            assert!(unpacked.into_iter().map(Into::into).eq(codes.iter().copied()), "width {}", packed.width);
         }
     }
 

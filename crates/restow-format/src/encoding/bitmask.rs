@@ -9,7 +9,6 @@ use super::scatter::{deposit_words, extract_words};
 
 /// Up to this many ranges are each tested in a vectorized pass. More are searched per value.
 pub(super) const MAX_VECTORIZED_RANGES: usize = 12;
-const FLAG_COUNT: usize = 1024;
 
 /// One bit per value. Bits past `length` are zero.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -154,17 +153,16 @@ fn retain_matching_bits<T, F: Fn(&T) -> bool>(words: &mut [u64], values: &[T], t
 /// Sets bit `i` of `words` if `test(values[i])`, and leaves the other bits unchanged.
 #[multiversion(targets = "simd")]
 pub(super) fn set_matching_bits<T: Copy, F: Fn(T) -> bool>(words: &mut [u64], values: &[T], test: F) {
-    // Two simple loops vectorize reliably, and one fused loop does not.
-    let mut flags = [0u8; FLAG_COUNT];
-    for (words, values) in words.chunks_mut(FLAG_COUNT / 64).zip(values.chunks(FLAG_COUNT)) {
+    let (chunks, last_values) = values.as_chunks::<64>();
+    for (word, values) in words.iter_mut().zip(chunks) {
+        let mut flags = [0u8; 64];
         for (flag, value) in flags.iter_mut().zip(values) {
             *flag = if test(*value) { u8::MAX } else { 0 };
         }
-        let flags = &mut flags[..values.len().next_multiple_of(64)];
-        flags[values.len()..].fill(0);
-        for (word, flags) in words.iter_mut().zip(flags.as_chunks().0) {
-            *word |= pack_flags(flags);
-        }
+        *word |= pack_flags(&flags);
+    }
+    for (bit, value) in last_values.iter().enumerate() {
+        words[chunks.len()] |= u64::from(test(*value)) << bit;
     }
 }
 

@@ -14,13 +14,15 @@ use super::fsst::FsstEncoder;
 use super::numbers::{Numbers, write_numbers};
 use super::sequence::Sequence;
 use super::strings::{Strings, write_strings};
-use super::validity::{Validity, write_validity};
+use super::validity::{FILLED_NULLS, Validity, fill_nulls, write_validity};
 use super::{ColumnBuilder, EntryFilter, Selection};
 use crate::ValueSet;
 use crate::values::{Number, StringBuffers, match_column_type, select_non_null};
 
 /// Set in the first byte of a chunk whose values are codes into the shared dictionary of its column.
 pub(super) const SHARED_DICTIONARY_FLAG: u8 = 4;
+/// The nulls of a chunk of numbers are filled if, at the full width of the type, that adds no more than this.
+const MAX_FILLED_BITS_PER_ROW: usize = 2;
 
 /// Encodes the chunks of one column.
 #[derive(Default)]
@@ -32,12 +34,22 @@ pub(crate) struct ChunkEncoder {
 impl ChunkEncoder {
     /// `array` has the Arrow type of `column_type`, and is within the limits of a zone.
     pub fn write_chunk(&mut self, output: &mut Vec<u8>, column_type: &ColumnType, array: &dyn Array) {
-        write_validity(output, array);
+        let value_bits = match_column_type!(column_type, T => 8 * size_of::<T>(), decimal => 0, bytes => 0);
+        let fills_nulls =
+            (1..=MAX_FILLED_BITS_PER_ROW * array.len()).contains(&(array.null_count() * value_bits));
+        write_validity(output, array, fills_nulls);
         if array.null_count() == array.len() {
             return;
         }
         match_column_type!(column_type,
-            T => write_numbers(output, &select_non_null(&T::get_values(array), array.nulls()), &mut self.float_map),
+            T => {
+                let values = T::get_values(array);
+                let stored = match array.nulls() {
+                    Some(nulls) if fills_nulls => fill_nulls(&values, nulls).into(),
+                    nulls => select_non_null(&values, nulls),
+                };
+                write_numbers(output, &stored, &mut self.float_map)
+            },
             decimal => {
                 let values = array.as_primitive::<Decimal128Type>().values();
                 write_decimals(output, &select_non_null(values, array.nulls()));
@@ -107,7 +119,7 @@ pub struct ChunkView<'a> {
     pub(crate) dictionary: Option<&'a ArrayRef>,
 }
 
-/// The non-null values of a chunk.
+/// The stored values of a chunk.
 pub(super) enum StoredValues<'a> {
     Absent,
     Encoded { cursor: Cursor<'a>, count: usize },
@@ -115,10 +127,15 @@ pub(super) enum StoredValues<'a> {
 }
 
 impl<'a> ChunkView<'a> {
-    #[inline]
+    #[inline(always)]
     pub(super) fn parse(self) -> Result<(Validity, StoredValues<'a>)> {
         let mut cursor = Cursor(self.bytes);
         let tag = cursor.read_byte()?;
+        if tag & !SHARED_DICTIONARY_FLAG == FILLED_NULLS
+            && matches!(self.column_type, ColumnType::String | ColumnType::Binary)
+        {
+            return Err(report_malformed("a null string has a stored value"));
+        }
         let validity = Validity::parse(tag & !SHARED_DICTIONARY_FLAG, &mut cursor, self.row_count)?;
         let values = match validity.value_count {
             0 => StoredValues::Absent,

@@ -9,28 +9,39 @@ pub(super) fn report_malformed(problem: impl Display) -> Error {
     Error::corruption(format!("malformed chunk: {problem}"))
 }
 
+#[cold]
+fn report_truncation(length: usize, remaining: usize) -> Error {
+    report_malformed(format_args!("{length} bytes expected, {remaining} remain"))
+}
+
+#[cold]
+fn report_excess(name: &str, value: u64, limit: usize) -> Error {
+    report_malformed(format_args!("{name} is {value} and the limit is {limit}"))
+}
+
+/// The parsers on top of this are inlined into one function. Otherwise each returns a large structure through
+/// memory, and copying those costs more than decoding a small chunk.
 pub(super) struct Cursor<'a>(pub &'a [u8]);
 
 impl<'a> Cursor<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
         let remaining = self.0.len();
-        (self.0.split_off(..length))
-            .ok_or_else(|| report_malformed(format_args!("{length} bytes expected, {remaining} remain")))
+        self.0.split_off(..length).ok_or_else(move || report_truncation(length, remaining))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_byte(&mut self) -> Result<u8> {
         Ok(self.read_bytes(1)?[0])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_flag(&mut self) -> Result<bool> {
         Ok(self.read_bounded("flag", 1)? == 1)
     }
 
     /// Reads a LEB128 integer.
-    #[inline]
+    #[inline(always)]
     pub fn read_unsigned(&mut self) -> Result<u64> {
         if let [byte @ ..0x80, rest @ ..] = self.0 {
             self.0 = rest;
@@ -52,22 +63,22 @@ impl<'a> Cursor<'a> {
     }
 
     /// Reads a zigzag LEB128 integer.
-    #[inline]
+    #[inline(always)]
     pub fn read_signed(&mut self) -> Result<i64> {
         let zigzag = self.read_unsigned()?;
         Ok((zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read_bounded(&mut self, name: &str, limit: usize) -> Result<usize> {
         let value = self.read_unsigned()?;
         if value > limit as u64 {
-            return Err(report_malformed(format_args!("{name} is {value} and the limit is {limit}")));
+            return Err(report_excess(name, value, limit));
         }
         Ok(value as usize)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn check_end(&self) -> Result<()> {
         match self.0.len() {
             0 => Ok(()),

@@ -55,6 +55,7 @@ pub(super) fn get_scaled_decoder<T: Number>(exponents: Exponents) -> impl Fn(i64
 }
 
 impl FloatMap {
+    #[inline(always)]
     pub fn parse(cursor: &mut Cursor) -> Result<Option<Self>> {
         let max_exponent = usize::from(<f64 as ALPFloat>::MAX_EXPONENT);
         Ok(match cursor.read_bounded("the float map tag", 2)? {

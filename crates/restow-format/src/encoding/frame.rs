@@ -8,7 +8,7 @@ use super::Selection;
 use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, write_codes};
 use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, find_overlapping_ranges};
 use super::cursor::{Cursor, write_signed, write_unsigned};
-use super::vector_loops::{collect_mapped, extend_mapped};
+use super::vector_loops::collect_mapped;
 use crate::values::find_key_bounds;
 
 /// Values reduced to codes, ready to be written.
@@ -86,7 +86,7 @@ pub(super) struct Frame<'a> {
 }
 
 impl<'a> Frame<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
         let (base, step) = (cursor.read_signed()?, cursor.read_unsigned()?);
         Ok(Self { base, step, codes: PackedCodes::parse(cursor, count)? })
@@ -101,32 +101,42 @@ impl<'a> Frame<'a> {
         self.base.wrapping_add(code.wrapping_mul(self.step) as i64)
     }
 
+    /// Returns the value of the greatest code of this width, unless it wraps around.
+    #[inline]
+    fn get_max_value(self) -> Option<i64> {
+        self.base.checked_add_unsigned(get_max_code(self.codes.width).checked_mul(self.step)?)
+    }
+
     #[inline]
     pub fn get_value(&self, index: usize) -> i64 {
         self.decode_code(self.codes.get_code(index))
     }
 
     pub fn append_values<T: Copy>(
-        self,
+        &self,
         output: &mut Vec<T>,
         selection: Selection,
         convert: impl Fn(i64) -> T + Copy,
     ) {
-        let base = self.base;
+        let (frame, base) = (*self, self.base);
         match self.codes.width {
             0 => output.resize(output.len() + selection.count_selected(self.codes.count), convert(base)),
-            1..=32 if self.step == 1 => {
-                let codes = self.codes.unpack_codes::<u32>(selection);
-                extend_mapped(output, &codes, move |code| convert(base.wrapping_add(code.into())));
+            // Half the width of arithmetic is twice the lanes.
+            1..=32
+                if self
+                    .get_max_value()
+                    .is_some_and(|max| max <= i32::MAX.into() && base >= i32::MIN.into()) =>
+            {
+                let (base, step) = (base as i32, self.step as u32);
+                let decode_code = move |code: u32| base.wrapping_add_unsigned(code.wrapping_mul(step));
+                self.codes.append_mapped(output, selection, move |code| convert(decode_code(code).into()));
             }
             1..=32 => {
-                let codes = self.codes.unpack_codes::<u32>(selection);
-                extend_mapped(output, &codes, move |code| convert(self.decode_code(code.into())));
+                self.codes.append_mapped(output, selection, move |code: u32| {
+                    convert(frame.decode_code(code.into()))
+                });
             }
-            _ => {
-                let codes = self.codes.unpack_codes::<u64>(selection);
-                extend_mapped(output, &codes, move |code| convert(self.decode_code(code)));
-            }
+            _ => self.codes.append_mapped(output, selection, move |code| convert(frame.decode_code(code))),
         }
     }
 
@@ -141,7 +151,7 @@ impl<'a> Frame<'a> {
         ranges: &[RangeInclusive<i64>],
     ) -> Option<Bitmask> {
         let max_code = get_max_code(self.codes.width);
-        let max_value = self.base.checked_add_unsigned(max_code.checked_mul(self.step)?)?;
+        let max_value = self.get_max_value()?;
         if !monotonic_domain.contains(&self.base) || !monotonic_domain.contains(&max_value) {
             return None;
         }

@@ -14,12 +14,16 @@ use super::vector_loops::collect_mapped;
 
 /// A dictionary adds a gather to every decode, so it must be smaller by this factor.
 const DICTIONARY_GAIN: f64 = 1.15;
+/// It must also save this much, because the gather costs several times more than unpacking narrow codes.
+const MIN_SAVED_BITS_PER_VALUE: usize = 3;
 /// With this many entries for each selected code, decoding only the used entries is cheaper.
 const SPARSE_CODE_RATIO: usize = 4;
 
 pub(super) fn write_integers(output: &mut Vec<u8>, values: &[i64]) {
     let direct = SequencePlan::new(values);
-    match plan_dictionary(values, (direct.get_size() as f64 / DICTIONARY_GAIN) as usize) {
+    let max_size = ((direct.get_size() as f64 / DICTIONARY_GAIN) as usize)
+        .min(direct.get_size().saturating_sub(get_packed_size(values.len(), MIN_SAVED_BITS_PER_VALUE)));
+    match plan_dictionary(values, max_size) {
         Some((entry_count, entries, codes)) => {
             write_unsigned(output, entry_count as u64);
             entries.write_to(output);
@@ -64,6 +68,7 @@ pub(super) struct Integers<'a> {
 }
 
 impl<'a> Integers<'a> {
+    #[inline(always)]
     pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
         let dictionary = match cursor.read_bounded("the dictionary size", count)? {
             0 => None,

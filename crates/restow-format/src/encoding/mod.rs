@@ -1,6 +1,6 @@
 //! The encodings of one column of one zone.
 //!
-//! Only non-null values are stored. Every type is reduced to 64-bit integers and byte strings:
+//! Null rows have no stored value, unless they are few. Every type is reduced to 64-bit integers and byte strings:
 //!
 //! ```text
 //! chunk    = validity, then numbers | decimals | strings | sequence indexing the column's shared dictionary
@@ -50,7 +50,7 @@ pub(crate) use shared_dictionary::{decode_shared_dictionary, share_dictionary};
 pub(crate) use vector_loops::prefetch_bytes;
 pub use vector_loops::{collect_mapped, collect_zipped};
 
-/// The rows of a chunk to decode, or its stored values. The two differ because nulls are not stored.
+/// The rows of a chunk to decode, or its stored values. The two differ if null rows have no stored value.
 #[derive(Clone, Copy)]
 enum Selection<'a> {
     All,

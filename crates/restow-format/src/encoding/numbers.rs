@@ -37,6 +37,7 @@ pub(super) struct Numbers<'a> {
 
 impl<'a> Numbers<'a> {
     /// Parses the rest of a chunk.
+    #[inline(always)]
     pub fn parse<T: Number>(mut cursor: Cursor<'a>, count: usize) -> Result<Self> {
         let mut float_map = None;
         if T::IS_FLOAT

@@ -39,7 +39,7 @@ pub(super) struct Patches<'a> {
 }
 
 impl<'a> Patches<'a> {
-    #[inline]
+    #[inline(always)]
     pub fn parse(cursor: &mut Cursor<'a>, value_count: usize) -> Result<Self> {
         let count = cursor.read_bounded("the patch count", value_count)?;
         if count == 0 {
@@ -57,7 +57,14 @@ impl<'a> Patches<'a> {
     }
 
     /// Patches `values`, which were decoded for `selection`.
+    #[inline(always)]
     pub fn apply_patches<T>(&self, values: &mut [T], selection: Selection, convert: impl Fn(i64) -> T) {
+        if !self.indexes.is_empty() {
+            self.replace_values(values, selection, convert);
+        }
+    }
+
+    fn replace_values<T>(&self, values: &mut [T], selection: Selection, convert: impl Fn(i64) -> T) {
         let Some(patch_values) = &self.values else { return };
         let indexes = match selection {
             Selection::All => return self.for_each_patch(|index, value| values[index] = convert(value)),

@@ -138,6 +138,7 @@ pub(super) struct Sequence<'a> {
 }
 
 impl<'a> Sequence<'a> {
+    #[inline(always)]
     pub fn parse(cursor: &mut Cursor<'a>, count: usize) -> Result<Self> {
         let delta_origin = if cursor.read_flag()? { Some(cursor.read_signed()?) } else { None };
         Ok(Self {
@@ -170,8 +171,8 @@ impl<'a> Sequence<'a> {
         if let Selection::All = selection {
             return extend_mapped(output, &values, convert);
         }
-        let selected = PackedCodes::from_integers(&values).unpack_codes::<u64>(selection);
-        extend_mapped(output, &selected, move |value| convert(value as i64));
+        PackedCodes::from_integers(&values)
+            .append_mapped(output, selection, move |value: u64| convert(value as i64));
     }
 
     fn append_frame<T: Copy>(

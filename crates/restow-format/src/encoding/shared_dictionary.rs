@@ -11,6 +11,7 @@ use restow_types::{ColumnType, Result};
 use super::chunk::SHARED_DICTIONARY_FLAG;
 use super::cursor::report_malformed;
 use super::sequence::SequencePlan;
+use super::validity::SOME_NULLS;
 use super::{ChunkEncoder, ChunkView, DictionaryChunk, collect_mapped};
 use crate::values::{Number, StringBuffers, get_decoded_size, match_column_type};
 
@@ -108,7 +109,7 @@ fn may_gain(chunks: &[ChunkView]) -> bool {
 fn encode_codes(chunk: ChunkView, codes: &[u16]) -> Vec<u8> {
     let bitmap_bytes = if codes.len() < chunk.row_count { chunk.row_count.div_ceil(8) } else { 0 };
     let mut bytes = chunk.bytes[..=bitmap_bytes].to_vec();
-    bytes[0] |= SHARED_DICTIONARY_FLAG;
+    bytes[0] = SHARED_DICTIONARY_FLAG | if bitmap_bytes > 0 { SOME_NULLS } else { 0 };
     SequencePlan::new(&collect_mapped(codes, i64::from)).write_to(&mut bytes);
     bytes
 }

@@ -1,6 +1,7 @@
 //! Which rows are null, and the mapping between rows and stored values.
 
 use arrow::array::Array;
+use arrow::buffer::NullBuffer;
 use multiversion::multiversion;
 use restow_types::Result;
 
@@ -11,24 +12,35 @@ use super::cursor::{Cursor, report_malformed};
 use super::scatter::scatter_values;
 
 const NO_NULLS: u8 = 0;
-const SOME_NULLS: u8 = 1;
+pub(super) const SOME_NULLS: u8 = 1;
 const ONLY_NULLS: u8 = 2;
+/// Each null row has a stored value too, so that decoding need not spread the values over the rows.
+pub(super) const FILLED_NULLS: u8 = 3;
 
-pub(super) fn write_validity(output: &mut Vec<u8>, array: &dyn Array) {
+pub(super) fn write_validity(output: &mut Vec<u8>, array: &dyn Array, fills_nulls: bool) {
     match array.nulls().filter(|nulls| nulls.null_count() > 0) {
         None => output.push(NO_NULLS),
         Some(nulls) if nulls.null_count() == nulls.len() => output.push(ONLY_NULLS),
         Some(nulls) => {
-            output.push(SOME_NULLS);
+            output.push(if fills_nulls { FILLED_NULLS } else { SOME_NULLS });
             let words = nulls.inner().bit_chunks();
             output.extend(words.iter_padded().flat_map(u64::to_le_bytes).take(nulls.len().div_ceil(8)));
         }
     }
 }
 
+/// Gives each null row the value of the row before it, or of the first non-null row, which must exist.
+pub(super) fn fill_nulls<T: Copy>(values: &[T], nulls: &NullBuffer) -> Vec<T> {
+    let (mut filled, first_row) = (values.to_vec(), nulls.valid_indices().next().unwrap_or(0));
+    (!nulls.inner())
+        .set_indices()
+        .for_each(|row| filled[row] = filled[row.checked_sub(1).unwrap_or(first_row)]);
+    filled
+}
+
 pub(super) struct Validity {
     pub row_count: usize,
-    /// The number of non-null rows.
+    /// The number of stored values: one for each non-null row, or one for each row.
     pub value_count: usize,
     /// Absent if no row is null.
     pub mask: Option<Bitmask>,
@@ -36,12 +48,12 @@ pub(super) struct Validity {
 
 impl Validity {
     /// `tag` is the byte before `cursor`.
-    #[inline]
+    #[inline(always)]
     pub fn parse(tag: u8, cursor: &mut Cursor, row_count: usize) -> Result<Self> {
         let mask = match tag {
             NO_NULLS => return Ok(Self::without_nulls(row_count)),
             ONLY_NULLS => Bitmask::new_unset(row_count),
-            SOME_NULLS => {
+            SOME_NULLS | FILLED_NULLS => {
                 let bytes = cursor.read_bytes(row_count.div_ceil(8))?;
                 let (words, tail) = bytes.as_chunks();
                 let words = words.iter().map(|word| u64::from_le_bytes(*word));
@@ -52,13 +64,25 @@ impl Validity {
             }
             tag => return Err(report_malformed(format_args!("the validity tag {tag} is unknown"))),
         };
-        Ok(Self::from_mask(mask))
+        Ok(Self::from_mask(mask).with_filled_nulls(tag == FILLED_NULLS))
+    }
+
+    #[inline]
+    fn with_filled_nulls(self, is_filled: bool) -> Self {
+        Self { value_count: if is_filled { self.row_count } else { self.value_count }, ..self }
+    }
+
+    /// Returns the rows that have a stored value, unless all have one.
+    #[inline]
+    fn get_gaps(&self) -> Option<&Bitmask> {
+        self.mask.as_ref().filter(|_| self.value_count < self.row_count)
     }
 
     fn without_nulls(row_count: usize) -> Self {
         Self { row_count, value_count: row_count, mask: None }
     }
 
+    #[inline]
     pub fn from_mask(mask: Bitmask) -> Self {
         let (row_count, value_count) = (mask.length, mask.count_set_bits());
         Self { row_count, value_count, mask: (value_count < row_count).then_some(mask) }
@@ -68,18 +92,26 @@ impl Validity {
         self.mask.unwrap_or_else(|| Bitmask::new_filled(self.row_count, true))
     }
 
-    /// Calls `visit` with the values of the non-null rows among `rows`, and with the validity of `rows`.
+    /// Calls `visit` with the stored values of `rows`, and with the validity of `rows`.
     #[inline]
     pub fn select_rows<T>(self, rows: Selection, visit: impl FnOnce(Selection, Self) -> T) -> T {
         match (&self.mask, rows) {
             (_, Selection::All) => visit(rows, self),
             (None, _) => visit(rows, Self::without_nulls(rows.count_selected(self.row_count))),
-            (Some(mask), Selection::Mask(rows)) => {
-                visit(Selection::Mask(&rows.extract_bits(mask)), Self::from_mask(mask.extract_bits(rows)))
+            (Some(mask), Selection::Mask(selection)) => {
+                let selected = Self::from_mask(mask.extract_bits(selection));
+                match self.get_gaps() {
+                    Some(mask) => visit(Selection::Mask(&selection.extract_bits(mask)), selected),
+                    None => visit(rows, selected.with_filled_nulls(true)),
+                }
             }
-            (Some(mask), Selection::Indexes(rows)) => {
-                let selected = Bitmask::from_values(rows, |row| mask.get_bit(row as usize));
-                visit(Selection::Indexes(&rank_rows(&mask.words, rows)), Self::from_mask(selected))
+            (Some(mask), Selection::Indexes(indexes)) => {
+                let selected =
+                    Self::from_mask(Bitmask::from_values(indexes, |row| mask.get_bit(row as usize)));
+                match self.get_gaps() {
+                    Some(mask) => visit(Selection::Indexes(&rank_rows(&mask.words, indexes)), selected),
+                    None => visit(rows, selected.with_filled_nulls(true)),
+                }
             }
         }
     }
@@ -93,8 +125,8 @@ impl Validity {
         append_values: impl FnOnce(&mut Vec<T>),
     ) {
         let mut values = Vec::new();
-        append_values(if self.mask.is_some() { &mut values } else { output });
-        if let Some(mask) = &self.mask {
+        append_values(if self.get_gaps().is_some() { &mut values } else { output });
+        if let Some(mask) = self.get_gaps() {
             let end = output.len() + self.row_count;
             scatter_values(output, &values, &mask.words, null_value);
             output.truncate(end);
@@ -118,7 +150,11 @@ impl Validity {
     /// Spreads one bit per value to one per row, where a null row is unset.
     pub fn expand_bits(self, bits: Bitmask) -> Bitmask {
         let Some(mut mask) = self.mask else { return bits };
-        mask.deposit_bits(&bits, 0);
+        if self.value_count < self.row_count {
+            mask.deposit_bits(&bits, 0);
+        } else {
+            mask.intersect_with(&bits);
+        }
         mask
     }
 }

@@ -1,32 +1,41 @@
 //! Vector kernels for packed codes. Each returns `None` or false if this CPU lacks its instructions.
 //!
-//! The codes of one vector start at a byte boundary and fit in one vector. So the same two permutations and two
+//! The codes of one vector start at a byte boundary and fit in one vector. So the same permutations and
 //! shifts move each code from the words that hold it to its own lane, for every vector of a stream.
 
 use std::arch::x86_64::*;
 use std::marker::PhantomData;
+use std::mem::MaybeUninit;
 
 use super::Selection;
 use super::bit_packing::{Lane, PackedCodes, get_max_code};
 use super::bitmask::Bitmask;
 
+/// Selected codes pass through a buffer on the stack, this many words of a selection at a time.
+const TILE_WORDS: usize = 16;
+
 #[inline]
 fn has_avx512() -> bool {
-    is_x86_feature_detected!("avx512bw")
+    is_x86_feature_detected!("avx512vbmi2")
         && is_x86_feature_detected!("avx512dq")
         && is_x86_feature_detected!("popcnt")
 }
 
-pub(super) fn unpack_codes<L: Lane>(packed: PackedCodes, selection: Selection) -> Option<Vec<L>> {
+pub(super) fn append_mapped<L: Lane, T>(
+    packed: PackedCodes,
+    output: &mut Vec<T>,
+    selection: Selection,
+    convert: impl Fn(L) -> T,
+) -> bool {
     // SAFETY: `has_avx512` checked the features.
     unsafe {
         match selection {
-            Selection::All if has_avx512() => Some(unpack_all(packed)),
-            Selection::Mask(mask) if has_avx512() => Some(unpack_selected(packed, &mask.words)),
-            Selection::All => unpack_with_avx2(packed),
-            _ => None,
+            Selection::All if has_avx512() => append_all(packed, output, convert),
+            Selection::Mask(mask) if has_avx512() => append_selected(packed, output, &mask.words, convert),
+            _ => return false,
         }
     }
+    true
 }
 
 pub(super) fn filter_codes(packed: PackedCodes, ranges: &[(u64, u64)]) -> Option<Bitmask> {
@@ -57,9 +66,9 @@ pub(super) fn unpack_with_avx2<L: Lane>(packed: PackedCodes) -> Option<Vec<L>> {
 struct Unpacker<'a, L> {
     bytes: &'a [u8],
     vector_bytes: usize,
-    /// For each lane, the word with the first bit of its code and the next word, and the shift of each.
+    /// For each lane, the word with the first bit of its code and the next word.
     word_indexes: [__m512i; 2],
-    shifts: [__m512i; 2],
+    shifts: __m512i,
     code_mask: __m512i,
     lane: PhantomData<L>,
 }
@@ -70,7 +79,7 @@ impl<'a, L: Lane> Unpacker<'a, L> {
     const VECTORS_PER_WORD: usize = size_of::<L>();
 
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    #[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
     fn new(packed: PackedCodes<'a>) -> Self {
         let (lanes, word_bits) = if Self::IS_NARROW {
             (_mm512_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15), 32)
@@ -85,117 +94,134 @@ impl<'a, L: Lane> Unpacker<'a, L> {
             bytes: packed.bytes,
             vector_bytes: Self::LANE_COUNT / 8 * packed.width,
             word_indexes: [word_indexes, _mm512_add_epi32(word_indexes, Self::fill_lanes(1))],
-            shifts: [shifts, _mm512_sub_epi32(Self::fill_lanes(word_bits), shifts)],
+            shifts,
             code_mask: Self::fill_lanes(get_max_code(packed.width)),
             lane: PhantomData,
         }
     }
 
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+    #[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
     fn fill_lanes(value: u64) -> __m512i {
         if Self::IS_NARROW { _mm512_set1_epi32(value as i32) } else { _mm512_set1_epi64(value as i64) }
     }
 
-    /// Calls `visit` with the index and the codes of each vector of the 64 codes from `64 * word_index`.
+    /// Returns the codes from `vector_index * LANE_COUNT`.
     #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
-    fn visit_vectors(&self, word_index: usize, mut visit: impl FnMut(usize, __m512i)) {
-        let start = word_index * Self::VECTORS_PER_WORD * self.vector_bytes;
-        let bytes = self.bytes.get(start..).unwrap_or_default();
-        if bytes.len() >= (Self::VECTORS_PER_WORD - 1) * self.vector_bytes + 64 {
-            for index in 0..Self::VECTORS_PER_WORD {
-                // SAFETY: the condition leaves 64 bytes at the offset of the last vector.
-                let words =
-                    unsafe { _mm512_loadu_si512(bytes.as_ptr().add(index * self.vector_bytes).cast()) };
-                visit(index, self.unpack_vector(words));
+    #[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
+    fn unpack_vector(&self, vector_index: usize) -> __m512i {
+        let offset = vector_index * self.vector_bytes;
+        // SAFETY: the first load has 64 bytes at `offset`, and the mask of the second covers at most those that remain.
+        let words = unsafe {
+            let address = self.bytes.as_ptr().wrapping_add(offset);
+            if offset < self.bytes.len().saturating_sub(63) {
+                _mm512_loadu_si512(address.cast())
+            } else {
+                let length = self.bytes.len().saturating_sub(offset);
+                _mm512_maskz_loadu_epi8(!(u64::MAX << (length % 64)), address.cast())
             }
-        } else {
-            for index in 0..Self::VECTORS_PER_WORD {
-                let bytes = &bytes[bytes.len().min(index * self.vector_bytes)..];
-                // SAFETY: the mask covers at most `bytes`.
-                let words = unsafe {
-                    _mm512_maskz_loadu_epi8(get_max_code(bytes.len().min(64)), bytes.as_ptr().cast())
-                };
-                visit(index, self.unpack_vector(words));
-            }
-        }
-    }
-
-    /// If a code ends within its first word, `code_mask` removes whatever the next word contributes.
-    #[inline]
-    #[target_feature(enable = "avx512bw,avx512dq,popcnt")]
-    fn unpack_vector(&self, words: __m512i) -> __m512i {
-        let ([low_indexes, high_indexes], [low_shifts, high_shifts]) = (self.word_indexes, self.shifts);
-        let (low, high) = if Self::IS_NARROW {
-            (
-                _mm512_srlv_epi32(_mm512_permutexvar_epi32(low_indexes, words), low_shifts),
-                _mm512_sllv_epi32(_mm512_permutexvar_epi32(high_indexes, words), high_shifts),
+        };
+        // If a code ends within its first word, `code_mask` removes whatever the next word contributes.
+        let [low, high] = self.word_indexes;
+        let codes = if Self::IS_NARROW {
+            _mm512_shrdv_epi32(
+                _mm512_permutexvar_epi32(low, words),
+                _mm512_permutexvar_epi32(high, words),
+                self.shifts,
             )
         } else {
-            (
-                _mm512_srlv_epi64(_mm512_permutexvar_epi64(low_indexes, words), low_shifts),
-                _mm512_sllv_epi64(_mm512_permutexvar_epi64(high_indexes, words), high_shifts),
+            _mm512_shrdv_epi64(
+                _mm512_permutexvar_epi64(low, words),
+                _mm512_permutexvar_epi64(high, words),
+                self.shifts,
             )
         };
-        _mm512_and_si512(_mm512_or_si512(low, high), self.code_mask)
+        _mm512_and_si512(codes, self.code_mask)
     }
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
-fn unpack_all<L: Lane>(packed: PackedCodes) -> Vec<L> {
-    let (unpacker, word_count) = (Unpacker::<L>::new(packed), packed.count.div_ceil(64));
-    let mut codes = Vec::<L>::with_capacity(word_count * 64);
-    for word_index in 0..word_count {
-        let destination = codes.spare_capacity_mut()[word_index * 64..][..64].as_mut_ptr().cast::<__m512i>();
-        // SAFETY: the vectors of one word fill the 64 lanes at `destination`.
-        unpacker.visit_vectors(word_index, |index, vector| unsafe {
-            destination.add(index).write_unaligned(vector)
-        });
-    }
-    // SAFETY: the loop initialized `word_count * 64` codes.
-    unsafe { codes.set_len(packed.count) };
-    codes
-}
-
-#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
-fn unpack_selected<L: Lane>(packed: PackedCodes, selection: &[u64]) -> Vec<L> {
+/// `convert` also runs on the arbitrary codes past the end of the stream.
+#[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
+fn append_all<L: Lane, T>(packed: PackedCodes, output: &mut Vec<T>, convert: impl Fn(L) -> T) {
     let (unpacker, lane_count) = (Unpacker::<L>::new(packed), Unpacker::<L>::LANE_COUNT);
-    let mut codes = Vec::<L>::with_capacity(selection.len() * 64);
-    let (destination, mut count) = (codes.as_mut_ptr(), 0);
-    for (word_index, word) in selection.iter().enumerate().filter(|(_, word)| **word != 0) {
-        unpacker.visit_vectors(word_index, |index, vector| {
+    let slot_count = packed.count.next_multiple_of(lane_count);
+    output.reserve(slot_count);
+    for (index, slots) in output.spare_capacity_mut()[..slot_count].chunks_exact_mut(lane_count).enumerate() {
+        let vector = unpacker.unpack_vector(index);
+        for (lane, slot) in slots[..lane_count].iter_mut().enumerate() {
+            // SAFETY: the vector has `lane_count` lanes, and every bit pattern is a valid one.
+            slot.write(convert(unsafe { (&raw const vector).cast::<L>().add(lane).read() }));
+        }
+    }
+    // SAFETY: the loop initialized `slot_count` reserved elements.
+    unsafe { output.set_len(output.len() + packed.count) };
+}
+
+#[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
+fn append_selected<L: Lane, T>(
+    packed: PackedCodes,
+    output: &mut Vec<T>,
+    selection: &[u64],
+    convert: impl Fn(L) -> T,
+) {
+    let mut buffer = [MaybeUninit::uninit(); TILE_WORDS * 64];
+    for (tile_index, words) in selection.chunks(TILE_WORDS).enumerate() {
+        let codes = compress_tile::<L>(packed, tile_index * TILE_WORDS, words, &mut buffer);
+        output.reserve(codes.len());
+        for (slot, code) in output.spare_capacity_mut().iter_mut().zip(codes) {
+            slot.write(convert(*code));
+        }
+        // SAFETY: the loop initialized `codes.len()` reserved elements.
+        unsafe { output.set_len(output.len() + codes.len()) };
+    }
+}
+
+/// Returns the codes that `words` select, which start at the word `first_word` of the stream.
+#[inline(never)]
+#[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
+fn compress_tile<'a, L: Lane>(
+    packed: PackedCodes,
+    first_word: usize,
+    words: &[u64],
+    buffer: &'a mut [MaybeUninit<L>; TILE_WORDS * 64],
+) -> &'a [L] {
+    let (unpacker, lane_count) = (Unpacker::<L>::new(packed), Unpacker::<L>::LANE_COUNT);
+    let (destination, mut count) = (buffer.as_mut_ptr(), 0);
+    for (offset, word) in words.iter().take(TILE_WORDS).enumerate().filter(|(_, word)| **word != 0) {
+        for index in 0..Unpacker::<L>::VECTORS_PER_WORD {
+            let vector =
+                unpacker.unpack_vector((first_word + offset) * Unpacker::<L>::VECTORS_PER_WORD + index);
             let bits = word >> (index * lane_count) & get_max_code(lane_count);
             let selected = if Unpacker::<L>::IS_NARROW {
                 _mm512_maskz_compress_epi32(bits as u16, vector)
             } else {
                 _mm512_maskz_compress_epi64(bits as u8, vector)
             };
-            // SAFETY: `count` is at most the number of codes before this vector, and all of them are reserved.
+            // SAFETY: `count` is at most the number of codes before this vector, and `buffer` holds a whole tile.
             unsafe { destination.add(count).cast::<__m512i>().write_unaligned(selected) };
             count += bits.count_ones() as usize;
-        });
+        }
     }
     // SAFETY: the stores initialized the first `count` codes.
-    unsafe { codes.set_len(count) };
-    codes
+    unsafe { buffer[..count].assume_init_ref() }
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+#[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
 fn filter_lanes<L: Lane>(packed: PackedCodes, ranges: &[(u64, u64)]) -> Bitmask {
     let (unpacker, mut mask) = (Unpacker::<L>::new(packed), Bitmask::new_unset(packed.count));
     for (first, span) in ranges {
         let (first, span) = (Unpacker::<L>::fill_lanes(*first), Unpacker::<L>::fill_lanes(*span));
         for (word_index, word) in mask.words.iter_mut().enumerate() {
             let mut matches = 0;
-            unpacker.visit_vectors(word_index, |index, vector| {
+            for index in 0..Unpacker::<L>::VECTORS_PER_WORD {
+                let vector = unpacker.unpack_vector(word_index * Unpacker::<L>::VECTORS_PER_WORD + index);
                 let bits = if Unpacker::<L>::IS_NARROW {
                     u64::from(_mm512_cmple_epu32_mask(_mm512_sub_epi32(vector, first), span))
                 } else {
                     u64::from(_mm512_cmple_epu64_mask(_mm512_sub_epi64(vector, first), span))
                 };
                 matches |= bits << (index * Unpacker::<L>::LANE_COUNT);
-            });
+            }
             *word |= matches;
         }
     }
@@ -203,7 +229,7 @@ fn filter_lanes<L: Lane>(packed: PackedCodes, ranges: &[(u64, u64)]) -> Bitmask 
     mask
 }
 
-#[target_feature(enable = "avx512bw,avx512dq,popcnt")]
+#[target_feature(enable = "avx512vbmi2,avx512dq,popcnt")]
 fn accumulate_vectors(values: &mut [[i64; 8]], sum: i64) {
     let (zeros, last_lane, mut carry) =
         (_mm512_setzero_si512(), _mm512_set1_epi64(7), _mm512_set1_epi64(sum));
