@@ -74,10 +74,50 @@ What this shows, in the order to fix it:
    and had seen only 16 to 104 queries. Why the others scan so much was not examined.
 4. **Node CPU per query is nine times that of the 30-container benchmark.** It was not profiled.
 
+## Changes before the second run
+
+From reading the code against the counts; none was timed alone.
+
+- Every node that led a container kept a whole table snapshot, only to learn the schema, the layout and one entry. At
+  40,000 containers and 1,000 nodes the leader would have sent about 14 GB of them. Nodes now read a header or an entry.
+- After each command, the table log looked through every entry for one without replicas. Chunks now cache their totals.
+- Every connection ran a 250 ms timer at both ends, and a server followed each response with a heartbeat. With 72,000
+  connections that are each used a few times a second, that was about two packets for every three requests. An idle
+  connection now has no timer, a response counts as a heartbeat, and a connection closes after a minute without use.
+
+## 120 processes on one machine
+
+Commit `7bbff64`, 16 saturated cores, 4,039 containers of 8,000 rows, 30 clients. It formed and gave 0 wrong of 2,475
+answers, at 25 to 66 queries/s. Its only use was the counts, which the machines then confirmed: a region query reached
+9 to 10 nodes, and an aggregate 33.
+
+## Second run: 120 machines
+
+Commit `7bbff64`. One-core nodes, ten four-core generators, 300 clients, 600 concurrent queries, the default data and
+appends. The load took 247 s, one batch at a time. The answers of this run were not checked.
+
+| After | Queries/s | p99 | Rows scanned: region, lookup |
+|---|---|---|---|
+| 30 s | 46 | timeouts | 2.3 million, 1.07 billion |
+| 90 s | 687 | 4.1 s | 461,000, 2.6 million |
+| 210 s | 2,812 | 1.3 s | 215,000, 734,000 |
+
+Wrong guess: that nodes were mostly idle, since no process used more than 0.42 of its core. The rest went to the
+tunnel. **A machine saturates at about 4,200 packets a second in each direction**, which is about 2,000 calls. So on these
+machines a request costs more than the containers that it scans, and the bottlenecks were:
+
+5. **The table log's leader was saturated** by 1,280 version reads a second and their quorum rounds. A read took 25 ms
+   there, and a page 90 ms. The fixed pace of 4 ms assumed a leader ten times faster. Relays now wait four times as long
+   as their last read took, there are 16 and not 32, and busy relays displace direct readers. A tree of relays was not
+   built: by calculation it gives the same latency for the same load on the leader.
+6. **A query made 16 requests**: 9 for a region, 31 for an aggregate and 33 for a lookup. Consecutive containers of a
+   stream were on unrelated nodes, and late rows stretch a container's time bounds by a day. Runs of four now share their
+   nodes. My first rule let a run grow to 5% above the mean load; that left other nodes 5% below it, and balancing moved
+   containers back. The limit is now 5% of the mean above the lightest node.
+
 ## Known, and not yet done
 
-- Every node that leads a container keeps a whole table snapshot, only to learn the schema, the layout and one entry.
-  At 40,000 containers and 1,000 nodes the leader would send about 14 GB of them. Nodes need a read of one entry.
-- A one-shot client downloads the whole container list. The relay should prune for it.
-- The table log keeps 24 bytes per publication in memory and in every checkpoint.
-- Connections are never closed when idle.
+- A one-shot client downloads the whole container list, which took 0.26 s in all at 4,200 containers. The relay should
+  prune for it.
+- The table log keeps 24 bytes per publication in memory and in every checkpoint. Only the containers that were open at
+  a version need their history to read it, so each sealed container could keep its own.
