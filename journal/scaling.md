@@ -115,6 +115,17 @@ machines a request costs more than the containers that it scans, and the bottlen
    nodes. My first rule let a run grow to 5% above the mean load; that left other nodes 5% below it, and balancing moved
    containers back. The limit is now 5% of the mean above the lightest node.
 
+## Third run: a retry storm
+
+Commit `e090ec4`, 120 nodes, 600 clients with their 600 organizers. Runs cut a region query to 3.5 requests, and an
+aggregate to 14. But within a minute every kind of query took 3 to 6 s, at 110 to 240 queries/s, while the median node
+was half idle.
+
+7. **The table log's five replicas were saturated by retries.** Unindexed lookups had slowed the leader. A relay that took
+   300 ms was abandoned for the leader, so all 1,200 clients went there, then hedged to the followers ten times a second.
+   One follower refused 2,800 reads and answered 2,100 pings a second. The load outlasted its cause. Clients now hedge to
+   other relays, followers name relays too, and the delay between retries grows with the time waited.
+
 ## Known, and not yet done
 
 - A one-shot client downloads the whole container list, which took 0.26 s in all at 4,200 containers. The relay should

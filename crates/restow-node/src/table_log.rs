@@ -23,7 +23,7 @@ use crate::Node;
 use crate::data_retention::apply_retention;
 use crate::repair::report_container_weights;
 use crate::replicated::{Replicated, ReplicatedState};
-use crate::version_relay::DirectReaders;
+use crate::version_relay::{DirectReaders, list_relays};
 
 const MAX_LISTED_PUBLICATIONS: usize = 100_000;
 const MAX_PLACEMENT_BATCH: usize = 64;
@@ -105,16 +105,16 @@ impl TableLogService {
         input: Authenticated<ReadTable>,
     ) -> Result<Option<TableUpdate>, HandlerError> {
         let Authenticated { caller, request } = input;
-        self.read_unless_dropped(request.table, |state| {
-            let snapshot = state.get_snapshot();
-            let relay = request
-                .accepts_relay
-                .then(|| self.direct_readers.choose_relay(self.node.id, &caller, snapshot));
-            relay
-                .flatten()
-                .map_or_else(|| TableUpdate::new(snapshot, request.known_version), TableUpdate::Relay)
-        })
-        .await
+        let ReadTable { table, known_version, accepts_relay } = request;
+        // A follower refers too, so that many clients do not poll a group that has no leader.
+        if accepts_relay && !self.is_dropped(table) && !self.direct_readers.admit_reader(&caller) {
+            let relays =
+                self.get_log(table)?.read_applied(|state| list_relays(self.node.id, state.get_snapshot()));
+            if !relays.is_empty() {
+                return Ok(Some(TableUpdate::Relays(relays)));
+            }
+        }
+        self.read_unless_dropped(table, |state| TableUpdate::new(state.get_snapshot(), known_version)).await
     }
 
     async fn read_table_header(

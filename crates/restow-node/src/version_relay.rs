@@ -1,14 +1,14 @@
 //! Relays version reads, so that the load on a table log's leader does not grow with the number of clients.
 //!
-//! The leader serves a few readers itself and names a relay to the others. A relay answers each request with a read
+//! The leader serves a few readers itself and names relays to the others. A relay answers each request with a read
 //! that it sent to the leader after the request arrived, which keeps promise P3.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rand::seq::IteratorRandom;
+use rand::seq::SliceRandom;
 use restow_protocol::Caller;
 use restow_protocol::messages::table::{RelayTableRead, TableUpdate};
 use restow_state::table::TableSnapshot;
@@ -47,18 +47,8 @@ impl Default for DirectReaders {
 }
 
 impl DirectReaders {
-    /// Returns the relay that `caller` should use, or `None` if `leader`, which is this node, should serve it.
-    pub fn choose_relay(&self, leader: NodeId, caller: &Caller, snapshot: &TableSnapshot) -> Option<NodeId> {
-        if self.admit_reader(caller) {
-            return None;
-        }
-        // These nodes know the table, and stay the same as it grows. First replicas hold the key summaries.
-        let entries = snapshot.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0);
-        let nodes = entries.flat_map(|entry| entry.replicas.iter().skip(1)).filter(|node| **node != leader);
-        nodes.take(MAX_RELAY_COUNT).choose(&mut rand::rng()).copied()
-    }
-
-    fn admit_reader(&self, caller: &Caller) -> bool {
+    /// Returns whether this node should serve `caller` itself.
+    pub fn admit_reader(&self, caller: &Caller) -> bool {
         let window = &mut *self.0.lock();
         if window.start_time.elapsed() >= READER_WINDOW {
             window.start_time = Instant::now();
@@ -73,6 +63,16 @@ impl DirectReaders {
             || (window.clients.len() + window.relay_count < MAX_DIRECT_READER_COUNT
                 && window.clients.insert(caller.connection_id))
     }
+}
+
+/// Returns the table's relays in random order. `own_id` is left out, and a stale `snapshot` does no harm.
+pub fn list_relays(own_id: NodeId, snapshot: &TableSnapshot) -> Vec<NodeId> {
+    // These nodes know the table, and stay the same as it grows. First replicas hold the key summaries.
+    let entries = snapshot.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0);
+    let nodes = entries.flat_map(|entry| entry.replicas.iter().skip(1)).filter(|node| **node != own_id);
+    let mut relays = Vec::from_iter(BTreeSet::from_iter(nodes.take(MAX_RELAY_COUNT).copied()));
+    relays.shuffle(&mut rand::rng());
+    relays
 }
 
 pub async fn relay_table_read(node: Arc<Node>, request: RelayTableRead) -> Result<Option<TableUpdate>> {

@@ -2,7 +2,7 @@
 //!
 //! Nothing here runs until a response names an unknown node or no known replica of a group answers.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
@@ -29,6 +29,7 @@ const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) struct Discovery {
     /// The cluster file's addresses take precedence, because they can differ from machine to machine.
     listed_nodes: Vec<NodeEntry>,
+    listed_ids: HashSet<NodeId>,
     topology: watch::Sender<Topology>,
     /// The start of the latest refresh. It is locked during a refresh, so concurrent callers share the next one.
     refresh_time: tokio::sync::Mutex<Option<Instant>>,
@@ -45,6 +46,7 @@ impl Discovery {
         };
         Self {
             listed_nodes: nodes.to_vec(),
+            listed_ids: nodes.iter().map(|node| node.id).collect(),
             topology: watch::Sender::new(topology),
             refresh_time: Default::default(),
             locations: Mutex::default(),
@@ -52,7 +54,7 @@ impl Discovery {
     }
 
     fn is_listed(&self, id: NodeId) -> bool {
-        self.listed_nodes.iter().any(|node| node.id == id)
+        self.listed_ids.contains(&id)
     }
 }
 

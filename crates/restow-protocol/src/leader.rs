@@ -15,7 +15,10 @@ use crate::{CallError, ConnectionPool, Request};
 /// starts an election if its leader is gone.
 const HEDGE_DELAY: Duration = Duration::from_millis(200);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_EARLY_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Later, the delay is this fraction of the time waited, so that many callers cannot keep a group from recovering.
+const RETRY_DELAY_DIVISOR: u32 = 8;
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl ConnectionPool {
     /// Sends `request` to the leader among `replicas`, and returns the response and the node that gave it.
@@ -86,7 +89,7 @@ impl ConnectionPool {
             ReplicaSelector { group, replicas, hint: cached_leader, next_index: 0, busy: Vec::new() };
         let mut attempts = FuturesUnordered::new();
         let mut failure_count = 0;
-        let mut retry_delay = MIN_RETRY_DELAY;
+        let (start_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
         loop {
             if let Some(node) = selector.select_replica(self) {
                 attempts
@@ -125,7 +128,9 @@ impl ConnectionPool {
                 }
                 next_attempt_time =
                     tokio::time::Instant::now() + retry_delay.mul_f64(rand::random_range(0.5..1.0));
-                retry_delay = (retry_delay * 2).min(MAX_RETRY_DELAY);
+                let max_delay = (start_time.elapsed() / RETRY_DELAY_DIVISOR)
+                    .clamp(MAX_EARLY_RETRY_DELAY, MAX_RETRY_DELAY);
+                retry_delay = (retry_delay * 2).min(max_delay);
             }
         }
     }

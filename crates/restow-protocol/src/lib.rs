@@ -13,6 +13,7 @@ mod node_settings;
 mod pool;
 mod probe;
 mod read_pacing;
+mod relays;
 mod request;
 mod router;
 mod security;

@@ -7,19 +7,19 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use restow_state::table::{ContainerEntry, TableSnapshot};
-use restow_types::{ContainerId, Error, ErrorKind, GroupId, NodeId, Result, TableVersion};
+use restow_types::{ContainerId, Error, ErrorKind, GroupId, Result, TableVersion};
 
 use crate::messages::directory::TableLocation;
 use crate::messages::table::{
     ReadContainerEntry, ReadTable, ReadTableHeader, RelayTableRead, TableHeader, TableUpdate,
 };
 use crate::read_pacing::ReadPacer;
+use crate::relays::Relays;
 use crate::{ConnectionPool, Request};
 
-/// After this long the client asks the leader again, which may have become quiet.
-const RELAY_PERIOD: Duration = Duration::from_secs(30);
-/// A relay that takes this long for a delta is abandoned. A whole snapshot can take longer.
-const RELAY_TIMEOUT: Duration = Duration::from_millis(300);
+/// How long a client that has relays waits for the leader, to renew them or after they have failed.
+const RENEWAL_TIMEOUT: Duration = Duration::from_millis(300);
+const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A relay's reads are this many times their own duration apart, so a leader that is busy gets fewer.
 const RELAY_INTERVAL_FACTOR: u32 = 4;
 const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(40);
@@ -41,8 +41,7 @@ pub struct TableHandle {
     /// The earliest time for the next read. It is locked while a read is in flight.
     next_read_time: tokio::sync::Mutex<Instant>,
     pacer: ReadPacer,
-    /// The relay that the leader named, and when it did.
-    relay: Mutex<Option<(NodeId, Instant)>>,
+    relays: Relays,
 }
 
 impl TableHandle {
@@ -65,7 +64,7 @@ impl TableHandle {
             is_relay,
             next_read_time: Instant::now().into(),
             pacer: ReadPacer::default(),
-            relay: Mutex::default(),
+            relays: Relays::default(),
         })
     }
 
@@ -196,33 +195,38 @@ impl TableHandle {
         self.pool.discover_nodes(&nodes).await;
     }
 
-    /// Asks the relay if there is one, and otherwise or after its failure the leader.
+    /// Asks the relays if there are any, and otherwise or after their failure the leader.
     async fn read_update(
         &self,
         known_version: Option<TableVersion>,
         deadline: Instant,
     ) -> Result<Option<TableUpdate>> {
         let table = self.location.id;
-        let mut relay =
-            self.relay.lock().take().filter(|(_, start_time)| start_time.elapsed() < RELAY_PERIOD);
-        if relay.is_none() {
-            match self.call_leader(&ReadTable { table, known_version, accepts_relay: true }, deadline).await?
-            {
-                Some(TableUpdate::Relay(node)) => relay = Some((node, Instant::now())),
-                update => return Ok(update),
+        let limit_deadline = |timeout| deadline.min(Instant::now() + timeout);
+        let has_relays = !self.relays.is_empty();
+        if !has_relays || self.relays.claim_renewal() {
+            let deadline = if has_relays { limit_deadline(RENEWAL_TIMEOUT) } else { deadline };
+            match self.call_leader(&ReadTable { table, known_version, accepts_relay: true }, deadline).await {
+                Ok(Some(TableUpdate::Relays(nodes))) => {
+                    self.pool.discover_nodes(&nodes).await;
+                    self.relays.replace(nodes);
+                }
+                Err(error) if has_relays && error.kind == ErrorKind::Unavailable => {}
+                result => {
+                    if has_relays {
+                        self.relays.replace(Vec::new());
+                    }
+                    return result;
+                }
             }
         }
-        if let Some((node, _)) = relay.filter(|(node, _)| !self.pool.is_suspected(*node)) {
-            let relay_deadline =
-                known_version.map_or(deadline, |_| deadline.min(Instant::now() + RELAY_TIMEOUT));
-            let request = RelayTableRead { table, known_version };
-            if let Ok(Ok(update)) =
-                tokio::time::timeout_at(relay_deadline.into(), self.pool.call(node, &request)).await
-            {
-                *self.relay.lock() = relay;
-                return Ok(update);
-            }
+        if let Some(update) =
+            self.relays.read_table(&self.pool, &RelayTableRead { table, known_version }).await
+        {
+            return Ok(update);
         }
+        self.relays.replace(Vec::new());
+        let deadline = known_version.map_or(deadline, |_| limit_deadline(FALLBACK_TIMEOUT));
         self.call_leader(&ReadTable { table, known_version, accepts_relay: false }, deadline).await
     }
 }

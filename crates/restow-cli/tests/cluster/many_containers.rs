@@ -84,5 +84,5 @@ async fn relayed_version_reads_are_never_stale() {
         call.await.unwrap().0
     };
     let updates = join_all(readers.iter().map(read_table)).await;
-    assert!(updates.iter().any(|update| matches!(update, Some(TableUpdate::Relay(_)))));
+    assert!(updates.iter().any(|update| matches!(update, Some(TableUpdate::Relays(_)))));
 }

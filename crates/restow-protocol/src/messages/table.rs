@@ -19,7 +19,7 @@ pub struct ReadTable {
     pub table: TableId,
     /// The version that the caller holds. With one, the response is a delta.
     pub known_version: Option<TableVersion>,
-    /// Allows the response [`TableUpdate::Relay`].
+    /// Allows the response [`TableUpdate::Relays`].
     pub accepts_relay: bool,
 }
 
@@ -27,8 +27,8 @@ pub struct ReadTable {
 pub enum TableUpdate {
     Snapshot(TableSnapshot),
     Delta(TableDelta),
-    /// The leader has many readers. Send [`RelayTableRead`] to this node instead.
-    Relay(NodeId),
+    /// The leader has many readers. Send [`RelayTableRead`] to one of these nodes instead, by preference the first.
+    Relays(Vec<NodeId>),
 }
 
 impl TableUpdate {

@@ -1,9 +1,10 @@
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use restow_protocol::messages::directory::TableLocation;
-use restow_protocol::messages::table::{ReadTable, TableUpdate};
+use restow_protocol::messages::table::{ReadTable, RelayTableRead, TableUpdate};
 use restow_protocol::{Router, TableHandle};
 use restow_state::table::{TableCommand, TableOptions, TableState};
 use restow_types::{ContainerId, NodeId, Result, TableId, TableSchema, TableVersion};
@@ -60,4 +61,32 @@ async fn late_callers_share_the_next_read_and_never_the_one_in_flight() {
     let expected = log.state.lock().get_snapshot().clone();
     assert!(late_snapshots.into_iter().all(|snapshot| *snapshot.unwrap() == expected));
     assert_eq!(*log.known_versions.lock(), [None, Some(TableVersion(0))]);
+}
+
+#[tokio::test]
+async fn a_slow_relay_sends_the_client_to_another_relay_and_not_to_the_leader() {
+    let state = TableState::new(TableId(0), TableSchema { columns: Vec::new() }, TableOptions::default());
+    let (leader_read_count, mut leader) = (Arc::new(AtomicUsize::new(0)), Router::default());
+    leader.register(&leader_read_count, async |count, _: ReadTable| {
+        count.fetch_add(1, Ordering::Relaxed);
+        Result::<_>::Ok(Some(TableUpdate::Relays(vec![NodeId(2), NodeId(3)])))
+    });
+    let mut servers = vec![TestServer::start(1, leader).await];
+    for (id, answers_deltas) in [(2, false), (3, true)] {
+        let mut relay = Router::default();
+        relay.register(&Arc::new((state.clone(), answers_deltas)), async |relay, request: RelayTableRead| {
+            let (state, answers_deltas) = &*relay;
+            if request.known_version.is_some() && !answers_deltas {
+                std::future::pending::<()>().await;
+            }
+            Result::<_>::Ok(Some(TableUpdate::new(state.get_snapshot(), request.known_version)))
+        });
+        servers.push(TestServer::start(id, relay).await);
+    }
+    let location = TableLocation { id: TableId(0), name: "trips".into(), replicas: vec![NodeId(1)] };
+    let handle = TableHandle::new(create_client_pool(&Vec::from_iter(&servers)), location);
+    for _ in 0..3 {
+        assert_eq!(*handle.read_snapshot(get_distant_deadline()).await.unwrap(), *state.get_snapshot());
+    }
+    assert_eq!(leader_read_count.load(Ordering::Relaxed), 1);
 }
