@@ -8,10 +8,10 @@ use std::ops::{Add, AddAssign, Mul};
 use restow_format::DEFAULT_ZONE_ROWS;
 
 /// Opening a block, and testing the bounds of its zones.
-pub const BLOCK_NS: f64 = 4000.0;
+pub const BLOCK_NS: f64 = 2000.0;
 /// Reading one column of one zone, apart from its values.
-const CHUNK_NS: f64 = 750.0;
-const VALUE_NS: f64 = 1.0;
+const CHUNK_NS: f64 = 500.0;
+const VALUE_NS: f64 = 0.5;
 /// Testing the Bloom filter of an index block.
 pub const PROBE_NS: f64 = 300.0;
 

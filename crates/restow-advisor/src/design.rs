@@ -210,7 +210,9 @@ impl<'a> Designer<'a> {
             if design.choice.indexes.iter().any(|index| index.definition == existing.definition) {
                 continue;
             }
-            if !design.choice.can_add(selection, existing) {
+            let is_in_cuts =
+                |cuts: &CutLayout| existing.get_key().is_some_and(|key| cuts.columns.contains(&key));
+            if !design.choice.can_add(selection, existing) || design.cuts.as_ref().is_some_and(is_in_cuts) {
                 dropped_indexes.push(existing.definition.clone());
             } else if design.cuts.is_some() {
                 design.choice.indexes.push(existing.clone());

@@ -27,6 +27,7 @@ const MAIN_MIX: &[usize] = &[REGION, REGION, REGION, LOOKUP];
 /// Queries are centered on the newest three days, and after the move on three days in the middle.
 const HOT_AGES: [Range<f64>; 2] = [0.0..0.1, 0.4..0.5];
 const ANALYSTS_PER_CORE: usize = 2;
+const MAX_WARM_UP_PHASE_COUNT: usize = 12;
 const RECOVERED_SHARE: f64 = 0.8;
 /// The result of a phase is that of this last share of it.
 const FINAL_SHARE: f64 = 0.2;
@@ -112,6 +113,9 @@ impl std::fmt::Display for Report {
 impl Report {
     async fn check_run(&mut self, run: Arc<Run>) -> Result<CheckedAnswers> {
         self.lines.push(format!("storage: {}", run.client.get_table_snapshot(TABLE).await?.sum_sizes()));
+        for (kind, (count, byte_count)) in &run.write_meter.lock().await.changes {
+            self.lines.push(format!("  {count} commits, {:.1} MB: {kind}", *byte_count as f64 / 1e6));
+        }
         print_progress("checking the answers");
         let answers = CheckedAnswers::check_run(run).await?;
         self.answer_count += answers.get_count();
@@ -259,13 +263,22 @@ async fn compare_total_cost(
 async fn measure_steady_writes(options: &Options, report: &mut Report) -> Result<()> {
     let run = Run::load_table(options).await?;
     let analysts = create_analysts(&run, true);
-    run.run_phase(&analysts, create_phase(0, options.duration / 2)).await?;
+    // The loaded rows are not part of the steady state, so it starts when organizers are done with them.
+    let get_written_bytes = || analysts[0].get_organize_totals().bytes_written;
+    for _ in 0..MAX_WARM_UP_PHASE_COUNT {
+        let written_bytes = get_written_bytes();
+        run.run_phase(&analysts, create_phase(0, options.duration / 8)).await?;
+        if written_bytes > 0 && get_written_bytes() == written_bytes {
+            break;
+        }
+    }
     let take_bytes = async || {
         let mut meter = run.write_meter.lock().await;
         [std::mem::take(&mut meter.appended_bytes), std::mem::take(&mut meter.rewritten_bytes)]
             .map(|bytes| bytes as f64 / 1e6)
     };
     take_bytes().await;
+    run.write_meter.lock().await.changes.clear();
     let period = run.run_phase(&analysts, create_phase(0, options.duration)).await?;
     let [appended, rewritten] = take_bytes().await;
     report.lines.push(describe_totals(&analysts[..1]));

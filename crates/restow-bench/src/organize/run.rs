@@ -1,6 +1,6 @@
 //! One table on one local cluster: loads it, and runs phases of queries beside appends.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -56,6 +56,8 @@ pub struct WriteMeter {
     versions: HashMap<ContainerId, ContainerVersion>,
     pub appended_bytes: u64,
     pub rewritten_bytes: u64,
+    /// The number and the bytes of the reorganizations of each kind.
+    pub changes: BTreeMap<String, (u64, u64)>,
 }
 
 pub struct Run {
@@ -183,9 +185,19 @@ impl Run {
                 continue;
             }
             for commit in self.client.get_container_history(&snapshot, container).await? {
-                let total =
-                    if commit.is_append { &mut meter.appended_bytes } else { &mut meter.rewritten_bytes };
-                *total += if commit.receipt.version > known_version { commit.receipt.byte_count } else { 0 };
+                if commit.receipt.version <= known_version {
+                    continue;
+                }
+                let byte_count = commit.receipt.byte_count;
+                if commit.is_append {
+                    meter.appended_bytes += byte_count;
+                    continue;
+                }
+                meter.rewritten_bytes += byte_count;
+                let kind =
+                    commit.annotation.description.split(": ").nth(1).unwrap_or("merges and other commits");
+                let totals = meter.changes.entry(kind.to_owned()).or_default();
+                *totals = (totals.0 + 1, totals.1 + byte_count);
             }
         }
         Ok(())

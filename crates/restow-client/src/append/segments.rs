@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use arrow::compute::{concat, take_arrays};
 use restow_format::{BlockStreamWriter, DEFAULT_ZONE_ROWS, EncodedBlock, StoredColumn, StreamOptions};
-use restow_rewrite::cuts::{CutPoints, MIN_LAID_OUT_ROWS};
+use restow_rewrite::cuts::{CutPoints, MIN_LAID_OUT_ROWS, choose_zone_rows};
 use restow_types::{CutLayout, Result};
 
 /// Typical rows of this Arrow size encode to one block near the target block size.
@@ -47,7 +47,7 @@ impl Segment {
         for index in 0..columns.len() {
             arrays.push(concatenate_column(index)?);
         }
-        let zone_rows = cuts.zone_rows as usize;
+        let zone_rows = choose_zone_rows(cuts, self.row_count);
         let mut points = CutPoints::new(cuts, |column| Ok(arrays[column.0 as usize].clone()))?;
         points.cut_points(cuts, zone_rows, self.row_count);
         let mut rows = points.list_rows();

@@ -20,7 +20,7 @@ use super::uploads::Author;
 
 /// The time from a commit to the merge, in which more small blocks can arrive.
 const MERGE_DELAY: Duration = Duration::from_secs(2);
-const MIN_MERGE_DELAY: Duration = Duration::from_millis(250);
+const MIN_MERGE_INTERVAL: Duration = Duration::from_millis(250);
 /// A client that read the manifest is expected to reserve its blocks within this time.
 const PLANNING_PERIOD: Duration = Duration::from_secs(3);
 /// Clients that keep planning postpone a merge for at most this long.
@@ -54,16 +54,20 @@ impl ContainerReplica {
     }
 
     /// Queries scan every new row until it is merged into the learned cuts, so enough rows for them end the delay.
-    async fn wait_for_merge_inputs(&self, examined_row_count: u64) {
-        tokio::time::sleep(MIN_MERGE_DELAY).await;
+    async fn wait_for_merge_inputs(&self, last_merge_time: Instant) {
         let header =
             self.shared.node.get_table(self.key.table).ok().and_then(|table| table.get_cached_header());
-        let has_cuts =
-            header.is_some_and(|header| header.layout.as_ref().is_some_and(|layout| layout.cuts.is_some()));
-        let has_inputs = self.storage.wait_for_state(|state| {
-            has_cuts && state.get_row_count() >= examined_row_count + MIN_LAID_OUT_ROWS
+        let has_cuts = header.is_some_and(|header| header.layout.is_some_and(|layout| layout.cuts.is_some()));
+        let due_row_count = self.get_latest_manifest().ok().filter(|_| has_cuts).map(|manifest| {
+            let row_counts = manifest.iter_data_blocks().map(|(_, data)| data.statistics.row_count);
+            let unmerged_rows: u64 = row_counts.filter(|row_count| *row_count < MIN_LAID_OUT_ROWS).sum();
+            manifest.row_count - unmerged_rows + MIN_LAID_OUT_ROWS
         });
-        _ = tokio::time::timeout(MERGE_DELAY - MIN_MERGE_DELAY, has_inputs).await;
+        let has_inputs = self
+            .storage
+            .wait_for_state(|state| due_row_count.is_some_and(|count| state.get_row_count() >= count));
+        _ = tokio::time::timeout(MERGE_DELAY, has_inputs).await;
+        tokio::time::sleep_until((last_merge_time + MIN_MERGE_INTERVAL).into()).await;
     }
 
     async fn wait_for_planners(&self, deadline: Instant) {
@@ -82,14 +86,14 @@ impl Leadership {
             return;
         }
         let storage = &self.replica.storage;
-        let (mut examined_version, mut examined_row_count) = (ContainerVersion(0), 0);
+        let (mut examined_version, mut merge_time) = (ContainerVersion(0), Instant::now());
         loop {
             storage.wait_for_state(|state| state.get_version() > examined_version).await;
-            self.replica.wait_for_merge_inputs(examined_row_count).await;
+            self.replica.wait_for_merge_inputs(merge_time).await;
             let postponement_deadline = Instant::now() + MAX_POSTPONEMENT;
             self.replica.wait_for_planners(postponement_deadline).await;
             let version = storage.state.read().get_version();
-            examined_row_count = storage.state.read().get_row_count();
+            merge_time = Instant::now();
             let had_reservations = self.uploads.lock().has_reservations();
             match self.merge_repeatedly(postponement_deadline).await {
                 // A reservation can end without a commit, and its blocks may then qualify.

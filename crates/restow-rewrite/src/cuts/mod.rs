@@ -21,15 +21,19 @@ pub const MIN_LAID_OUT_ROWS: u64 = 8192;
 /// Leaders merge no block that has this many rows.
 pub const MIN_UNMERGED_ROWS: u64 = 1 << 17;
 
-/// Fewer rows than this get zones of `SHORT_RUN_ZONE_ROWS`.
-const MAX_SHORT_RUN_ROWS: usize = 1 << 16;
+const SHORT_RUN_ROWS: usize = 1 << 16;
 const SHORT_RUN_ZONE_ROWS: usize = 256;
+const MEDIUM_RUN_ROWS: usize = 1 << 19;
 
 /// Returns the zone size for ordering `row_count` rows by `layout`.
 ///
-/// A selective query reads about one zone of each short run of new rows, however small that zone is.
+/// A selective query reads about one zone of each short run, however small that zone is.
 pub fn choose_zone_rows(layout: &CutLayout, row_count: usize) -> usize {
-    if row_count < MAX_SHORT_RUN_ROWS { SHORT_RUN_ZONE_ROWS } else { layout.zone_rows as usize }
+    match row_count {
+        ..SHORT_RUN_ROWS => SHORT_RUN_ZONE_ROWS,
+        SHORT_RUN_ROWS..MEDIUM_RUN_ROWS => layout.zone_rows as usize / 2,
+        _ => layout.zone_rows as usize,
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -50,12 +50,16 @@ pub enum Query {
     SecondBox,
     Lookup,
     FullScan,
+    /// `FirstBox` on only the rows whose numbers are from the first value to the second.
+    FirstBoxIn(i64, i64),
 }
 
 pub struct Fixture {
     pub cluster: ProcessCluster,
     pub client: Client,
     pub row_count: i64,
+    /// Lookups take their keys from this row and the later ones.
+    pub first_key_row: i64,
 }
 
 impl Fixture {
@@ -72,7 +76,7 @@ impl Fixture {
         let client = cluster.create_client();
         let schema = TableSchema::from_arrow(&create_rows(0..1).schema()).unwrap();
         client.create_table("t", schema, table_options).await.unwrap();
-        let mut fixture = Self { cluster, client, row_count: 0 };
+        let mut fixture = Self { cluster, client, row_count: 0, first_key_row: 0 };
         fixture.append_rows(row_count).await;
         fixture
     }
@@ -103,9 +107,16 @@ impl Fixture {
                     Box::new(move |number| is_in_range(number, salt, x) && is_in_range(number, salt + 1, y)),
                 )
             };
-            let key = compute_key(rand::random_range(0..self.row_count));
+            let key = compute_key(rand::random_range(self.first_key_row..self.row_count));
             let (predicate, is_match) = match query {
                 Query::FirstBox => create_box(["a", "b"], 1),
+                Query::FirstBoxIn(start, end) => {
+                    let (predicate, is_in_box) = create_box(["a", "b"], 1);
+                    (
+                        format!("{predicate} AND n >= {start} AND n < {end}"),
+                        Box::new(move |number| (start..end).contains(&number) && is_in_box(number)) as _,
+                    )
+                }
                 Query::SecondBox => create_box(["c", "d"], 3),
                 Query::Lookup => {
                     (format!("key = 'order-{key}'"), Box::new(move |number| compute_key(number) == key) as _)

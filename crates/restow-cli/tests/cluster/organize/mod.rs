@@ -4,3 +4,4 @@ mod background;
 mod benchmark;
 mod command;
 mod fixture;
+mod many_containers;
