@@ -4,6 +4,7 @@
 //! after a block was written count against it, so each rewrite has to be earned again. All remembered queries
 //! count in the design, so a layout for a new workload does not undo that of an earlier one.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +14,9 @@ use restow_rewrite::cuts::{MIN_LAID_OUT_ROWS, MIN_UNMERGED_ROWS};
 use restow_types::{BlockDescriptor, Result, TableLayout, Workload};
 
 use crate::candidate::Selection;
-use crate::cost::{estimate_commit_cost, estimate_index_cost, estimate_rewrite_cost};
+use crate::cost::{
+    estimate_commit_cost, estimate_index_cost, estimate_necessary_rows, estimate_rewrite_cost,
+};
 use crate::design::Designer;
 use crate::index_removal::{find_unused_indexes, shrink_covering_index};
 use crate::pooling::pool_queries;
@@ -231,13 +234,32 @@ impl Advisor {
         self.queries.iter().any(|query| !query.sets.is_empty())
     }
 
+    /// Returns, for each query, whether the queries on its columns together scan more than a good layout needs.
+    fn find_wasteful_queries(&self, blocks: &[ReplayedBlock]) -> Vec<bool> {
+        let list_columns = |query: &Query| Vec::from_iter(query.sets.iter().map(|(column, _)| *column));
+        let mut excess_rows: BTreeMap<_, f64> = BTreeMap::new();
+        for (index, query) in self.queries.iter().enumerate() {
+            let visits = blocks.iter().filter_map(|block| block.visits[index]);
+            let rows = visits.map(|visit| (visit.best.rows_scanned, visit.matched_rows));
+            let totals = rows.reduce(|left, right| (left.0 + right.0, left.1 + right.1));
+            let excess = totals.map_or(0.0, |(scanned, matched)| scanned - estimate_necessary_rows(matched));
+            *excess_rows.entry(list_columns(query)).or_default() += query.count * excess;
+        }
+        self.queries
+            .iter()
+            .map(|query| !query.sets.is_empty() && excess_rows[&list_columns(query)] > 0.0)
+            .collect()
+    }
+
     /// Returns the sets of blocks whose waste could repay a change, the largest first.
     fn select_blocks(&self, blocks: &[ReplayedBlock], column_count: usize) -> Vec<Vec<usize>> {
         let get_least_cost = |block: &ReplayedBlock| estimate_index_cost(block.get_row_count(), 1, 0.0);
+        let is_wasteful = self.find_wasteful_queries(blocks);
         // Scan time that only a rewrite can save counts less, by the ratio of the costs.
         let sum_nanoseconds = |block: &ReplayedBlock, is_counted: fn(&Visit) -> bool| -> f64 {
             let rewrite_ns = estimate_rewrite_cost(block.get_row_count(), column_count, 0.0);
-            let visits = self.queries.iter().zip(&block.visits).filter(|(query, _)| !query.sets.is_empty());
+            let visits = self.queries.iter().zip(&block.visits).zip(&is_wasteful);
+            let visits = visits.filter_map(|(visit, is_wasteful)| is_wasteful.then_some(visit));
             let convert_visit = |(query, visit): (&Query, &Option<Visit>)| {
                 let factor =
                     if is_indexable(&query.shape) { 1.0 } else { get_least_cost(block) / rewrite_ns };

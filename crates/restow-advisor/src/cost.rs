@@ -22,6 +22,13 @@ const INDEX_ROW_NS: f64 = 190.0;
 const WRITTEN_VALUE_NS: f64 = 45.0;
 const WRITTEN_BYTE_NS: f64 = 10.0;
 
+/// Returns the rows that a query scans in one container even with a good layout, as zones straddle its edges.
+///
+/// Only rows beyond these prompt a review, so an organized container is not examined again and again.
+pub fn estimate_necessary_rows(matched_rows: f64) -> f64 {
+    3.0 * matched_rows + matched_rows.min(1.0) * DEFAULT_ZONE_ROWS as f64
+}
+
 /// What one query does in some blocks.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Work {

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 use rand::Rng;
 use restow_types::{ContainerVersion, Manifest, QuerySample, QueryShape, ReviewTrigger};
 
+use crate::cost::estimate_necessary_rows;
+
 const MAX_SAMPLE_COUNT: usize = 256;
 const THINNED_SAMPLE_COUNT: usize = 192;
 const HALF_LIFE: Duration = Duration::from_hours(1);
@@ -107,7 +109,8 @@ impl WorkloadSummary {
         }
         if page.is_prunable {
             self.has_prunable_query = true;
-            self.unreviewed_rows += page.rows_scanned.saturating_sub(page.rows_matched);
+            self.unreviewed_rows +=
+                page.rows_scanned.saturating_sub(estimate_necessary_rows(page.rows_matched as f64) as u64);
         }
         // The threshold fades, in case the rate of queries has fallen.
         let threshold =

@@ -13,6 +13,9 @@ use crate::{BlockStreamWriter, EncodedBlock, MAX_BLOCK_BYTES, MAX_BLOCK_ROWS, St
 
 /// Shorter zones would add more to the size of an index than they save in a lookup.
 const INDEX_ZONE_ROWS: usize = 1024;
+/// A lookup reads a zone of each of the many small index blocks of new rows, so those have smaller zones.
+const SMALL_INDEX_ZONE_ROWS: usize = 256;
+const SMALL_INDEX_ENTRY_COUNT: usize = 1 << 16;
 /// The limit on the decoded size of the data blocks under one index block, unless there is only one. The
 /// builder holds at most about twice this much, plus 100 bytes per row.
 const MAX_GROUP_DECODED_BYTES: u64 = 192 << 20;
@@ -81,8 +84,9 @@ fn collect_group(layout: &EntryLayout, blocks: &[CoveredBlock]) -> Result<EntryG
 fn encode_entries(layout: &EntryLayout, columns: Vec<ArrayRef>) -> Result<Option<EncodedBlock>> {
     let distinct = DistinctKeys::find(&columns[0])?;
     let header = IndexHeader::serialize(layout.columns[0].id, &distinct.compute_hashes()?);
-    let options =
-        StreamOptions { zone_rows: INDEX_ZONE_ROWS, block_bytes: MAX_INDEX_BYTES, block_rows: usize::MAX };
+    let zone_rows =
+        if columns[0].len() < SMALL_INDEX_ENTRY_COUNT { SMALL_INDEX_ZONE_ROWS } else { INDEX_ZONE_ROWS };
+    let options = StreamOptions { zone_rows, block_bytes: MAX_INDEX_BYTES, block_rows: usize::MAX };
     let mut writer = BlockStreamWriter::for_index(layout.kind, layout.columns.clone(), header, options);
     let mut blocks = Vec::new();
     let mut order = sort_entries(&distinct)?;
@@ -94,7 +98,7 @@ fn encode_entries(layout: &EntryLayout, columns: Vec<ArrayRef>) -> Result<Option
             rows.sort_unstable_by_key(|row| row_offsets[*row as usize]);
         }
     }
-    for rows in order.chunks(INDEX_ZONE_ROWS) {
+    for rows in order.chunks(zone_rows) {
         if !blocks.is_empty() {
             return Ok(None);
         }
