@@ -56,10 +56,7 @@ impl<'a> Designer<'a> {
     /// Recommends the best design if it has paid off, or else the best indexes for the current order if they have.
     pub fn advise(&self, replaced_bytes: u64) -> Result<Advice> {
         let selection = self.selection;
-        let scans = (self.collect_work(|query| query.scan), selection.zone_rows);
-        let index_weight = INDEX_HORIZON * self.options.recurrence;
-        let choice = choose_indexes(selection, &self.index_options, scans, false, index_weight);
-        let indexed = Design { cuts: None, choice };
+        let indexed = self.design_indexes(&self.index_options);
         let refusal = self.check_write_budget(replaced_bytes);
         let rewrites = if refusal.is_none() { self.design_rewrites()? } else { Vec::new() };
         let current_ns = self.sum_tested_nanoseconds(&self.collect_work(|query| query.best));
@@ -69,6 +66,18 @@ impl<'a> Designer<'a> {
             .filter(|design| self.sum_tested_nanoseconds(&design.choice.work) <= max_ns)
             .filter(|design| self.compute_score(design) < self.compute_score(&indexed))
             .min_by(|left, right| self.compute_score(left).total_cmp(&self.compute_score(right)));
+        // A covering index on a column of the cuts costs nearly as much as they do, and they would replace it.
+        let cut_columns =
+            best_rewrite.iter().flat_map(|design| &design.cuts).flat_map(|cuts| cuts.columns.clone());
+        let cut_columns: Vec<_> = cut_columns.collect();
+        let mut lasting_options = self.index_options.clone();
+        lasting_options.retain(|option| match option.definition {
+            IndexDefinition::Covering { key, .. } => {
+                option.covered_share > 0.0 || !cut_columns.contains(&key)
+            }
+            _ => true,
+        });
+        let indexed = self.design_indexes(&lasting_options);
         let adds_index = indexed.choice.indexes.iter().any(|index| index.covered_share < 1.0);
 
         let designs = best_rewrite.into_iter().chain(adds_index.then_some(indexed));
@@ -94,6 +103,12 @@ impl<'a> Designer<'a> {
         Ok(Advice::DoNothing(reason.unwrap_or(format!(
             "no other order would save {percent}% of the scan time, and no index is missing"
         ))))
+    }
+
+    fn design_indexes(&self, options: &[IndexOption]) -> Design {
+        let scans = (self.collect_work(|query| query.scan), self.selection.zone_rows);
+        let scan_weight = INDEX_HORIZON * self.options.recurrence;
+        Design { cuts: None, choice: choose_indexes(self.selection, options, scans, false, scan_weight) }
     }
 
     fn collect_work(&self, get_work: impl Fn(&SelectedQuery) -> Work) -> Vec<Work> {
