@@ -75,9 +75,8 @@ pub(crate) fn plan_container<'a>(
         AccessPath::Covering { sources, .. } => sources.len(),
         _ => 1,
     };
-    let data_block_count = summary.data_block_flags.iter().filter(|flag| **flag).count();
     plan.statistics.blocks_pruned =
-        (data_block_count - plan.steps.iter().map(count_blocks).sum::<usize>()) as u64;
+        (summary.data_block_count - plan.steps.iter().map(count_blocks).sum::<usize>()) as u64;
     if let Some(top_k) = scan.get_prunable_top_k() {
         plan.steps.sort_by_cached_key(|step| {
             let bounds =
@@ -111,6 +110,9 @@ impl<'a> Planner<'a, '_> {
                 index.sources.iter().for_each(|source| self.pending[source.position as usize] = false);
                 self.count_index(index.kind);
             }
+        }
+        if self.scan.are_key_ranges_sufficient && row_limit.is_none() {
+            return Ok(());
         }
         for (is_pending, block) in self.pending.iter_mut().zip(&self.target.manifest.blocks) {
             if *is_pending && let Some(data) = block.as_data() {

@@ -4,10 +4,11 @@ use arrow::array::{AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DictionaryChunk};
 use restow_types::{Column, ColumnId, ColumnType, Error, Result};
+use smallvec::SmallVec;
 
 use crate::columns::{ROW_ID_SLOT, Slot};
 use crate::predicate::{ColumnTest, Predicate};
-use crate::zone::Zone;
+use crate::zone::{Zone, ZoneIndexes};
 
 /// Past this, the CPU's own prefetcher has found the stream.
 const MAX_PREFETCH_BYTES: usize = 4096;
@@ -20,7 +21,7 @@ pub(crate) struct BlockColumns<'a> {
     /// Indexed by slot. `None` if no chunk has been loaded, or if the block lacks the column.
     readers: Vec<Option<ColumnReader<'a>>>,
     /// The columns and zones to prefetch from the disk once a chunk is not cached.
-    read_ahead: Option<(&'a [ColumnId], Vec<usize>)>,
+    read_ahead: Option<(&'a [ColumnId], ZoneIndexes)>,
 }
 
 impl<'a> BlockColumns<'a> {
@@ -36,7 +37,7 @@ impl<'a> BlockColumns<'a> {
 
     /// The steps of a scan read one column after another. Requesting them together lets the disk work on them all.
     pub fn plan_read_ahead(&mut self, columns: &'a [ColumnId], sorted_zones: &[usize]) {
-        self.read_ahead = Some((columns, sorted_zones.to_vec()));
+        self.read_ahead = Some((columns, sorted_zones.into()));
     }
 
     /// Loads the chunks of `slots` in `zones`, with at most one read. The other methods need their chunks loaded.
@@ -44,7 +45,7 @@ impl<'a> BlockColumns<'a> {
         if slots.is_empty() || zones.is_empty() {
             return Ok(());
         }
-        let mut readers = Vec::with_capacity(slots.len());
+        let mut readers = SmallVec::<[_; 8]>::new();
         for (slot, reader) in self.readers.iter_mut().enumerate().filter(|(slot, _)| slots.contains(slot)) {
             if reader.is_none() {
                 *reader = open_column(self.reader, &self.columns[slot])?;

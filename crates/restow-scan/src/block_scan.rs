@@ -16,7 +16,7 @@ use crate::expression::evaluate::evaluate_conjuncts;
 use crate::filter_cache::{EmptyZones, FilterCache, MIN_CACHED_ZONE_COUNT};
 use crate::predicate::Predicate;
 use crate::scanner::PageState;
-use crate::zone::Zone;
+use crate::zone::{Zone, ZoneIndexes};
 use crate::zone_pruning::{ZoneBounds, list_undecided_zones, retain_zones};
 
 /// Amortizes a call to the source, while a group's chunks still fit the L2 cache.
@@ -208,7 +208,8 @@ impl<'a> BlockScan<'a> {
         };
         let slots = predicate.list_slots();
         self.columns.load_chunks(&slots, &undecided)?;
-        let mut undecided = undecided.into_iter().peekable();
+        undecided.first().inspect(|zone| self.columns.prefetch_chunks(&slots, **zone));
+        let mut undecided = undecided.iter().copied().peekable();
         for zone in zones.iter_mut() {
             if undecided.next_if_eq(&zone.index).is_some() {
                 undecided.peek().inspect(|next| self.columns.prefetch_chunks(&slots, **next));
@@ -264,7 +265,7 @@ impl<'a> BlockScan<'a> {
     }
 
     fn load_chunks(&mut self, slots: &[Slot], zones: &[Zone]) -> Result<()> {
-        self.columns.load_chunks(slots, &Vec::from_iter(zones.iter().map(|zone| zone.index)))?;
+        self.columns.load_chunks(slots, &ZoneIndexes::from_iter(zones.iter().map(|zone| zone.index)))?;
         zones.first().inspect(|zone| self.columns.prefetch_chunks(slots, zone.index));
         Ok(())
     }

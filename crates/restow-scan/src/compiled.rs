@@ -37,6 +37,8 @@ pub struct CompiledScan {
     pub(crate) read_columns: Vec<ColumnId>,
     /// A block can match only if its bounds overlap each of these ranges.
     pub(crate) key_ranges: Vec<(ColumnId, KeyRange)>,
+    /// Whether `key_ranges` exclude every block that `predicates` would.
+    pub(crate) are_key_ranges_sufficient: bool,
     /// Sorted by column.
     indexable_tests: Vec<IndexableTest>,
 }
@@ -78,6 +80,9 @@ impl CompiledScan {
             output_slots,
             read_columns: read_slots.into_iter().map(|slot| columns[slot].id).collect(),
             key_ranges: tests().filter_map(|test| Some((test.column, KeyRange::from_test(test)?))).collect(),
+            are_key_ranges_sufficient: predicates
+                .iter()
+                .all(|predicate| predicate.as_test().is_some_and(KeyRange::is_sufficient)),
             indexable_tests,
             columns,
             predicates,

@@ -12,6 +12,7 @@ pub(crate) struct ManifestSummary {
     pub manifest: Arc<Manifest>,
     /// For each block, whether it is a data block.
     pub data_block_flags: Vec<bool>,
+    pub data_block_count: usize,
     /// Covering indexes first, and otherwise in the order of the manifest.
     pub indexes: Vec<IndexSummary>,
     /// By column id, then by block.
@@ -57,6 +58,10 @@ fn get_coarse_key(value: &Value) -> i64 {
     }
 }
 
+fn has_exact_key(value: &Value) -> bool {
+    !matches!(value, Value::Decimal(_) | Value::Bytes(_))
+}
+
 impl KeyRange {
     const EMPTY: Self = Self { min: i64::MAX, max: i64::MIN };
 
@@ -65,20 +70,32 @@ impl KeyRange {
         Self { min: get_coarse_key(min), max: statistics.max.as_ref().map_or(i64::MAX, get_coarse_key) }
     }
 
+    /// Returns true if a block's statistics exclude no more than [`Self::from_test`] does.
+    pub fn is_sufficient(test: &ColumnTest) -> bool {
+        let is_exact = |bound: &Bound<Value>| match bound {
+            Bound::Included(value) | Bound::Excluded(value) => has_exact_key(value),
+            Bound::Unbounded => true,
+        };
+        !test.matches_null
+            && test.column != ColumnId::ROW_ID
+            && matches!(test.set.get_ranges(), [range] if is_exact(&range.0) && is_exact(&range.1) && *range != (Bound::Unbounded, Bound::Unbounded))
+    }
+
     /// Returns a range that has every value that passes `test`, or `None` if block bounds cannot decide it.
     pub fn from_test(test: &ColumnTest) -> Option<Self> {
         if test.matches_null || test.column == ColumnId::ROW_ID {
             return None;
         }
-        let get_key = |bound: &Bound<Value>, unbounded_key| match bound {
+        let get_key = |bound: &Bound<Value>, unbounded_key, inward| match bound {
+            Bound::Excluded(value) if has_exact_key(value) => get_coarse_key(value).saturating_add(inward),
             Bound::Included(value) | Bound::Excluded(value) => get_coarse_key(value),
             Bound::Unbounded => unbounded_key,
         };
         let ranges = test.set.get_ranges();
         let hull = ranges.first().zip(ranges.last());
         Some(hull.map_or(Self::EMPTY, |(first, last)| Self {
-            min: get_key(&first.0, i64::MIN),
-            max: get_key(&last.1, i64::MAX),
+            min: get_key(&first.0, i64::MIN, 1),
+            max: get_key(&last.1, i64::MAX, -1),
         }))
     }
 }
@@ -102,7 +119,8 @@ impl ManifestSummary {
         let last_columns = manifest.iter_data_blocks().filter_map(|(_, data)| data.statistics.columns.last());
         let column_id_count = last_columns.map(|(id, _)| id.0 as usize + 1).max().unwrap_or(0);
         let bounds = (0..column_id_count).map(|_| OnceLock::new()).collect();
-        Self { manifest, data_block_flags, indexes, bounds }
+        let data_block_count = manifest.iter_data_blocks().count();
+        Self { manifest, data_block_flags, data_block_count, indexes, bounds }
     }
 
     /// Clears the flag of each block that has no value of `column` in `range`.

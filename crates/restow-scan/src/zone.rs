@@ -3,6 +3,10 @@
 use std::ops::Range;
 
 use restow_format::Bitmask;
+use smallvec::SmallVec;
+
+/// A selective scan reads a few zones of each of many blocks.
+pub(crate) type ZoneIndexes = SmallVec<[usize; 8]>;
 
 #[derive(Clone)]
 pub(crate) struct Zone {

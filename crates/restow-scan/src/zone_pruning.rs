@@ -4,7 +4,7 @@ use restow_format::{Bitmask, DataBlockReader, ZoneStatistics};
 use restow_types::{ColumnId, ColumnStatistics, Result, Value};
 
 use crate::predicate::{ColumnTest, Predicate, create_row_id_statistics};
-use crate::zone::Zone;
+use crate::zone::{Zone, ZoneIndexes};
 
 /// The statistics of one column in the zones of one block.
 pub(crate) struct ZoneBounds<'a> {
@@ -92,9 +92,9 @@ pub(crate) fn list_undecided_zones(
     row_id_base: i64,
     predicate: &Predicate,
     zones: &[Zone],
-) -> Result<Vec<usize>> {
+) -> Result<ZoneIndexes> {
     let load_bounds = |test: &ColumnTest| ZoneBounds::load(reader, test.column, row_id_base);
-    let mut indexes: Vec<usize> = zones.iter().map(|zone| zone.index).collect();
+    let mut indexes: ZoneIndexes = zones.iter().map(|zone| zone.index).collect();
     if let Some(test) = predicate.as_test() {
         let bounds = load_bounds(test)?;
         indexes.retain(|zone| !bounds.must_match(test, *zone));

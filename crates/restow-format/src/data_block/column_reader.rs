@@ -8,14 +8,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use arrow::array::ArrayRef;
 use bytes::Bytes;
 use restow_types::{ColumnId, ColumnType, Error, Result};
+use smallvec::SmallVec;
 
 use super::metadata::ColumnDirectory;
-use crate::chunk_cache::{Entry, Key};
+use crate::chunk_cache::{CachedSegment, Entry, Key};
 use crate::encoding::{EntryFilter, prefetch_bytes};
 use crate::envelope::{get_run_range, read_section_runs};
 use crate::{Bitmask, ChunkView, DataBlockReader, Section, ValueSet};
@@ -26,13 +26,16 @@ const MAX_ENTRY_FILTERS: usize = 8;
 const ENTRIES_PER_ROW: usize = 2;
 /// A disk delivers about this much in the time that another request costs.
 const MAX_PREFETCHED_GAP_BYTES: u32 = 32 << 10;
-/// The read of a local segment that caches it.
-const CACHING_READ_COUNT: u8 = 3;
 
 struct Segment {
     /// All the zones of the segment, or those around the needed ones.
     zones: Range<usize>,
-    bytes: Bytes,
+    bytes: SegmentBytes,
+}
+
+enum SegmentBytes {
+    Cached(Arc<[u8]>),
+    Read(Bytes),
 }
 
 struct SegmentRead {
@@ -50,8 +53,9 @@ pub struct ColumnReader<'a> {
     directory: &'a ColumnDirectory,
     /// A segment has `1 << segment_shift` zones.
     segment_shift: u32,
+    is_local: bool,
     /// Sorted by zone.
-    segments: Vec<Segment>,
+    segments: SmallVec<[Segment; 1]>,
     dictionary: Option<ArrayRef>,
     entry_filters: Vec<(Arc<ValueSet>, EntryFilter)>,
     /// The rows that were decoded for a test, because the shared dictionary was much longer.
@@ -63,13 +67,15 @@ impl DataBlockReader {
     pub fn open_column(&self, column: ColumnId) -> Result<Option<ColumnReader<'_>>> {
         let Some(index) = self.find_column(column) else { return Ok(None) };
         let directory = self.get_directory(self.source.as_ref(), index)?;
+        let is_local = self.source.is_local();
         Ok(Some(ColumnReader {
             block: self,
             index,
             column_type: &self.get_columns()[index].column_type,
             directory,
-            segment_shift: if self.source.is_local() { directory.segment_shift } else { 0 },
-            segments: Vec::new(),
+            segment_shift: if is_local { directory.segment_shift } else { 0 },
+            is_local,
+            segments: SmallVec::new(),
             dictionary: None,
             entry_filters: Vec::new(),
             tested_row_count: 0,
@@ -98,9 +104,9 @@ impl DataBlockReader {
                     continue;
                 }
                 previous_zones = column.get_segment_zones(*zone);
-                match column.find_cached_entry(column.get_sections(previous_zones.clone())) {
-                    Some(Entry::Segment(bytes)) => column.add_segment(previous_zones.clone(), bytes),
-                    _ => missing.push(column.plan_read(position, previous_zones.clone(), zones)),
+                match column.find_cached_segment(previous_zones.clone()) {
+                    Some(bytes) => column.add_segment(previous_zones.clone(), SegmentBytes::Cached(bytes)),
+                    None => missing.push(column.plan_read(position, previous_zones.clone(), zones)),
                 }
             }
         }
@@ -121,9 +127,8 @@ impl DataBlockReader {
                 <= sections[*left].length.saturating_add(MAX_PREFETCHED_GAP_BYTES)
         };
         for run in zones.chunk_by(is_near) {
-            let is_cached = |zone: &usize| {
-                column.find_cached_entry(column.get_sections(column.get_segment_zones(*zone))).is_some()
-            };
+            let is_cached =
+                |zone: &usize| column.find_cached_segment(column.get_segment_zones(*zone)).is_some();
             let (first, last) = (run[0], run[run.len() - 1]);
             if ![first, last].iter().all(is_cached) {
                 self.source.prefetch_range(get_run_range(&sections[first..=last]));
@@ -134,15 +139,14 @@ impl DataBlockReader {
     fn read_segments(&self, columns: &mut [&mut ColumnReader], reads: Vec<SegmentRead>) -> Result<()> {
         let runs: Vec<_> =
             reads.iter().map(|read| columns[read.position].get_sections(read.zones.clone())).collect();
-        for ((read, run), mut bytes) in
-            reads.into_iter().zip(&runs).zip(read_section_runs(self.source.as_ref(), &runs)?)
-        {
-            if read.fills_cache {
-                // A slice would keep its whole read buffer alive.
-                bytes = Bytes::copy_from_slice(&bytes);
-                columns[read.position].cache_entry(run, Entry::Segment(bytes.clone()));
-            }
-            columns[read.position].add_segment(read.zones, bytes);
+        for (read, bytes) in reads.into_iter().zip(read_section_runs(self.source.as_ref(), &runs)?) {
+            let column = &mut columns[read.position];
+            // The cache gets a copy, because a slice would keep its whole read buffer alive.
+            let bytes = match read.fills_cache {
+                true => SegmentBytes::Cached(column.cache_segment(read.zones.clone(), bytes[..].into())),
+                false => SegmentBytes::Read(bytes),
+            };
+            column.add_segment(read.zones, bytes);
         }
         Ok(())
     }
@@ -175,13 +179,8 @@ impl<'a> ColumnReader<'a> {
 
     /// `needed_zones` include one of `segment`.
     fn plan_read(&self, position: usize, segment: Range<usize>, needed_zones: &[usize]) -> SegmentRead {
-        let is_read_often = || {
-            let count = &self.directory.read_counts[segment.start >> self.segment_shift];
-            let is_reached = count.fetch_add(1, Ordering::Relaxed) >= CACHING_READ_COUNT - 1;
-            count.fetch_and(if is_reached { 0 } else { u8::MAX }, Ordering::Relaxed);
-            is_reached
-        };
-        if self.block.chunk_cache.is_some() && (!self.block.source.is_local() || is_read_often()) {
+        let is_read_often = || self.directory.segment_slots[segment.start >> self.segment_shift].count_read();
+        if self.block.chunk_cache.is_some() && (!self.is_local || is_read_often()) {
             return SegmentRead { position, zones: segment, fills_cache: true };
         }
         // The new part replaces one that is already loaded.
@@ -193,7 +192,7 @@ impl<'a> ColumnReader<'a> {
     }
 
     /// Replaces the loaded part of the same segment, unless that has more zones.
-    fn add_segment(&mut self, zones: Range<usize>, bytes: Bytes) {
+    fn add_segment(&mut self, zones: Range<usize>, bytes: SegmentBytes) {
         let get_index = |zones: &Range<usize>| zones.start >> self.segment_shift;
         match self.segments.binary_search_by_key(&get_index(&zones), |segment| get_index(&segment.zones)) {
             Ok(position) if self.segments[position].zones.len() > zones.len() => {}
@@ -206,6 +205,31 @@ impl<'a> ColumnReader<'a> {
     fn get_cache_key(&self, sections: &[Section]) -> Option<Key> {
         let ((_, hash), last) = (self.block.chunk_cache.as_ref()?, sections.last()?);
         Some((*hash, sections[0].offset, last.offset.saturating_add(last.length)))
+    }
+
+    #[inline]
+    fn find_cached_segment(&self, zones: Range<usize>) -> Option<Arc<[u8]>> {
+        if !self.is_local {
+            let Entry::Segment(segment) = self.find_cached_entry(self.get_sections(zones))? else {
+                return None;
+            };
+            return Some(segment.bytes.clone());
+        }
+        let (bytes, is_reported) =
+            self.directory.segment_slots[zones.start >> self.segment_shift].get_bytes()?;
+        if is_reported {
+            self.find_cached_entry(self.get_sections(zones));
+        }
+        Some(bytes)
+    }
+
+    fn cache_segment(&self, zones: Range<usize>, bytes: Arc<[u8]>) -> Arc<[u8]> {
+        let slot = self.is_local.then(|| (&self.directory.segment_slots, zones.start >> self.segment_shift));
+        self.cache_entry(
+            self.get_sections(zones),
+            Entry::Segment(CachedSegment::new(bytes.clone(), slot).into()),
+        );
+        bytes
     }
 
     fn find_cached_entry(&self, sections: &[Section]) -> Option<Entry> {
@@ -243,6 +267,10 @@ impl<'a> ColumnReader<'a> {
         let bytes = self.find_segment(zone).ok().and_then(|position| {
             let (Segment { zones, bytes }, sections) = (&self.segments[position], &self.directory.chunks);
             let start = (sections[zone].offset - sections[zones.start].offset) as usize;
+            let bytes: &[u8] = match bytes {
+                SegmentBytes::Cached(bytes) => bytes,
+                SegmentBytes::Read(bytes) => bytes,
+            };
             bytes.get(start..start + sections[zone].length as usize)
         });
         Ok(ChunkView {

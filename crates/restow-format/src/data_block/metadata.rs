@@ -1,12 +1,12 @@
 //! The parsed footer and column directories of a data block.
 
 use std::ops::Range;
-use std::sync::OnceLock;
-use std::sync::atomic::AtomicU8;
+use std::sync::{Arc, OnceLock};
 
 use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result, deserialize};
 
 use super::layout::{ColumnLocation, DirectoryEntry, Footer, MAX_DIRECTORY_ENTRY_BYTES, MAX_FOOTER_BYTES};
+use crate::chunk_cache::SegmentSlot;
 use crate::{BlockKind, BlockSource, Section, StoredColumn, ZoneStatistics, read_footer, read_sections};
 
 /// The mean size of a segment is at most this, unless it has one chunk.
@@ -20,8 +20,8 @@ pub(super) struct ColumnDirectory {
     pub statistics: ZoneStatistics,
     /// A segment of a local block has `1 << segment_shift` zones.
     pub segment_shift: u32,
-    /// For each segment, its reads since it was last cached.
-    pub read_counts: Box<[AtomicU8]>,
+    /// One for each such segment.
+    pub segment_slots: Arc<[SegmentSlot]>,
 }
 
 /// The footer of a block and its lazily loaded zone statistics. It holds no source, so it can be cached.
@@ -180,7 +180,9 @@ impl DataBlockMetadata {
             chunks,
             statistics: ZoneStatistics::new(&column.column_type, zones)?,
             segment_shift,
-            read_counts: (0..=zone_count >> segment_shift).map(|_| AtomicU8::new(0)).collect(),
+            segment_slots: (0..zone_count.div_ceil(1 << segment_shift))
+                .map(|_| SegmentSlot::default())
+                .collect(),
         })
     }
 
@@ -189,7 +191,8 @@ impl DataBlockMetadata {
         let zone_count = self.get_zone_count();
         let get_directory_size = |index: usize| {
             let (column, location) = (&self.footer.columns[index], &self.footer.locations[index]);
-            zone_count * (size_of::<Section>() + size_of::<AtomicU8>())
+            zone_count * size_of::<Section>()
+                + self.directories[index].get().map_or(0, |directory| size_of_val(&*directory.segment_slots))
                 + ZoneStatistics::estimate_size(
                     &column.column_type,
                     zone_count,
