@@ -57,3 +57,8 @@ Medians of 9 queries in three alternating runs, on 8 cores of a busy 32-core AMD
 
 The first two changes were not timed apart. mimalloc needs its `local_dynamic_tls` feature in a library that Python loads.
 It returned a freed 550 MB result to the system a few queries later, which glibc did not.
+
+Medians hid a cost. One first query took 2.1 s, which I took for noise until it recurred. mimalloc asks for transparent huge
+pages, and on this virtual machine the kernel can stall to supply them. In a new Rust client, the first result of 480 MB took
+0.73, 1.32, 1.46 and 0.13 s with them, and 0.19, 0.24, 0.25 and 0.23 s without. Later results took as long either way. An
+analyst's first query is the common one, so the wheel is built without them.
