@@ -8,6 +8,7 @@ import argparse
 import itertools
 import json
 import operator
+import random
 import statistics
 import subprocess
 import tempfile
@@ -139,12 +140,12 @@ def check_answers(statement: str, clients: dict[str, Client]) -> int:
 
 
 def compare_clients(name: str, case: Case, clients: dict[str, Client]) -> None:
-    """Alternates the clients, after one round of warm-up. Each round is compared with its own Rust runs."""
+    """Runs the clients in random order, after a round of warm-up, and compares them within each round."""
     if (row_count := check_answers(case.statement, clients)) != case.row_count:
         raise SystemExit(f"{case.statement!r} returned {row_count} rows, expected {case.row_count}")
     medians: dict[str, list[float]] = {client: [] for client in clients}
     for _ in range(case.round_count + 1):
-        for client_name, client in clients.items():
+        for client_name, client in random.sample(list(clients.items()), len(clients)):
             durations = client.time_runs(case.statement, case.runs_per_round)
             medians[client_name].append(statistics.median(durations) * 1e3)
     baselines = medians["rust"][1:]
@@ -172,7 +173,7 @@ def main() -> None:
             "SELECT ts, shipment_id, carrier, lat, lon, temperature_c FROM large",
             arguments.rows,
             arguments.rounds,
-            1,
+            3,
         ),
     }
     with ExitStack() as stack:

@@ -99,7 +99,9 @@ class Database:
     def get_connection(self) -> Any:
         if not hasattr(self.thread_state, "connection"):
             limit = self.tuning.query_memory_limit_bytes
-            cache_sizes = f"?uncompressed_cache_size={limit // 2}&mark_cache_size={limit // 4}" if limit else ""
+            cache_sizes = (
+                f"?uncompressed_cache_size={limit // 2}&mark_cache_size={limit // 4}" if limit else ""
+            )
             self.thread_state.connection = chdb.connect(f"{self.directory}{cache_sizes}")
             self.thread_state.connection.query("USE peer")
             self.thread_state.connection.query(f"SET {QUERY_SETTINGS} {self.tuning.query_settings}")
