@@ -68,3 +68,15 @@ def test_a_closed_pipe_ends_the_command_without_an_error(cluster, layouts, forma
         assert process.stdout.read(10)
         process.stdout.close()
         assert (process.wait(TIMEOUT_SECONDS), process.stderr.read()) == (0, b"")
+
+
+@pytest.mark.parametrize(
+    "extension, expected", [("tsv", "n\ts\n1\ta,b\n"), ("jsonl", '{"n":1,"s":"a,b"}\n')], ids=["tsv", "jsonl"]
+)
+def test_output_by_extension_appends_again_from_stdin(cluster, table_name, tmp_path, extension, expected):
+    path = tmp_path / f"rows.{extension}"
+    cluster.run_command("sql", "SELECT 1 AS n, 'a,b' AS s", "--output", path)
+    assert path.read_text() == expected
+    command = cluster.build_command("append", table_name, "-", "--create")
+    subprocess.run(command, input=path.read_bytes(), check=True, timeout=TIMEOUT_SECONDS)
+    assert cluster.run_query(f"SELECT * FROM {table_name}").to_pylist() == [{"n": 1, "s": "a,b"}]

@@ -69,6 +69,13 @@ impl ClusterFile {
     }
 
     pub fn read(path: &Path) -> Result<Self> {
+        if path.try_exists().is_ok_and(|exists| !exists) {
+            return Err(Error::invalid_input(format!(
+                "the cluster file {} does not exist; name one with --cluster or RESTOW_CLUSTER, or start a local \
+                 cluster with `restow cluster up --data-dir restow-data`",
+                path.display()
+            )));
+        }
         let file: Self = read_json_file(path)?;
         file.validate().map_err(|error| error.with_context(path.display()))?;
         Ok(file)

@@ -16,7 +16,7 @@ use crate::text_options::TextArguments;
 #[derive(clap::Args)]
 pub struct Arguments {
     table: String,
-    /// Parquet, Arrow IPC, CSV, TSV or JSON Lines files; /dev/stdin reads a pipe
+    /// Parquet, Arrow IPC, CSV, TSV or JSON Lines files; - reads stdin
     #[arg(required = true, value_name = "FILE")]
     files: Vec<PathBuf>,
     /// Makes a retry safe. The first file has the id ID/0, the second ID/1, and so on [default: random]
@@ -102,7 +102,8 @@ async fn open_input(
     schema: Option<Arc<TableSchema>>,
 ) -> Result<InputFile> {
     let progress = Progress::start_spinner(format!("{}: inspecting", path.display()));
-    let (owned_path, options) = (path.to_owned(), arguments.text.to_options());
+    let owned_path = if path == Path::new("-") { "/dev/stdin".into() } else { path.to_owned() };
+    let options = arguments.text.to_options();
     let task = tokio::task::spawn_blocking(move || InputFile::open(&owned_path, schema.as_deref(), &options));
     let input = client.run_until_deadline(async { task.await.map_err(Error::internal)? }).await?;
     drop(progress);

@@ -67,7 +67,7 @@ fn write_rows(arguments: &Arguments, format: Format, writer: Writer) -> Result<(
     });
     let first_row = arguments.first_row.unwrap_or(0);
     let end_row = first_row + arguments.rows;
-    let mut encoder = format.create_encoder(&TelemetryGenerator::get_schema(), writer)?;
+    let mut encoder = format.create_encoder(&TelemetryGenerator::get_schema(), writer, false)?;
     let progress =
         arguments.output.as_ref().map(|_| Progress::start_bar("generating", "rows", Some(arguments.rows)));
     for group_start in (first_row..end_row).step_by(GROUP_ROWS as usize) {

@@ -26,7 +26,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.client.connect().await?;
     let (reports, tables) = tokio::join!(client.get_status(), list_tables(&client));
-    let nodes: Vec<_> =
+    let mut nodes: Vec<_> =
         reports.iter().filter(|report| !report.is_removed).map(NodeReport::summarize_health).collect();
     if arguments.json {
         let is_healthy =
@@ -34,6 +34,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         let fields = json!({ "is_healthy": is_healthy, "nodes": nodes, "tables": tables.as_ref().ok() });
         print_json(&add_error_field(fields, tables.as_ref().err()))?;
     } else if !tables.as_ref().is_err_and(|error| error.kind == ErrorKind::PermissionDenied) {
+        // Ids go to the racks in turn. The length comes first so that node10 follows node9.
+        nodes.sort_by_key(|node| (node.name.len(), node.name));
         print_nodes(&nodes)?;
         if let Ok(tables) = &tables {
             print_line(format_args!(

@@ -7,6 +7,7 @@ use std::path::Path;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::StreamWriter;
+use arrow::json::writer::{JsonArray, LineDelimited};
 use arrow::util::display::FormatOptions;
 use arrow::util::pretty::pretty_format_batches_with_options;
 use parquet::arrow::ArrowWriter;
@@ -30,11 +31,13 @@ pub enum Format {
     Table,
     /// With a header line
     Csv,
-    /// CSV that does not escape spreadsheet formulas
-    #[value(skip)]
-    ExactCsv,
+    /// Like csv, with tabs
+    Tsv,
     /// An array with one object per row
     Json,
+    /// One object per line
+    #[value(alias = "ndjson")]
+    Jsonl,
     /// The Arrow IPC stream format
     Arrow,
     /// Compressed with Snappy
@@ -44,7 +47,8 @@ pub enum Format {
 pub enum Encoder {
     Table { writer: Writer, pending: Vec<RecordBatch> },
     Csv { csv: Box<arrow::csv::Writer<Writer>>, escapes_formulas: bool },
-    Json(JsonWriter),
+    Json(JsonWriter<JsonArray>),
+    JsonLines(JsonWriter<LineDelimited>),
     Arrow(Box<StreamWriter<Writer>>),
     Parquet(Box<ArrowWriter<Writer>>),
 }
@@ -54,22 +58,35 @@ impl Format {
         clap::ValueEnum::from_str(path.extension()?.to_str()?, true).ok()
     }
 
-    pub fn create_encoder(self, schema: &SchemaRef, writer: Writer) -> Result<Encoder> {
-        self.start_output(schema, writer).map_err(convert_error)
+    /// `escapes_formulas` applies to CSV and TSV.
+    pub fn create_encoder(
+        self,
+        schema: &SchemaRef,
+        writer: Writer,
+        escapes_formulas: bool,
+    ) -> Result<Encoder> {
+        self.start_output(schema, writer, escapes_formulas).map_err(convert_error)
     }
 
-    fn start_output(self, schema: &SchemaRef, writer: Writer) -> EncodeResult<Encoder> {
+    fn start_output(
+        self,
+        schema: &SchemaRef,
+        writer: Writer,
+        escapes_formulas: bool,
+    ) -> EncodeResult<Encoder> {
         // An empty batch makes the text formats print their header even if no rows follow.
         let header = Some(RecordBatch::new_empty(schema.clone())).filter(|batch| batch.num_columns() > 0);
         Ok(match self {
             Self::Table => Encoder::Table { writer, pending: Vec::from_iter(header) },
-            Self::Csv | Self::ExactCsv => {
-                let csv = Box::new(arrow::csv::Writer::new(writer));
-                let mut encoder = Encoder::Csv { csv, escapes_formulas: matches!(self, Self::Csv) };
+            Self::Csv | Self::Tsv => {
+                let delimiter = if matches!(self, Self::Csv) { b',' } else { b'\t' };
+                let csv = Box::new(arrow::csv::WriterBuilder::new().with_delimiter(delimiter).build(writer));
+                let mut encoder = Encoder::Csv { csv, escapes_formulas };
                 header.map_or(Ok(()), |header| encoder.encode_batch(header))?;
                 encoder
             }
             Self::Json => Encoder::Json(create_json_writer(writer)),
+            Self::Jsonl => Encoder::JsonLines(create_json_writer(writer)),
             Self::Arrow => Encoder::Arrow(Box::new(StreamWriter::try_new(writer, schema)?)),
             Self::Parquet => {
                 let properties = WriterProperties::builder()
@@ -104,6 +121,7 @@ impl Encoder {
             }
             Self::Csv { csv, escapes_formulas } => csv.write(&prepare_batch(&batch, *escapes_formulas)?)?,
             Self::Json(json) => json.write(&batch)?,
+            Self::JsonLines(json) => json.write(&batch)?,
             Self::Arrow(stream) => stream.write(&batch)?,
             Self::Parquet(file) => file.write(&batch)?,
         }
@@ -120,6 +138,7 @@ impl Encoder {
                 let mut writer = json.into_inner();
                 writeln!(writer).map(|()| writer)?
             }
+            Self::JsonLines(mut json) => json.finish().map(|()| json.into_inner())?,
             Self::Arrow(stream) => stream.into_inner()?,
             Self::Parquet(file) => file.into_inner()?,
         };

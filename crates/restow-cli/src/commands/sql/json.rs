@@ -6,14 +6,14 @@ use arrow::array::{Array, AsArray, Float64Array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Float64Type};
 use arrow::error::ArrowError;
+use arrow::json::WriterBuilder;
 use arrow::json::writer::{
-    Encoder, EncoderFactory, EncoderOptions, JsonArray, NullableEncoder, make_encoder,
+    Encoder, EncoderFactory, EncoderOptions, JsonFormat, NullableEncoder, make_encoder,
 };
-use arrow::json::{ArrayWriter, WriterBuilder};
 
 use super::destination::Writer;
 
-pub type JsonWriter = ArrayWriter<Writer>;
+pub type JsonWriter<F> = arrow::json::Writer<Writer, F>;
 
 #[derive(Debug)]
 struct FloatEncoderFactory;
@@ -23,10 +23,10 @@ struct FloatEncoder<'a> {
     finite_encoder: NullableEncoder<'a>,
 }
 
-pub fn create_json_writer(writer: Writer) -> JsonWriter {
+pub fn create_json_writer<F: JsonFormat>(writer: Writer) -> JsonWriter<F> {
     let builder =
         WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(FloatEncoderFactory));
-    builder.build::<_, JsonArray>(writer)
+    builder.build(writer)
 }
 
 impl EncoderFactory for FloatEncoderFactory {

@@ -15,8 +15,9 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use restow_client::{Client, SqlOptions, SqlResult};
+use restow_client::{Client, SqlOptions, SqlResult, SqlStatistics};
 use restow_types::{Error, Result, TableVersion};
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use self::destination::Destination;
@@ -25,6 +26,8 @@ use crate::options::ClientOptions;
 use crate::progress::Progress;
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(200);
+/// The batches that a query may produce ahead of the encoder.
+const PREFETCH_BATCH_COUNT: usize = 8;
 /// More than a statement may have, so that a longer one is refused instead of truncated.
 const MAX_STDIN_BYTES: u64 = 2 << 20;
 
@@ -39,7 +42,7 @@ pub struct Arguments {
     /// The format of the result [default: by the extension of --output, or else table]
     #[arg(long, value_enum)]
     format: Option<Format>,
-    /// In CSV, write text exactly, without the apostrophe that keeps =, +, - and @ from starting a formula
+    /// In CSV and TSV, write text exactly, without the apostrophe that keeps =, +, - and @ from starting a formula
     #[arg(long)]
     exact_text: bool,
     /// Write the result to FILE, which is created only if the statement succeeds
@@ -102,10 +105,10 @@ async fn execute_statement(client: &Client, arguments: &Arc<Arguments>, statemen
     tasks.spawn({
         let (client, arguments, bar) = (client.clone(), arguments.clone(), progress.clone());
         async move {
-            let mut result = client.sql(&statement, &create_options(&arguments)?).await?;
-            write_result(&mut result, &arguments, writer, &bar).await?;
-            arguments.stats.as_deref().map_or(Ok(()), |path| write_statistics(&result, path))?;
-            Ok(result.get_statistics().rows_returned)
+            let result = client.sql(&statement, &create_options(&arguments)?).await?;
+            let statistics = write_result(result, &arguments, writer, &bar).await?;
+            arguments.stats.as_deref().map_or(Ok(()), |path| write_statistics(&statistics, path))?;
+            Ok(statistics.rows_returned)
         }
     });
     let outcome = async { tasks.join_next().await.expect("a task was spawned").map_err(Error::internal)? };
@@ -118,28 +121,42 @@ async fn execute_statement(client: &Client, arguments: &Arc<Arguments>, statemen
 }
 
 async fn write_result(
-    result: &mut SqlResult,
+    mut result: SqlResult,
     arguments: &Arguments,
     writer: destination::Writer,
     bar: &ProgressBar,
-) -> Result<()> {
-    let format = match arguments.format.or_else(|| Format::from_path(arguments.output.as_deref()?)) {
-        Some(Format::Csv) if arguments.exact_text => Format::ExactCsv,
-        format => format.unwrap_or(Format::Table),
-    };
+) -> Result<SqlStatistics> {
+    let format = arguments.format.or_else(|| Format::from_path(arguments.output.as_deref()?));
     // The bar must not be drawn between rows, which a pipe may pass on to the same terminal.
-    let mut next_batch = read_batch(result, bar).await?;
+    let mut next_batch = read_batch(&mut result, bar).await?;
     if arguments.output.is_none() {
         bar.finish_and_clear();
     }
-    let mut encoder = format.create_encoder(result.get_schema(), writer)?;
-    while let Some(batch) = next_batch.take() {
+    let mut encoder =
+        format.unwrap_or(Format::Table).create_encoder(result.get_schema(), writer, !arguments.exact_text)?;
+    let (sender, mut receiver) = mpsc::channel(PREFETCH_BATCH_COUNT);
+    let mut reader = JoinSet::new();
+    reader.spawn(send_batches(result, sender, bar.clone()));
+    while let Some(batch) = next_batch {
         encoder.write_batch(batch)?;
         // Lets a cancellation take effect even if the next batch is ready.
         tokio::task::yield_now().await;
-        next_batch = read_batch(result, bar).await?;
+        next_batch = receiver.recv().await;
     }
-    encoder.finish()
+    let statistics = reader.join_next().await.expect("a task was spawned").map_err(Error::internal)??;
+    encoder.finish().map(|()| statistics)
+}
+
+/// Runs the query while another task encodes its rows.
+async fn send_batches(
+    mut result: SqlResult,
+    sender: mpsc::Sender<RecordBatch>,
+    bar: ProgressBar,
+) -> Result<SqlStatistics> {
+    while let Some(batch) = read_batch(&mut result, &bar).await? {
+        sender.send(batch).await.map_err(Error::internal)?;
+    }
+    Ok(result.get_statistics())
 }
 
 async fn read_batch(result: &mut SqlResult, bar: &ProgressBar) -> Result<Option<RecordBatch>> {
@@ -165,8 +182,8 @@ fn create_options(arguments: &Arguments) -> Result<SqlOptions> {
     Ok(options)
 }
 
-fn write_statistics(result: &SqlResult, path: &Path) -> Result<()> {
-    let json = serde_json::to_string(&result.get_statistics()).map_err(Error::internal)?;
+fn write_statistics(statistics: &SqlStatistics, path: &Path) -> Result<()> {
+    let json = serde_json::to_string(statistics).map_err(Error::internal)?;
     fs::write(path, json + "\n")
         .map_err(|error| Error::invalid_input(format!("cannot write --stats {}: {error}", path.display())))
 }
