@@ -7,6 +7,7 @@ use restow_types::Result;
 use super::Selection;
 use super::bitmask::Bitmask;
 use super::cursor::Cursor;
+use super::frame::KeyMap;
 use super::integers::{Integers, write_integers};
 use super::vector_loops::collect_mapped;
 use crate::ValueSet;
@@ -49,7 +50,12 @@ impl<'a> Decimals<'a> {
 
     pub fn filter_values(&self, set: &ValueSet) -> Bitmask {
         if self.high.is_none() {
-            return self.low.filter_values(identity, &(i64::MIN..=i64::MAX), set.get_key_ranges());
+            let keys = KeyMap {
+                get_key: identity,
+                monotonic_domain: i64::MIN..=i64::MAX,
+                estimate_integer: identity,
+            };
+            return self.low.filter_values(&keys, set.get_key_ranges());
         }
         let mut values = Vec::new();
         self.append_values(&mut values, Selection::All);

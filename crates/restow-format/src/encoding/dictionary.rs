@@ -7,6 +7,7 @@ use ahash::RandomState;
 
 use super::Selection;
 use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES};
+use super::frame::KeyMap;
 use super::sequence::{Sequence, clamp_code};
 
 const EMPTY_SLOT: u16 = u16::MAX;
@@ -69,11 +70,13 @@ impl EntryFilter {
         let entry_count = self.entries.length;
         match &self.runs {
             Some(runs) if runs.is_empty() => Bitmask::new_unset(codes.get_count()),
-            Some(runs) => codes.filter_values(
-                move |code| clamp_code(code, entry_count).into(),
-                &(0..=u16::MAX.into()),
-                runs,
-            ),
+            Some(runs) => {
+                let get_key = move |code| clamp_code(code, entry_count).into();
+                codes.filter_values(
+                    &KeyMap { get_key, monotonic_domain: 0..=u16::MAX.into(), estimate_integer: |key| key },
+                    runs,
+                )
+            }
             None => Bitmask::from_values(&codes.decode_codes(Selection::All, entry_count), |code| {
                 self.entries.get_bit(code.into())
             }),

@@ -89,13 +89,19 @@ impl FloatMap {
         }
     }
 
+    /// Returns the integer that decodes to about `value`.
+    #[inline(always)]
+    pub fn estimate_integer<T: Number>(self, value: T) -> i64 {
+        match self {
+            Self::Scaled(exponents) => alp::encode_single_unchecked(value.to_f64(), exponents),
+            Self::Folded { gap } => value.to_stored() + if value.to_stored() < 0 { gap } else { -gap },
+        }
+    }
+
     /// Returns `None` if no integer decodes to the bits of `value`.
     #[inline(always)]
     fn encode_value<T: Number>(self, value: T) -> Option<i64> {
-        let integer = match self {
-            Self::Scaled(exponents) => alp::encode_single_unchecked(value.to_f64(), exponents),
-            Self::Folded { gap } => value.to_stored() + if value.to_stored() < 0 { gap } else { -gap },
-        };
+        let integer = self.estimate_integer(value);
         (with_decoder!(self, T, decode => decode(integer)).to_stored() == value.to_stored())
             .then_some(integer)
     }

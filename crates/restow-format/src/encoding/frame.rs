@@ -3,6 +3,7 @@
 use std::ops::RangeInclusive;
 
 use restow_types::Result;
+use smallvec::SmallVec;
 
 use super::Selection;
 use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, write_codes};
@@ -78,6 +79,19 @@ impl ExactDivisor {
     }
 }
 
+pub(super) trait KeyFunction: Fn(i64) -> i64 + Copy {}
+
+impl<F: Fn(i64) -> i64 + Copy> KeyFunction for F {}
+
+/// Relates stored integers to the order keys of their values.
+pub(super) struct KeyMap<F, G> {
+    pub get_key: F,
+    /// The integers on which `get_key` never decreases.
+    pub monotonic_domain: RangeInclusive<i64>,
+    /// Inverts `get_key` approximately. It affects only speed.
+    pub estimate_integer: G,
+}
+
 #[derive(Clone, Copy)]
 pub(super) struct Frame<'a> {
     base: i64,
@@ -142,12 +156,11 @@ impl<'a> Frame<'a> {
 
     /// Marks the values whose key is in `ranges`, by comparing codes.
     ///
-    /// `get_key` must be non-decreasing on `monotonic_domain`. Returns `None` if a code of this width could
-    /// wrap around or leave that domain, or if too many ranges overlap the frame.
+    /// Returns `None` if a code of this width could wrap around or leave the monotonic domain, or if too many
+    /// ranges overlap the frame.
     pub fn filter_codes(
         self,
-        get_key: impl Fn(i64) -> i64,
-        monotonic_domain: &RangeInclusive<i64>,
+        KeyMap { get_key, monotonic_domain, estimate_integer }: &KeyMap<impl KeyFunction, impl KeyFunction>,
         ranges: &[RangeInclusive<i64>],
     ) -> Option<Bitmask> {
         let max_code = get_max_code(self.codes.width);
@@ -155,19 +168,27 @@ impl<'a> Frame<'a> {
         if !monotonic_domain.contains(&self.base) || !monotonic_domain.contains(&max_value) {
             return None;
         }
-        let ranges = find_overlapping_ranges(ranges, get_key(self.base), get_key(max_value));
+        let (min_key, max_key) = (get_key(self.base), get_key(max_value));
+        let ranges = find_overlapping_ranges(ranges, min_key, max_key);
         if ranges.len() > MAX_VECTORIZED_RANGES {
             return None;
         }
         let get_code_key = |code| get_key(self.decode_code(code));
+        let estimate_code = |key: i64| {
+            let integer = estimate_integer(key.max(min_key).min(max_key)).clamp(self.base, max_value);
+            integer.abs_diff(self.base).checked_div(self.step).unwrap_or(0)
+        };
         // Each range overlaps the keys of the frame, so both searches have a solution.
         let convert_range = |range: &RangeInclusive<i64>| {
-            let first = find_first_code(max_code, |code| get_code_key(code) >= *range.start());
-            let last =
-                max_code - find_first_code(max_code, |code| get_code_key(max_code - code) <= *range.end());
+            let (start, end) = (*range.start(), *range.end());
+            let first = find_first_code(max_code, estimate_code(start), |code| get_code_key(code) >= start);
+            let last = max_code
+                - find_first_code(max_code, max_code - estimate_code(end), |code| {
+                    get_code_key(max_code - code) <= end
+                });
             Some((first, last.checked_sub(first)?))
         };
-        let code_ranges: Vec<(u64, u64)> = ranges.iter().filter_map(convert_range).collect();
+        let code_ranges: SmallVec<[(u64, u64); 2]> = ranges.iter().filter_map(convert_range).collect();
         Some(match code_ranges[..] {
             [] => Bitmask::new_unset(self.codes.count),
             [(0, span)] if span == max_code => Bitmask::new_filled(self.codes.count, true),
@@ -176,10 +197,16 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// Returns the least code that passes the monotonic `test`, which `max_code` passes.
-fn find_first_code(max_code: u64, test: impl Fn(u64) -> bool) -> u64 {
+/// Returns the least code that passes the monotonic `test`, which `max_code` passes. It is usually `estimate`, which
+/// is at most `max_code`, or the next code.
+#[inline]
+fn find_first_code(max_code: u64, estimate: u64, test: impl Fn(u64) -> bool) -> u64 {
     if test(0) {
         return 0;
+    }
+    let code = if test(estimate) { estimate } else { max_code.min(estimate.saturating_add(1)) };
+    if code > 0 && test(code) && !test(code - 1) {
+        return code;
     }
     // `max_code` is all ones, so clearing bits from the top finds the least.
     (0..get_bit_width(max_code)).rev().fold(max_code, |code, bit| {

@@ -9,6 +9,7 @@ use super::bit_packing::{get_bit_width, get_packed_size};
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, write_unsigned};
 use super::dictionary::{EntryFilter, build_dictionary, gather_values};
+use super::frame::{KeyFunction, KeyMap};
 use super::sequence::{Sequence, SequencePlan};
 use super::vector_loops::collect_mapped;
 
@@ -97,17 +98,15 @@ impl<'a> Integers<'a> {
         gather_values(output, &dictionary.decode_values(Selection::All, convert), &codes);
     }
 
-    /// Marks the values whose key is in `ranges`. `get_key` is non-decreasing on `monotonic_domain`.
+    /// Marks the values whose key is in `ranges`.
     pub fn filter_values(
         &self,
-        get_key: impl Fn(i64) -> i64 + Copy,
-        monotonic_domain: &RangeInclusive<i64>,
+        keys: &KeyMap<impl KeyFunction, impl KeyFunction>,
         ranges: &[RangeInclusive<i64>],
     ) -> Bitmask {
         let Some(dictionary) = &self.dictionary else {
-            return self.sequence.filter_values(get_key, monotonic_domain, ranges);
+            return self.sequence.filter_values(keys, ranges);
         };
-        EntryFilter::new(dictionary.filter_values(get_key, monotonic_domain, ranges))
-            .filter_codes(&self.sequence)
+        EntryFilter::new(dictionary.filter_values(keys, ranges)).filter_codes(&self.sequence)
     }
 }

@@ -11,6 +11,7 @@ use super::Selection;
 use super::bitmask::{Bitmask, contains_key};
 use super::cursor::Cursor;
 use super::floats::{FloatMap, choose_float_map, with_decoder};
+use super::frame::KeyMap;
 use super::integers::{Integers, write_integers};
 use super::patches::Patches;
 use super::vector_loops::collect_mapped;
@@ -67,14 +68,20 @@ impl<'a> Numbers<'a> {
         if T::IS_FLOAT
             && let Some((map, patches)) = &self.float_map
         {
-            let domain = map.get_monotonic_domain::<T>();
-            let mut mask = with_decoder!(*map, T, decode => {
-                self.integers.filter_values(move |integer| decode(integer).get_order_key(), &domain, ranges)
+            let (map, monotonic_domain) = (*map, map.get_monotonic_domain::<T>());
+            let estimate_integer = move |key| map.estimate_integer(T::from_order_key(key));
+            let mut mask = with_decoder!(map, T, decode => {
+                let get_key = move |integer| decode(integer).get_order_key();
+                self.integers.filter_values(&KeyMap { get_key, monotonic_domain, estimate_integer }, ranges)
             });
             patches
                 .for_each_patch(|index, stored| mask.set_bit(index, contains_key(ranges, get_key(stored))));
             return mask;
         }
-        self.integers.filter_values(get_key, &T::get_monotonic_domain(), ranges)
+        let estimate_integer = |key| T::from_order_key(key).to_stored();
+        self.integers.filter_values(
+            &KeyMap { get_key, monotonic_domain: T::get_monotonic_domain(), estimate_integer },
+            ranges,
+        )
     }
 }

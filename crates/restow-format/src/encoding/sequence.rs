@@ -12,7 +12,7 @@ use super::Selection;
 use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, get_packed_size};
 use super::bitmask::{Bitmask, contains_key, filter_keys};
 use super::cursor::{Cursor, write_signed};
-use super::frame::{Frame, FramePlan};
+use super::frame::{Frame, FramePlan, KeyFunction, KeyMap};
 use super::patches::{PATCH_INDEX_BYTES, PatchList, Patches};
 use super::vector_loops::extend_mapped;
 
@@ -195,21 +195,21 @@ impl<'a> Sequence<'a> {
         values
     }
 
-    /// Marks the values whose key is in `ranges`. `get_key` is non-decreasing on `monotonic_domain`.
+    /// Marks the values whose key is in `ranges`.
     pub fn filter_values(
         &self,
-        get_key: impl Fn(i64) -> i64 + Copy,
-        monotonic_domain: &RangeInclusive<i64>,
+        keys: &KeyMap<impl KeyFunction, impl KeyFunction>,
         ranges: &[RangeInclusive<i64>],
     ) -> Bitmask {
         if self.delta_origin.is_none()
-            && let Some(mut mask) = self.frame.filter_codes(get_key, monotonic_domain, ranges)
+            && let Some(mut mask) = self.frame.filter_codes(keys, ranges)
         {
-            self.patches
-                .for_each_patch(|index, value| mask.set_bit(index, contains_key(ranges, get_key(value))));
+            self.patches.for_each_patch(|index, value| {
+                mask.set_bit(index, contains_key(ranges, (keys.get_key)(value)))
+            });
             return mask;
         }
-        filter_keys(&self.decode_integers(), get_key, ranges)
+        filter_keys(&self.decode_integers(), keys.get_key, ranges)
     }
 
     /// Decodes the sequence as indexes into a dictionary of `entry_count` entries, at least one.

@@ -36,10 +36,12 @@ pub fn collect_zipped<T: Copy, F: Fn(T, T) -> T>(left: &[T], right: &[T], combin
 #[inline]
 pub(crate) fn prefetch_bytes(bytes: &[u8]) {
     #[cfg(target_arch = "x86_64")]
-    for line in bytes.chunks(64) {
+    for offset in (0..bytes.len()).step_by(64) {
         // SAFETY: every x86-64 CPU has SSE, and a prefetch has no effect on memory.
         unsafe {
-            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(line.as_ptr().cast())
+            std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(
+                bytes.as_ptr().wrapping_add(offset).cast(),
+            )
         };
     }
     #[cfg(not(target_arch = "x86_64"))]
