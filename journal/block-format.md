@@ -102,6 +102,36 @@ A dictionary per block would close the first gap, but a chunk would no longer de
 load the whole dictionary. The table as a whole is 22 to 48% smaller than Parquet, except with full-precision
 coordinates, where it is 3% larger in arrival order and 16% smaller in Z-order.
 
+## Format version 2
+
+The sections above describe version 1. Three of its decisions were reversed for the self-organized table, whose zones
+have 1,024 rows or fewer. query-speed.md has the times.
+
+**A plain bit stream, not FastLanes.** FastLanes needs whole groups of 1,024 codes, so such a zone with one null was all
+remainder. In a plain stream, 16 codes always start at a byte boundary and fit one vector. Two permutations, a double
+shift and a mask unpack them at any width. That kernel can skip 64 unselected rows, and compare or compress in
+registers. The price is that a CPU with neither AVX-512 VBMI2 nor AVX2 unpacks one code at a time, as AVX2 does above
+32 bits. Neither was timed.
+
+**Filled nulls.** Spreading values over null rows was 7 to 9% of a table scan. A chunk of numbers now repeats the
+previous value in its null rows, if that adds at most 2 bits a row. With the higher threshold for integer dictionaries,
+it cost 0.2 bytes a row of telemetry.
+
+**A shared dictionary for each column of a block.** This is where Parquet was smaller.
+
+| Option | Outcome |
+|---|---|
+| zstd on each chunk | Not built. The repeats are across zones, and every read would decompress. |
+| A dictionary with exceptions, for the 15% of coordinates at depots | Not built. By estimate 1.6 bytes a row, but only for such data. |
+| Sorted entries | Not built. They would compress better, but each code would take the full width. |
+| **Entries in order of first appearance** | Chosen. Keys that recur in a cycle get codes with constant deltas. |
+
+The writer encodes each chunk alone as before, and tries the dictionary when the block ends. So small appends pay
+nothing, and a column keeps it only if it becomes 10% smaller. The request log went from 25.7 to 22.1 bytes a row, and
+telemetry in k-d zones from 18.1 to 17.2. The costs: a read of one row decodes the whole dictionary unless it is cached,
+and a chunk no longer decodes alone. A filter tests the dictionary once for all zones, but only after the scan has
+decoded half as many rows as it has entries.
+
 ## Row digest
 
 The earlier prototypes showed that XOR cancels duplicate pairs, and that a column-wise sum with no nonlinear step per
@@ -134,8 +164,8 @@ removed in turn: the monotonic domain, the wrap-around check and the order of pa
 
 ## Not done
 
-- `xxhash-rust` picks its SIMD at compile time, so checksums run as SSE2: 4.6 µs a zone. `twox-hash` computes the same
-  values with run-time AVX2, and is not yet measured here.
+- `xxhash-rust` picks its SIMD at compile time, so checksums run as SSE2.
+- The fuzz targets have not been run on version 2. Its seeded mutation tests cover shared dictionaries and filled nulls.
 - String bounds are recomputed row by row in validation, the largest item in its profile. A dictionary chunk could
   supply them from its used entries.
 - The AVX2 and NEON variants are not timed, and the NEON build is not tested.

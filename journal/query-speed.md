@@ -55,5 +55,60 @@ The first comparison on a self-organized table of 100 million rows was worse tha
   clock 3%, and 17% in the first functions to touch a chunk's bytes (`read_unsigned`, `parse_validity` and the
   unpacking of a partial group, which is the whole of such a chunk if it has a null).
 
-The next experiments are to let long scans bypass the chunk cache and read each column's contiguous chunks at once, to
-prefetch the cached chunks of a group, and to charge small zones for table scans in the advisor. None is built.
+The next section is what was done about it.
+
+## Making small zones cheap
+
+`crates/restow-scan/examples/telemetry_benchmark` runs the main job's queries in the engine alone: seven days of 3.3
+million rows in k-d zones of 1,024 rows, a covering index, and 40 unmerged appends. The machine's load was 50 to 110,
+and one binary's times varied by a factor of two within minutes. Runs side by side on different cores were misleading
+too: one showed a change as 23% slower that was neutral. So from step 3 on, the two builds shared one core, and each
+figure is the least mean CPU time of six rounds. Compare only within a row.
+
+| Step | Region, µs | Aggregate, µs | Lookup, µs | Table scan, ms |
+|---|---|---|---|---|
+| 1. Segments, bitmasks, column builders, a plain bit stream, shared dictionaries (one rewrite, not timed apart) | 272 to 177 | 861 to 655 | 127 to 105 | 129 to 88 |
+| 2. Float arithmetic in tiles, striped groups | | No change beyond noise | | 105 to 92 |
+| 3. Unpack and convert in one pass, filled nulls, scaled terms, fewer integer dictionaries | 219 to 207 | | | 70 to 58 |
+| 4. Inlining the chunk parsers | 207 to 205 | | | 49 to 41 |
+| 5. Prefetching the next chunk (switched off and on) | 241 to 205 | | | 57 to 41 |
+| 6. Residual batches of 8,192 rows, not 4,096 | | | | 41 to 37 |
+| 7. Segment slots in the directory, exact flat bounds, small vectors | 212 to 185 | 678 to 579 | 111 to 100 | 63 to 58 |
+| 8. Estimating a range's codes before the binary search | 162 to 157 | 464 to 372 | 98 to 88 | 39 to 38 |
+| **All** | **388 to 157** | **1,100 to 372** | **182 to 88** | **168 to 38** |
+
+With a filter program the region query went from 422 to 172 µs. A lookup of an absent key, which reads only the 40
+appends, went from 103 to 36 µs.
+
+What each did:
+
+- **Segments.** The cache's unit is about 16 KiB of consecutive chunks, not one chunk. Mapping the file would need no
+  cache at all, but a page that is evicted and read again would skip its checksum. Decoded values are no longer cached:
+  that had gained at most 6%, and it cost a clock reading and a lock in every decode.
+- **Caching on the third read.** A fresh page took about 10 µs on this virtual machine, so filling a segment cost as
+  much as a dozen reads from the page cache. The 3 is a compromise with real hardware, and was not swept.
+- **Bitmasks and builders.** A selection is a bitmask from the first predicate to the output. AVX-512 compresses the
+  codes under it, and the values go straight into the page's arrays. Residual filters, programs and aggregates run on
+  batches that span zones, so their fixed costs no longer depend on the zone size.
+- **The bit stream** replaces FastLanes; see block-format.md.
+- **Step 8.** The search for a range's first and last code ran the real decoder up to 88 times for each chunk. It was
+  a quarter of a lookup in small blocks, and the profile had shown it only as `from_iter`.
+
+Wrong guesses:
+
+- I expected 1 µs for a zone of the table scan, from counting vector instructions. It took 3.8 µs after step 1, and
+  two thirds of that was scalar code between the kernels. It takes 1.7 µs now.
+- Fusing the unpacking with the conversion gained nothing twice. Through an array on the stack, the compiler peeled one
+  element, so that every load straddled two stores. Through a closure, it stopped inlining. A plain loop over vectors worked.
+- Prefetching only the first 256 bytes of a chunk gained nothing in a table scan, and half as much in a region query.
+
+Not adopted:
+
+- A faster checksum. Once segments are cached it is not run, and it is 7 to 9% of a scan that misses the cache.
+  Another function would change the format and add a dependency.
+- Evaluating a predicate on the codes of several columns, or in `Float32` with a second pass for close rows. Either
+  would serve only linear predicates.
+
+What remains: no function is above 5% of a selective query. It touches about 100 chunks and their directories, and waits
+for memory on most of them. The unmerged appends cost about 1 µs each when nothing in them matches, and are half of the
+zones that a query reads.

@@ -23,9 +23,11 @@ division by zero. Here operands run in three stages (infallible, fallible, progr
 sees all the rows that earlier stages left. A fallible operand contributes nothing to pruning. The price is that
 `LIMIT` cannot stop early under a fallible filter or a program: a later row might trap.
 
-**Groups of 16 zones.** Each predicate, then the other conjuncts, then the output read their chunks with one call
-per group, for the zones that still have rows. A remote source pays about five round trips per group. I did not
-tune the 16.
+**Groups of zones.** Each predicate, then the other conjuncts, then the output read their chunks with one call
+per group, for the zones that still have rows. A remote source pays about five round trips per group. A group has up
+to 64 zones and 65,536 rows; I did not tune that.
+
+The figures below are of the first version. query-speed.md has the later changes.
 
 ## Measurements
 
@@ -88,7 +90,7 @@ size is limited to 4 MiB before it is decoded.
 
 ## Not done
 
-- Concurrent scans of one block do not share reads or decoding.
+- Concurrent scans of one block share reads, but not decoding.
 - `count`, `min` and `max` are not answered from block statistics.
 - Rows that tie on the first sort key are never pruned, so `ORDER BY status LIMIT 10` reads every such row.
 - A `LIKE` pattern that needs a regular expression is compiled again for each zone.

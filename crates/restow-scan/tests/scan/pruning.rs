@@ -84,7 +84,7 @@ fn indexes_serve_selective_tests_only() {
         let lookup = measure(Equal, 10_000);
         assert_eq!(
             (lookup.blocks_read, lookup.rows_scanned),
-            (expected_blocks_read, 1024 + 100 * expected_blocks_read)
+            (expected_blocks_read, 256 + 100 * expected_blocks_read)
         );
         assert_eq!(measure(Equal, 10_001).rows_scanned, 0, "the key filter excludes an absent key");
         assert_eq!(count_indexes(measure(Less, 20)), 1);
