@@ -51,7 +51,7 @@ impl PageReader {
             if loads.try_spend_hedge(Instant::now())
                 && let Some(page) = self.hedge_page(request, options, service_time).await
             {
-                loads.record_queue_delay(request.node, send_time.elapsed(), Instant::now());
+                loads.record_delays(request.node, send_time.elapsed(), send_time.elapsed(), Instant::now());
                 return page;
             }
             tokio::time::sleep(send_time.elapsed()).await;

@@ -21,19 +21,30 @@ pub(super) struct NodeState {
     read_count: u32,
     /// The queue delay that the node reported last, and when.
     report: Option<(Duration, Instant)>,
+    /// How long the last page took, less its scan. It includes the queues of the network, which the node cannot see.
+    response_delay: Duration,
 }
 
 impl NodeState {
     pub fn estimate_queue_delay(&self, now: Instant) -> Duration {
-        self.report.map_or(Duration::ZERO, |(delay, time)| {
-            delay.div_f64(1.0 + now.saturating_duration_since(time).div_duration_f64(REPORT_HALF_VALUE_AGE))
-        })
+        self.report.map_or(Duration::ZERO, |(delay, time)| decay_delay(delay, time, now))
+    }
+
+    /// Like [`Self::estimate_cost`], but only for comparing nodes, since it includes this client's own delays.
+    pub fn estimate_latency(&self, now: Instant) -> Duration {
+        let delay =
+            self.report.map_or(Duration::ZERO, |(_, time)| decay_delay(self.response_delay, time, now));
+        self.estimate_cost(now).max(delay)
     }
 
     /// Grows with the load of all clients, known late, and with this client's own, known at once.
     pub fn estimate_cost(&self, now: Instant) -> Duration {
         self.estimate_queue_delay(now).saturating_add(BASE_DELAY).saturating_mul(self.read_count + 1)
     }
+}
+
+fn decay_delay(delay: Duration, report_time: Instant, now: Instant) -> Duration {
+    delay.div_f64(1.0 + now.saturating_duration_since(report_time).div_duration_f64(REPORT_HALF_VALUE_AGE))
 }
 
 #[derive(Default)]
@@ -69,8 +80,10 @@ impl NodeLoads {
         ReadGuard { loads: self, node, queue_delay: state.estimate_queue_delay(Instant::now()) }
     }
 
-    pub fn record_queue_delay(&self, node: NodeId, delay: Duration, now: Instant) {
-        self.update_state(node, |state| state.report = Some((delay, now)));
+    pub fn record_delays(&self, node: NodeId, queue_delay: Duration, response_delay: Duration, now: Instant) {
+        self.update_state(node, |state| {
+            (state.report, state.response_delay) = (Some((queue_delay, now)), response_delay)
+        });
     }
 
     pub fn try_spend_hedge(&self, now: Instant) -> bool {

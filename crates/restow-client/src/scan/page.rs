@@ -92,6 +92,7 @@ impl PageReader {
             },
         };
         let _short_scan = service_time.is_zero().then(|| self.client.get_pool().track_short_scan());
+        let send_time = Instant::now();
         let (response, payload) = self.client.call_replica(*node, &request, retry).await?;
         if response.outcomes.len() != tasks.len() {
             let (outcome_count, task_count) = (response.outcomes.len(), tasks.len());
@@ -100,7 +101,8 @@ impl PageReader {
             )));
         }
         let (loads, now) = (&self.client.shared.scan_resources.loads, Instant::now());
-        loads.record_queue_delay(*node, response.load.queue_delay, now);
+        let response_delay = (now - send_time).saturating_sub(response.service_time);
+        loads.record_delays(*node, response.load.queue_delay, response_delay, now);
         for (task, _) in tasks.iter().zip(&response.load.is_hot).filter(|(_, is_hot)| **is_hot) {
             loads.record_hot_container(
                 self.view.get_snapshot().get_container_key(task.manifest.container),

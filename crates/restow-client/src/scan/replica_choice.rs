@@ -80,7 +80,7 @@ impl Client {
         candidates.min_by_key(|node| {
             let state = self.shared.scan_resources.loads.get_state(*node);
             let is_suspected = self.shared.pool.is_suspected(*node);
-            (is_suspected, state.estimate_cost(now), rand::random::<u32>())
+            (is_suspected, state.estimate_latency(now), rand::random::<u32>())
         })
     }
 
