@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use restow_protocol::TableHandle;
 use restow_protocol::messages::directory::{CreateTable, FindTable, ListTables, TableLocation};
 use restow_protocol::messages::table::{AlterTable, DropTable, ListPublications, ReadTableCut};
-use restow_types::{Error, ErrorKind, Result, TableId, TableSchema, TableVersion};
+use restow_types::{Error, ErrorKind, NodeId, Result, TableId, TableSchema, TableVersion};
 
 use crate::{Client, ContainerEntry, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
 
@@ -201,6 +201,11 @@ impl Client {
     /// A replica that moves keeps every readable version, so it can continue a scan that started before the move.
     pub(crate) fn get_cached_snapshot(&self, table: TableId) -> Option<Arc<TableSnapshot>> {
         self.shared.tables_by_id.read().get(&table)?.get_cached_snapshot()
+    }
+
+    /// Returns the node that relayed this client's latest read of the version of `table`, if any did.
+    pub fn get_version_relay(&self, table: TableId) -> Option<NodeId> {
+        self.shared.tables_by_id.read().get(&table)?.get_relay()
     }
 
     /// Starts a read of the table's version, for a scan that none of a container's known replicas has served.

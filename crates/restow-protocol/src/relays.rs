@@ -28,6 +28,10 @@ impl Relays {
         self.0.lock().0.is_empty()
     }
 
+    pub fn get_preferred(&self) -> Option<NodeId> {
+        self.0.lock().0.first().copied()
+    }
+
     pub fn replace(&self, nodes: Vec<NodeId>) {
         *self.0.lock() = (nodes, Some(Instant::now()));
     }

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use restow_state::table::{ContainerEntry, TableSnapshot};
-use restow_types::{ContainerId, Error, ErrorKind, GroupId, Result, TableVersion};
+use restow_types::{ContainerId, Error, ErrorKind, GroupId, NodeId, Result, TableVersion};
 
 use crate::messages::directory::TableLocation;
 use crate::messages::table::{
@@ -75,6 +75,11 @@ impl TableHandle {
     /// Returns the result of the last read, which may be stale.
     pub fn get_cached_snapshot(&self) -> Option<Arc<TableSnapshot>> {
         self.cached_snapshot.lock().clone()
+    }
+
+    /// Returns the relay that answered the latest read.
+    pub fn get_relay(&self) -> Option<NodeId> {
+        self.relays.get_preferred()
     }
 
     /// Calls the leader of the table's log; see [`ConnectionPool::call_leader`].

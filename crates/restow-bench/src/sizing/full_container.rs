@@ -32,6 +32,9 @@ pub struct Options {
     /// The limit on the copy, in MB/s. The default measures what the node can do without one
     #[arg(long, value_name = "MB", default_value = "100000")]
     repair_rate: NonZeroU32,
+    /// Skip the second node, so that TMPDIR needs room for one copy
+    #[arg(long)]
+    no_copy: bool,
 }
 
 pub async fn run_benchmark(options: Options) -> Result<Vec<String>> {
@@ -60,6 +63,18 @@ pub async fn run_benchmark(options: Options) -> Result<Vec<String>> {
     tokio::time::sleep(CHECKPOINT_DELAY).await;
     lines.push(format!("full: {}", describe_start(&mut cluster, &table).await?));
 
+    if !options.no_copy {
+        lines.extend(describe_copy(&mut cluster, gigabytes).await?);
+    }
+    let client = cluster.create_client();
+    check_row_count(&client, TABLE, "abs(lat) <= 90 OR lat IS NULL", row_count).await?;
+    let heap_bytes = read_heap_bytes(get_node_status(&client, source).await?.pid)?;
+    lines.push(format!("after a scan: heap {:.0} MB, caches included", heap_bytes as f64 / 1e6));
+    Ok(lines)
+}
+
+async fn describe_copy(cluster: &mut ProcessCluster, gigabytes: f64) -> Result<Vec<String>> {
+    let (client, source) = (cluster.create_client(), cluster.get_nodes()[0].id);
     let (target_index, source_before) = (cluster.add_node()?, get_node_status(&client, source).await?);
     let (client, target, start_time) =
         (cluster.create_client(), cluster.get_nodes()[target_index].id, Instant::now());
@@ -69,7 +84,7 @@ pub async fn run_benchmark(options: Options) -> Result<Vec<String>> {
     })
     .await?;
     let seconds = start_time.elapsed().as_secs_f64();
-    lines.push(format!("copy: {seconds:.1} s, {:.0} MB/s", gigabytes * 1e3 / seconds));
+    let mut lines = vec![format!("copy: {seconds:.1} s, {:.0} MB/s", gigabytes * 1e3 / seconds)];
     for (name, node, earlier_cpu_time) in
         [("source", source, source_before.cpu_time), ("target", target, Duration::ZERO)]
     {
@@ -81,10 +96,6 @@ pub async fn run_benchmark(options: Options) -> Result<Vec<String>> {
             cpu_seconds / gigabytes
         ));
     }
-
-    check_row_count(&client, TABLE, "abs(lat) <= 90 OR lat IS NULL", row_count).await?;
-    let heap_bytes = read_heap_bytes(get_node_status(&client, source).await?.pid)?;
-    lines.push(format!("after a scan: heap {:.0} MB, caches included", heap_bytes as f64 / 1e6));
     Ok(lines)
 }
 

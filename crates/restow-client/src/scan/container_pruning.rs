@@ -19,8 +19,9 @@ const MAX_SUMMARIZED_KEY_COUNT: usize = 16;
 const SUMMARY_TIMEOUT: Duration = Duration::from_millis(250);
 
 impl PageReader {
-    /// Returns a task for each container that may have a match, in the order in which to scan them.
-    pub async fn select_containers(&self) -> Vec<ScanTask> {
+    /// Returns a task for each container that may have a match, in the order in which to scan them, and the
+    /// number of containers that the key summaries excluded.
+    pub async fn select_containers(&self) -> (Vec<ScanTask>, u64) {
         let Self { view, compiled, .. } = self;
         let containers = &view.get_snapshot().containers;
         let mut candidates: Vec<Range<usize>> = Vec::new();
@@ -36,7 +37,12 @@ impl PageReader {
             exclusions = Box::pin(self.read_exclusions()).await;
         }
         let is_excluded = |index| exclusions.iter().any(|sets| sets.iter().all(|set| set.contains(index)));
-        let entries = candidates.into_iter().flatten().filter(|index| !is_excluded(*index));
+        let mut excluded_count = 0;
+        let entries = candidates.into_iter().flatten().filter(|index| {
+            let is_excluded = is_excluded(*index);
+            excluded_count += u64::from(is_excluded);
+            !is_excluded
+        });
         let mut tasks: Vec<_> = (entries.map(|index| &containers[index]))
             .filter(|entry| {
                 view.get_row_count(entry) > 0
@@ -48,7 +54,7 @@ impl PageReader {
         tasks.sort_by_cached_key(|task| {
             compiled.rank_container(task.manifest.container, &view.get_entry(task).publication.statistics)
         });
-        tasks
+        (tasks, excluded_count)
     }
 
     /// Returns, for columns that the filter limits to a few keys, the containers that lack each of those keys.

@@ -76,8 +76,9 @@ impl ScanDriver {
     }
 
     async fn start_scan(&mut self) -> Result<()> {
-        let tasks = self.reader.select_containers().await;
+        let (tasks, excluded_count) = self.reader.select_containers().await;
         let mut summary = self.summary.lock();
+        summary.containers_excluded = excluded_count;
         summary.containers_scanned = tasks.len() as u64;
         summary.containers_pruned = (self.reader.view.get_snapshot().containers.len() - tasks.len()) as u64;
         drop(summary);

@@ -77,6 +77,8 @@ pub struct ScanSummary {
     pub hedged_request_count: u64,
     pub containers_scanned: u64,
     pub containers_pruned: u64,
+    /// The pruned containers that a key summary excluded.
+    pub containers_excluded: u64,
 }
 
 impl AddAssign for ScanSummary {
@@ -90,6 +92,7 @@ impl AddAssign for ScanSummary {
         self.hedged_request_count += other.hedged_request_count;
         self.containers_scanned += other.containers_scanned;
         self.containers_pruned += other.containers_pruned;
+        self.containers_excluded += other.containers_excluded;
     }
 }
 
