@@ -50,7 +50,7 @@ pub(super) fn convert_receipt(receipt: restow_client::Receipt) -> Reply {
 impl Worker {
     pub async fn append_batch(&self, batch: u64, row_count: u64, timeout: Duration) -> Result<Reply> {
         let call = self.send_rows(batch, row_count, timeout);
-        let result = self.record_operation(Request::Append { batch, row_count }, call).await;
+        let result = self.record_timed_operation(Request::Append { batch, row_count }, timeout, call).await;
         match &result {
             Ok(_) => {
                 self.load.unresolved_batches.lock().remove(&batch);

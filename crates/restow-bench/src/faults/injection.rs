@@ -157,6 +157,10 @@ impl Injector<'_> {
     fn hold_one_way(&mut self, node: usize) -> &'static str {
         let (network, endpoint) = (&self.cluster.network, Endpoint::Node(node));
         let variant = self.random.random_range(0..5);
+        // A leader that reaches its peers stays the leader.
+        if variant == 4 {
+            self.load.recorder.record_event(Event::AvailabilityRequired(false));
+        }
         for other in self.list_other_nodes(&[node]).into_iter().map(Endpoint::Node) {
             match variant {
                 0 => network.hold_direction(endpoint, other),
@@ -214,10 +218,7 @@ impl Injector<'_> {
                 self.cluster.processes.resume_node(node)?;
             }
         }
-        for node in &self.failing_nodes {
-            self.cluster.processes.wait_until_started(*node).await;
-        }
-        record_crashes(self.cluster, self.load, &self.failing_nodes);
+        record_crashes(self.cluster, self.load);
         for node in self.cluster.list_nodes() {
             if self.failing_nodes.contains(&node) && self.random.random_bool(0.3) {
                 self.cluster.drop_unsynced_writes(node, &mut self.random)?;

@@ -47,6 +47,11 @@ pub enum FaultKind {
 }
 
 impl FaultKind {
+    /// Whether every request must succeed while this is the only fault.
+    pub(super) fn is_tolerated(self) -> bool {
+        !matches!(self, Self::KillAll | Self::PowerLossAll | Self::Partition | Self::HiddenRollback)
+    }
+
     /// Restow promises to survive one of these at a time.
     pub(super) fn damages_disk(self) -> bool {
         matches!(

@@ -20,10 +20,13 @@ use super::{Options, appends, catalog, queries, reorganizations};
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Small, so that a container is sealed every few seconds.
 const CONTAINER_ROWS: u64 = 40_000;
+const SMALL_CONTAINER_ROWS: u64 = 2000;
+/// A lookup uses key summaries in a table of more than 128 containers.
+const INDEXED_CONTAINER_COUNT: usize = 140;
 const WRITE_STREAM_COUNT: u32 = 2;
 /// Enough that a whole-table scan takes many pages.
 const INITIAL_APPEND_ROW_COUNTS: [u64; 2] = [150_000; 2];
-/// Each client of these roles must make progress in a healthy cluster.
+/// Each client of these roles must make progress in a healthy cluster, and so must each that reorganizes.
 const MONITORED_ROLES: [&str; 3] = ["append", "query", "version"];
 const WORKER_STOP_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -80,12 +83,22 @@ impl Load {
         let schema = TableSchema::from_arrow(&appends::generate_batch(0, 0)?.schema())?;
         let table_options = TableOptions {
             write_streams: WRITE_STREAM_COUNT,
-            container_rows: CONTAINER_ROWS,
+            container_rows: if options.many_containers { SMALL_CONTAINER_ROWS } else { CONTAINER_ROWS },
             ..TableOptions::default()
         };
         worker.client.create_table(&load.table, schema, table_options).await?;
         for row_count in INITIAL_APPEND_ROW_COUNTS {
             worker.append_batch(load.allocate_id(), row_count, Duration::MAX).await?;
+        }
+        if options.many_containers {
+            for _ in 0..INDEXED_CONTAINER_COUNT {
+                worker.append_batch(load.allocate_id(), SMALL_CONTAINER_ROWS, Duration::MAX).await?;
+            }
+            let call = async {
+                let report = worker.client.add_index(&load.table, "value", &[], &Default::default()).await?;
+                report.into_receipts().map(|_| Reply::Done)
+            };
+            worker.record_operation(Request::Organize, call).await?;
         }
         Ok(load)
     }
@@ -188,12 +201,24 @@ impl Worker {
         request: Request,
         call: impl Future<Output = Result<Reply, Error>>,
     ) -> Result<Reply> {
+        self.record_timed_operation(request, REQUEST_TIMEOUT, call).await
+    }
+
+    /// `timeout` is the one that `call` uses.
+    pub async fn record_timed_operation(
+        &self,
+        request: Request,
+        timeout: Duration,
+        call: impl Future<Output = Result<Reply, Error>>,
+    ) -> Result<Reply> {
         let start_time = Instant::now();
-        let is_monitored = MONITORED_ROLES.iter().any(|role| self.name.starts_with(role));
+        let is_monitored = MONITORED_ROLES.iter().any(|role| self.name.starts_with(role))
+            || matches!(request, Request::Reorganize(_));
         if is_monitored {
             self.load.progress_times.lock().entry(self.name.clone()).or_insert(start_time);
         }
-        let reply = self.load.recorder.record_operation(&self.name, request, call).await?;
+        let reply =
+            self.load.recorder.record_operation(&self.name, request, timeout < REQUEST_TIMEOUT, call).await?;
         if is_monitored {
             self.load.progress_times.lock().insert(self.name.clone(), start_time);
         }

@@ -1,11 +1,16 @@
 //! Replaces nodes, so that replicas move while other faults happen.
 
+use std::time::Duration;
+
 use restow_client::NodeState;
-use restow_types::Result;
+use restow_types::{Error, NodeId, Result};
 use tokio::task::JoinSet;
 
 use super::final_check::retry_until_recovery;
 use super::injection::Injector;
+use super::load::Worker;
+
+const FORCED_RECOVERY_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct Departure {
     node: usize,
@@ -34,14 +39,53 @@ impl Injector<'_> {
     }
 
     /// Waits until the departing node holds no replica, and removes it.
-    pub async fn finish_departure(&mut self) -> Result<()> {
+    pub async fn finish_departure(&mut self, may_force_recovery: bool) -> Result<()> {
         let Some(Departure { node, drain_request }) = self.departure.take() else { return Ok(()) };
         drain_request.join_all().await.into_iter().collect::<Result<()>>()?;
         let id = self.cluster.processes.get_nodes()[node].id;
-        // A group that has no spare node waits for a dead one until it is drained.
-        for state in [NodeState::Draining, NodeState::Removed] {
-            retry_until_recovery(|| self.operator.client.set_node_state(id, state)).await?;
+        let remove_node = async {
+            // A group that has no spare node waits for a dead one until it is drained.
+            for state in [NodeState::Draining, NodeState::Removed] {
+                retry_until_recovery(|| self.operator.client.set_node_state(id, state)).await?;
+            }
+            Result::<()>::Ok(())
+        };
+        tokio::select! {
+            result = remove_node => result?,
+            () = self.operator.force_log_recoveries(id), if may_force_recovery => {}
         }
         self.cluster.destroy_node(node)
+    }
+
+    /// Waits until no table log changes its replicas, and those of three nodes have grown back to three.
+    pub async fn wait_for_full_logs(&self) -> Result<()> {
+        let check_logs = async || {
+            let description = self.operator.client.describe_cluster().await?;
+            let nodes = description.nodes.iter().filter(|node| node.state == NodeState::Active);
+            let log_counts: Vec<_> = nodes.map(|node| node.load.log_count).collect();
+            let has_shrunk_log =
+                log_counts.len() == 3 && log_counts.iter().any(|count| *count != log_counts[0]);
+            if has_shrunk_log || description.changes.iter().any(|(group, _)| !group.is_container()) {
+                return Err(Error::unavailable(format!(
+                    "the nodes hold {log_counts:?} logs, or one is moving"
+                )));
+            }
+            Ok(())
+        };
+        retry_until_recovery(check_logs).await
+    }
+}
+
+impl Worker {
+    /// Repeats `restow cluster recover` for the directory and the table logs. A container must never need it.
+    async fn force_log_recoveries(&self, lost_node: NodeId) {
+        loop {
+            tokio::time::sleep(FORCED_RECOVERY_DELAY).await;
+            let plans = self.client.plan_forced_recovery(&[lost_node]).await.unwrap_or_default();
+            for plan in plans.iter().filter(|plan| !plan.replica.group.is_container()) {
+                let is_recovered = self.client.force_recovery(plan).await.is_ok();
+                self.load.add_coverage("forced recoveries of a log", is_recovered.into());
+            }
+        }
     }
 }

@@ -36,6 +36,8 @@ const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 const REPAIR_DELAY: Duration = Duration::from_secs(2);
 /// The smallest limit, so that caches evict and a burst of queries overloads a node.
 const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
+/// So that a burst overloads the nodes on a machine of any size.
+const SCAN_THREAD_COUNT: usize = 2;
 
 #[derive(Clone, Debug, clap::Parser)]
 pub struct Options {
@@ -56,6 +58,9 @@ pub struct Options {
     /// Inject one fault at a time
     #[arg(long)]
     pub single_faults: bool,
+    /// Use small containers, and start with enough of them for key summaries
+    #[arg(long)]
+    pub many_containers: bool,
     /// A client that has no success for this long is a violation. It counts from the recovery of the nodes or,
     /// with --cluster, at any time
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]
@@ -144,7 +149,7 @@ async fn run_in_directory(options: &Options, directory: &Path) -> Result<Report>
         drop(workers);
     }
     if let Some(cluster) = &mut cluster {
-        schedule::record_crashes(cluster, &load, &[]);
+        schedule::record_crashes(cluster, &load);
         schedule::record_panics(cluster, &load);
     }
     drop(cluster);
@@ -160,6 +165,7 @@ async fn start_cluster(options: &Options, directory: &Path) -> Result<FaultClust
         version_retention: Some(options.version_retention),
         repair_delay: Some(REPAIR_DELAY),
         memory_limit_bytes: Some(MEMORY_LIMIT_BYTES),
+        scan_thread_count: Some(SCAN_THREAD_COUNT),
         enable_disk_faults: true,
         tls_on_loopback: options.tls,
         scrub_interval: Some(SCRUB_INTERVAL),

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::TryStreamExt;
+use futures::future::join_all;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use restow_client::{SqlOptions, SqlResult};
@@ -24,12 +25,19 @@ const MEAN_UNOPTIMIZED_INTERVAL_MS: u64 = 300;
 const MEAN_SLOW_SCAN_INTERVAL_MS: u64 = 1000;
 const MEAN_VERSION_READ_INTERVAL_MS: u64 = 400;
 const MEAN_BURST_INTERVAL_MS: u64 = 10_000;
-const BURST_QUERY_COUNT: usize = 400;
+const BURST_CLIENT_COUNT: usize = 8;
+const BURST_QUERIES_PER_CLIENT: usize = 50;
+const SLOW_PROGRAM_ROW_COUNT: i64 = 1000;
 /// Nodes refuse a query that they expect to miss its deadline.
 const BURST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_SCAN_PAUSE: Duration = Duration::from_secs(30);
 const PROGRAM: &str =
     r#"(module (func (export "filter") (param f64 f64) (result i32) (f64.gt (local.get 0) (local.get 1))))"#;
+/// Loops, and then keeps every row.
+const SLOW_PROGRAM: &str = r#"(module (func (export "filter") (param i64 i64) (result i32) (local $index i32)
+    (loop $again (br_if $again (i32.lt_u
+        (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 20000))))
+    (i32.const 1)))"#;
 pub(super) const OUTPUTS: [Output; 6] =
     [Output::Rows, Output::Keys, Output::Count, Output::UnionCount, Output::Groups, Output::Top];
 
@@ -65,6 +73,11 @@ fn format_sql(table: &str, query: &Query) -> String {
         Filter::Program { min_x, y } => {
             format!("{table} WHERE is_above(x, {min_x}.0) AND {}", format_range("y", y))
         }
+        // The random argument defeats the nodes' filter caches.
+        Filter::SlowProgram { batch, row_count } => format!(
+            "{table} WHERE batch = {batch} AND position < {row_count} AND is_slow(position, {})",
+            rand::random::<u32>()
+        ),
     };
     match query.output {
         Output::Rows => {
@@ -111,8 +124,10 @@ impl Worker {
             let Query { no_pushdown, no_index, .. } = query;
             let at_version = query.at_version.map(TableVersion);
             let mut options = SqlOptions { no_pushdown, no_index, at_version, ..SqlOptions::default() };
-            if matches!(query.filter, Filter::Program { .. }) {
-                options.add_program("is_above", PROGRAM.as_bytes())?;
+            match query.filter {
+                Filter::Program { .. } => options.add_program("is_above", PROGRAM.as_bytes())?,
+                Filter::SlowProgram { .. } => options.add_program("is_slow", SLOW_PROGRAM.as_bytes())?,
+                _ => {}
             }
             let client = self.client.with_timeout(timeout);
             let mut result = client.sql(&format_sql(&self.load.table, &query), &options).await?;
@@ -136,9 +151,11 @@ impl Worker {
             self.load.add_coverage("pages from read caches", summary.read_cache_request_count);
             self.load.add_coverage("pages filtered locally after a refusal", summary.fallback_request_count);
             self.load.add_coverage("pages repeated after a failure", summary.retry_count);
+            self.load.add_coverage("hedged pages", summary.hedged_request_count);
+            self.load.add_coverage("containers excluded by key summaries", summary.containers_excluded);
             Ok(Reply::Answered { version: get_version(&result)?, answer, row_id_checksum: row_ids.checksum })
         };
-        self.record_operation(Request::Query(query.clone()), call).await
+        self.record_timed_operation(Request::Query(query.clone()), timeout, call).await
     }
 
     pub async fn count_batches(&self) -> Result<Reply> {
@@ -183,16 +200,15 @@ pub(super) async fn run_interactive_queries(mut worker: Worker) {
 
 /// Overloads the replicas of one container, so that queries are refused, or go to read caches or to the client.
 pub(super) async fn run_bursts(mut worker: Worker) {
+    let clients = (1..=BURST_CLIENT_COUNT).map(|index| worker.load.create_worker(&format!("burst-{index}")));
+    let clients: Vec<_> = clients.collect();
     while worker.wait_for_next_request(MEAN_BURST_INTERVAL_MS).await {
         let batch = worker.random.random_range(0..2);
-        let create_query = |_| Query {
-            filter: Filter::BatchRange(batch, batch),
-            output: Output::Groups,
-            ..worker.choose_query()
-        };
-        let queries: Vec<_> = (0..BURST_QUERY_COUNT).map(create_query).collect();
-        let run_query = |query| worker.run_query(query, BURST_TIMEOUT, Duration::ZERO).map(drop);
-        futures::stream::iter(queries).for_each_concurrent(BURST_QUERY_COUNT / 2, run_query).await;
+        let filter = Filter::SlowProgram { batch, row_count: SLOW_PROGRAM_ROW_COUNT };
+        let create_query = |_| Query { filter, output: Output::Groups, ..worker.choose_query() };
+        let queries: Vec<_> = (0..BURST_CLIENT_COUNT * BURST_QUERIES_PER_CLIENT).map(create_query).collect();
+        let calls = clients.iter().cycle().zip(queries);
+        join_all(calls.map(|(client, query)| client.run_query(query, BURST_TIMEOUT, Duration::ZERO))).await;
     }
 }
 
@@ -201,6 +217,8 @@ pub(super) async fn run_version_reads(mut worker: Worker) {
         let call = async {
             let table =
                 worker.client.with_timeout(REQUEST_TIMEOUT).get_table_snapshot(&worker.load.table).await?;
+            let relay = worker.client.get_version_relay(table.id);
+            worker.load.add_coverage("versions from relays", relay.is_some().into());
             Ok(Reply::VersionRead { version: table.version.0 })
         };
         _ = worker.record_operation(Request::ReadVersion, call).await;

@@ -18,6 +18,8 @@ const MEAN_ROUND_INTERVAL_MS: u64 = 300;
 const MEAN_ORGANIZE_INTERVAL_MS: u64 = 15_000;
 const RIVAL_COUNT: u64 = 3;
 const MAX_PLAN_AGE: Duration = Duration::from_secs(10);
+/// A rewrite runs at a low priority, so on a busy machine it can take longer than `REQUEST_TIMEOUT`.
+const REWRITE_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 struct Rival {
@@ -49,7 +51,7 @@ pub(super) async fn run_organizer(mut worker: Worker) {
                 report.steps.into_iter().filter_map(|step| Some(step.outcome?.result)).collect();
             worker.load.add_coverage("commits of the organizer", results.iter().flatten().count() as u64);
             let errors = results.into_iter().filter_map(Result::err);
-            // These kinds are always permitted, so they must not hide another.
+            // These kinds can be permitted, so they must not hide another.
             let is_permitted = |error: &Error| {
                 matches!(
                     error.kind,
@@ -161,7 +163,11 @@ impl Worker {
                 uses_reservation: self.random.random_bool(0.5),
             },
             delay: max_delay.mul_f64(self.random.random()),
-            first_timeout: self.choose_timeout(0.2),
+            first_timeout: if self.random.random_bool(0.2) {
+                self.choose_timeout(1.0)
+            } else {
+                REWRITE_TIMEOUT
+            },
             repeats_after_commit: self.random.random_bool(0.2),
         }
     }
@@ -174,10 +180,10 @@ impl Worker {
             |error: &Error| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
         while result.as_ref().is_err_and(is_transient) && self.load.is_running() {
             self.load.sleep_while_running(RETRY_DELAY).await;
-            result = self.submit_rival(base, rival, REQUEST_TIMEOUT).await;
+            result = self.submit_rival(base, rival, REWRITE_TIMEOUT).await;
         }
         if result.is_ok() && rival.repeats_after_commit {
-            _ = self.submit_rival(base, rival, REQUEST_TIMEOUT).await;
+            _ = self.submit_rival(base, rival, REWRITE_TIMEOUT).await;
         }
     }
 
@@ -203,6 +209,6 @@ impl Worker {
                 });
             outcome.await.result.map(convert_receipt)
         };
-        self.record_operation(Request::Reorganize(record.clone()), call).await
+        self.record_timed_operation(Request::Reorganize(record.clone()), timeout, call).await
     }
 }

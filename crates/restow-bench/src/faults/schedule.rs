@@ -9,7 +9,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_testkit::faults::FaultCluster;
-use restow_testkit::history::{Reply, ViolationKind};
+use restow_testkit::history::{Event, Reply, ViolationKind};
 use restow_types::{Error, GroupId, Result};
 
 use super::final_check::retry_until_recovery;
@@ -44,10 +44,8 @@ pub(super) async fn run_schedule(
             let has_damage = kinds.iter().any(|kind| kind.damages_disk());
             kinds.extend(all_kinds.choose(&mut random).filter(|kind| !(has_damage && kind.damages_disk())));
         }
-        // A table log of three replicas that loses one for good needs a forced recovery if another restarts.
-        if options.nodes < 5 && kinds.contains(&FaultKind::Destroy) {
-            kinds = vec![FaultKind::Destroy];
-        }
+        let is_tolerated = matches!(kinds[..], [kind] if kind.is_tolerated());
+        load.recorder.record_event(Event::AvailabilityRequired(is_tolerated));
         let random = ChaCha8Rng::from_rng(&mut random);
         let mut injector = Injector {
             cluster,
@@ -62,12 +60,13 @@ pub(super) async fn run_schedule(
         let result = tokio::select! {
             biased;
             result = wait_for_violation(&options.stopping_violations, history_file) => return result.map(|()| false),
-            result = wait_for_recovery(&mut injector, &kinds, options.max_stall) => result,
+            result = wait_for_recovery(&mut injector, &kinds, options) => result,
         };
         if let Err(error) = result {
             load.record_problem(format_args!("no recovery from {kinds:?}: {error}"));
             return Ok(false);
         }
+        load.recorder.record_event(Event::AvailabilityRequired(true));
     }
     Ok(true)
 }
@@ -114,11 +113,14 @@ async fn choose_node(injector: &mut Injector<'_>) -> usize {
 async fn wait_for_recovery(
     injector: &mut Injector<'_>,
     kinds: &[FaultKind],
-    max_stall: Duration,
+    options: &Options,
 ) -> Result<()> {
-    injector.finish_departure().await?;
+    // docs/guarantees.md: only this combination can need a forced recovery.
+    let may_force_recovery = options.nodes == 3 && kinds.len() > 1 && kinds.contains(&FaultKind::Destroy);
+    injector.finish_departure(may_force_recovery).await?;
+    injector.wait_for_full_logs().await?;
     injector.cluster.processes.wait_until_ready().await?;
-    injector.load.wait_for_every_client(max_stall).await?;
+    injector.load.wait_for_every_client(options.max_stall).await?;
     if kinds.iter().any(|kind| matches!(kind, FaultKind::FlipRunning | FaultKind::FlipStopped)) {
         let verify_replicas = async || match injector.operator.verify_replicas(true).await? {
             Reply::Verified { problems, .. } if !problems.is_empty() => Err(Error::corruption(&problems[0])),
@@ -129,12 +131,8 @@ async fn wait_for_recovery(
     Ok(())
 }
 
-/// One of `failing_nodes` may refuse to start, with the exit code of an error. Once started, it must stay up.
-pub(super) fn record_crashes(cluster: &mut FaultCluster, load: &Load, failing_nodes: &[usize]) {
+pub(super) fn record_crashes(cluster: &mut FaultCluster, load: &Load) {
     for (index, status) in cluster.processes.reap_exited_nodes() {
-        if failing_nodes.contains(&index) && matches!(status.code(), Some(1..=8)) {
-            continue;
-        }
         let (name, log_tail) =
             (&cluster.processes.get_nodes()[index].name, cluster.processes.read_log_tail(index));
         load.record_problem(format_args!("{name} exited by itself ({status}):\n{log_tail}"));

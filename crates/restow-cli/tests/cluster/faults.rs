@@ -19,6 +19,7 @@ async fn history_is_clean_under_faults() {
     for role in ["append", "query", "scan", "reorganize"] {
         assert!(report.summary.get_outcome_count(role, "ok") > 0, "{report}");
     }
+    assert!(report.summary.coverage["versions from relays"] > 0, "{report}");
 }
 
 /// The run ends at the first expected violation, usually after one fault. Its duration is only a bound.

@@ -37,6 +37,8 @@ pub enum Event {
         operation: u64,
         client: String,
         request: Request,
+        /// The timeout is meant to expire at times, so the request may fail without a fault.
+        has_short_timeout: bool,
     },
     Reply {
         operation: u64,
@@ -48,6 +50,8 @@ pub enum Event {
     },
     /// Every fault has ended.
     Healed,
+    /// Whether requests must succeed from here on, because at most one node fails. At first they need not.
+    AvailabilityRequired(bool),
     /// A failure that no reply shows: a node crashed, or the cluster did not recover.
     Problem(String),
     /// How often the run took each path that its replies do not show. No check uses it.
@@ -170,6 +174,7 @@ struct Operation<'a> {
     id: u64,
     client: &'a str,
     request: &'a Request,
+    has_short_timeout: bool,
     start_us: u64,
     /// `u64::MAX` without a reply.
     end_us: u64,
@@ -185,13 +190,14 @@ impl<'a> Operation<'a> {
         let mut known_version = 0;
         for Entry { time_us, event } in entries {
             match event {
-                Event::Request { operation, client, request } => {
+                Event::Request { operation, client, request, has_short_timeout } => {
                     indexes.insert(*operation, operations.len());
                     let (id, start_us, end_us) = (*operation, *time_us, u64::MAX);
                     operations.push(Self {
                         id,
                         client,
                         request,
+                        has_short_timeout: *has_short_timeout,
                         start_us,
                         end_us,
                         result: None,

@@ -48,10 +48,16 @@ impl Recorder {
         &self,
         client: &str,
         request: Request,
+        has_short_timeout: bool,
         call: impl Future<Output = Result<Reply>>,
     ) -> Result<Reply> {
         let operation = self.operation_count.fetch_add(1, Ordering::Relaxed);
-        self.record_event(Event::Request { operation, client: client.to_owned(), request });
+        self.record_event(Event::Request {
+            operation,
+            client: client.to_owned(),
+            request,
+            has_short_timeout,
+        });
         let result = call.await;
         self.record_event(Event::Reply { operation, result: result.clone() });
         result

@@ -82,6 +82,11 @@ pub enum Filter {
         min_x: i32,
         y: (i32, i32),
     },
+    /// A slow filter program keeps the first `row_count` rows of `batch`.
+    SlowProgram {
+        batch: i64,
+        row_count: i64,
+    },
 }
 
 impl Filter {
@@ -96,6 +101,7 @@ impl Filter {
             Self::BatchRange(min, max) => (min..=max).contains(&row.batch),
             Self::Region { x, y } => is_within(row.x, x) && is_within(row.y, y),
             Self::Program { min_x, y } => row.x > f64::from(min_x) && is_within(row.y, y),
+            Self::SlowProgram { batch, row_count } => row.batch == batch && row.position < row_count,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! What the faults cost: errors and stalls. Neither is a violation.
+//! What the faults cost: errors and stalls.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;

@@ -85,6 +85,7 @@ pub fn prepare_config(
     }
     config.version_retention = options.version_retention.unwrap_or(ClusterConfig::DEFAULT_VERSION_RETENTION);
     config.scrub_interval = options.scrub_interval.unwrap_or(config.scrub_interval);
+    config.settings.scan_threads = options.scan_thread_count.or(config.settings.scan_threads);
     config.settings.memory_limit = options.memory_limit_bytes.map(ByteSize).or(config.settings.memory_limit);
     config.no_merge = options.no_merge;
     config.cluster.tls.tls_on_loopback |= options.tls_on_loopback;

@@ -12,7 +12,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use restow_client::{Client, ClientOptions, NodeReport};
-use restow_protocol::messages::node::{NodeStatus, Ping};
+use restow_protocol::messages::node::NodeStatus;
 use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
@@ -39,6 +39,7 @@ pub struct ClusterOptions {
     /// Megabytes per second for each node.
     pub repair_rate: Option<NonZeroU32>,
     pub memory_limit_bytes: Option<u64>,
+    pub scan_thread_count: Option<usize>,
     pub scrub_interval: Option<Duration>,
     /// Allows [`ProcessCluster::set_disk_fault`], at the cost of reading a file before each write and sync.
     pub enable_disk_faults: bool,
@@ -56,6 +57,7 @@ impl Default for ClusterOptions {
             repair_delay: None,
             repair_rate: None,
             memory_limit_bytes: None,
+            scan_thread_count: None,
             scrub_interval: None,
             enable_disk_faults: false,
             tls_on_loopback: false,
@@ -274,17 +276,6 @@ impl ProcessCluster {
     /// Waits until every replica on every running node can vote, so that any one node may fail.
     pub async fn wait_until_ready(&mut self) -> Result<()> {
         self.wait_for_nodes(NodeStatus::is_ready, READINESS_TIMEOUT).await?
-    }
-
-    /// Waits until the node answers or has exited.
-    pub async fn wait_until_started(&mut self, index: usize) {
-        let (client, deadline) = (self.create_client(), Instant::now() + READINESS_TIMEOUT);
-        while self.processes[index].as_mut().is_some_and(|process| matches!(process.try_wait(), Ok(None)))
-            && client.get_pool().call(self.cluster.nodes[index].id, &Ping).await.is_err()
-            && Instant::now() < deadline
-        {
-            tokio::time::sleep(READINESS_POLL_INTERVAL).await;
-        }
     }
 
     /// The outer error is the exit of a node, and the inner one is the timeout.

@@ -10,8 +10,8 @@ struct NameHistory {
     creation_reply_us: Option<u64>,
     drop_request_us: Option<u64>,
     drop_reply_us: Option<u64>,
-    /// A creation that failed can still take effect after the drop.
-    has_failed_creation: bool,
+    /// A creation of unknown outcome can still take effect after the drop.
+    has_unresolved_creation: bool,
 }
 
 pub(super) fn check_listings(operations: &[Operation], verdict: &mut Verdict) {
@@ -22,7 +22,7 @@ pub(super) fn check_listings(operations: &[Operation], verdict: &mut Verdict) {
             Request::Create { name } => {
                 let history = histories.entry(name).or_default();
                 history.creation_reply_us = history.creation_reply_us.or(reply_us);
-                history.has_failed_creation |= reply_us.is_none();
+                history.has_unresolved_creation |= reply_us.is_none() && operation.may_have_committed();
             }
             Request::Drop { name } => {
                 let history = histories.entry(name).or_default();
@@ -39,7 +39,7 @@ pub(super) fn check_listings(operations: &[Operation], verdict: &mut Verdict) {
             let may_be_dropped = history.drop_request_us.is_some_and(|time_us| time_us <= operation.end_us);
             let problem = match names.contains(name) {
                 false if is_earlier(history.creation_reply_us) && !may_be_dropped => "is missing",
-                true if is_earlier(history.drop_reply_us) && !history.has_failed_creation => {
+                true if is_earlier(history.drop_reply_us) && !history.has_unresolved_creation => {
                     "exists after its drop"
                 }
                 _ => continue,

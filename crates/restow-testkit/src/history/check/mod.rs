@@ -3,6 +3,7 @@
 //! The receipts say which appends each table version holds, so the check needs no search over orders.
 
 mod answers;
+mod availability;
 mod catalog;
 mod commits;
 mod reorganizations;
@@ -36,6 +37,8 @@ pub enum ViolationKind {
     WrongCatalog,
     /// An error kind that the request may not get.
     UnexpectedError,
+    /// A request failed or timed out while at most one node had a fault.
+    UnjustifiedFailure,
     /// A replica was damaged, a node crashed, or the cluster did not recover.
     UnhealthyCluster,
 }
@@ -58,6 +61,8 @@ pub struct Verdict {
     pub proven_conflict_count: usize,
     /// The conflicts that a node's merge or self-organization can explain. Their blocks are not recorded.
     pub unproven_conflict_count: usize,
+    /// The requests that were not allowed to fail for lack of a node or of capacity.
+    pub required_request_count: usize,
 }
 
 impl Verdict {
@@ -95,6 +100,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     answers::check_answers(&operations, &commits, &mut verdict);
     reorganizations::check_reorganizations(&operations, &commits, &mut verdict);
     catalog::check_listings(&operations, &mut verdict);
+    availability::check_availability(entries, &operations, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.time_us);
     verdict
 }
@@ -170,6 +176,7 @@ impl fmt::Display for Verdict {
             "conflicts: {} with a recorded rival, {} beside a merge or self-organization",
             self.proven_conflict_count, self.unproven_conflict_count
         )?;
+        writeln!(formatter, "availability: {} requests had to succeed", self.required_request_count)?;
         let mut counts = BTreeMap::new();
         for Violation { kind, time_us, message } in &self.violations {
             let count = counts.entry(kind).or_insert(0);

@@ -57,8 +57,10 @@ impl History {
 
     fn add_operation(mut self, request: Request, duration_us: u64, result: Result<Reply, Error>) -> Self {
         let (operation, time_us) = (self.0.len() as u64, self.0[self.0.len() - 1].time_us + 1);
-        self.0
-            .push(Entry { time_us, event: Event::Request { operation, client: "test".to_owned(), request } });
+        self.0.push(Entry {
+            time_us,
+            event: Event::Request { operation, client: "test".to_owned(), request, has_short_timeout: false },
+        });
         self.0.push(Entry { time_us: time_us + duration_us, event: Event::Reply { operation, result } });
         self
     }
@@ -209,5 +211,19 @@ fn query_may_fail_only_with_the_promised_errors() {
         History::new()
             .add_operation(create_query(None), duration_us, create_error(kind))
             .assert_violations(expected);
+    }
+}
+
+#[test]
+fn request_may_be_unavailable_only_while_availability_is_not_required() {
+    let add_event = |mut history: History, is_required| {
+        let time_us = history.0[history.0.len() - 1].time_us + 1;
+        history.0.push(Entry { time_us, event: Event::AvailabilityRequired(is_required) });
+        history
+    };
+    for kind in [ErrorKind::Unavailable, ErrorKind::Overloaded, ErrorKind::OutcomeUnknown] {
+        let history = add_event(History::new(), true);
+        history.clone().add_append(3, create_error(kind)).assert_violations(&[UnjustifiedFailure]);
+        add_event(history, false).add_append(3, create_error(kind)).assert_violations(&[]);
     }
 }
