@@ -72,3 +72,13 @@ and the others at the next tick. Three alternating runs on 8 cores:
 It saves about 30% of the CPU of a lone read with five voters, and loses about 20% of the throughput under load.
 A round that asks everyone ends with the fastest majority; one that asks a quorum waits for its slowest member, and
 for up to 50 ms if that member is paused. Under load, batching has already made the saving negligible.
+
+## Elections with slow syncs
+
+Once, on an overloaded machine, a table log had no leader for 30 s. The cause is not confirmed, but reading found
+one that fits. An election takes two syncs in a row, the candidate's and the voter's. If they outlast the election
+timeout, a new term replaces each one before it ends, for as long as the disks stay slow. A node whose log had failed made
+it worse by granting pre-votes for terms in which it could not vote.
+
+The timeout now doubles with each term that a replica has voted in without seeing a leader, up to 16 times. In a script
+with two live voters, syncs of 0.5, 1 and 2 s give a leader after 3.5, 7 and 12 s.

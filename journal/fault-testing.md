@@ -57,25 +57,33 @@ waits for a replica that is not known to be damaged, and each thread remembers t
 After that fix, commit 6de2f81 ran 22 times for 80 s in a release build, with no violation in 147,842 answers: seeds 500
 and 447 as before, and 9101 to 9120. At the old rate of 2 in 31, that supports the fix without proving it.
 
-The review of those runs found what the harness does not check. It always permits `Unavailable` and `Overloaded`, so it
-cannot show that a move or a failover fails no request. Local filtering after a refusal ran on no page. Reorganizations
-have no check of progress. It also noted that a node that keeps failing renews a client's free retries without limit.
+## What the harness did not check
 
-## An open gap
+A review of those runs found that the harness had been narrowed while it was written.
 
-[recovery-gate.md](recovery-gate.md) notes that a replica with lost entries can call a live block garbage. By reading
-the code, not by a test: its lost entry must close an upload whose commit survives, so the entry is of a later term
-than that commit, and a majority stored it without the commit. The commit was therefore never acknowledged, and losing
-the entry took a bad disk. If the block's source also fails, the commit can then complete with one copy of the block.
-Losing it takes a second bad disk. No run has shown it.
+| Gap | Change |
+|---|---|
+| A node could exit when it started on a failing disk. | The node now waits, and any exit is a violation. |
+| Below five nodes, a node was destroyed only by itself. | [Logs now survive that](recovery-gate.md#three-or-four-nodes), except in one case on three nodes, where the harness forces the recovery and still allows no loss. |
+| `Unavailable` and `Overloaded` were always permitted. | They are violations while at most one node has a fault. |
+| Reorganizations could stop for good. | Each reorganizing client must commit after each recovery. |
+| Bursts reached no read cache and no local filtering. | They run a slow program with a random argument, from eight clients, on nodes with two scan threads. |
+| Tables were too small for key summaries, and relays were not counted. | `--many-containers`, and counters for both |
+
+The new check's only violations came from its own limits. On a machine with a load average of 140, rewrites at their low
+priority took 5 to 15 s, and the organizer has one timeout for any amount of work. Reorganizations now get 45 s, and the
+organizer is exempt.
+
+## A failed `AddIndex`
+
+The `many_containers` test once failed in `AddIndex` on an overloaded machine. It did not recur
+in 21 runs that shared two cores. Two causes fit, and neither is confirmed: a node refuses reorganizations, but not yet
+appends, when its disk has under 2 GiB free, and [slow syncs](consensus.md#elections-with-slow-syncs) could keep a group
+without a leader.
 
 ## Wrong expectations
 
-- **A node must start on any disk.** With every write or sync failing, it exits with an error that names the disk.
-  The harness accepts that for a start, and never for a node that is running.
 - **A destroyed node's replicas all move by themselves.** With exactly five active nodes, the groups of five have no
   spare node, and wait until the dead one is drained. The harness now drains it, as `restow cluster remove` does.
-- **Any faults can be combined with one lost disk.** With fewer than five nodes, a table log has three replicas and no
-  witness, so a destroyed node plus a restart needs a forced recovery. There, the harness destroys a node only by itself.
 - **A failed run is the product's fault.** Three runs at once failed to drain a node while the machine's own disk had
   under 2 GB free. Nodes accept no moved replica below 8 GiB. The same seeds were clean on another file system.

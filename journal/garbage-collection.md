@@ -9,7 +9,7 @@ weighed by argument and by tests on real clusters; none of them is a speed choic
 
 ## One rule for freeing
 
-A replica frees a block when its own applied state says that the block's upload is closed and that the block is not
+A replica frees a block when its own applied state says that the block's upload is [finally](recovery-gate.md#garbage-that-is-not-final) closed and that the block is not
 retained (`ContainerState::is_block_garbage`). The predicate never turns false again, and applied state is committed
 state, so it needs no coordination and no clock. Time enters only where the leader decides to propose `Collect` or
 `CloseUploads`.
@@ -50,7 +50,7 @@ stays until a client writes. So a follower that holds anything but live blocks w
 that at every sweep, every 10 s for 30 minutes in each reorganized container; it is now once a minute.
 
 Uploads of an earlier term are closed by any command of a later one. The state machine does not see a leader's empty
-entry, so each new leader proposes an empty `CloseUploads`. It cannot do so only when it holds orphans itself, because
+entry, so each new leader proposes an empty `CloseUploads`, and `FinalizeEarlierTerms` once that is published. It cannot do so only when it holds orphans itself, because
 a follower may hold a pushed block that the new leader never received.
 
 Offline inspection showed a gap: a small container never reached the log size that triggers a checkpoint, so its file

@@ -24,7 +24,7 @@ change forgets all acknowledgements and votes (`replica/session.rs` has the argu
 
 With both peers required, one dead node plus one restart is an outage, and at 120 nodes every pair shares containers.
 The table log already sees every acknowledged commit, so it can stand in for the dead peer. Each simpler design has a
-counterexample, which `witness_model.rs` keeps as a test:
+counterexample, which `model_check.rs` keeps as a test:
 
 | Design | Result |
 |---|---|
@@ -45,9 +45,36 @@ peer has applied it. Wiring the witness into the nodes meant finding everything 
   the version, so even a repeated publication is refused.
 - **Queries** needed no change, because they already name a version with its hash.
 
-One gap remains, which needs three faults at once. A replica whose lost entries closed an upload still calls that
-upload's blocks garbage until its state is replaced. A peer that asks it for them in that window, because their source
-has failed, goes on without them.
+## Garbage that is not final
 
-The witness does nothing for the table log itself. With five replicas it survives one dead node plus one restart;
-with three (clusters of three or four nodes) it does not.
+A replica freed a block once an entry of a later term had closed its upload. But that entry can be one of the lost ones,
+and the surviving log can commit the upload. This was first judged to need three faults, the last being a failure of the
+block's source. Writing the test (`a_block_is_not_garbage_while_another_log_can_still_commit_it`) showed that it needs no
+such failure: the diverged replica skipped the block itself when it installed the replacing snapshot.
+
+| Option | Verdict |
+|---|---|
+| Ignore "garbage" from a replica that may have diverged | Rejected: it cannot know that before it meets the new leader. |
+| **Closing takes effect at once, and freeing only after a publication in the closing term** | Chosen. It costs each new leader one entry, `FinalizeEarlierTerms`. |
+
+An upload that was closed in its own term needs no wait, because every log that commits it shares that term's entries.
+
+## Three or four nodes
+
+The table logs and the directory have no witness. With three replicas, one dead node plus one restart was an outage.
+
+| Design | Model check, with one bad disk |
+|---|---|
+| Recover from one peer of three | Unsafe: 1 campaigns, 2 votes for it, is rolled back, probes only 0, campaigns and gets the vote of 0. Two leaders share a term. |
+| Four voters on four nodes | Safe in 123,889 states with one election. Three commit, so two peers intersect every majority. |
+| Shrink three voters to two while one is silent, and grow back | Safe in 2.1 million states each with two elections. Commits already needed both survivors, so only the gate changes. |
+
+What remains is a restart before the shrinking. No rule can remove it: the restarted replica and its live peer see the
+same whether its disk is current, or is an old copy that lacks a commit made with the dead node.
+
+The test on real processes found two bugs that the model could not:
+
+- Both survivors restarted just after the shrinking, had not stored its commit index, and waited for the dead node. The
+  commit index is now stored after each membership entry.
+- A node returned and was added, and the planner removed it again on a probe from before its return. A probe result now
+  names the run of the node that it is about.

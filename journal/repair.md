@@ -18,17 +18,31 @@ The alternatives were not built; their figures are arithmetic.
 | **The directory's leader probes** | 1,000 a round. Its followers probe only the leader, so the directory stays an idle group. |
 
 Which changes to start is a pure function of the directory's state and the probes. A change is one field of a
-placement, so a new leader resumes it, and there is no queue to lose. The planner scans all placements, but only
-after the state or the health has changed, and then pauses for 20 times its own duration.
-
-With 1,000 nodes in three racks and 40,000 containers (`measure_planning_at_the_design_limit`, dev profile, two runs on
-a busy machine), the state is 1.5 MB, a placement takes 61 to 75 µs, and a plan without work 16 to 20 ms. One dead
-node is 120 moves, all at once on different targets. Thirty dead nodes are 3,613 moves in three rounds, and the slowest
-plan takes 100 to 130 ms.
+placement, so a new leader resumes it, and there is no queue to lose. The planner runs only after the state or the health
+has changed, and then pauses for 20 times its own duration.
 
 On 24 real nodes with 3,000 nearly empty containers, on a busy machine, a dead node's 375 replicas were rebuilt within
 8 s of the repair delay, and balancing gave it 357 back in about 20 s. Five idle nodes used 26 to 29 ms of CPU a second
 with 3,000 containers and 32 ms with none.
+
+## At 1,000 nodes
+
+A simulation of 1,000 nodes and 40,000 containers, and reading the code beside it, found these costs.
+[docs/sizing.md](../docs/sizing.md) has the present figures.
+
+| Cost | Fix |
+|---|---|
+| Each placement probed all 1,000 nodes. | Above 16 nodes it uses the latest round, and probes only the nodes in doubt. |
+| Each node held a long poll, so each change of the directory woke 1,000 handlers. | The directory announces a change to the nodes that it concerns. A slow poll covers a lost announcement. |
+| Each registration sent a new topology to every node: N² messages for a new cluster. | Changes during one paced broadcast share the next. A node reads 16 times while 1,000 register. |
+| Every node read every released container. | Only its holders do. |
+| Each plan scanned all groups: 16 to 20 ms when idle and 100 to 130 ms with 30 dead nodes, in the dev profile. | The state keeps the set of groups that are irregular. |
+| Balancing counted containers, so one node could get all the large ones. | It counts bytes, which each table log reports. A new container counts as the mean, or those of many streams would all go to the same light nodes. |
+| A sealed container kept a day's commit ids of its stream forever, because only commits advanced its clock. | An hourly entry, until they have expired |
+
+The first version had the leader send 500 probes a second and all announcements. A one-core machine saturates at about
+2,000 calls a second, and 200 placements a second would have added 1,200. Probes are now 100 a second, and the followers
+announce. Putting the change into the announcement would only have halved the calls.
 
 ## The order of a move
 

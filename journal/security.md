@@ -12,7 +12,7 @@ an operator does no certificate work.
 |---|---|
 | Ask the directory at each handshake, and cache | A new client cannot query while the directory is down, and a peer without a token can load the directory. |
 | Signed tokens and a revocation list | The list needs the same distribution, only grows, and cannot show who has access. |
-| Every node copies the list of hashes, by long poll | Chosen. Only this one was built. |
+| Every node copies the list of hashes | Chosen. Only this one was built. |
 
 An idle node polls once in 2 s, so 1,000 nodes make 100 calls a second on each of five replicas (computed, not
 measured). A change sends one delta to each node. Any replica answers, so the poll does not wake the directory's group.

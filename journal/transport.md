@@ -110,7 +110,7 @@ interval between a busy client's reads would lower that at the price of latency;
 
 The first plan had the table log's leader push "create this replica" to three nodes, with a second mechanism for nodes
 that were down and a third for lost disks. Instead, the directory keeps an append-only list of groups per node, and
-each node long-polls any directory replica for entries past its cursor. A stale replica can only answer late, so the
+each node reads the entries past its cursor from any directory replica. A stale replica can only answer late, so the
 poll needs no quorum and does not wake the directory's group. A node starts at position 0 on every boot, which covers
 the other two cases.
 
