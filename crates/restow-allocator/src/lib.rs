@@ -17,6 +17,16 @@ const MAX_BLOCK_BYTES: usize = 256 << 10;
 const MAX_STACK_LENGTH: usize = 128;
 const CLASS_COUNT: usize = SizeClass::for_size(MAX_BLOCK_BYTES).index + 1;
 
+/// Returns mimalloc's free pages to the system. By itself it keeps them for a second after each use, and until it is
+/// next called.
+pub fn release_free_memory() {
+    // SAFETY: this is the signature in mimalloc.h, and any thread may call the function at any time.
+    unsafe extern "C" {
+        safe fn mi_collect(force: bool);
+    }
+    mi_collect(true);
+}
+
 /// Sizes are rounded up to a multiple of 16 up to 64, and then to one of four steps per power of two.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct SizeClass {

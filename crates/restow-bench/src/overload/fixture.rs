@@ -66,8 +66,8 @@ impl Fixture {
         if !matches!(options.scenario, Scenario::HotBlock | Scenario::SplitHerd) {
             system.create_layout().await?;
         }
-        if let (Some(cluster), Some(delay)) = (&local_cluster, options.disk_delay) {
-            let fault = Some(DiskFault::Slow { read_delay: delay, sync_delay: delay });
+        if let (Some(cluster), Some(delay)) = (&local_cluster, options.sync_delay) {
+            let fault = Some(DiskFault::Slow { read_delay: Duration::ZERO, sync_delay: delay });
             (0..cluster.get_nodes().len()).try_for_each(|index| cluster.set_disk_fault(index, fault))?;
         }
         print_progress(format_args!("loaded {row_count} rows"));
@@ -147,7 +147,7 @@ impl Fixture {
         let (output, (ramp_up, loaded)) = tokio::try_join!(load, run_appends)?;
         let description = format!(
             "append p50 {:.1} ms and p99 {:.1} ms against {:.1} and {:.1} idle ({:.2}x), and at most {:.1} ms in the \
-             first second; {} appends failed; Raft terms rose by {}; peak node memory {}",
+             first second; {} appends failed; Raft terms rose by {}",
             loaded.appends.p50_ms,
             loaded.appends.p99_ms,
             idle.p50_ms,
@@ -156,7 +156,6 @@ impl Fixture {
             ramp_up.appends.p99_ms,
             self.harness.get_append_failure_count() - failure_count,
             self.sum_terms().await?.saturating_sub(term_sum),
-            self.describe_peak_memory().await?
         );
         Ok((output, description))
     }
@@ -168,7 +167,7 @@ impl Fixture {
             .sum()
     }
 
-    async fn describe_peak_memory(&self) -> Result<String> {
+    pub async fn describe_peak_memory(&self) -> Result<String> {
         let reports = self.create_client().get_status().await.into_iter();
         let statuses = reports.map(|report| Ok(report.status?.memory)).collect::<Result<Vec<_>>>()?;
         let worst = statuses.into_iter().max_by_key(|memory| memory.peak_resident_bytes).unwrap_or_default();
@@ -201,7 +200,7 @@ async fn start_local_cluster(options: &Options) -> Result<ProcessCluster> {
         ClusterOptions {
             node_count,
             memory_limit_bytes: options.memory_limit.map(|limit| limit.0),
-            enable_disk_faults: options.disk_delay.is_some(),
+            enable_disk_faults: options.sync_delay.is_some(),
             ..ClusterOptions::default()
         },
     )

@@ -27,6 +27,7 @@ pub async fn run_benchmark(options: Options) -> Result<Vec<String>> {
         Scenario::Flood => saturation::run_flood(&fixture).await?,
         Scenario::SplitHerd => split_herd::run_split_herd(&fixture).await?,
     };
+    lines.push(format!("peak node memory: {}", fixture.describe_peak_memory().await?));
     let verification = fixture.harness.verify_answers().await?;
     verification.check_answers()?;
     lines.push(format!("all {} answers are correct", verification.checked_count));

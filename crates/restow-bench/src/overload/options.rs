@@ -37,9 +37,9 @@ pub struct Options {
     /// The memory limit of each local node [default: the node's own]
     #[arg(long, value_name = "SIZE")]
     pub memory_limit: Option<bytesize::ByteSize>,
-    /// Add this delay to every sync and every read of the local nodes' files, once the rows are loaded
+    /// Add this delay to every sync of the local nodes, once the rows are loaded
     #[arg(long, value_name = "DURATION", conflicts_with = "cluster", value_parser = humantime::parse_duration)]
-    pub disk_delay: Option<Duration>,
+    pub sync_delay: Option<Duration>,
     /// The executable of the local nodes [default: restow, beside this executable]
     #[arg(long, value_name = "FILE")]
     pub restow_binary: Option<PathBuf>,

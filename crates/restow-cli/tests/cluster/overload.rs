@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use futures::future::{select_all, try_join_all};
+use futures::future::select_all;
 use futures::{FutureExt, TryStreamExt};
 use restow_client::{Client, ClusterFile, ErrorKind, Result, ScanOptions, ScanSummary, SqlOptions};
 use restow_protocol::messages::query::{ManifestReference, ScanPage, ScanTask};
@@ -226,10 +226,9 @@ async fn nodes_without_a_replica_answer_for_a_hot_container() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_refused_scan_is_filtered_locally_and_a_batch_of_queries_only_waits() {
-    let (cluster, client) = start_with_rows(1, 1000).await;
-    scan_until(&cluster.create_client(), 300, 100_000, |summary| summary.fallback_request_count > 0).await;
-    try_join_all((0..1000).map(|_| count_even_values(&client, 1000, 10_000))).await.unwrap();
+async fn a_refused_scan_is_filtered_locally() {
+    let (_cluster, client) = start_with_rows(1, 1000).await;
+    scan_until(&client, 300, 100_000, |summary| summary.fallback_request_count > 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -45,7 +45,7 @@ impl PageReader {
         service_time: Duration,
     ) -> ReceivedPage {
         let (loads, send_time) = (&self.client.shared.scan_resources.loads, Instant::now() - HEDGE_DELAY);
-        let queue_delay = loads.get_state(request.node).estimate_queue_delay(send_time);
+        let queue_delay = loads.get_state(request.node).get_expected_wait(send_time);
         tokio::time::sleep(queue_delay.saturating_mul(QUEUE_DELAY_FACTOR)).await;
         loop {
             if loads.try_spend_hedge(Instant::now())

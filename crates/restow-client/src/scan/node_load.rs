@@ -10,6 +10,7 @@ use restow_types::{ContainerKey, NodeId};
 const BASE_DELAY: Duration = Duration::from_millis(1);
 /// A report counts half at this age, so that a node that was avoided is tried again.
 const REPORT_HALF_VALUE_AGE: Duration = Duration::from_millis(100);
+const REPORT_VALIDITY_FACTOR: u32 = 4;
 const HOT_PERIOD: Duration = Duration::from_secs(2);
 /// A client sends one hedge in each interval, and a burst after a pause.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(20);
@@ -37,6 +38,14 @@ impl NodeState {
         self.estimate_cost(now).max(delay)
     }
 
+    /// Returns how long a read may wait without being a sign of a failure. A long queue is slow to change.
+    pub fn get_expected_wait(&self, now: Instant) -> Duration {
+        let is_recent = |(delay, time): &(Duration, Instant)| {
+            now.saturating_duration_since(*time) < delay.saturating_mul(REPORT_VALIDITY_FACTOR)
+        };
+        self.report.filter(is_recent).map_or(Duration::ZERO, |(delay, _)| delay)
+    }
+
     /// Grows with the load of all clients, known late, and with this client's own, known at once.
     pub fn estimate_cost(&self, now: Instant) -> Duration {
         self.estimate_queue_delay(now).saturating_add(BASE_DELAY).saturating_mul(self.read_count + 1)
@@ -59,7 +68,7 @@ pub(super) struct NodeLoads {
 pub(super) struct ReadGuard<'a> {
     loads: &'a NodeLoads,
     node: NodeId,
-    /// The estimate at the start of the read.
+    /// The expected wait at the start of the read.
     pub queue_delay: Duration,
 }
 
@@ -77,7 +86,7 @@ impl NodeLoads {
             state.read_count += 1;
             *state
         });
-        ReadGuard { loads: self, node, queue_delay: state.estimate_queue_delay(Instant::now()) }
+        ReadGuard { loads: self, node, queue_delay: state.get_expected_wait(Instant::now()) }
     }
 
     pub fn record_delays(&self, node: NodeId, queue_delay: Duration, response_delay: Duration, now: Instant) {

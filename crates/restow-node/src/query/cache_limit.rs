@@ -10,6 +10,9 @@ use restow_format::BlockCache;
 use crate::memory::{MemoryLimit, MemoryUse, read_resident_bytes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// Past this share of the limit the node releases its free memory, which costs page faults, and checks more often.
+const PRESSURE_SHARE: f64 = 0.5;
+const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The rest of the limit is for what grows between two checks.
 const TARGET_SHARE: f64 = 0.85;
 /// The caches keep this share of their capacity, without which every page would parse its blocks again.
@@ -19,7 +22,12 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let [metadata_bytes, chunk_bytes] =
         [MemoryUse::MetadataCache, MemoryUse::ChunkCache].map(|it| memory.get_share(it));
     let mut current_share = 1.0;
-    while let Some(resident_bytes) = read_resident_bytes() {
+    while let Some(mut resident_bytes) = read_resident_bytes() {
+        let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;
+        if has_pressure {
+            let _ = tokio::task::spawn_blocking(restow_allocator::release_free_memory).await;
+            resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
+        }
         let other_bytes = resident_bytes.saturating_sub(cache.get_used_bytes());
         let share = compute_capacity_share(memory.get_bytes(), other_bytes, metadata_bytes + chunk_bytes);
         if share != current_share {
@@ -35,7 +43,7 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
             let _ = tokio::task::spawn_blocking(resize).await;
             current_share = share;
         }
-        tokio::time::sleep(CHECK_INTERVAL).await;
+        tokio::time::sleep(if has_pressure { PRESSURE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
     }
 }
 
