@@ -109,6 +109,8 @@ fn measure_table(schema: &TableSchema, batch: &RecordBatch) -> Result<()> {
     println!("encode: {:.0} MB/s of Arrow", arrow_bytes as f64 / measure_microseconds(encode_table)?);
 
     let blocks = encode_table()?;
+    let byte_count: usize = blocks.iter().map(|block| block.bytes.len()).sum();
+    println!("size in blocks of all columns: {:.2} bytes per row", byte_count as f64 / row_count);
     let hasher = RowHasher::new([7; 32]);
     for (name, has_digest) in [("validate", false), ("validate and digest", true)] {
         let block_microseconds = measure_each(&blocks, |block| {

@@ -20,6 +20,8 @@ use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatisti
 const MAX_WALL_TIME_FACTOR: u32 = 5;
 /// A batch costs a dozen small arrays for each conjunct.
 const RESIDUAL_BATCH_ROWS: usize = 8192;
+/// Smaller blocks are mostly recent appends, which are in memory.
+const MIN_PREFETCHED_BLOCK_BYTES: u64 = 128 << 10;
 
 /// The page being built.
 pub(crate) struct PageState<'a> {
@@ -141,6 +143,7 @@ impl CompiledScan {
         let steps = plan.steps.iter().enumerate().skip(first_step);
         let steps = steps.filter(|(step_index, _)| target.stripe.contains_step(*step_index as u32));
         for (finished_count, (step_index, step)) in steps.enumerate() {
+            let next_step = plan.steps.get(step_index.saturating_add(target.stripe.count as usize));
             let zone_position = if step_index == first_step { target.cursor.zone_index as usize } else { 0 };
             let zone_position =
                 zone_position.saturating_sub(restow_types::InjectedBug::DuplicateOnResume.is_active().into());
@@ -149,6 +152,7 @@ impl CompiledScan {
             let resume_position = if finished_count > 0 && page.is_full() {
                 Some(0)
             } else {
+                next_step.inspect(|step| step_scan.prefetch_step(step));
                 step_scan.scan_step(step, zone_position, page)?
             };
             if let Some(position) = resume_position {
@@ -172,6 +176,24 @@ struct StepScan<'a> {
 }
 
 impl StepScan<'_> {
+    /// For a scan of every zone, lets the disk read one block while the one before it is scanned. An error is left
+    /// to the scan of that block.
+    fn prefetch_step(&self, step: &Step) {
+        let (scan, block) = (self.scan, &self.target.manifest.blocks[step.position]);
+        if scan.predicates.is_empty()
+            && scan.get_prunable_top_k().is_none()
+            && block.fingerprint.length >= MIN_PREFETCHED_BLOCK_BYTES
+            && let Ok(reader) = self.cache.blocks.open_data_block(self.target.store, block)
+        {
+            let columns =
+                if scan.filter_columns.is_empty() { &scan.read_columns } else { &scan.filter_columns };
+            let zones: Vec<usize> = (0..reader.get_zone_count()).collect();
+            if reader.load_columns(columns).is_ok() {
+                columns.iter().for_each(|column| reader.prefetch_zones(*column, &zones));
+            }
+        }
+    }
+
     /// Returns the position in the step's zone list at which the page became full, or `None` at its end.
     fn scan_step(&self, step: &Step, zone_position: usize, page: &mut PageState) -> Result<Option<usize>> {
         let (scan, target) = (self.scan, self.target);

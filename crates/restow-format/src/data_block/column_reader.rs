@@ -299,7 +299,7 @@ impl<'a> ColumnReader<'a> {
         {
             self.tested_row_count += self.block.get_zone_rows(zone).len();
             if self.tested_row_count * ENTRIES_PER_ROW >= dictionary.len() {
-                let entries = EntryFilter::new(Bitmask::from_buffer(&set.filter_array(dictionary)?));
+                let entries = EntryFilter::from_array(dictionary, set)?;
                 self.entry_filters.truncate(MAX_ENTRY_FILTERS - 1);
                 self.entry_filters.insert(0, (set.clone(), entries));
                 self.tested_row_count = 0;

@@ -206,7 +206,10 @@ impl<'a> ChunkView<'a> {
 
     /// Returns one bit per row, set if the row is non-null and in `set`.
     pub fn filter_rows(self, set: &ValueSet) -> Result<Bitmask> {
-        self.filter_rows_with(set, None)
+        let small_dictionary = self.dictionary.filter(|dictionary| dictionary.len() <= self.row_count);
+        let entries =
+            small_dictionary.map(|dictionary| EntryFilter::from_array(dictionary, set)).transpose()?;
+        self.filter_rows_with(set, entries.as_ref())
     }
 
     /// `entries` are those of the shared dictionary that are in `set`. Without them, the values of a chunk that

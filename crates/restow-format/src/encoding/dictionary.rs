@@ -4,11 +4,16 @@ use std::hash::Hash;
 use std::ops::RangeInclusive;
 
 use ahash::RandomState;
+use arrow::array::ArrayRef;
+use arrow::datatypes::ToByteSlice;
+use arrow::util::bit_iterator::BitSliceIterator;
+use restow_types::Result;
 
 use super::Selection;
 use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES};
 use super::frame::KeyMap;
 use super::sequence::{Sequence, clamp_code};
+use crate::ValueSet;
 
 const EMPTY_SLOT: u16 = u16::MAX;
 /// A sparse table makes the first probe almost always the last, so its branch is predictable.
@@ -58,11 +63,14 @@ pub(crate) struct EntryFilter {
 impl EntryFilter {
     /// `entries` is not empty.
     pub fn new(entries: Bitmask) -> Self {
-        let bytes = arrow::datatypes::ToByteSlice::to_byte_slice(&entries.words[..]);
-        let runs = arrow::util::bit_iterator::BitSliceIterator::new(bytes, 0, entries.length);
+        let runs = BitSliceIterator::new(entries.words.to_byte_slice(), 0, entries.length);
         let runs: Vec<_> =
             runs.take(MAX_VECTORIZED_RANGES + 1).map(|(start, end)| start as i64..=end as i64 - 1).collect();
         Self { runs: (runs.len() <= MAX_VECTORIZED_RANGES).then_some(runs), entries }
+    }
+
+    pub fn from_array(entries: &ArrayRef, set: &ValueSet) -> Result<Self> {
+        Ok(Self::new(Bitmask::from_buffer(&set.filter_array(entries)?)))
     }
 
     /// Marks the `codes` whose entry passes.
