@@ -15,6 +15,16 @@ const ESTIMATED_ENTRY_BYTES: u64 = 16 << 10;
 const MIN_SHARD_BYTES: u64 = 32 << 20;
 const MAX_SHARD_COUNT: u64 = 64;
 
+/// A block has one entry for each use. Every lookup probes the key filters of many blocks and opens few of them, so
+/// the large directories of those few must not evict the filters.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum MetadataUse {
+    Reading,
+    IndexHeader,
+}
+
+type Key = (ContentHash, MetadataUse);
+
 /// The metadata, and its size when it was last weighed.
 ///
 /// It holds no [`BlockSource`]: blocks of different containers can have equal bytes, and one of them can be freed
@@ -24,8 +34,8 @@ type Entry = (Arc<DataBlockMetadata>, u64);
 #[derive(Clone)]
 struct MemoryWeighter;
 
-impl Weighter<ContentHash, Entry> for MemoryWeighter {
-    fn weight(&self, _: &ContentHash, (_, byte_count): &Entry) -> u64 {
+impl Weighter<Key, Entry> for MemoryWeighter {
+    fn weight(&self, _: &Key, (_, byte_count): &Entry) -> u64 {
         *byte_count
     }
 }
@@ -50,7 +60,7 @@ pub(crate) fn create_cache<K: Eq + Hash, V: Clone, W: Weighter<K, V> + Clone>(
 
 /// Entries are keyed by content hash (invariant I2).
 pub struct BlockCache {
-    entries: Arc<Cache<ContentHash, Entry, MemoryWeighter>>,
+    entries: Arc<Cache<Key, Entry, MemoryWeighter>>,
     chunks: Option<Arc<ChunkCache>>,
 }
 
@@ -67,17 +77,26 @@ impl BlockCache {
         Self { chunks: Some(Arc::new(create_chunk_cache(capacity_bytes))), ..self }
     }
 
-    /// Returns the metadata of a block of `kind`, and calls `open_source` on a miss.
-    ///
+    /// Returns metadata of an index block of `kind`, for its header. Opens the block only on a miss.
+    pub fn load_index_metadata(
+        &self,
+        store: &dyn BlockStore,
+        block: &BlockDescriptor,
+        kind: BlockKind,
+    ) -> Result<Arc<DataBlockMetadata>> {
+        self.load_metadata(&block.fingerprint, kind, MetadataUse::IndexHeader, || store.open_block(block))
+    }
+
     /// Concurrent misses each read their own source, so a slow source delays only its own reader.
-    pub fn load_metadata(
+    fn load_metadata(
         &self,
         fingerprint: &BlockFingerprint,
         kind: BlockKind,
+        metadata_use: MetadataUse,
         open_source: impl FnOnce() -> Result<Arc<dyn BlockSource>>,
     ) -> Result<Arc<DataBlockMetadata>> {
-        let hash = fingerprint.hash;
-        if let Some((metadata, _)) = self.entries.get(&hash) {
+        let key = (fingerprint.hash, metadata_use);
+        if let Some((metadata, _)) = self.entries.get(&key) {
             return Ok(metadata);
         }
         let mut metadata = DataBlockMetadata::read(&*open_source()?, fingerprint, kind)?;
@@ -85,14 +104,14 @@ impl BlockCache {
         let entries = Arc::downgrade(&self.entries);
         metadata.growth_listener = Some(Box::new(move || {
             if let Some(entries) = entries.upgrade()
-                && let Some((metadata, _)) = entries.peek(&hash)
+                && let Some((metadata, _)) = entries.peek(&key)
             {
                 let byte_count = metadata.get_memory_size() as u64;
-                let _ = entries.replace(hash, (metadata, byte_count), true);
+                let _ = entries.replace(key, (metadata, byte_count), true);
             }
         }));
         let metadata = Arc::new(metadata);
-        self.entries.insert(hash, (metadata.clone(), metadata.get_memory_size() as u64));
+        self.entries.insert(key, (metadata.clone(), metadata.get_memory_size() as u64));
         Ok(metadata)
     }
 
@@ -113,7 +132,8 @@ impl BlockCache {
         kind: BlockKind,
     ) -> Result<DataBlockReader> {
         let source = store.open_block(block)?;
-        let metadata = self.load_metadata(&block.fingerprint, kind, || Ok(source.clone()))?;
+        let metadata =
+            self.load_metadata(&block.fingerprint, kind, MetadataUse::Reading, || Ok(source.clone()))?;
         let chunk_cache = self.chunks.clone().map(|chunks| (chunks, block.fingerprint.hash));
         Ok(DataBlockReader::new(metadata, source).with_chunk_cache(chunk_cache))
     }

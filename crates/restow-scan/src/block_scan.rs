@@ -63,7 +63,7 @@ impl<'a> BlockScan<'a> {
         if zones.is_empty() {
             return Ok(None);
         }
-        self.reader.load_columns(&self.scan.read_columns)?;
+        self.reader.load_chunk_locations(&self.scan.read_columns)?;
         if page.row_index.is_some() {
             return self.scan_zones_in_slices(&zones, start_position, page);
         }

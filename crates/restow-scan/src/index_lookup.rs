@@ -65,7 +65,7 @@ impl IndexLookup<'_> {
 
     fn read_entries(&self, statistics: &mut ScanStatistics) -> Result<BTreeMap<u32, BTreeSet<u32>>> {
         let columns = [self.test.column, SOURCE_BLOCK_COLUMN, SOURCE_ZONE_COLUMN];
-        self.reader.load_columns(&columns)?;
+        self.reader.load_chunk_locations(&columns)?;
         let [Some(mut keys), Some(mut blocks), Some(mut zones)] = [
             self.reader.open_column(columns[0])?,
             self.reader.open_column(columns[1])?,

@@ -46,7 +46,6 @@ impl ScanCache {
         store: &dyn BlockStore,
         index: &IndexSummary,
     ) -> Result<Arc<DataBlockMetadata>> {
-        let block = &manifest.blocks[index.position];
-        self.blocks.load_metadata(&block.fingerprint, index.kind, || store.open_block(block))
+        self.blocks.load_index_metadata(store, &manifest.blocks[index.position], index.kind)
     }
 }

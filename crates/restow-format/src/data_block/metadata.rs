@@ -3,12 +3,14 @@
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
-use restow_types::{BlockFingerprint, ColumnId, ColumnType, Error, Result, deserialize};
+use restow_types::{BlockFingerprint, ColumnId, ColumnStatistics, ColumnType, Error, Result, deserialize};
 
 use super::layout::{ColumnLocation, DirectoryEntry, Footer, MAX_DIRECTORY_ENTRY_BYTES, MAX_FOOTER_BYTES};
 use crate::chunk_cache::SegmentSlot;
 use crate::{BlockKind, BlockSource, Section, StoredColumn, ZoneStatistics, read_footer, read_sections};
 
+/// With fewer zones, the statistics take too little memory to be worth a second read.
+const MIN_ZONES_FOR_LAZY_STATISTICS: usize = 128;
 /// The mean size of a segment is at most this, unless it has one chunk.
 const TARGET_SEGMENT_BYTES: u64 = 16 << 10;
 /// Applies to every segment of more than one chunk.
@@ -17,7 +19,8 @@ const MAX_SEGMENT_BYTES: u64 = 256 << 10;
 /// One column's chunks, one per zone.
 pub(super) struct ColumnDirectory {
     pub chunks: Vec<Section>,
-    pub statistics: ZoneStatistics,
+    /// They take half of the memory, and a column that scans only return does not need them.
+    pub statistics: OnceLock<ZoneStatistics>,
     /// A segment of a local block has `1 << segment_shift` zones.
     pub segment_shift: u32,
     /// One for each such segment.
@@ -108,9 +111,15 @@ impl DataBlockMetadata {
         &self,
         source: &dyn BlockSource,
         column_indexes: impl Iterator<Item = usize>,
+        needs_statistics: bool,
     ) -> Result<()> {
-        let mut missing: Vec<_> =
-            column_indexes.filter(|index| self.directories[*index].get().is_none()).collect();
+        let needs_statistics = needs_statistics || self.get_zone_count() < MIN_ZONES_FOR_LAZY_STATISTICS;
+        let is_missing = |index: &usize| {
+            self.directories[*index]
+                .get()
+                .is_none_or(|directory| needs_statistics && directory.statistics.get().is_none())
+        };
+        let mut missing: Vec<_> = column_indexes.filter(is_missing).collect();
         if missing.is_empty() {
             return Ok(());
         }
@@ -119,11 +128,15 @@ impl DataBlockMetadata {
         let sections: Vec<_> = missing.iter().map(|index| self.footer.locations[*index].directory).collect();
         for (index, bytes) in missing.into_iter().zip(read_sections(source, &sections)?) {
             let column = &self.footer.columns[index];
-            let directory =
-                (self.parse_directory(column, &self.footer.locations[index], &bytes)).map_err(|error| {
-                    Error::corruption(format!("the directory of column {}: {error}", column.id))
-                })?;
-            self.directories[index].get_or_init(|| directory);
+            let blame_column =
+                |error| Error::corruption(format!("the directory of column {}: {error}", column.id));
+            let (directory, zones) =
+                self.parse_directory(&self.footer.locations[index], &bytes).map_err(blame_column)?;
+            let directory = self.directories[index].get_or_init(|| directory);
+            if needs_statistics {
+                let statistics = ZoneStatistics::new(&column.column_type, zones).map_err(blame_column)?;
+                directory.statistics.get_or_init(|| statistics);
+            }
         }
         self.growth_listener.iter().for_each(|listener| listener());
         Ok(())
@@ -137,17 +150,29 @@ impl DataBlockMetadata {
         loop {
             match self.directories[column_index].get() {
                 Some(directory) => return Ok(directory),
-                None => self.load_directories(source, [column_index].into_iter())?,
+                None => self.load_directories(source, [column_index].into_iter(), false)?,
+            }
+        }
+    }
+
+    pub(super) fn get_statistics(
+        &self,
+        source: &dyn BlockSource,
+        column_index: usize,
+    ) -> Result<&ZoneStatistics> {
+        loop {
+            match self.directories[column_index].get().and_then(|directory| directory.statistics.get()) {
+                Some(statistics) => return Ok(statistics),
+                None => self.load_directories(source, [column_index].into_iter(), true)?,
             }
         }
     }
 
     fn parse_directory(
         &self,
-        column: &StoredColumn,
         location: &ColumnLocation,
         bytes: &[u8],
-    ) -> Result<ColumnDirectory> {
+    ) -> Result<(ColumnDirectory, Vec<ColumnStatistics>)> {
         let zone_count = self.get_zone_count();
         if bytes.len() > zone_count * MAX_DIRECTORY_ENTRY_BYTES {
             return Err(Error::corruption(format!(
@@ -176,35 +201,30 @@ impl DataBlockMetadata {
             .min(MAX_SEGMENT_BYTES / lengths().fold(1, u64::max));
         let segment_shift = segment_zones.max(1).ilog2();
         let zones = entries.into_iter().map(|entry| entry.statistics).collect();
-        Ok(ColumnDirectory {
-            chunks,
-            statistics: ZoneStatistics::new(&column.column_type, zones)?,
-            segment_shift,
-            segment_slots: (0..zone_count.div_ceil(1 << segment_shift))
-                .map(|_| SegmentSlot::default())
-                .collect(),
-        })
+        let segment_slots =
+            (0..zone_count.div_ceil(1 << segment_shift)).map(|_| SegmentSlot::default()).collect();
+        Ok((ColumnDirectory { chunks, statistics: OnceLock::new(), segment_shift, segment_slots }, zones))
     }
 
     /// Counts only the directories that are loaded.
     pub(crate) fn get_memory_size(&self) -> usize {
         let zone_count = self.get_zone_count();
         let get_directory_size = |index: usize| {
-            let (column, location) = (&self.footer.columns[index], &self.footer.locations[index]);
-            zone_count * size_of::<Section>()
-                + self.directories[index].get().map_or(0, |directory| size_of_val(&*directory.segment_slots))
-                + ZoneStatistics::estimate_size(
-                    &column.column_type,
+            let directory = self.directories[index].get()?;
+            let stored_bytes = self.footer.locations[index].directory.length as usize;
+            let statistics_size = directory.statistics.get().map_or(0, |_| {
+                ZoneStatistics::estimate_size(
+                    &self.footer.columns[index].column_type,
                     zone_count,
-                    location.directory.length as usize,
+                    stored_bytes,
                 )
+            });
+            Some(size_of_val(&*directory.chunks) + size_of_val(&*directory.segment_slots) + statistics_size)
         };
-        let loaded_indexes =
-            (0..self.directories.len()).filter(|index| self.directories[*index].get().is_some());
         size_of::<Self>()
             + self.footer.index_header.len()
             + zone_count * (size_of::<u16>() + size_of::<u32>())
             + self.directories.len() * size_of::<(StoredColumn, ColumnLocation, OnceLock<ColumnDirectory>)>()
-            + loaded_indexes.map(get_directory_size).sum::<usize>()
+            + (0..self.directories.len()).filter_map(get_directory_size).sum::<usize>()
     }
 }

@@ -103,13 +103,23 @@ impl DataBlockReader {
         self.load_directories(
             self.source.as_ref(),
             columns.iter().filter_map(|column| self.find_column(*column)),
+            true,
+        )
+    }
+
+    /// Like [`Self::load_columns`], but may leave out the zone statistics.
+    pub fn load_chunk_locations(&self, columns: &[ColumnId]) -> Result<()> {
+        self.load_directories(
+            self.source.as_ref(),
+            columns.iter().filter_map(|column| self.find_column(*column)),
+            false,
         )
     }
 
     /// Returns `None` for a column that the block lacks.
     pub fn get_zone_statistics(&self, column: ColumnId) -> Result<Option<&ZoneStatistics>> {
         let Some(index) = self.find_column(column) else { return Ok(None) };
-        Ok(Some(&self.get_directory(self.source.as_ref(), index)?.statistics))
+        self.get_statistics(self.source.as_ref(), index).map(Some)
     }
 
     /// Reads `(zone, column)` chunks with one call to the source. A column that the block lacks gives `None`.
@@ -126,7 +136,7 @@ impl DataBlockReader {
     /// Returns the location of each `(zone, column index)` chunk.
     pub(super) fn locate_chunks(&self, chunks: &[(usize, usize)]) -> Result<Vec<Section>> {
         let source = self.source.as_ref();
-        self.load_directories(source, chunks.iter().map(|(_, index)| *index))?;
+        self.load_directories(source, chunks.iter().map(|(_, index)| *index), false)?;
         let locate_chunk = |&(zone, index): &(usize, usize)| {
             self.get_directory(source, index)?.chunks.get(zone).copied().ok_or_else(|| {
                 Error::invalid_input(format!(

@@ -96,6 +96,7 @@ fn open_upload(block: &EncodedBlock, kind: BlockKind) -> Result<DataBlockReader>
     for index in 0..metadata.get_columns().len() {
         sections
             .extend(metadata.footer.locations[index].dictionary.as_ref().map(|location| location.section));
+        metadata.get_statistics(&block.bytes, index).map_err(blame_upload)?;
         sections.extend(&metadata.get_directory(&block.bytes, index).map_err(blame_upload)?.chunks);
     }
     check_section_layout(&block.fingerprint, sections)?;

@@ -142,7 +142,12 @@ fn a_cached_block_is_charged_for_each_directory_that_is_loaded() {
     store.insert_block(&block);
     let reader = cache.open_data_block(&store, &describe_block(&block)).unwrap();
     assert!(cache.get_used_bytes() < 10_000);
-    reader.load_columns(&[ColumnId(1)]).unwrap();
+    reader.load_chunk_locations(&[ColumnId(1)]).unwrap();
+    assert!((15_000..30_000).contains(&cache.get_used_bytes()));
+    assert_eq!(
+        reader.get_zone_statistics(ColumnId(1)).unwrap().unwrap().get_zone(5).min,
+        Some(restow_types::Value::Int(5))
+    );
     assert!((30_000..50_000).contains(&cache.get_used_bytes()));
 }
 
