@@ -55,7 +55,6 @@ impl<'a> Designer<'a> {
 
     /// Recommends the best design if it has paid off, or else the best indexes for the current order if they have.
     pub fn advise(&self, replaced_bytes: u64) -> Result<Advice> {
-        let selection = self.selection;
         let indexed = self.design_indexes(&self.index_options);
         let refusal = self.check_write_budget(replaced_bytes);
         let rewrites = if refusal.is_none() { self.design_rewrites()? } else { Vec::new() };

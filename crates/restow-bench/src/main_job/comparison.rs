@@ -8,9 +8,9 @@ use clap::{ValueEnum, value_parser};
 use restow_types::Result;
 use serde::Serialize;
 
-use super::SystemName;
 use super::report::Headline;
 use super::subject::Subject;
+use super::{Layout, SystemName};
 use crate::harness::Usage;
 use crate::options::{get_value_name, parse_duration, serialize_duration};
 use crate::oracle::Verification;
@@ -27,6 +27,9 @@ pub struct Options {
     /// The systems to run, in this order in each repetition
     #[arg(long, value_enum, value_delimiter = ',', default_values_t = SystemName::value_variants().to_vec())]
     pub systems: Vec<SystemName>,
+    /// Also run Restow with each of these layouts, after the other systems
+    #[arg(long, value_enum, value_delimiter = ',', value_name = "LAYOUT,...")]
+    pub other_layouts: Vec<Layout>,
     /// How many times each system takes its turn
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = value_parser!(u32).range(1..))]
     pub repetitions: u32,
@@ -48,6 +51,8 @@ pub struct Report {
 #[derive(Debug, Serialize)]
 pub struct SystemReport {
     pub system: SystemName,
+    /// That of the system, or of one of `other_layouts`.
+    pub name: String,
     pub learning: Vec<TrialReport>,
     /// Closed loop, with no background work: one trial per repetition.
     pub kinds_alone: BTreeMap<QueryKind, Vec<TrialReport>>,
@@ -71,9 +76,12 @@ pub struct JobReport {
 /// A wrong answer is in the report, and is not an error.
 pub async fn run_benchmark(options: Options) -> Result<Report> {
     let (mut subjects, mut reports) = (Vec::new(), Vec::new());
-    for &system in &options.systems {
-        print_progress(format_args!("preparing {system:?}"));
-        let job = super::Options { system, no_filter_cache: true, ..options.job.clone() };
+    let systems = options.systems.iter().map(|system| (*system, options.job.layout, get_value_name(system)));
+    let layouts =
+        options.other_layouts.iter().map(|layout| (SystemName::Restow, *layout, get_value_name(layout)));
+    for (system, layout, name) in systems.chain(layouts) {
+        print_progress(format_args!("preparing {name}"));
+        let job = super::Options { system, layout, no_filter_cache: true, ..options.job.clone() };
         let subject = Subject::start(job).await?;
         subject.load_rows().await?;
         subject.create_layout().await?;
@@ -84,6 +92,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         let (filter_cache, storage) = (None, None);
         reports.push(SystemReport {
             system,
+            name,
             learning,
             kinds_alone,
             jobs,
@@ -101,8 +110,8 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
                 let trial = subject.create_trial(subject.get_closed_loop(), BackgroundLoad::default());
                 let trial = Trial { duration: options.kind_duration, ..trial }.run_kind_alone(kind).await?;
                 print_progress(format_args!(
-                    "{:?}: {kind} alone, {:.1}/s",
-                    report.system,
+                    "{}: {kind} alone, {:.1}/s",
+                    report.name,
                     trial.get_kind_rate(kind)
                 ));
                 report.kinds_alone.entry(kind).or_default().push(trial);
@@ -110,7 +119,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
             }
         }
         for (subject, report) in subjects.iter().zip(&mut reports) {
-            print_progress(format_args!("{:?}: the main job", report.system));
+            print_progress(format_args!("{}: the main job", report.name));
             let appends_alone = subject.run_appends_alone().await?;
             let (saturated, trials) = subject.run_under_load().await?;
             let headline = Headline::new(&trials, &appends_alone, options.job.latency_limit);
@@ -133,10 +142,7 @@ impl Report {
     /// Fails if any answer was wrong.
     pub fn check_answers(&self) -> Result<()> {
         self.systems.iter().try_for_each(|report| {
-            report
-                .verification
-                .check_answers()
-                .map_err(|error| error.with_context(get_value_name(&report.system)))
+            report.verification.check_answers().map_err(|error| error.with_context(&report.name))
         })
     }
 
@@ -152,7 +158,7 @@ impl Report {
             |values: &[f64]| values.iter().map(|value| format!("{value:>11.2}")).collect::<String>();
         let rows: Vec<_> = self.systems.iter().map(list_values).collect();
         for (report, values) in self.systems.iter().zip(&rows) {
-            writeln!(formatter, "  {:<12}{}", get_value_name(&report.system), format_values(values))?;
+            writeln!(formatter, "  {:<12}{}", report.name, format_values(values))?;
         }
         let [first, others @ ..] = &rows[..] else { return Ok(()) };
         let get_ratio =
@@ -195,13 +201,8 @@ impl fmt::Display for Report {
                 "filter cache, queries/s: off {off:.0}, empty {empty:.0}, filled {filled:.0}"
             )?;
         }
-        let counts = self.systems.iter().map(|SystemReport { system, verification, .. }| {
-            format!(
-                "{} {} of {}",
-                get_value_name(system),
-                verification.wrong_count,
-                verification.checked_count
-            )
+        let counts = self.systems.iter().map(|SystemReport { name, verification, .. }| {
+            format!("{} {} of {}", name, verification.wrong_count, verification.checked_count)
         });
         write!(formatter, "compare: wrong answers: {}", counts.collect::<Vec<_>>().join(", "))
     }
