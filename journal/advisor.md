@@ -62,6 +62,14 @@ probing a Bloom filter are still from those entries. On the first 100-million-ro
 after a rewrite were mostly within 30% of the measured ones on the busy containers (57,885 against 59,488; 12,925
 against 12,454; 20,490 against 25,736).
 
+The scan engine later became about twice as fast, and the model's costs of a value, a chunk and a block went from 1, 750
+and 4,000 ns to 0.5, 500 and 2,000. With the old constants, the flipping workload cost 1.27 times as much as never
+reorganizing, and with the new ones 1.08 (50 million rows, one run each).
+
+A lookup of a string took 1.6 s for 30 million rows, many times the model's price, so indexes came late. Nodes now time the
+pages that test many rows, match few and run no other filter. The ratio to the model, from 0.5 to 64, scales the queries on
+the same columns. A page with a filter program is left out, because no layout saves the program's time.
+
 ## The space budget
 
 The first version allowed each container 50% for indexes, which needs no coordination. It never built the covering
@@ -74,6 +82,7 @@ cuts, and both kinds of query ended at 50,000 to 70,000 rows.
   keys when the budget depends on it.
 - The budget is now the table's, from sizes in the table log. A container takes at most a quarter of what is
   free, or its own share if that is more, because other containers decide at the same time.
+  [pooled-evidence.md](pooled-evidence.md#index-space) has what was added to that.
 
 ## Leaving the newest blocks to the leader
 
@@ -88,21 +97,17 @@ With 100 million rows, the main job reached 1,342 queries a second after 220 s, 
 rewrite's worth, and a dozen of them together took most of the scan time. Reviews made that worse: the index phase
 had used up their doublings, so the next came only after about as much waste again.
 
-Two changes followed, and neither has been measured on 100 million rows. Reviews stop backing off after a commit.
+Two changes followed. Reviews stop backing off after a commit.
 And once cuts have paid off anywhere in the table, a container that was not rewritten lately needs a quarter of the
-waste. The price is a worse bound for a workload that stops at the wrong moment.
+waste. The price is a worse bound for a workload that stops at the wrong moment. With both, on 8 cores
+of its own, the main job had rewritten 90 million rows after 80 s. [pooled-evidence.md](pooled-evidence.md) continues from there.
 
 A herd of 600 closed-loop clients in one process, on cores at a load average above 120, wasted 18.7% of 46 MB.
 Queries took 12 s there, and two further runs ended in timeouts. I did not find the cause. A reservation that lapsed
 after 5 s without a renewal would explain it, and the thread that renews then had niceness 5; it no longer has.
 The same binary on 8 cores of its own wasted nothing.
 
-On the schema with string keys, a lookup in arrival order took 1.6 s for 30 million rows, many times the model's
-price, so indexes came late: 2.1 times the throughput after 45 s, and 55 times after 90 s. The samples should carry
-the measured time of each page, and scale the model by it. That is not built.
-
 ## Not done
 
-- Index space is not taken back from a cold container for a hot one.
 - `ORDER BY ... LIMIT` is replayed as a full scan, so the advisor does not see that it needs the arrival order.
-- One container is still rewritten on one thread, which bounds how soon a moved hot region recovers.
+- A secondary index is priced as if each row of a key were in a zone of its own, even where the cuts join them.

@@ -47,3 +47,22 @@ of 20,000 rows with a secondary index on nearly unique keys wrote 32 bytes per r
 covering index there, or with a third level, the total would exceed 3 times. So there are two levels, and the first has
 only the secondary index. The cost is that a query on the newest rows reads a zone or two of each small run, and
 all of the last two seconds' appends.
+
+Those last two seconds were 10,000 rows on average, more than a query read of a whole organized day. The leader now merges as
+soon as 8,192 rows have arrived. That doubles the number of runs, but a selective query reads about one zone of a run whatever
+its size, so short runs got smaller zones:
+
+| Run | Zone | Rows per region query | Data, bytes per row |
+|---|---|---|---|
+| 20,000 rows (8,500 for the bytes) | 1,024 | 1,158 | 21.7 |
+| | **256** | 298 | 23.4 |
+| 262,144 rows | 1,024 | 1,850 | 17.2 |
+| | **512** | not measured | 17.3 |
+| | 256 | 727 | 18.4 |
+
+The two levels write 33.4 and 29.6 bytes per row, indexes included, against 22.5 for an append of 500 rows. That is 2.8 times, so
+there is no room for a third level, or for zones of 256 rows in the second.
+
+A container of 250,000 rows was sealed before it ever reached the second level, and kept its 30 runs. The seal now causes that merge.
+At first it did so for any sealed container that had a commit, so leaders rewrote old containers with covering indexes as soon as
+an organizer touched them, and 67 of those indexes were then dropped for space. It now applies only to containers that were open under the layout.
