@@ -24,6 +24,8 @@ const MIN_CHUNK_COUNT: usize = 4;
 const MIN_INTEGER_BITS: usize = 14;
 /// The dictionary is another read for each query, so the column must become smaller by this factor.
 const MIN_GAIN: f64 = 1.1;
+/// Few entries of a sorted key recur in another chunk, and a lookup of that key should decode only its own chunk.
+const MIN_REPEATS_PER_ENTRY: f64 = 1.5;
 const MIN_SAVED_BYTES: usize = 512;
 
 #[derive(Clone, Debug)]
@@ -67,9 +69,10 @@ pub(crate) fn share_dictionary(
         let Some(codes) = interner.assign_codes(*chunk)? else { break };
         codes_by_chunk.push(codes);
     }
-    let value_count: usize = codes_by_chunk.iter().map(Vec::len).sum();
     let entry_count: usize = interner.entries.iter().map(|entries| entries.len()).sum();
-    if codes_by_chunk.len() < MIN_CHUNK_COUNT || entry_count as f64 * MIN_GAIN >= value_count as f64 {
+    if codes_by_chunk.len() < MIN_CHUNK_COUNT
+        || entry_count as f64 * MIN_REPEATS_PER_ENTRY >= interner.value_count as f64
+    {
         return Ok(None);
     }
     let entries = concat(&Vec::from_iter(interner.entries.iter().map(AsRef::as_ref)))?;
@@ -121,6 +124,8 @@ struct Interner {
     strings: AHashMap<Box<[u8]>, u16>,
     /// The entries that each chunk added.
     entries: Vec<ArrayRef>,
+    /// The values that the chunks store: the entries of their own dictionaries, or else their non-null rows.
+    value_count: usize,
     decoded_size: usize,
     max_decoded_size: usize,
 }
@@ -165,6 +170,7 @@ impl Interner {
         if entry_count + new_entries.len() > MAX_ENTRY_COUNT || self.decoded_size > self.max_decoded_size {
             return Ok(None);
         }
+        self.value_count += array.len() - array.null_count();
         self.entries.push(new_entries);
         Ok(Some(codes))
     }

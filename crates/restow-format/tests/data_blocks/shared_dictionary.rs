@@ -99,3 +99,13 @@ fn a_missing_or_misdeclared_dictionary_is_refused() {
         assert_refused(&parts.assemble_block().unwrap(), &schema, expected);
     }
 }
+
+#[test]
+fn a_sorted_key_gets_no_shared_dictionary() {
+    let create_zone = |zone: usize| -> Vec<ArrayRef> {
+        let keys = (zone * 1024..(zone + 1) * 1024).map(|row| format!("shipment-{:08}", row / 300));
+        vec![Arc::new(StringArray::from_iter_values(keys))]
+    };
+    let (block, _) = write_block(&Vec::from_iter((0..200).map(create_zone)));
+    assert!(BlockParts::from_block(&block).unwrap().columns[0].dictionary.is_none());
+}
