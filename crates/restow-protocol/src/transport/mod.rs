@@ -2,7 +2,7 @@
 //!
 //! After the handshake, each side of a connection has one reader and one writer, which sends every queued
 //! frame in one system call. While a server is receiving or executing a connection's requests, it sends a
-//! heartbeat in each [`HEARTBEAT_INTERVAL`]. A caller can thus tell a slow handler from a paused or partitioned
+//! heartbeat after two silent ticks. A caller can thus tell a slow handler from a paused or partitioned
 //! node without a per-call timeout. An idle connection sends nothing and runs no timer until [`IDLE_TIMEOUT`].
 
 mod activity;

@@ -30,6 +30,8 @@ use crate::{Caller, Channel, HandlerError, Router};
 const MAX_CONNECTIONS: usize = 32_768;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ABANDONMENT_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_mul(10);
+/// With a heartbeat in every tick, a node with a long queue sent several for each page; see journal/scaling.md.
+const TICKS_PER_HEARTBEAT: u32 = 2;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connection is not read while its running requests are this large. A larger request runs alone.
 const MAX_RUNNING_REQUEST_BYTES: usize = 128 << 20;
@@ -86,6 +88,7 @@ pub(super) async fn serve_stream(
         outbox: Outbox::new(),
         running_calls: Mutex::default(),
         owes_heartbeat: ActivityFlag::default(),
+        has_responded: AtomicBool::new(false),
         is_waiting_for_memory: AtomicBool::new(false),
         request_bytes: Arc::new(Semaphore::new(MAX_RUNNING_REQUEST_BYTES)),
     });
@@ -109,6 +112,8 @@ struct Session {
     request_bytes: Arc<Semaphore>,
     /// Whether bytes have arrived since the last response or heartbeat was queued.
     owes_heartbeat: ActivityFlag,
+    /// Whether a response was queued since the last tick.
+    has_responded: AtomicBool,
     is_waiting_for_memory: AtomicBool,
 }
 
@@ -221,6 +226,7 @@ impl Session {
         self.running_calls.lock().remove(&call_id);
         if let Some(permit) = permit {
             self.owes_heartbeat.take();
+            self.has_responded.store(true, Ordering::Relaxed);
             // The payload is still in the cache of the core that made it.
             let delivery = if is_continuing_job() { Delivery::Immediate } else { Delivery::Batched };
             self.outbox.push(&response, permit, delivery);
@@ -236,14 +242,22 @@ impl Session {
     /// Returns once the connection has been idle for `ABANDONMENT_TIMEOUT`.
     async fn send_heartbeats(&self) {
         while timeout(ABANDONMENT_TIMEOUT, self.owes_heartbeat.wait_for_activity()).await.is_ok() {
-            let mut timer = create_heartbeat_timer();
-            timer.tick().await;
-            while self.owes_heartbeat.take()
-                || self.is_waiting_for_memory.load(Ordering::Relaxed)
-                || !self.running_calls.lock().is_empty()
-            {
-                self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0), Delivery::Batched);
+            let (mut timer, mut silent_tick_count, mut is_owed) = (create_heartbeat_timer(), 0, false);
+            loop {
                 timer.tick().await;
+                silent_tick_count += 1;
+                if self.has_responded.swap(false, Ordering::Relaxed) {
+                    (silent_tick_count, is_owed) = (0, false);
+                }
+                is_owed |= self.owes_heartbeat.take()
+                    || self.is_waiting_for_memory.load(Ordering::Relaxed)
+                    || !self.running_calls.lock().is_empty();
+                if !is_owed {
+                    break;
+                } else if silent_tick_count >= TICKS_PER_HEARTBEAT {
+                    self.outbox.try_push(&Frame::new(FrameKind::Heartbeat, 0), Delivery::Batched);
+                    (silent_tick_count, is_owed) = (0, false);
+                }
             }
         }
     }
