@@ -20,8 +20,10 @@ use crate::{ConnectionPool, Request};
 /// How long a client that has relays waits for the leader, to renew them or after they have failed.
 const RENEWAL_TIMEOUT: Duration = Duration::from_millis(300);
 const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
-/// A relay's reads are this many times their own duration apart, so a leader that is busy gets fewer.
-const RELAY_INTERVAL_FACTOR: u32 = 4;
+/// After a read, a relay pauses this many times as long as the read exceeded `FAST_READ_DURATION`. So a leader that is
+/// busy gets fewer reads.
+const RELAY_PAUSE_FACTOR: u32 = 3;
+const FAST_READ_DURATION: Duration = Duration::from_millis(1);
 const MAX_RELAY_INTERVAL: Duration = Duration::from_millis(40);
 
 type ReadFuture = BoxFuture<'static, Result<Option<Arc<TableSnapshot>>>>;
@@ -188,8 +190,9 @@ impl TableHandle {
         };
         *self.cached_snapshot.lock() = Some(Arc::clone(&snapshot));
         if self.is_relay {
-            *next_read_time =
-                send_time + (send_time.elapsed() * RELAY_INTERVAL_FACTOR).min(MAX_RELAY_INTERVAL);
+            let duration = send_time.elapsed();
+            let pause = duration.saturating_sub(FAST_READ_DURATION) * RELAY_PAUSE_FACTOR;
+            *next_read_time = send_time + (duration + pause).min(MAX_RELAY_INTERVAL);
         }
         Ok(Some(snapshot))
     }
