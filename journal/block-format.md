@@ -132,6 +132,10 @@ telemetry in k-d zones from 18.1 to 17.2. The costs: a read of one row decodes t
 and a chunk no longer decodes alone. A filter tests the dictionary once for all zones, but only after the scan has
 decoded half as many rows as it has entries.
 
+The size test alone was not enough. It gave the sorted key of a covering index a shared dictionary, to save the headers
+of its tiny chunks, and an uncached lookup went from 32 to 236 µs. Entries must now recur across chunks. What the
+attempt costs the writer was not timed by itself.
+
 ## Row digest
 
 The earlier prototypes showed that XOR cancels duplicate pairs, and that a column-wise sum with no nonlinear step per

@@ -34,9 +34,9 @@ pub(crate) struct ChunkEncoder {
 impl ChunkEncoder {
     /// `array` has the Arrow type of `column_type`, and is within the limits of a zone.
     pub fn write_chunk(&mut self, output: &mut Vec<u8>, column_type: &ColumnType, array: &dyn Array) {
-        let value_bits = match_column_type!(column_type, T => 8 * size_of::<T>(), decimal => 0, bytes => 0);
+        let value_bytes = match_column_type!(column_type, T => size_of::<T>(), decimal => 0, bytes => 0);
         let fills_nulls =
-            (1..=MAX_FILLED_BITS_PER_ROW * array.len()).contains(&(array.null_count() * value_bits));
+            (1..=MAX_FILLED_BITS_PER_ROW * array.len()).contains(&(8 * array.null_count() * value_bytes));
         write_validity(output, array, fills_nulls);
         if array.null_count() == array.len() {
             return;
