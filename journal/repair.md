@@ -93,6 +93,9 @@ every container would hide that, at the cost of code that runs almost never. The
   load. The test failed again, on a disk with about 8 GiB free: every node had reported too little space for a
   replica, tied with the dead one, and took no repair. Slow and full nodes are now avoided only while enough others
   remain, and the threshold is 2 GiB.
+- Cancelling a move only once its target is dead seemed enough. But the planner can choose a node that failed since the
+  last probe, and the group then waits for the whole repair delay, after a forced recovery with one replica. That fits a
+  test that hung once in about 20 runs. A move is now cancelled after 10 s of silence.
 - The log line of a finished move never appeared: the coordinator saw the new state and aborted the task before the
   task got its reply.
 

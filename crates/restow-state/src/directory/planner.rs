@@ -79,7 +79,11 @@ impl<'a> Planner<'a> {
             let Some(change) = placement.change.as_ref().filter(|change| !change.is_cancelled) else {
                 continue;
             };
-            let is_usable = |id| self.state.nodes[&id].keeps_replicas() && !self.health.full.contains(&id);
+            let is_usable = |id| {
+                self.state.nodes[&id].keeps_replicas()
+                    && !self.health.full.contains(&id)
+                    && !self.is_silent(id)
+            };
             if !placement.iter_added_nodes().all(is_usable) {
                 self.add_command(group, placement, ChangeStep::Cancel);
             } else if self.has_majority(&placement.replicas) {
@@ -133,13 +137,7 @@ impl<'a> Planner<'a> {
         if group.is_container() || placement.replicas.len() != 3 {
             return None;
         }
-        let has_restarted = |id: &NodeId| {
-            self.health.boot_nonces.get(id).is_some_and(|it| *it != self.state.nodes[id].boot_nonce)
-        };
-        let is_silent = |id: &NodeId| {
-            !self.is_available(*id) && !self.health.unsettled.contains(id) && !has_restarted(id)
-        };
-        let others: Vec<_> = placement.replicas.iter().copied().filter(|id| !is_silent(id)).collect();
+        let others: Vec<_> = placement.replicas.iter().copied().filter(|id| !self.is_silent(*id)).collect();
         (others.len() == 2).then_some(others)
     }
 
@@ -219,6 +217,13 @@ impl<'a> Planner<'a> {
 
     pub fn is_available(&self, id: NodeId) -> bool {
         !self.health.unavailable.contains(&id)
+    }
+
+    /// Returns whether the node's current run has not answered for a while, which can be less than the repair delay.
+    fn is_silent(&self, id: NodeId) -> bool {
+        let probed_nonce = self.health.boot_nonces.get(&id);
+        let has_restarted = probed_nonce.is_some_and(|nonce| *nonce != self.state.nodes[&id].boot_nonce);
+        !self.is_available(id) && !self.health.unsettled.contains(&id) && !has_restarted
     }
 
     fn has_majority(&self, replicas: &[NodeId]) -> bool {

@@ -117,6 +117,22 @@ fn replicas_spread_again_when_a_dead_rack_returns() {
 }
 
 #[test]
+fn a_change_to_a_silent_node_moves_elsewhere_before_that_node_is_dead() {
+    let mut directory = create_filled_directory(6, 12);
+    let mut health = kill_nodes(&mut directory, &[0]);
+    start_changes(&mut directory, &health);
+    let (group, placement) = directory.iter_changing_placements().find(|(it, _)| it.is_container()).unwrap();
+    let target = placement.iter_added_nodes().next().unwrap();
+    health.unavailable.insert(target);
+    let unsettled_health = NodeHealth { unsettled: [target].into(), ..health.clone() };
+    start_changes(&mut directory, &unsettled_health);
+    assert!(!directory.get_placement(group).unwrap().change.as_ref().unwrap().is_cancelled);
+    run_changes(&mut directory, &health);
+    let replicas = &directory.get_placement(group).unwrap().replicas;
+    assert!(replicas.len() == 3 && health.unavailable.iter().all(|node| !replicas.contains(node)));
+}
+
+#[test]
 fn a_change_to_a_node_that_dies_is_cancelled_and_a_stale_step_has_no_effect() {
     let mut directory = create_filled_directory(3, 1);
     join_node(&mut directory, 3, "0");
