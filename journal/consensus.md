@@ -77,8 +77,8 @@ for up to 50 ms if that member is paused. Under load, batching has already made 
 
 Once, on an overloaded machine, a table log had no leader for 30 s. The cause is not confirmed, but reading found
 one that fits. An election takes two syncs in a row, the candidate's and the voter's. If they outlast the election
-timeout, a new term replaces each one before it ends, for as long as the disks stay slow. A node whose log had failed made
+timeout, a new term can replace each one before it ends. A node whose log had failed made
 it worse by granting pre-votes for terms in which it could not vote.
 
 The timeout now doubles with each term that a replica has voted in without seeing a leader, up to 16 times. In a script
-with two live voters, syncs of 0.5, 1 and 2 s give a leader after 3.5, 7 and 12 s.
+with two live voters, syncs of 0.5, 1 and 2 s give a leader after 3.2, 9.4 and 12 s.

@@ -66,8 +66,8 @@ The table logs and the directory have no witness. With three replicas, one dead 
 | Design | Model check, with one bad disk |
 |---|---|
 | Recover from one peer of three | Unsafe: 1 campaigns, 2 votes for it, is rolled back, probes only 0, campaigns and gets the vote of 0. Two leaders share a term. |
-| Four voters on four nodes | Safe in 123,889 states with one election. Three commit, so two peers intersect every majority. |
-| Shrink three voters to two while one is silent, and grow back | Safe in 2.1 million states each with two elections. Commits already needed both survivors, so only the gate changes. |
+| Four voters on four nodes | Safe in 3.6 million states with two elections. Three commit, so two peers intersect every majority. |
+| Shrink three voters to two while one is silent, and grow back | Safe in 2.1 million states each with two elections, and shrinking in 24 million with three. Commits already needed both survivors, so only the gate changes. |
 
 What remains is a restart before the shrinking. No rule can remove it: the restarted replica and its live peer see the
 same whether its disk is current, or is an old copy that lacks a commit made with the dead node.

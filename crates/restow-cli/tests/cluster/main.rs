@@ -19,6 +19,7 @@ mod repair;
 mod scale;
 mod scan_failover;
 mod security;
+mod sizing;
 mod support;
 mod values;
 mod write_path;
