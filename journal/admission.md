@@ -31,7 +31,11 @@ queries that it later refused. Behind a backlog, a query now waits before it is 
 | Goodput at five times the peak | Timeout of 1 s | Timeout of 30 s |
 |---|---|---|
 | The queue after planning | 85% | 34%, and latency was not normal 3 s after the drop |
-| Before parsing behind a backlog; late scans lower the bound; the load generator wakes every 0.5 ms | GOOD1 | GOOD30 |
+| Before parsing behind a backlog; late scans lower the bound; the load generator wakes every 0.5 ms | 88% | 82%, and normal after 2.25 s |
+| A scan is late after 125 ms whatever its timeout; the generator spawns no task for a refusal | 79%, 89%, 92% | 51% while the machine's load average was 150, and normal after 0.25 s |
+
+The rest is the cost of refusing: about 5 µs of the client's and the generator's CPU time for each of 78,000 refusals a
+second, which is 5% of the 8 cores.
 
 ## Where a paused node cost two seconds
 

@@ -5,6 +5,9 @@ AMD EPYC virtual machine whose other cores had a load average of 50 to 300. The 
 the idle append p99 alone ranged from 12 to 300 ms. Treat differences under 2 times as unproven.
 [docs/overload.md](../docs/overload.md#measurements) has the final figures.
 
+The client's retry budget has since been replaced ([admission](admission.md)), and [append latency](append-latency.md) has
+the later work on priorities.
+
 ## Problem
 
 One queue held 4,096 pages in arrival order, at nice 5, with a thread per core on every node. Clients retried for 30 s.

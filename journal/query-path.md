@@ -42,7 +42,7 @@ replaces it, and the interval grows with the node's reported queue delay and wit
 
 A ping does not notice a node that answers but scans slowly, for example from a slow disk. Each page's response carries
 the node's queue delay, which steers the following pages away, so only the pages that were already there are late.
-Hedging those pages has not been built or measured.
+Those pages are now hedged, and the ping has moved to the connection pool: see [admission](admission.md).
 
 ## One request per node
 

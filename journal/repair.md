@@ -109,5 +109,5 @@ run refused 63 to 261 queries in four of five failures, and a SIGKILL run refuse
 Retries are now free for 3 s after a client loses a node. SIGSTOP then failed no query, with the slowest at 2.25 s, and
 goodput at five times the peak stayed at 105%. But SIGKILL still refused 314 queries in three of five failures, in a run
 whose p99 was 185 ms before any failure. These runs do not isolate the change: the measured peak ranged from 703 to 2,248
-queries/s with the machine's other load, and a killed node's cores go to the survivors. The next measurement needs
-nodes with their own cores.
+queries/s with the machine's other load, and a killed node's cores go to the survivors. [admission.md](admission.md) has what replaced
+the retries.
