@@ -55,6 +55,16 @@ The flag ends when the ping is answered. The earlier one lasted 3 s, also after 
 Repairs hashed and wrote at the priority of appends. Those steps now run at nice 15. Their network half, about 1 s of CPU
 time per gigabyte, still does not, and is the cause of the second rise in latency 3 to 5 s after a failure.
 
+## When the failure takes capacity too
+
+With five nodes on a core each, three of six failures had a p99 of 1.3 to 1.7 s, and none failed a query. In the worst, the
+slowest query of each second rose by 0.3 s a second from the start, before any repair, so the load exceeded the capacity.
+
+Wrong guess, as far as one run on contended cores shows: that the newest container's two remaining replicas were the limit.
+The four survivors' CPU time was even. Their sum was 10 to 25% higher than the five nodes' had been, with read caches and
+repair, and 70% of the peak leaves four nodes only 14%. Not tried: using no read cache while every node has a queue, and
+pausing long scans, merges and repairs during a backlog.
+
 ## Hedging
 
 A ping does not notice a stalled disk. The objection to hedging was that a full queue looks like a slow node, so an overload

@@ -55,6 +55,10 @@ The last row suggested a cost of 10%. To isolate the slice, it was switched ever
 main job: throughput with it was 1.05 times that without. The flood's loss is not explained. It also came with a second
 light thread, and with counting a user as light by its recent pages, since a flood can wait outside the node's queues.
 
+Planning a reorganization ran at nice 0, and now runs on the rewrite threads. Nice 19 for the surplus rewrites gained nothing
+(4.4 against 3.9 times idle). On the busy machine, 3,000 filters sometimes gave 4 to 15 times. A trace of context switches caught
+only a run of 2.3 times. In it a preempted thread waited at most 6 ms in a node, and 16 ms in the client.
+
 ## A disk budget
 
 An append's sync writes every dirty page of its file, and its push shared a connection with 24 MiB blocks. Appends now have

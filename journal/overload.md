@@ -112,7 +112,14 @@ The first row exposed a mistake. Network tunnels took half of each node's core, 
 queues were probably short, and clients saw no reason to leave the replicas. A client now also counts its own requests
 in flight. That change has not been measured on those machines.
 
+Later, with 12 one-core nodes and 20 cores of clients on one idle machine, read caches reached 2.8 to 3.1 times the replicas'
+rate, and local filtering 1.9 times.
+
 ## Memory
+
+Replica state and Raft logs cannot be evicted, so counting them would only say how much to take from the caches. The resident
+size says that too, and includes the allocator's waste. One node with a limit of 512 MiB and 30 million rows ended at about
+488 MiB with the shrinking caches alone, 467 MiB with `mi_collect` too, and 439 MiB with mimalloc's purge delay at 0.
 
 A limit per connection does not bound 300 connections, and a fixed total lets a few stopped readers take it all. Each
 connection may hold an eighth of what is free, and pages shrink to fit. The payload carries its own charge, so the
