@@ -97,9 +97,13 @@ def start_rust_client(stack: ExitStack, program: Path, cluster_file: Path, resul
 
 
 def create_command_client(binary: Path, cluster_file: Path) -> Client:
-    """A timed run includes the start of the process and its connections, and writes Arrow to /dev/null."""
+    """A timed run includes the start of the process and its connections, and writes Arrow to /dev/null.
+
+    It reads a copy of the tiny table, because so many new readers would move the other clients to relays.
+    """
 
     def run_command(statement: str, stdout: int) -> bytes:
+        statement = statement.replace(" tiny", " tiny_copy")
         command = [str(binary), "sql", statement, "--cluster", str(cluster_file), "--format", "arrow"]
         return subprocess.run(command, stdout=stdout, check=True).stdout
 
@@ -187,6 +191,7 @@ def main() -> None:
             )
             client.append(name, result_file, create=True)
             result_file.unlink()
+        client.append("tiny_copy", client.sql("SELECT * FROM tiny"), create=True)
         token = json.loads(cluster_file.read_text())["token"]
         gateway = [
             binary,
