@@ -31,12 +31,12 @@ Concurrent table scans share their reads through the page cache, so the disk's s
 - The shards were a bug: a cache of 41 MB had shards of about the size of an index's metadata, and refused it. Every
   lookup parsed footers again, and the key filter byte by byte.
 - I blamed the third row on the metadata having grown just past the cache, and the fourth row's first two changes
-  answer that. It was the wrong cause. The node holds about 400 MB outside its caches after a large reorganization, so
-  they shrink far below their 41 and 128 MB.
-- Reading the next block ahead gained nothing measurable, because the 4 scan threads are busy. It is kept for disks
-  with a longer latency, where it was not measured.
+  answer that. It was the wrong cause. The node logs 420 to 430 MiB outside its caches after a large
+  reorganization, so they shrink to a tenth of their 41 and 128 MB.
+- Reading the next block ahead gained nothing measurable, and I did not find out why. It is kept for disks with a
+  longer latency, where it was not measured.
 
 ## Not done
 
-- Finding those 400 MB, and shrinking the chunk cache before the metadata cache. A byte of metadata saves far more time.
+- Finding those 400 MiB, and shrinking the chunk cache before the metadata cache. A byte of metadata saves far more time.
 - Directories in pages, so that a lookup parses one page and not the 3,000 entries of each of its columns.
