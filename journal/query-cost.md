@@ -73,3 +73,18 @@ encoding are the rest. These changes were timed together, twice, alternating wit
 The median fell from 8.1 and 8.5 ms to 6.4 and 6.6, and the context switches of the nodes' network threads from 132 to 93
 per append. Not built: sending the commit with the last block, and proposing it while that block is still being synced.
 They would save one sync and about six hand-offs, but a leader would then propose blocks that it does not hold yet.
+
+## Not adopted
+
+- **Scanning at the cached version while the current one is read,** as appends now do. It would hide the read's latency,
+  but with 20 appends a second an estimated 6% of scans would be repeated, and the main job counts CPU time.
+- **Counting every page for the pacing of version reads.** That was the first version. A table scan keeps 16 pages in
+  flight, so beside one a lone analyst's reads could wait the full 2 ms. Only first pages count now.
+- **A release build without incremental compilation** measured 722 against 761 µs, a tie. Link-time optimization was not tried.
+
+## What remains
+
+With 128 analysts a query costs 500 to 590 µs: about 120 in the client, 40 on network threads and 9 for consensus, against
+a floor of 35 for all three. A quarter of the client's share is the kernel, and no other function is above 6% of it. The
+client and the node each compile the plan; caching compiled plans by shape is the next step. A closed loop of 32 analysts
+leaves 2 of the 8 cores idle, because each query waits for about 14 hand-offs, most of them in its version read.
