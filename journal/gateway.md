@@ -59,6 +59,10 @@ driver's floor. But the replay server used 400 ms of CPU, almost all in the kern
 
 The rest is CPU time on shared cores: about 900 ms in the driver and 850 ms in the gateway, besides the nodes'.
 
+Two flaws of the benchmark moved its baseline. The first client of each round paid for memory that the idle nodes had
+released, so the order is now random. And more than 16 one-shot commands a second moved the other clients to relays, which
+took Rust's tiny query from 0.8 to 3.7 ms and made ADBC seem to meet its target, so the command now reads its own table.
+
 | Not built | Why |
 |---|---|
 | Writing gRPC frames straight from Arrow's buffers | All the gateway's copies in user space are 19% of its CPU time, and 6% of the total. |
