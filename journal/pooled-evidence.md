@@ -96,3 +96,17 @@ Choosing the cuts takes 65 ns of about 800 per row, and a covering index 500 to 
 copying 7%, the choice of float exponents 6%, and sorting the moves 5%. Only the last was removed. Each output block still
 decodes its rows from every input zone. Several threads per container were not built: with pooled evidence there are always
 more containers waiting than threads.
+
+## What remains
+
+- **The layout made by hand is still about a tenth faster** on the main job, although it scans twice the rows. A zone now costs
+  about as much as a thousand values, so zones of 1,024 rows meet the bound on rows scanned and gain no time. Aggregates over a week, which
+  read the most zones, take 16 to 27% more CPU time. I did not separate that from the cost of the runs of new rows.
+- **A short flipping workload on string keys cost 1.56 times as much** as without organizing, and 0.75 times when it ran four times as long. Five
+  changes added 41 CPU seconds, about 2,500 ns per row, where the model expects 600 to 1,300. Writes should be timed as scans are.
+- **`survey` rewrites 3.79 times what it appends**, 3.12 of that in merges. Its random values gain nothing from order, and its covering
+  index is half the data. The cuts already put each key in one zone, so a secondary index would do, but the model does not see that.
+- A covering index on the column of the later cuts is still built on a few hot containers of that schema, when no rewrite is predicted
+  to beat it by a quarter.
+- The herd of 600 clients that once wasted 18.7% on starved cores wasted nothing in three starved runs with leases and the limit per process.
+  I did not reproduce the old waste, so its cause is unconfirmed.
