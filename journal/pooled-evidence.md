@@ -110,3 +110,5 @@ more containers waiting than threads.
   to beat it by a quarter.
 - The herd of 600 clients that once wasted 18.7% on starved cores wasted nothing in three starved runs with leases and the limit per process.
   I did not reproduce the old waste, so its cause is unconfirmed.
+- The `steady` scenario ends its warm-up after one period without a commit, which is too short where a rewrite of strings takes longer. The run
+  on `clicks` therefore counted the first rewrite of 9 containers, and gave 6.95 where merges alone gave 1.99.
