@@ -22,7 +22,7 @@ index for deltas, so that a relay can compute deltas from a plain snapshot.
 | Option | Nodes asked | Verdict |
 |---|---|---|
 | Bloom filters in the index blocks only | Nearly all, to cover every container | Cheap per container, but a request per node |
-| Route appends by ranges of the key | Those of one stream | Region queries then read every stream. `--routing key` in the benchmark; not run yet. |
+| Route appends by ranges of the key | Those of one stream | Region queries then read every stream. With three region queries per lookup, it made 15 requests a query against 7. |
 | Filters in the table log, or cached by clients | Those with a match | 4 bytes per key and container in every client, and in one Raft group |
 | Summaries by ranges of containers | One per range, then those with a match | The first step still grows with the table |
 | **Summaries by slices of the key hash** | One, then those with a match | Chosen |
@@ -126,9 +126,54 @@ was half idle.
    One follower refused 2,800 reads and answered 2,100 pings a second. The load outlasted its cause. Clients now hedge to
    other relays, followers name relays too, and the delay between retries grows with the time waited.
 
+## Fourth run: 12, 40 and 120 machines
+
+docs/benchmarks.md has the figures. With evidence pooled across containers, the 120 machines organized the whole table in
+two minutes, and the storm did not return, also when a replica of the table log was killed.
+
+8. **A version read takes about 50 ms at any load above 1,000 queries/s.** The leader needs about 10 ms for a read, so
+   relays are at their longest interval. This is probably half of the latency at low rates, and no rate met 100 ms at p99.
+   Its quorum rounds could go to a majority only, and relays could share one round. Neither was built.
+9. **Half of all requests are lookups asking the 16 open containers.** That is why 120 machines give 4 times 12: on 12,
+   the open containers share five or six nodes. A summary of an open container is out of date four times a second, so it
+   would need appends to push their keys. Not built.
+10. **One run of containers takes all the queueing.** With appends, three nodes had 300 to 530 waiting pages, and no other
+    more than 15. They served 500 pages a second each, with a quarter of the core stolen by the host. A closed loop then
+    puts most of its 1,500 queries there. Runs cut the requests by more than half, but they also put a hot stream's newest day on
+    three nodes; runs of one were not measured under appends.
+11. **A long queue multiplies packets.** That node sent 3,500 packets a second for its 500 pages: a heartbeat per waiting
+    connection and tick, 380 pings, and refused hedges. Heartbeats now follow two silent ticks, and pings and hedges wait
+    longer behind a reported queue. Choosing replicas by measured latency was added just before this run, and cannot help
+    when all three are busy. None of these was timed alone, or on 120 machines.
+
+Mistakes of method:
+
+- The baseline of 12 machines first gave 210 queries/s, which would have made the scaling 34 times. Its key summaries did
+  not fit in 2% of 512 MiB. With 2 GiB it gave 520 to 810 while clients rebuilt indexes, and 1,800 without them.
+- A generator with 30 clients grew to 16 GB in the last trial, at twice the capacity, and was killed; the others peaked at
+  9.5 to 15.6 GB. Each client and each organizer may fill 256 MiB of caches, which would explain it. Receipts are shared
+  only at the end, so no answer of the long run could be checked. They should be shared after each trial.
+
+## Read caches for wide scans
+
+Read caches serve scans of at most four containers, so they did nothing for bottleneck 10. I let scans of up to 128 use
+them once a hot container's best replica cost 30 ms, with one request for the containers of a run. On 39 machines with four
+streams, 280 million rows, appends, 400 clients and 1,500 concurrent queries, alternately:
+
+| Queries/s in trials of 20 s | First turn | Second turn |
+|---|---|---|
+| No read caches | 2,806, 3,508, 3,288 | 3,744, 3,844, 4,264 |
+| With them | 1,677, 908, 808 | 1,066, 763, 789 |
+
+A region query made 5.6 requests instead of 3.7. The likely cause is that many cache nodes each fetch every new version of
+an open container, from the replicas that are already the limit. The patch is in `experiments/`. Whether narrow scans of an
+open container suffer the same way with hundreds of clients was not measured.
+
 ## Known, and not yet done
 
 - A one-shot client downloads the whole container list, which took 0.26 s in all at 4,200 containers. The relay should
   prune for it.
 - The table log keeps 24 bytes per publication in memory and in every checkpoint. Only the containers that were open at
   a version need their history to read it, so each sealed container could keep its own.
+- The table log's checkpoint is 12.5 MB at 40,000 containers, and blocks its consensus thread for 35 ms.
+- A lookup whose key summary takes 250 ms asks every container, which could overload a cluster that is only slow.
