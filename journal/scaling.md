@@ -129,10 +129,10 @@ was half idle.
 ## Fourth run: 12, 40 and 120 machines
 
 docs/benchmarks.md has the figures. With evidence pooled across containers, the 120 machines organized the whole table in
-two minutes, and the storm did not return, also when a replica of the table log was killed.
+two minutes, and the storm did not return.
 
-8. **A version read takes about 50 ms at any load above 1,000 queries/s.** The leader needs about 10 ms for a read, so
-   relays are at their longest interval. This is probably half of the latency at low rates, and no rate met 100 ms at p99.
+8. **No trial had a median below 57 ms.** The leader needs about 10 ms for a read, so relays are at their longest
+   interval of 40 ms. That is probably half of the latency at low rates, and no rate met 100 ms at p99.
    Its quorum rounds could go to a majority only, and relays could share one round. Neither was built.
 9. **Half of all requests are lookups asking the 16 open containers.** That is why 120 machines give 4 times 12: on 12,
    the open containers share five or six nodes. A summary of an open container is out of date four times a second, so it
