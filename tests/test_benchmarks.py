@@ -61,4 +61,4 @@ def test_comparison_runs_every_kind_of_query_on_each_system(tmp_path):
 
 def test_second_schema_returns_results_of_the_requested_sizes(tmp_path):
     shapes = run_benchmark(tmp_path, "duckdb", "second-schema --rows 50000 --duration 50ms")["shapes"]
-    assert [shape["row_count"] for shape in shapes[:3]] == pytest.approx([1, 100, 10_000], rel=0.3)
+    assert [shape["row_count"] for shape in shapes[:4]] == pytest.approx([1, 1, 100, 10_000], rel=0.3)

@@ -4,9 +4,11 @@ import json
 import os
 import random
 import shutil
+import signal
 import urllib.error
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor, as_completed
 
 import pyarrow as pa
 import pytest
@@ -92,6 +94,25 @@ def test_no_endpoint_answers_without_a_valid_token(cluster, gateway, endpoint):
         assert (status, list(answer)) == (401, ["error"])
     assert call_api(gateway, endpoint, None, authorization=get_root_token(cluster))[0] == 401
     assert call_api(gateway, endpoint, get_root_token(cluster), "POST")[0] == 405
+
+
+def test_a_request_past_the_limit_of_concurrent_requests_is_refused(cluster, gateway):
+    token, request_count = get_root_token(cluster), 65
+    assert call_api(gateway, "table", token)[0] == 200
+    # One node still verifies the token, but no table can be read without a majority.
+    node_pids = [pid for _, pid in cluster.list_node_states()[1:]]
+    with ThreadPoolExecutor(request_count) as executor:
+        try:
+            for pid in node_pids:
+                os.kill(pid, signal.SIGSTOP)
+            calls = [executor.submit(call_api, gateway, "table", token) for _ in range(request_count)]
+            status, answer = next(as_completed(calls)).result()
+        finally:
+            for pid in node_pids:
+                os.kill(pid, signal.SIGCONT)
+    assert status == 429
+    assert "64 requests are running" in answer["error"]["message"]
+    assert [call.result()[0] for call in calls].count(200) == request_count - 1
 
 
 def test_a_table_needs_the_reader_right(cluster, gateway):
