@@ -8,6 +8,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use mimalloc::MiMalloc;
 
@@ -17,13 +18,29 @@ const MAX_BLOCK_BYTES: usize = 256 << 10;
 const MAX_STACK_LENGTH: usize = 128;
 const CLASS_COUNT: usize = SizeClass::for_size(MAX_BLOCK_BYTES).index + 1;
 
-/// Returns mimalloc's free pages to the system. By itself it keeps them for a second after each use, and until it is
-/// next called.
+/// The number of calls of [`release_free_memory`]. Only its own thread can empty a stack or a mimalloc heap, so each
+/// thread compares this with the count at which it last did.
+static RELEASE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+// SAFETY: this is the signature in mimalloc.h, and any thread may call the function at any time.
+unsafe extern "C" {
+    /// Frees the calling thread's empty pages. With `force`, that includes the last page of each size class, and all
+    /// free pages go back to the system at once instead of after a second.
+    safe fn mi_collect(force: bool);
+}
+
+/// Calls [`release_thread_memory`], and makes every other thread empty its stacks at its next deallocation.
 pub fn release_free_memory() {
-    // SAFETY: this is the signature in mimalloc.h, and any thread may call the function at any time.
-    unsafe extern "C" {
-        safe fn mi_collect(force: bool);
-    }
+    RELEASE_COUNT.fetch_add(1, Ordering::Relaxed);
+    release_thread_memory();
+}
+
+/// Empties the calling thread's stacks, and returns mimalloc's free pages to the system.
+///
+/// A block on a stack keeps its whole page of up to 4 MiB resident, and so does a block that another thread has freed,
+/// until the page's thread collects it.
+pub fn release_thread_memory() {
+    let _ = STACKS.try_with(ThreadStacks::free_blocks);
     mi_collect(true);
 }
 
@@ -86,12 +103,30 @@ impl Stack {
     }
 }
 
-struct ThreadStacks([Stack; CLASS_COUNT]);
+struct ThreadStacks {
+    stacks: [Stack; CLASS_COUNT],
+    /// The value of [`RELEASE_COUNT`] when the stacks were last emptied.
+    release_count: Cell<usize>,
+}
 
-impl Drop for ThreadStacks {
-    fn drop(&mut self) {
+impl ThreadStacks {
+    /// Like [`Stack::push_block`], after any release that another thread has requested.
+    #[inline]
+    unsafe fn push_block(&self, class: SizeClass, block: *mut u8) -> bool {
+        if self.release_count.get() != RELEASE_COUNT.load(Ordering::Relaxed) {
+            self.free_blocks();
+            // The caller may hold a lock, so the system calls are left to the thread that requested the release.
+            mi_collect(false);
+        }
+        // SAFETY: the caller's guarantee is the same.
+        unsafe { self.stacks[class.index].push_block(class, block) }
+    }
+
+    #[cold]
+    fn free_blocks(&self) {
+        self.release_count.set(RELEASE_COUNT.load(Ordering::Relaxed));
         let mut class = SizeClass::for_size(1);
-        for stack in &self.0 {
+        for stack in &self.stacks {
             while let Some(block) = stack.pop_block(class) {
                 // SAFETY: mimalloc allocated the block with this layout.
                 unsafe { MiMalloc.dealloc(block, class.get_layout()) };
@@ -101,10 +136,19 @@ impl Drop for ThreadStacks {
     }
 }
 
+impl Drop for ThreadStacks {
+    fn drop(&mut self) {
+        self.free_blocks();
+    }
+}
+
 thread_local! {
     /// Unavailable once the thread has begun to exit. Its blocks then go straight to mimalloc.
     static STACKS: ThreadStacks = const {
-        ThreadStacks([const { Stack { top: Cell::new(null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT])
+        ThreadStacks {
+            stacks: [const { Stack { top: Cell::new(null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT],
+            release_count: Cell::new(0),
+        }
     };
 }
 
@@ -116,8 +160,8 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::for_layout(layout);
-        let reused =
-            class.and_then(|class| STACKS.try_with(|stacks| stacks.0[class.index].pop_block(class)).ok()?);
+        let reused = class
+            .and_then(|class| STACKS.try_with(|thread| thread.stacks[class.index].pop_block(class)).ok()?);
         // SAFETY: the size is not zero.
         reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::get_layout)) })
     }
@@ -127,8 +171,7 @@ unsafe impl GlobalAlloc for Allocator {
         let class = SizeClass::for_layout(layout);
         // SAFETY: the caller gives up `block`, which `alloc` returned for this class.
         unsafe {
-            let push =
-                |class: SizeClass| STACKS.try_with(|stacks| stacks.0[class.index].push_block(class, block));
+            let push = |class: SizeClass| STACKS.try_with(|thread| thread.push_block(class, block));
             if class.map(push) != Some(Ok(true)) {
                 MiMalloc.dealloc(block, class.map_or(layout, SizeClass::get_layout));
             }
@@ -173,10 +216,34 @@ unsafe impl GlobalAlloc for Allocator {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Mutex;
+
     use super::*;
 
     #[global_allocator]
     static ALLOCATOR: Allocator = Allocator;
+
+    /// Held by the tests that depend on [`RELEASE_COUNT`].
+    static RELEASE_LOCK: Mutex<()> = Mutex::new(());
+
+    fn count_stacked_bytes() -> usize {
+        STACKS.with(|thread| thread.stacks.iter().map(|stack| stack.byte_count.get()).sum())
+    }
+
+    #[test]
+    fn a_release_empties_the_stacks_of_its_own_thread_and_of_others() {
+        let _guard = RELEASE_LOCK.lock().unwrap();
+        let allocate_and_free = |size| drop(std::hint::black_box(vec![1u8; size]));
+        allocate_and_free(MAX_BLOCK_BYTES);
+        assert!(count_stacked_bytes() >= MAX_BLOCK_BYTES);
+        release_thread_memory();
+        assert_eq!(count_stacked_bytes(), 0);
+
+        allocate_and_free(MAX_BLOCK_BYTES);
+        std::thread::spawn(release_free_memory).join().unwrap();
+        allocate_and_free(1);
+        assert!((1..MAX_BLOCK_BYTES).contains(&count_stacked_bytes()));
+    }
 
     #[test]
     fn classes_are_consecutive_and_hold_their_sizes() {
@@ -191,6 +258,7 @@ mod tests {
 
     #[test]
     fn the_block_freed_last_is_reused_and_can_be_zeroed() {
+        let _guard = RELEASE_LOCK.lock().unwrap();
         std::thread::spawn(|| {
             let ones = std::hint::black_box(vec![0xffu8; 30_000]);
             let address = ones.as_ptr().addr();

@@ -14,6 +14,8 @@ use crate::{Owner, Priority};
 
 /// A user and a connection may together hold as many jobs as there are free slots, so none can take them all.
 const QUEUE_CAPACITY: usize = 16_384;
+/// A thread without a job for this long releases its allocator's free memory. See journal/allocator.md.
+const IDLE_RELEASE_DELAY: Duration = Duration::from_secs(1);
 
 type Job = Box<dyn FnOnce() + Send>;
 
@@ -178,11 +180,18 @@ impl Drop for WorkerPool {
 
 fn run_jobs(shared: &Shared) {
     let mut state = shared.state.lock();
+    let mut has_released_memory = false;
     while !state.is_closed {
         let Some((job, started_job)) = state.queue.start_job() else {
-            shared.job_added.wait(&mut state);
+            if has_released_memory {
+                shared.job_added.wait(&mut state);
+            } else if shared.job_added.wait_for(&mut state, IDLE_RELEASE_DELAY).timed_out() {
+                MutexGuard::unlocked(&mut state, restow_allocator::release_thread_memory);
+                has_released_memory = true;
+            }
             continue;
         };
+        has_released_memory = false;
         let duration = MutexGuard::unlocked(&mut state, || {
             let start_time = Instant::now();
             // A panic drops the job's sender, which fails that call alone.

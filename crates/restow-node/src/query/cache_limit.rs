@@ -10,18 +10,17 @@ use restow_format::BlockCache;
 use crate::memory::{MemoryLimit, MemoryUse, read_resident_bytes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// Past this share of the limit the node releases its free memory, which costs page faults, and checks more often.
+/// Past this share of the limit all threads release their free memory, which costs page faults, at each check.
 const PRESSURE_SHARE: f64 = 0.5;
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// The rest of the limit is for what grows between two checks.
 const TARGET_SHARE: f64 = 0.85;
-/// The caches keep this share of their capacity, without which every page would parse its blocks again.
-const MIN_CAPACITY_SHARE: f64 = 0.1;
+/// The caches keep a tenth of their capacity, without which every page would parse its blocks again.
+const MIN_CAPACITY_DIVISOR: u64 = 10;
 
 pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
-    let [metadata_bytes, chunk_bytes] =
-        [MemoryUse::MetadataCache, MemoryUse::ChunkCache].map(|it| memory.get_share(it));
-    let mut current_share = 1.0;
+    let full_capacities = [MemoryUse::MetadataCache, MemoryUse::ChunkCache].map(|it| memory.get_share(it));
+    let mut current_capacities = full_capacities;
     while let Some(mut resident_bytes) = read_resident_bytes() {
         let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;
         if has_pressure {
@@ -29,27 +28,32 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
             resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
         }
         let other_bytes = resident_bytes.saturating_sub(cache.get_used_bytes());
-        let share = compute_capacity_share(memory.get_bytes(), other_bytes, metadata_bytes + chunk_bytes);
-        if share != current_share {
-            if share == MIN_CAPACITY_SHARE {
+        let free_bytes = ((memory.get_bytes() as f64 * TARGET_SHARE) as u64).saturating_sub(other_bytes);
+        let capacities = compute_capacities(free_bytes, full_capacities);
+        if capacities != current_capacities {
+            if capacities == compute_capacities(0, full_capacities) {
                 let (other_mib, limit_mib) = (other_bytes >> 20, memory.get_bytes() >> 20);
                 tracing::warn!(
                     "the node uses {other_mib} MiB beside its caches, and its memory limit is {limit_mib} MiB; raise \
                      memory_limit or add nodes"
                 );
             }
-            let (cache, scale) = (cache.clone(), move |bytes: u64| (bytes as f64 * share) as u64);
-            let resize = move || cache.set_capacities(scale(metadata_bytes), scale(chunk_bytes));
-            let _ = tokio::task::spawn_blocking(resize).await;
-            current_share = share;
+            let (cache, [metadata_bytes, chunk_bytes]) = (cache.clone(), capacities);
+            let _ =
+                tokio::task::spawn_blocking(move || cache.set_capacities(metadata_bytes, chunk_bytes)).await;
+            current_capacities = capacities;
         }
         tokio::time::sleep(if has_pressure { PRESSURE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
     }
 }
 
-fn compute_capacity_share(limit_bytes: u64, other_bytes: u64, full_capacity_bytes: u64) -> f64 {
-    let free_bytes = limit_bytes as f64 * TARGET_SHARE - other_bytes as f64;
-    (free_bytes / full_capacity_bytes as f64).clamp(MIN_CAPACITY_SHARE, 1.0)
+/// Divides `free_bytes` between the metadata cache and the chunk cache. The chunk cache shrinks first, because
+/// parsing a block's metadata again costs far more for each byte than reading a chunk again.
+fn compute_capacities(free_bytes: u64, [full_metadata_bytes, full_chunk_bytes]: [u64; 2]) -> [u64; 2] {
+    let clamp_capacity =
+        |bytes: u64, full_bytes: u64| bytes.clamp(full_bytes / MIN_CAPACITY_DIVISOR, full_bytes);
+    let chunk_bytes = clamp_capacity(free_bytes.saturating_sub(full_metadata_bytes), full_chunk_bytes);
+    [clamp_capacity(free_bytes.saturating_sub(chunk_bytes), full_metadata_bytes), chunk_bytes]
 }
 
 #[cfg(test)]
@@ -57,8 +61,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_caches_yield_to_other_uses_down_to_a_minimum() {
-        let shares = [0, 550, 700, 2000].map(|other_bytes| compute_capacity_share(1000, other_bytes, 300));
-        assert_eq!(shares, [1.0, 1.0, 0.5, MIN_CAPACITY_SHARE]);
+    fn the_chunk_cache_shrinks_before_the_metadata_cache_and_both_keep_a_minimum() {
+        let capacities =
+            [1000, 300, 150, 100, 0].map(|free_bytes| compute_capacities(free_bytes, [100, 200]));
+        assert_eq!(capacities, [[100, 200], [100, 200], [100, 50], [80, 20], [10, 20]]);
     }
 }
