@@ -33,10 +33,10 @@ Concurrent table scans share their reads through the page cache, so the disk's s
 - I blamed the third row on the metadata having grown just past the cache, and the fourth row's first two changes
   answer that. It was the wrong cause. The node logs 420 to 430 MiB outside its caches after a large
   reorganization, so they shrink to a tenth of their 41 and 128 MB.
+  That was [free memory of the allocator](allocator.md#400-mib-beside-the-caches).
 - Reading the next block ahead gained nothing measurable, and I did not find out why. It is kept for disks with a
   longer latency, where it was not measured.
 
 ## Not done
 
-- Finding those 400 MiB, and shrinking the chunk cache before the metadata cache. A byte of metadata saves far more time.
 - Directories in pages, so that a lookup parses one page and not the 3,000 entries of each of its columns.
