@@ -118,7 +118,10 @@ async fn wait_for_recovery(
     // docs/guarantees.md: only this combination can need a forced recovery.
     let may_force_recovery = options.nodes == 3 && kinds.len() > 1 && kinds.contains(&FaultKind::Destroy);
     injector.finish_departure(may_force_recovery).await?;
-    injector.wait_for_full_logs().await?;
+    // Only logs of three nodes shrink. On more nodes, the next fault may hit a log that is still moving.
+    if options.nodes == 3 {
+        injector.wait_for_full_logs().await?;
+    }
     injector.cluster.processes.wait_until_ready().await?;
     injector.load.wait_for_every_client(options.max_stall).await?;
     if kinds.iter().any(|kind| matches!(kind, FaultKind::FlipRunning | FaultKind::FlipStopped)) {
