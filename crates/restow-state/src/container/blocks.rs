@@ -61,6 +61,12 @@ impl RetainedBlocks {
         touched
     }
 
+    /// Returns whether an index among `blocks` covers a block that has been collected.
+    pub fn covers_collected_block(&self, blocks: &BTreeSet<BlockId>) -> bool {
+        let indexes = blocks.iter().filter_map(|id| self.entries.get(id)?.descriptor.as_index());
+        indexes.flat_map(|index| &index.covered_blocks).any(|id| !self.entries.contains_key(id))
+    }
+
     /// Refuses unless each touched block was live at `base_version`, is live now and is untouched since.
     ///
     /// Adding and removing a block both touch it, so one comparison covers blocks added or removed later.

@@ -137,6 +137,8 @@ pub enum Refusal {
     /// The id was committed with other contents.
     IdReused,
     Invalid(String),
+    /// The base version has expired, so the blocks that a removed index covered at that version are unknown.
+    BaseExpired(ContainerVersion),
 }
 
 impl From<Refusal> for Error {
@@ -167,6 +169,9 @@ impl From<Refusal> for Error {
                 Self::invalid_input("this id was already committed with different contents; use a new id")
             }
             Refusal::Invalid(message) => Self::invalid_input(message),
+            Refusal::BaseExpired(version) => Self::version_expired(format!(
+                "base_version {version} has expired; plan the reorganization again"
+            )),
         }
     }
 }

@@ -267,6 +267,10 @@ impl ContainerState {
         if !restow_types::InjectedBug::SkipConflictCheck.is_active() {
             self.blocks.check_conflicts(&touched, base_version)?;
         }
+        // A collected block may have been live at an expired base version, in which case its removal is a conflict.
+        if base_version < self.oldest_readable_version && self.blocks.covers_collected_block(&touched) {
+            return Err(Refusal::BaseExpired(base_version));
+        }
         Ok(touched)
     }
 

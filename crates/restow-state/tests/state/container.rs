@@ -63,6 +63,21 @@ fn a_replaced_block_conflicts_even_with_a_refreshed_base_version() {
 }
 
 #[test]
+fn an_index_drop_is_refused_even_after_the_block_that_a_rival_replaced_is_collected() {
+    let (mut state, first, second) = create_loaded_container();
+    let index = create_commit(1, describe_reorganization(1, &[]), vec![describe_index(&[first, second])]);
+    apply_commit(&mut state, index).unwrap();
+    apply_commit(&mut state, create_rewrite(2, 2, first)).unwrap();
+    let create_drop = |sequence, base_version| {
+        create_commit(sequence, describe_reorganization(base_version, &[get_block_id(1, 0)]), Vec::new())
+    };
+    assert!(matches!(apply_commit(&mut state, create_drop(3, 2)), Err(Refusal::Conflict { .. })));
+    state.apply(TERM, ContainerCommand::Collect { oldest_readable_version: ContainerVersion(3) }).unwrap();
+    assert_eq!(apply_commit(&mut state, create_drop(4, 2)), Err(Refusal::BaseExpired(ContainerVersion(2))));
+    apply_commit(&mut state, create_drop(5, 3)).unwrap();
+}
+
+#[test]
 fn an_index_is_removed_with_its_last_covered_block() {
     let (mut state, first, second) = create_loaded_container();
     let index = create_commit(1, describe_reorganization(1, &[]), vec![describe_index(&[first, second])]);
