@@ -81,6 +81,32 @@ in 21 runs that shared two cores. Two causes fit, and neither is confirmed: a no
 appends, when its disk has under 2 GiB free, and [slow syncs](consensus.md#elections-with-slow-syncs) could keep a group
 without a leader.
 
+## An independent check
+
+A model that had not written the code read the changes since d00e080 and ran the harness with new seeds from 71301:
+release builds, 60 to 150 s a run, on 3, 4, 5 and 7 nodes and once on 34, with and without TLS. Four or five ran at a time
+on 16 cores, at a load average of 50 to 110.
+
+| Product commit | Runs | Checked answers | Violations |
+|---|---|---|---|
+| defb55f | 18 | 99,057 | None |
+| e97348c | 12 | 77,078 | One node exited on SIGHUP (seed 71326). It was paused when the shell that had started the run ended, and a stopped `sleep` dies the same way. |
+| e1d2f45 | 10 | 54,828 | `OverlappingCommits` (5 nodes, seed 71348) |
+
+All 20 fault kinds occurred on each commit. The answers used 35,143 pages from read caches, 1,998 filtered locally and
+7,111 hedged, and key summaries and relays were reached too. Separately, 3,297 random queries on columns shaped for each
+encoding matched DuckDB, and simulation seeds 7,130,000 to 7,149,999 were clean.
+
+- **A bug in P4.** An index drop that was planned 7.5 s earlier committed, although a split had replaced two blocks under
+  the index. The retention was 4 s, so those blocks had been collected, and the commit rule took an unknown block for one
+  that was not live at the base version. No answer was affected. Such a drop now gets `VersionExpired`. `Conflict` would be
+  wrong if the block was removed before the base version. The model check missed it, because its commit rule never
+  forgets a block.
+- **A second outage on three nodes**, which the docs denied: pause one node until the logs shrink, lose a second, and
+  resume the first. A forced recovery lost nothing.
+- **The harness had been narrowed.** It waited for every log move before the next fault, at any cluster size. It now does
+  so only on three nodes, as in all the runs above.
+
 ## Wrong expectations
 
 - **A destroyed node's replicas all move by themselves.** With exactly five active nodes, the groups of five have no
