@@ -90,10 +90,11 @@ on 16 cores, at a load average of 50 to 110.
 | Product commit | Runs | Checked answers | Violations |
 |---|---|---|---|
 | defb55f | 18 | 99,057 | None |
-| e97348c | 12 | 77,078 | One node exited on SIGHUP (seed 71326). It was paused when the shell that had started the run ended, and a stopped `sleep` dies the same way. |
+| e97348c | 12 | 77,078 | One node exited on SIGHUP (seed 71326). It was paused when the shell that had started the run ended, and a stopped `sleep` dies the same way. The seed was clean on e1d2f45. |
 | e1d2f45 | 10 | 54,828 | `OverlappingCommits` (5 nodes, seed 71348) |
+| a249c90, with the fix below | 5, including seed 71348 | 21,613 | None |
 
-All 20 fault kinds occurred on each commit. The answers used 35,143 pages from read caches, 1,998 filtered locally and
+All 20 fault kinds occurred on each of the first three commits. Their answers used 35,143 pages from read caches, 1,998 filtered locally and
 7,111 hedged, and key summaries and relays were reached too. Separately, 3,297 random queries on columns shaped for each
 encoding matched DuckDB, and simulation seeds 7,130,000 to 7,149,999 were clean.
 
