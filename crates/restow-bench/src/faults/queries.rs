@@ -204,7 +204,12 @@ pub(super) async fn run_bursts(mut worker: Worker) {
     let clients: Vec<_> = clients.collect();
     while worker.wait_for_next_request(MEAN_BURST_INTERVAL_MS).await {
         let batch = worker.random.random_range(0..2);
-        let filter = Filter::SlowProgram { batch, row_count: SLOW_PROGRAM_ROW_COUNT };
+        // The first reads many pages, and the second fills the queues, which local filtering needs.
+        let filters = [
+            Filter::BatchRange(batch, batch),
+            Filter::SlowProgram { batch, row_count: SLOW_PROGRAM_ROW_COUNT },
+        ];
+        let filter = filters[worker.random.random_range(0..filters.len())];
         let create_query = |_| Query { filter, output: Output::Groups, ..worker.choose_query() };
         let queries: Vec<_> = (0..BURST_CLIENT_COUNT * BURST_QUERIES_PER_CLIENT).map(create_query).collect();
         let calls = clients.iter().cycle().zip(queries);
