@@ -71,8 +71,9 @@ A review of those runs found that the harness had been narrowed while it was wri
 | Tables were too small for key summaries, and relays were not counted. | `--many-containers`, and counters for both |
 
 The new check's only violations came from its own limits. On a machine with a load average of 140, rewrites at their low
-priority took 5 to 15 s, and the organizer has one timeout for any amount of work. Reorganizations now get 45 s, and the
-organizer is exempt.
+priority took 5 to 15 s, and the organizer has one timeout for any amount of work. The organizer is exempt. Reorganizations
+were given 45 s, which the recorded runs used, and then 15 s again, because a failure is no reason to raise a limit. On a
+machine that saturated, they can still time out.
 
 ## A failed `AddIndex`
 

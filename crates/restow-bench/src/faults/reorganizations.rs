@@ -18,8 +18,6 @@ const MEAN_ROUND_INTERVAL_MS: u64 = 300;
 const MEAN_ORGANIZE_INTERVAL_MS: u64 = 15_000;
 const RIVAL_COUNT: u64 = 3;
 const MAX_PLAN_AGE: Duration = Duration::from_secs(10);
-/// A rewrite runs at a low priority, so on a busy machine it can take longer than `REQUEST_TIMEOUT`.
-const REWRITE_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 struct Rival {
@@ -163,11 +161,7 @@ impl Worker {
                 uses_reservation: self.random.random_bool(0.5),
             },
             delay: max_delay.mul_f64(self.random.random()),
-            first_timeout: if self.random.random_bool(0.2) {
-                self.choose_timeout(1.0)
-            } else {
-                REWRITE_TIMEOUT
-            },
+            first_timeout: self.choose_timeout(0.2),
             repeats_after_commit: self.random.random_bool(0.2),
         }
     }
@@ -180,10 +174,10 @@ impl Worker {
             |error: &Error| matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown);
         while result.as_ref().is_err_and(is_transient) && self.load.is_running() {
             self.load.sleep_while_running(RETRY_DELAY).await;
-            result = self.submit_rival(base, rival, REWRITE_TIMEOUT).await;
+            result = self.submit_rival(base, rival, REQUEST_TIMEOUT).await;
         }
         if result.is_ok() && rival.repeats_after_commit {
-            _ = self.submit_rival(base, rival, REWRITE_TIMEOUT).await;
+            _ = self.submit_rival(base, rival, REQUEST_TIMEOUT).await;
         }
     }
 
