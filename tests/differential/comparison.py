@@ -11,8 +11,6 @@ from .tables import generate_tables
 ACCESS_MODES = [{}, {}, {}, {"no_pushdown": True}]
 # PostgreSQL cannot run a full join on a constant condition, nor DuckDB some lateral joins.
 UNSUPPORTED_JOINS = re.compile("FULL JOIN is only supported with|not supported in LATERAL join conditions")
-# PostgreSQL 15 lacks these, which leaves a query undecided only if DuckDB cannot run it.
-BINARY_EXTREMES = re.compile(r"function (min|max)\(bytea\)")
 STATED_LIMIT = "steps of the plan"
 
 
@@ -53,11 +51,7 @@ def compare_engines(client, seed, query_count, postgres_connection=None):
                 break
             lines.append(f"  {oracle.dialect}: {expected}")
         else:
-            error = expected.error or ""
-            is_unsupported = UNSUPPORTED_JOINS.search(error) or (
-                query.needs_postgres and BINARY_EXTREMES.search(error)
-            )
-            if actual.rows is not None and is_unsupported:
+            if actual.rows is not None and UNSUPPORTED_JOINS.search(expected.error or ""):
                 report.outcome_counts["undecided"] += 1
             elif STATED_LIMIT in (actual.error or ""):
                 report.outcome_counts["past a stated limit"] += 1

@@ -22,6 +22,13 @@ ERROR_CAUSES = {
     ),
     "outside the domain": re.compile("(square root|logarithm) of (a negative number|zero)", re.IGNORECASE),
 }
+# PostgreSQL 15 lacks these aggregates. The lock keeps other processes from defining them at the same time.
+BINARY_EXTREMES = """
+    SELECT pg_advisory_xact_lock(0);
+    CREATE OR REPLACE FUNCTION least_bytes(bytea, bytea) RETURNS bytea STRICT RETURN least($1, $2);
+    CREATE OR REPLACE FUNCTION greatest_bytes(bytea, bytea) RETURNS bytea STRICT RETURN greatest($1, $2);
+    CREATE OR REPLACE AGGREGATE min(bytea) (SFUNC = least_bytes, STYPE = bytea);
+    CREATE OR REPLACE AGGREGATE max(bytea) (SFUNC = greatest_bytes, STYPE = bytea)"""
 
 
 @dataclass(frozen=True)
@@ -52,7 +59,8 @@ class Answer:
 def get_sort_key(row):
     def get_value_key(value):
         if isinstance(value, int | float | Decimal):
-            return (1, 0) if value != value else (0, float(f"{float(value):.7g}"))
+            # Rounding errors, also those around zero, must not decide the order.
+            return (1, 0) if value != value else (0, float(f"{round(float(value), 8):.7g}"))
         return (2, 0) if value is None else (0, value)
 
     return [get_value_key(value) for value in row], [
@@ -136,7 +144,7 @@ class DuckDB:
 
 
 class PostgreSQL:
-    """The database must have the encoding UTF8 and the locale C.UTF-8."""
+    """The database must have the encoding UTF8 and the locale C.UTF-8. It gets `min` and `max` of `bytea`."""
 
     dialect = "postgres"
     table_prefix = ""
@@ -147,6 +155,7 @@ class PostgreSQL:
         self.error_type = psycopg.Error
         self.connection = psycopg.connect(connection_string, autocommit=True)
         self.connection.execute("SET TimeZone = 'UTC'; SET jit = off")
+        self.connection.execute(BINARY_EXTREMES)
         for name, rows in tables.items():
             self.connection.execute(f"CREATE TEMPORARY {define_table(name)}")
             rows = rows.set_column(

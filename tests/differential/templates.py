@@ -451,6 +451,9 @@ MIXED_BRANCHES = [
 ]
 # Whole queries. `source` is a table.
 QUERY_TEMPLATES = [
+    # The names of a later branch have no effect.
+    "SELECT {@int} AS v, {@int} AS w FROM source {UNION|UNION ALL} "
+    "SELECT {|DISTINCT }{@int} AS w, {@int} AS {v|u} FROM source {UNION|UNION ALL} SELECT 0.5, 2.5",
     *[f"SELECT v, v * 100 + 1, 0 - v FROM ({branches}) AS s" for branches in MIXED_BRANCHES],
     postgres_only(
         "WITH RECURSIVE steps (k, v) AS (SELECT 1, {#factor} {|* 2} UNION ALL SELECT k + 1, "
