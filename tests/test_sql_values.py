@@ -15,6 +15,7 @@ from gateway import get_root_token, start_gateway
 # The second run of a query with a filter creates a reusable plan, and the third reuses it.
 RUN_OPTIONS = [{}, {}, {}, {"no_pushdown": True}]
 LONG_AMOUNT = Decimal("12345678901234567.89")
+REAL_TENTH = pa.scalar(0.1, pa.float32()).as_py()
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -57,6 +58,18 @@ def fetch_rows(client, query, parameters=None, **options):
 
 
 PLANS = {
+    # The branches of a union are matched by position, whatever their names.
+    **{
+        f"SELECT * FROM (SELECT id AS a, n AS b FROM parcels WHERE id = 1 UNION ALL {branch} "
+        "UNION ALL SELECT 0.5, 0.5) u ORDER BY a": [(0.5, 0.5), (1, 100), (3, 2)]
+        for names in [("b", "a"), ("c", "d")]
+        for branch in [
+            "SELECT DISTINCT n AS {}, id AS {} FROM parcels WHERE id = 2".format(*names),
+            "(SELECT n AS {}, id AS {} FROM parcels ORDER BY 1 LIMIT 1)".format(*names),
+        ]
+    },
+    "SELECT count(p.id) FROM parcels p RIGHT JOIN depot d ON p.id = d.id AND "
+    "CASE WHEN 3 IN (SELECT 3) THEN d.id END IN (SELECT e.id FROM depot e WHERE e.id = d.id)": [(3,)],
     "SELECT approx_percentile_cont(0.99) WITHIN GROUP (ORDER BY id * id), approx_median(id * id) "
     "FROM draws WHERE id < 1001": [(990**2, 500**2)],
     "SELECT approx_distinct(id), bit_or(bucket) FROM draws": [(2000, 63)],
@@ -249,7 +262,67 @@ NUMBER_ORIGINS = {
     ],
     "SELECT trunc(3.14159, id)::TEXT, round(3.14159, id)::TEXT FROM parcels WHERE id = 2": [("3.14", "3.14")],
     "SELECT trunc(n * 1.2345, 1)::TEXT, trunc(n * 1.2345)::TEXT, trunc(price, 1)::TEXT "
-    "FROM parcels WHERE id = 2": [("3.7", "3", "19.90")],
+    "FROM parcels WHERE id = 2": [("3.7", "3", "19.9")],
+    "SELECT trunc(price, 1 + 0)::TEXT, trunc(price, 1::INT)::TEXT, trunc(price, id - 1)::TEXT, "
+    "'x' || round(n * 1.2345, id), concat(trunc(n * 1.2345, -id + 2)) FROM parcels WHERE id = 2": [
+        ("19.9", "19.9", "19.9", "x3.70", "3")
+    ],
+    "SELECT array_append(ARRAY[n * 1.25], n * 1.5), array_position(ARRAY[n * 1.25], n * 1.5), "
+    "n * 0.5 = ANY(array_sort(ARRAY[n * 0.25 * 2])) FROM parcels WHERE id = 2": [([3.75, 4.5], None, True)],
+    "SELECT median(trunc(price)) FROM parcels WHERE id < 3": [(Decimal("10.5"),)],
+    # A fraction from a subquery is rounded beside a constant REAL, as in DuckDB.
+    "SELECT (SELECT 0.1) < 0.1::REAL, (SELECT 0.1) IN (0.1::REAL, 3), "
+    "(SELECT 0.1) IS DISTINCT FROM 0.1::REAL, CASE (SELECT 0.1) WHEN 0.1::REAL THEN 1 END": [
+        (False, True, False, 1)
+    ],
+    # Only the rows that come from a REAL are compared with rounded numbers.
+    **{
+        f"SELECT k FROM (SELECT r AS k FROM operands UNION ALL SELECT 16777217e0) u WHERE {condition}": [
+            (value,) for value in values
+        ]
+        for condition, values in {
+            "k > 16777216": [16777217],
+            "k > 16777216.5": [16777217],
+            "k IN (0.1, 16777216)": [REAL_TENTH],
+            "k > 0.1": [16777217],
+            "k = 0.1::DOUBLE": [],
+        }.items()
+    },
+}
+# PostgreSQL rejects a text column beside a number, and DuckDB rounds the literals.
+TEXTS_AS_NUMBERS = {
+    **{
+        f"SELECT {test} FROM number_texts WHERE id = 1": [(False,)]
+        for number in ["id * 1.3", "(id * 1.3)::DECIMAL(2, 1)"]
+        for text in ["s", "'1.26'", "'126e-2'", "'1.26'::TEXT"]
+        for test in [
+            f"{text} >= {number}",
+            f"{text} IN (2, {number})",
+            f"{text} = ANY(ARRAY[{number}])",
+            f"{text} IN (SELECT {number} FROM number_texts)",
+            f"{number} IS NOT DISTINCT FROM {text}",
+            f"CASE {number} WHEN {text} THEN true ELSE false END",
+            f"ARRAY[{text}] = ARRAY[{number}]",
+            f"{{'a': {text}}} = {{'a': {number}}}",
+        ]
+    },
+    "SELECT '1.26' IN (1, 1.3), '1.30' IN (1, 1.3)": [(False, True)],
+    "SELECT s = d, s > d FROM operands, (VALUES ('12345678901234567.89'), ('12345678901234567.891')) v (s)": [
+        (True, False),
+        (False, True),
+    ],
+    "SELECT count(*) FROM number_texts JOIN (SELECT 12.45::DECIMAL(4, 2) AS p) v ON s = p": [(0,)],
+    "SELECT coalesce({'a': s, 'b': id}, {'a': id * 0.5, 'b': 1}) FROM number_texts WHERE id = 1": [
+        ({"a": 1.26, "b": 1},)
+    ],
+    "SELECT coalesce(s, id * 0.5, 1::DECIMAL(6, 2)) FROM number_texts WHERE id = 2": [(12.449,)],
+    "SELECT coalesce(s, trunc(id::DECIMAL(6, 2))) FROM number_texts WHERE id = 1": [(Decimal("1.26"),)],
+    "VALUES ('1.26'), (1::DECIMAL(3, 1))": [(Decimal("1.26"),), (1,)],
+    # A written cast rounds.
+    "SELECT s::DECIMAL(3, 1), ARRAY[s]::DECIMAL(3, 1)[] FROM number_texts WHERE id = 1": [
+        (Decimal("1.3"), [Decimal("1.3")])
+    ],
+    "VALUES (DECIMAL(3, 1) '1.26'), ('1.26'::DECIMAL(3, 1))": [(Decimal("1.3"),)] * 2,
 }
 ROWS = {
     "SELECT string_agg(DISTINCT (id * 7 % 12)::TEXT, ','), array_agg(DISTINCT id * 7 % 12), count(*) "
@@ -329,6 +402,10 @@ FUNCTIONS = {
     "SELECT id FROM parcels ORDER BY ARRAY[big] NULLS FIRST": [(2,), (1,), (3,)],
 }
 TIMES = {
+    # As in DuckDB's strptime.
+    "SELECT to_timestamp('2026-01-30 08:00:00.123', '%Y-%m-%d %H:%M:%S.%f')::TEXT": [
+        ("2026-01-30 08:00:00.123+00",)
+    ],
     "SELECT extract(timezone FROM paris), extract(timezone_hour FROM paris) FROM far_times": [(7200, 2)],
     "SELECT extract(year FROM distant), extract(month FROM distant), extract(day FROM distant) "
     "FROM operands": [(5_477_784, 1, 6)],
@@ -380,7 +457,21 @@ GUARDS = {
     "SELECT 10 / (id - 1) > 1 AND length(label) <> 6 FROM parcels ORDER BY id": [(False,), (False,), (True,)],
 }
 ANSWERS = SYNTAX | GUARDS | PLANS | RANDOM_DRAWS | EXACT_NUMBERS | NUMBER_ORIGINS | ROWS | FUNCTIONS | TIMES
+ANSWERS |= TEXTS_AS_NUMBERS
 ERRORS = {
+    **{
+        f"SELECT {value} FROM number_texts": "would round it"
+        for value in [
+            "coalesce(s, 1::DECIMAL(3, 1))",
+            "greatest(s, 1::DECIMAL(3, 1))",
+            "ARRAY[s, 1::DECIMAL(3, 1)]",
+            "coalesce({'a': s}, {'a': 1::DECIMAL(3, 1)})",
+            "lag(s, 1, 0.5::DECIMAL(3, 1)) OVER (ORDER BY id)",
+            "s = 1::DECIMAL(38, 1)",
+            "s FROM number_texts EXCEPT SELECT 1.3::DECIMAL(3, 1)",
+        ]
+    },
+    "CREATE TABLE rounded_sums AS SELECT 4503599627370497 * 1.0 + 0.9": "4503599627370497.9",
     "SELECT n FROM parcels ORDER BY -1": "position",
     "SELECT count(*) FROM parcels GROUP BY (-1)": "position",
     "SELECT sqrt(-1.0)": "negative",
@@ -467,21 +558,14 @@ def test_a_stored_fraction_keeps_its_value(client, definition, source, expected)
     assert fetch_rows(client, "SELECT v FROM fractions ORDER BY _row_id") == [(value,) for value in expected]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the constant becomes a DOUBLE first")
 def test_a_fraction_from_a_subquery_is_rounded_beside_a_constant_real(client):
     assert fetch_rows(client, "SELECT CAST(0.1 AS REAL) = (SELECT 0.1)") == [(True,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the text is cast to the decimal's type")
-def test_text_beside_a_declared_decimal_keeps_its_digits(client):
-    query = "SELECT coalesce(s, k)::TEXT FROM (VALUES ('1.26', 1.0::DECIMAL(3, 1))) v (s, k)"
-    assert fetch_rows(client, query) == [("1.26",)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the literal is cast to the decimal's type")
 def test_a_text_literal_beside_an_inferred_decimal_keeps_its_digits(client):
     query = "SELECT id * 1.3 IS DISTINCT FROM '1.26' FROM parcels WHERE id = 1"
     assert fetch_rows(client, query) == [(True,)]
+    assert fetch_rows(client, query.replace("'1.26'", "?"), ["1.26"]) == [(True,)]
 
 
 def test_text_is_not_rounded_to_a_truncated_decimal(client):

@@ -8,12 +8,12 @@
 **Cause.** DataFusion's `trunc` keeps the scale of a decimal, as its `round` does if the scale is not a constant. The result was marked as a
 fraction whose text has all those decimal places.
 
-**Fix.** `trunc` of a decimal is cast to the requested scale if that is a literal or absent. A fraction that is rounded or truncated to any
-other scale has the text of its `DOUBLE`. A decimal then keeps its scale, since a column has one type.
+**Fix.** `trunc` of a fraction or an inferred decimal is cast to the requested scale if that is a constant or absent. With any other scale, a
+fraction has the text of its `DOUBLE`. A decimal otherwise keeps its type, and a conversion of the call to text leaves out the extra zeros.
 
 **Test.** `NUMBER_ORIGINS` and `test_a_stored_fraction_keeps_its_value` in `tests/test_sql_values.py`.
 
-**Undone for declared decimals.** Text beside them is [rounded to their scale](open-text-beside-decimal.md), so `s > trunc(price)` lost rows. They
-keep the scale of the last release, and `19.90` with it.
+**Failed attempt.** Narrowing a declared decimal too changed values that the last release has right: text beside it was
+[rounded to the smaller scale](text-beside-decimal.md), and so was `median(trunc(price))`.
 
 **Cost.** Speed was not measured.

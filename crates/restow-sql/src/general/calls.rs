@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
 };
 
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
-use super::common_type::{convert_operands_beside_text, get_text, is_instant, unify_alternatives};
+use super::common_type::{get_text, is_instant, unify_alternatives};
 use super::functions::{
     BIN_TIME, FOLD_CASE, FORMAT_TIME, FROM_LOCAL_TIME, INTERVAL_SECONDS, PARSE_TIME, REPLACEMENT_PATTERN,
     ROUND_FLOAT, TIME_PATTERN, TO_INTERVAL, TO_LOCAL_TIME, TO_WIDE_INTEGER, TRUNCATE_TIME, WIDE_INTEGER,
@@ -18,6 +18,7 @@ use super::functions::{
 };
 use super::labels::resolve_default_precision;
 use super::number_origins::{FRACTION_CAST, Origin, Origins, create_named_cast, get_element_type};
+use super::text_operands::{Usage, convert_operands_beside_text};
 use crate::time_zone::has_transitions;
 
 /// DataFusion would compute these in 32 bits for a `REAL`.
@@ -259,7 +260,7 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
             let rounded = narrow_truncation(&rounded, schema).unwrap_or(Expr::ScalarFunction(rounded));
             return Ok(Some(create_named_cast(rounded, Float64, FRACTION_CAST)));
         }
-        // A declared decimal keeps its scale, to which text beside it is rounded.
+        // A declared decimal keeps its scale, to which a median of it is rounded.
         ("trunc", [DataType::Decimal128(..), ..]) => {
             let is_declared = origins.find_origin(&arguments[0], schema) == Origin::Declared;
             return Ok(narrow_truncation(call, schema).filter(|_| !is_declared));
@@ -317,7 +318,7 @@ fn correct_default(call: &WindowFunction, schema: &DFSchema, origins: &Origins) 
         );
     }
     let [value, _, default] = call.params.args.as_mut_slice() else { return Ok(None) };
-    convert_operands_beside_text(&mut [&mut *value, &mut *default], schema, origins);
+    convert_operands_beside_text(&mut [&mut *value, &mut *default], schema, origins, Usage::Alternatives);
     unify_alternatives(vec![value, default], schema, origins)?;
     if let Some(data_type) = type_union_resolution(&[value.get_type(schema)?, default.get_type(schema)?]) {
         *value = value.clone().cast_to(&data_type, schema)?;

@@ -12,18 +12,20 @@ use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::type_coercion::binary::type_union_resolution;
 use datafusion::logical_expr::{
     Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Union, Values, cast,
-    lit,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
-use super::arithmetic::{MAX_INTEGER_SCALE, convert_type, parse_decimal_literal};
+use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
 use super::expression::convert_comparison_operator;
 use super::functions::{
-    INTERVAL_LENGTH, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits, has_nanoseconds,
+    INTERVAL_LENGTH, MATCH_REAL, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits, has_nanoseconds,
 };
 use super::null_safe_joins::move_keys_to_filter;
 use super::number_origins::{
     DECLARED_CAST, INFERRED_CAST, Origin, Origins, create_named_cast, get_element_type, replace_element_type,
+};
+use super::text_operands::{
+    Usage, convert_numbers_beside_text, convert_operands_beside_text, parse_exact_number,
 };
 use crate::constant::is_encoded_binary;
 use crate::time_zone::is_utc;
@@ -31,6 +33,9 @@ use crate::time_zone::is_utc;
 /// Functions whose arguments all get one type.
 pub(super) const UNIFYING_FUNCTIONS: [&str; 6] =
     ["coalesce", "greatest", "least", "make_array", "nullif", "nvl"];
+
+/// [`MATCH_REAL`] tests each row against each of its literals.
+const MAX_MATCHED_LITERALS: usize = 64;
 
 /// One of several values that get a common type.
 struct Operand<'a> {
@@ -78,8 +83,13 @@ pub(super) fn unify_branches(plan: LogicalPlan, origins: &Origins) -> Result<Tra
             operands.map(|((outputs, input), origins)| (&mut outputs[index], &**input.schema(), origins));
         unify_results(operands.collect())?;
     }
+    let list_names =
+        |schema: &DFSchema| Vec::from_iter(schema.fields().iter().map(|field| field.name().clone()));
+    let names = list_names(union.inputs[0].schema());
     let convert_branch = |(outputs, input): (Vec<Expr>, Arc<LogicalPlan>)| {
-        if outputs == list_outputs(&input) {
+        // DataFusion's optimizer assumes that each branch has the names of the first, but renames only projections.
+        let gets_names = matches!(*input, LogicalPlan::Projection(_)) || list_names(input.schema()) == names;
+        if gets_names && outputs == list_outputs(&input) {
             return Ok(input);
         }
         let outputs = outputs.into_iter().zip(input.schema().columns());
@@ -118,7 +128,7 @@ fn widen_left_keys(join: &mut Join, origins: &Origins) -> Result<()> {
             (&mut left, &**join.left.schema(), &origins[0]),
             (&mut right, &**join.right.schema(), &origins[1]),
         ];
-        convert_numbers_beside_text(&mut keys);
+        convert_numbers_beside_text(&mut keys, Usage::Alternatives);
         unify_results(keys)?;
         let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
         let (qualifier, field) = join.left.schema().qualified_field(index);
@@ -136,7 +146,10 @@ fn widen_left_keys(join: &mut Join, origins: &Origins) -> Result<()> {
             _ => None,
         };
         let output = match cast_name {
-            Some(name) => create_named_cast(left, data_type, name),
+            // A named cast would round text.
+            Some(name) => {
+                create_named_cast(convert_type(left, &data_type, join.left.schema()), data_type, name)
+            }
             None if data_type != *field.data_type() => convert_type(left, &data_type, join.left.schema()),
             None => continue,
         };
@@ -146,32 +159,6 @@ fn widen_left_keys(join: &mut Join, origins: &Origins) -> Result<()> {
         join.left = Arc::new(LogicalPlan::Projection(Projection::try_new(outputs, join.left.clone())?));
     }
     Ok(())
-}
-
-/// Casts the integers and decimals among `operands` to `DOUBLE` if one operand is text other than a literal, and the
-/// common type would be an inferred decimal. DataFusion would round the text to the scale of that decimal.
-fn convert_numbers_beside_text(operands: &mut [(&mut Expr, &DFSchema, &Origins)]) {
-    let has_text = operands.iter().any(|(operand, schema, _)| {
-        operand.as_literal().is_none()
-            && operand.get_type(*schema).is_ok_and(|data_type| get_element_type(&data_type).is_string())
-    });
-    let origins = operands.iter().map(|(operand, schema, origins)| origins.find_origin(operand, schema));
-    if !has_text || !matches!(origins.max(), Some(Origin::Fraction { .. } | Origin::Inferred)) {
-        return;
-    }
-    for (operand, schema, _) in operands {
-        if let Ok(data_type) = operand.get_type(*schema)
-            && (get_element_type(&data_type).is_integer() || get_element_type(&data_type).is_decimal())
-        {
-            **operand = cast(std::mem::take(*operand), replace_element_type(&data_type, DataType::Float64));
-        }
-    }
-}
-
-/// Applies [`convert_numbers_beside_text`] to the operands of one expression.
-pub(super) fn convert_operands_beside_text(operands: &mut [&mut Expr], schema: &DFSchema, origins: &Origins) {
-    let operands = operands.iter_mut().map(|operand| (&mut **operand, schema, origins));
-    convert_numbers_beside_text(&mut Vec::from_iter(operands));
 }
 
 /// Gives each column of `VALUES` its common type.
@@ -235,9 +222,11 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
                 **operand = call_function(INTERVAL_LENGTH, vec![std::mem::take(operand)])
             });
         }
-        convert_operands_beside_text(&mut operands, schema, origins);
+        convert_operands_beside_text(&mut operands, schema, origins, Usage::Comparison);
         let operands = operands.into_iter().map(|expr| Operand::new(expr, schema, origins));
-        unify_operands(operands.collect::<Result<_>>()?, true)
+        let mut operands = operands.collect::<Result<Vec<_>>>()?;
+        match_real_rows(&mut operands);
+        unify_operands(operands, true)
     };
     match expr {
         // The functions of vectors, such as `[1, 0.5]`, take floats.
@@ -267,7 +256,7 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
         }
         Expr::ScalarFunction(call) if UNIFYING_FUNCTIONS.contains(&call.name()) => {
             let mut operands = Vec::from_iter(&mut call.args);
-            convert_operands_beside_text(&mut operands, schema, origins);
+            convert_operands_beside_text(&mut operands, schema, origins, Usage::Alternatives);
             unify(operands)
         }
         Expr::ScalarFunction(call) if call.name().starts_with("array_") => {
@@ -284,7 +273,7 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
             let elements = call.args.iter_mut().enumerate().filter(|(index, _)| !indexes.contains(index));
             let mut elements = Vec::from_iter(elements.map(|(_, element)| element));
             if is_exact {
-                convert_operands_beside_text(&mut elements, schema, origins);
+                convert_operands_beside_text(&mut elements, schema, origins, Usage::Alternatives);
             }
             let elements = elements.into_iter().filter_map(|it| Operand::new(it, schema, origins).ok());
             unify_elements(&mut Vec::from_iter(elements), is_exact);
@@ -309,6 +298,25 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
             unify(results)
         }
         _ => Ok(()),
+    }
+}
+
+/// Prepares a comparison of literals with a `DOUBLE` that is a `REAL` only in some rows. Rounding both sides to `REAL`
+/// would drop digits of the other rows.
+fn match_real_rows(operands: &mut [Operand]) {
+    let (literals, mut others): (Vec<_>, Vec<_>) = operands
+        .iter_mut()
+        .filter(|operand| operand.origin != Origin::NoNumber)
+        .partition(|operand| is_number_literal(operand.expr));
+    if let [subject] = &mut others[..]
+        && subject.data_type == DataType::Float64
+        && subject.origin == Origin::Real
+        && (1..=MAX_MATCHED_LITERALS).contains(&literals.len())
+    {
+        let literals = literals.iter().map(|literal| cast(literal.expr.clone(), DataType::Float64));
+        let arguments = [std::mem::take(subject.expr)].into_iter().chain(literals);
+        *subject.expr = call_function(MATCH_REAL, arguments.collect());
+        subject.origin = Origin::Declared;
     }
 }
 
@@ -353,14 +361,9 @@ fn convert_text(operand: &Expr, data_type: &DataType) -> Result<Option<Expr>> {
              value to TEXT"
         );
     }
-    Ok(Some(match text.parse::<i64>() {
-        _ if data_type.is_floating() => cast(operand.clone(), data_type.clone()),
-        Ok(integer) => lit(integer),
-        Err(_) => Some(text)
-            .filter(|text| !text.contains(char::is_alphabetic))
-            .and_then(parse_decimal_literal)
-            .unwrap_or_else(|| cast(operand.clone(), DataType::Float64)),
-    }))
+    let exact = parse_exact_number(text).filter(|_| !data_type.is_floating());
+    let float_type = if data_type.is_floating() { data_type.clone() } else { DataType::Float64 };
+    Ok(Some(exact.unwrap_or_else(|| cast(operand.clone(), float_type))))
 }
 
 /// Like [`unify_operands`], and keeps integers that need a decimal type recognizable as integers.
@@ -397,15 +400,19 @@ fn convert_fractions(operands: &mut [Operand]) -> bool {
     true
 }
 
-/// Gives one type to the numbers of `operands`, if those include a list, and numbers of several kinds. Only with
-/// `is_exact` can that type be a decimal.
+/// Gives one type to the numbers of `operands`, if those include a list, and numbers of several kinds or
+/// decimals of several types. Only with `is_exact` can that type be a decimal.
 fn unify_elements(operands: &mut [Operand], is_exact: bool) {
     let has_element = |is_match: fn(&DataType) -> bool| {
         operands.iter().any(|operand| is_match(get_element_type(&operand.data_type)))
     };
     let kinds = [DataType::is_floating, DataType::is_decimal, DataType::is_integer].map(has_element);
+    let element_types = operands.iter().map(|operand| get_element_type(&operand.data_type));
+    let mut decimal_types = element_types.filter(|data_type| data_type.is_decimal());
+    let has_mixed_decimals =
+        decimal_types.next().is_some_and(|first| decimal_types.any(|other| other != first));
     if !operands.iter().any(|operand| matches!(operand.data_type, DataType::List(_)))
-        || kinds.iter().filter(|has_kind| **has_kind).count() < 2
+        || kinds.iter().filter(|has_kind| **has_kind).count() < 2 && !has_mixed_decimals
     {
         return;
     }

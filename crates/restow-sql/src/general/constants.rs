@@ -171,6 +171,7 @@ impl Binder {
             let test = tests.into_iter().reduce(Expr::or).unwrap_or_default();
             return Ok(if *negated { !test } else { test });
         }
+        let expr = self.fold_scale(expr);
         let expr = correct_call(&expr, schema, &self.origins.borrow())?.unwrap_or(expr);
         let mut expr = self.bind_expression(&expr, schema).unwrap_or(expr);
         unify_expression(&mut expr, schema, &self.origins.borrow())?;
@@ -179,6 +180,20 @@ impl Binder {
             return Ok(TypeCoercionRewriter::new(schema).f_up(expr)?.data);
         }
         Ok(expr)
+    }
+
+    /// Evaluates the scale of `round` or `trunc`, on which the type of a decimal result depends.
+    fn fold_scale(&self, mut expr: Expr) -> Expr {
+        if let Expr::ScalarFunction(call) = &mut expr
+            && matches!(call.name(), "round" | "trunc")
+            && let [_, scale] = &mut call.args[..]
+            && scale.as_literal().is_none()
+            && let Some(value) = self.evaluate_scalar(scale).filter(|value| value.data_type().is_integer())
+            && let Ok(value @ ScalarValue::Int64(Some(_))) = value.cast_to(&DataType::Int64)
+        {
+            *scale = lit(value);
+        }
+        expr
     }
 
     fn bind_expression(&self, expr: &Expr, schema: &DFSchema) -> Option<Expr> {
@@ -230,6 +245,8 @@ impl Binder {
         let left_type = left.get_type(schema).ok()?;
         let right_type = right.get_type(schema).ok()?;
         match (is_constant(left), is_constant(right)) {
+            (false, true) if self.keeps_own_type(right, left, schema) => None,
+            (true, false) if self.keeps_own_type(left, right, schema) => None,
             (false, true) => self.compare_with_constant(left, &left_type, operator, right),
             // A long number is quoted.
             (true, true) if left_type.is_numeric() && right_type.is_string() => {
@@ -238,6 +255,18 @@ impl Binder {
             (true, false) => self.compare_with_constant(right, &right_type, operator.swap_operands(), left),
             _ => None,
         }
+    }
+
+    /// Returns whether the type of `constant` decides if a comparison rounds, because `subject` has no declared one.
+    fn keeps_own_type(&self, constant: &Expr, subject: &Expr, schema: &DFSchema) -> bool {
+        let origins = self.origins.borrow();
+        let constant_origin = origins.find_origin(constant, schema);
+        constant_origin >= Origin::Real
+            && subject.get_type(schema).is_ok_and(|data_type| data_type == DataType::Float64)
+            && match origins.find_origin(subject, schema) {
+                Origin::Fraction { .. } | Origin::Approximate => constant_origin == Origin::Real,
+                origin => origin == Origin::Real,
+            }
     }
 
     fn compare_with_constant(
@@ -260,6 +289,7 @@ impl Binder {
         for item in list {
             match self
                 .evaluate_constant(item, &column_type)
+                .filter(|_| !self.keeps_own_type(item, expr, schema))
                 .and_then(|constant| constant.find_equal_value(&column_type))
             {
                 Some(Some(value)) => items.push(create_literal(value, &column_type)?),
@@ -298,7 +328,10 @@ impl Binder {
 
     /// Returns `constant` in the type of `subject`, if a value of that type equals it.
     fn find_equal_literal(&self, subject: &Expr, constant: &Expr, schema: &DFSchema) -> Option<Expr> {
-        let subject_type = subject.get_type(schema).ok().filter(|_| !is_constant(subject))?;
+        if is_constant(subject) || self.keeps_own_type(constant, subject, schema) {
+            return None;
+        }
+        let subject_type = subject.get_type(schema).ok()?;
         let column_type = ColumnType::from_arrow(&subject_type)?;
         create_literal(
             self.evaluate_constant(constant, &column_type)?.find_equal_value(&column_type)??,

@@ -6,10 +6,11 @@ use datafusion::logical_expr::{Expr, Operator};
 
 use super::calls::DOUBLE_FUNCTIONS;
 use super::common_type::get_text;
-use super::functions::{FOLD_CASE, ROUND_FLOAT};
+use super::functions::{FOLD_CASE, MATCH_REAL, ROUND_FLOAT};
 
-const INFALLIBLE_FUNCTIONS: [&str; 32] = [
+const INFALLIBLE_FUNCTIONS: [&str; 33] = [
     FOLD_CASE,
+    MATCH_REAL,
     ROUND_FLOAT,
     "ascii",
     "bit_length",

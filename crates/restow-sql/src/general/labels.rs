@@ -51,12 +51,12 @@ pub(super) fn remove_labels(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 /// Undoes the planner's choice of types in `VALUES`. A written cast is inside a label, or is that of a string
-/// to the type that the planner has then chosen.
+/// to the type that the planner has then chosen, unless that is a decimal, which could round it.
 fn remove_implicit_casts(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if let LogicalPlan::Values(node) = &mut plan {
         for value in node.values.iter_mut().flatten() {
             if let Expr::Cast(node) = value
-                && get_text(&node.expr).is_none()
+                && (get_text(&node.expr).is_none() || node.field.data_type().is_decimal())
             {
                 *value = *node.expr.clone();
             }

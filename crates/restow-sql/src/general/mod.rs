@@ -71,6 +71,7 @@ mod stored_numbers;
 mod subplans;
 mod subqueries;
 mod syntax;
+mod text_operands;
 mod volatility;
 mod zoned_frames;
 

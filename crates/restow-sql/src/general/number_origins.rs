@@ -18,7 +18,9 @@ use datafusion::logical_expr::{
 
 use super::arithmetic::convert_to_decimal;
 use super::common_type::UNIFYING_FUNCTIONS;
-use super::functions::{SINGLE_VALUE, TO_WIDE_INTEGER, WIDE_INTEGER, WIDE_OPERATORS, call_function};
+use super::functions::{
+    FORMAT_ROUNDED, SINGLE_VALUE, TO_WIDE_INTEGER, WIDE_INTEGER, WIDE_OPERATORS, call_function,
+};
 
 /// The name of the field of a cast that the statement has written. A cast that coercion adds has no name.
 pub(super) const DECLARED_CAST: &str = "declared";
@@ -301,9 +303,17 @@ impl Origins {
         self.find_origin(expr, schema).convert_fraction(expr, &data_type, max_scale)
     }
 
-    /// Returns `expr` as a decimal if it is a fraction whose text could differ from that of its `DOUBLE`.
+    /// Returns a value that has the text of `expr`, if the type of `expr` could give it other decimal places.
     pub fn convert_for_text(&self, expr: &Expr, schema: &DFSchema) -> Option<Expr> {
-        let data_type = expr.get_type(schema).ok().filter(|data_type| *data_type == DataType::Float64)?;
+        let data_type = expr.get_type(schema).ok()?;
+        if let Expr::ScalarFunction(call) = expr
+            && data_type.is_decimal()
+            && (call.name() == "trunc" || has_variable_scale(expr))
+        {
+            let scale = cast(call.args.get(1).cloned().unwrap_or(lit(0)), DataType::Int64);
+            return Some(call_function(FORMAT_ROUNDED, vec![expr.clone(), scale]));
+        }
+        let data_type = Some(data_type).filter(|data_type| *data_type == DataType::Float64)?;
         let origin = Some(self.find_origin(expr, schema))
             .filter(|it| it.is_padded() || expr.as_literal().is_some())?;
         origin.convert_fraction(expr, &data_type, i8::MAX)

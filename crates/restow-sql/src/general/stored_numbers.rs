@@ -11,8 +11,8 @@ use super::number_origins::Origin;
 use super::{GeneralPlan, cast_values};
 use crate::BatchStream;
 
-/// From here on, a `DOUBLE` lacks some integers.
-const MIN_SPARSE_MAGNITUDE: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+/// Below this, a `DOUBLE` rounds to the next integer only from within a thousandth of it.
+const MIN_SPARSE_MAGNITUDE: f64 = 1e13;
 
 impl GeneralPlan {
     /// Returns the rows for a new table. An inferred decimal becomes a `DOUBLE`, since its scale would round later rows.
@@ -57,7 +57,7 @@ impl GeneralPlan {
     }
 }
 
-/// Rejects a decimal that is so large that its `DOUBLE` is another integer.
+/// Rejects a decimal that is so large that its `DOUBLE` has another integer part.
 fn convert_column(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     if values.data_type() == field.data_type() {
         return Ok(values.clone());

@@ -22,18 +22,22 @@ use super::time::{convert_to_intervals, get_counts, parse_interval, set_time_typ
 use super::time_conversions::{convert_seconds, convert_to_local_times};
 use super::{WIDE_INTEGER, call_function, define_function};
 use crate::constant::{Constant, remove_time_of_day, scale_number};
+use crate::general::number_origins::DECLARED_CAST;
 use crate::time_zone::has_transitions;
 
 /// `Cast(value, null)` and `TryCast(value, null)` convert to the type of the null.
 pub(in crate::general) const CAST: &str = "Cast";
 const TRY_CAST: &str = "TryCast";
+/// Like [`CAST`], and fails in place of rounding text to a decimal. It is for a cast that the statement has not written.
+const EXACT_CAST: &str = "ExactCast";
 /// A `DOUBLE` holds every integer of this many digits, so Arrow's division by a power of ten rounds only once.
 pub(in crate::general) const MAX_EXACT_DIGITS: u8 = 15;
 
-pub(super) fn create_functions() -> [Arc<ScalarUDF>; 2] {
+pub(super) fn create_functions() -> [Arc<ScalarUDF>; 3] {
     let get_type = |types: &[DataType]| Ok(types[1].clone());
     [
         define_function(CAST, get_type, |arguments, target| cast_strictly(&arguments[0], target)),
+        define_function(EXACT_CAST, get_type, |arguments, target| cast_exactly(&arguments[0], target)),
         define_function(TRY_CAST, get_type, |arguments, target| convert_values(&arguments[0], target)),
     ]
 }
@@ -50,7 +54,44 @@ pub(in crate::general) fn replace_cast(expr: &Expr, schema: &DFSchema) -> Result
     if is_exact_in_arrow(&source, target) || !arrow::compute::can_cast_types(&source, target) {
         return Ok(None);
     }
+    let is_implicit = matches!(expr, Expr::Cast(node) if node.field.name() != DECLARED_CAST);
+    let name = if is_implicit && parses_decimals(&source, target) { EXACT_CAST } else { name };
     Ok(Some(call_function(name, vec![*operand.clone(), lit(ScalarValue::try_new_null(target)?)])))
+}
+
+/// Returns whether the cast converts text to a decimal, also as an element or a field.
+fn parses_decimals(source: &DataType, target: &DataType) -> bool {
+    match (source, target) {
+        _ if let Some(pairs) = pair_children(source, target) => pairs
+            .into_iter()
+            .any(|(child, target)| target.is_some_and(|target| parses_decimals(child.data_type(), target))),
+        (DataType::Dictionary(_, value_type), _) => parses_decimals(value_type, target),
+        (_, DataType::Dictionary(_, value_type)) => parses_decimals(source, value_type),
+        _ => source.is_string() && target.is_decimal(),
+    }
+}
+
+fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+    if let Some(result) = convert_children(array, target, cast_exactly)? {
+        return Ok(result);
+    }
+    match target {
+        DataType::Dictionary(_, value_type) => Ok(cast(&cast_exactly(array, value_type)?, target)?),
+        DataType::Decimal128(_, scale) if parses_decimals(array.data_type(), target) => {
+            let texts = cast(array, &DataType::Utf8)?;
+            let decimals = cast_strictly(&texts, target)?;
+            let is_rounded =
+                |text: &&str| scale_number(text.trim_ascii(), (*scale).into()).is_some_and(|it| !it.is_exact);
+            match texts.as_string::<i32>().iter().flatten().find(is_rounded) {
+                Some(text) => exec_err!(
+                    "the text {text:?} is read as a {target}, which would round it; cast the text to DOUBLE or to a \
+                     decimal of another scale"
+                ),
+                None => Ok(decimals),
+            }
+        }
+        _ => cast_strictly(array, target),
+    }
 }
 
 /// Arrow would count days, so that 20260130 would be in the year 57440.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array, new_empty_array};
+use arrow::array::{
+    ArrayRef, ArrowNativeTypeOp, AsArray, Decimal128Array, Float64Array, StringArray, new_empty_array,
+};
 use arrow::compute::kernels::numeric::rem;
 use arrow::compute::{binary, cast, try_binary};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type, Int64Type};
@@ -15,6 +17,10 @@ use super::{define_function, get_first_type};
 /// Divides two `DOUBLE`s that were decimals, so a zero divisor is an error.
 pub(in crate::general) const DECIMAL_DIVIDE: &str = "DecimalDivide";
 pub(in crate::general) const DECIMAL_REMAINDER: &str = "DecimalRemainder";
+/// `FormatRounded(decimal, scale)` is the text of `decimal`, without the zeros after `scale` decimal places.
+pub(in crate::general) const FORMAT_ROUNDED: &str = "FormatRounded";
+/// `MatchReal(value, number, ...)` is the first `number` whose nearest `REAL` is `value`, or else `value`. All are `DOUBLE`s.
+pub(in crate::general) const MATCH_REAL: &str = "MatchReal";
 /// Rounds a `DOUBLE` to a `BIGINT` number of decimal digits.
 pub(in crate::general) const ROUND_FLOAT: &str = "RoundFloat";
 /// Converts an integer to [`WIDE_INTEGER`]. Unlike that of a cast, its result counts as an integer.
@@ -40,6 +46,8 @@ pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
         define_function(DECIMAL_REMAINDER, get_remainder_type, |operands, _| {
             Ok(rem(&operands[0], &operands[1])?)
         }),
+        define_function(FORMAT_ROUNDED, |_| Ok(DataType::Utf8), format_rounded),
+        define_function(MATCH_REAL, get_first_type, match_reals),
         define_function(ROUND_FLOAT, get_first_type, |operands, _| {
             let values = operands[0].as_primitive::<Float64Type>();
             let digits = operands[1].as_primitive::<Int64Type>();
@@ -74,6 +82,30 @@ fn divide_decimals(operands: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
     let divide = |dividend: f64, divisor: f64| Ok(dividend.div_checked(divisor)? + 0.0);
     let quotients: Float64Array = try_binary(dividends, divisors, divide)?;
     Ok(Arc::new(quotients))
+}
+
+fn format_rounded(operands: &[ArrayRef], data_type: &DataType) -> Result<ArrayRef> {
+    let texts = cast(&operands[0], data_type)?;
+    let rows = texts.as_string::<i32>().iter().zip(operands[1].as_primitive::<Int64Type>());
+    let texts = rows.map(|(text, scale)| {
+        let Some((integer, fraction)) = text?.split_once('.') else { return text };
+        let scale = scale?.clamp(0, fraction.len() as i64) as usize;
+        match scale.max(fraction.trim_end_matches('0').len()) {
+            0 => Some(integer),
+            digit_count => text?.get(..integer.len() + 1 + digit_count),
+        }
+    });
+    Ok(Arc::new(texts.collect::<StringArray>()))
+}
+
+fn match_reals(operands: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+    let match_row = |(row, value): (usize, Option<f64>)| {
+        let mut numbers =
+            operands[1..].iter().map(|numbers| numbers.as_primitive::<Float64Type>().value(row));
+        value.map(|value| numbers.find(|number| f64::from(*number as f32) == value).unwrap_or(value))
+    };
+    let values = operands[0].as_primitive::<Float64Type>().iter();
+    Ok(Arc::new(values.enumerate().map(match_row).collect::<Float64Array>()))
 }
 
 /// Rounds the exact value, a half away from zero. The `DOUBLE` 528.05 is below 528.05, although ten times it is 5280.5.

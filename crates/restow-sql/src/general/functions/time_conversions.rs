@@ -125,7 +125,8 @@ fn parse_time(text: &str, pattern: &str) -> Option<DateTime<Utc>> {
         None => (text, pattern, None),
     };
     let mut fields = Parsed::new();
-    parse(&mut fields, text, StrftimeItems::new(pattern)).ok()?;
+    // chrono's `%f` is a count of nanoseconds, which would read `.5` as 5 ns.
+    parse(&mut fields, text, StrftimeItems::new(&pattern.replace(".%f", "%.f"))).ok()?;
     if fields.timestamp().is_some() {
         return Some(fields.to_naive_datetime_with_offset(0).ok()?.and_utc());
     }

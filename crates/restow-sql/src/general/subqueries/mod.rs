@@ -131,11 +131,14 @@ impl Rewriter {
                 named_columns.iter().all(|column| has_column(side.plan.schema(), column))
             };
             match sides.iter_mut().find(has_columns) {
-                Some(side) => self.replace_subqueries(side, expr).map(Transformed::yes),
+                Some(side) => {
+                    Ok(Transformed::new(self.replace_subqueries(side, expr)?, true, TreeNodeRecursion::Jump))
+                }
                 None => reject_subquery("a subquery in the ON of an outer join that names both sides"),
             }
         };
-        let conjuncts = conjuncts.map(|expr| Ok(expr.transform_up(&mut replace_subquery)?.data));
+        // A subquery in the subject of another must be joined to the same side, even if it names no column.
+        let conjuncts = conjuncts.map(|expr| Ok(expr.transform_down(&mut replace_subquery)?.data));
         join.filter = conjunction(conjuncts.collect::<Result<Vec<_>>>()?);
         [join.left, join.right] = sides.map(|side| Arc::new(side.plan));
         project_plan(LogicalPlan::Join(join).recompute_schema()?, columns)

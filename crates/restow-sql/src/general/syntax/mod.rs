@@ -99,6 +99,10 @@ impl ExpressionRewriter {
             Expr::Value(_) => numbers::keep_all_digits(expr),
             Expr::TypedString(literal) => {
                 set_default_precision(&mut literal.data_type, get_text(&literal.value.value));
+                if let DataType::Dec(_) | DataType::Decimal(_) | DataType::Numeric(_) = literal.data_type {
+                    let label = literal.data_type.to_string();
+                    add_label(expr, label);
+                }
             }
             Expr::Cast { data_type, .. } if *data_type == numbers::NUMBER_TYPE => {
                 *data_type = DataType::DoublePrecision;
