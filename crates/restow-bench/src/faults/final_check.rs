@@ -3,6 +3,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use restow_testkit::history::{Filter, Query, Reply, Request};
 use restow_types::Result;
 
@@ -30,6 +32,8 @@ async fn check_table(worker: &Worker) -> Result<()> {
             Query { filter: Filter::All, output, at_version: None, no_pushdown: false, no_index: false };
         retry_until_recovery(|| worker.run_query(query.clone(), Duration::MAX, Duration::ZERO)).await?;
     }
+    // It may time out during a fault, so here it must succeed.
+    retry_until_recovery(|| worker.change_random_partition(ChaCha8Rng::from_rng(&mut rand::rng()))).await?;
     retry_until_recovery(|| worker.verify_replicas(false)).await?;
     retry_until_recovery(|| worker.verify_global_indexes()).await
 }

@@ -5,9 +5,9 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use restow_client::{Client, GlobalIndexChange};
+use restow_client::{GlobalIndexChange, TableSnapshot};
 use restow_testkit::history::{Filter, Query, Reply, Request};
-use restow_types::{ErrorKind, GlobalIndexDefinition, KeyAxis, PartitionState, Result};
+use restow_types::{Error, ErrorKind, GlobalIndexDefinition, KeyAxis, PartitionState, Result};
 
 use super::load::{REQUEST_TIMEOUT, Worker};
 
@@ -43,23 +43,62 @@ impl Worker {
     }
 
     /// Records each copy that differs from the containers. No fault changes a partition's rows undetectably.
+    /// Fails if a copy is not built or cannot be checked.
     pub async fn verify_global_indexes(&self) -> Result<()> {
         let snapshot = self.client.get_table_snapshot(&self.load.table).await?;
+        let mut outcome = Ok(());
         for index in &snapshot.global_indexes.indexes {
             for copy in self.client.verify_global_index(&snapshot, index).await? {
                 match copy.result {
-                    Ok(row_count) => {
-                        self.load.add_coverage("verified partition copies", row_count.is_some().into())
-                    }
+                    Ok(Some(_)) => self.load.add_coverage("verified partition copies", 1),
                     Err(error) if error.kind == ErrorKind::Corruption => self.load.record_problem(
                         format_args!("partition {} on node {}: {error}", copy.partition, copy.node),
                     ),
-                    // Its node has been replaced, and no organizer has moved it yet.
-                    Err(_) => {}
+                    result => {
+                        let error = result.err().unwrap_or_else(|| Error::unavailable("it is not built"));
+                        let context = format!("partition {} on node {}", copy.partition, copy.node);
+                        outcome = Err(error.with_context(context));
+                    }
                 }
             }
         }
-        Ok(())
+        outcome
+    }
+
+    pub async fn change_random_partition(&self, random: ChaCha8Rng) -> Result<Reply> {
+        let call = async {
+            self.load.add_coverage("changes of partitions", change_partition(self, random).await?);
+            Ok(Reply::Done)
+        };
+        self.record_operation(Request::ChangePartitions, call).await
+    }
+
+    /// Returns whether `change` has committed. After a `Conflict`, it records whether a later version explains that.
+    async fn commit_partitions(&self, base: &TableSnapshot, change: GlobalIndexChange) -> Result<bool> {
+        let client = self.client.with_timeout(REQUEST_TIMEOUT);
+        let (ids, needs_serving_state) = match change {
+            GlobalIndexChange::Split { partition, .. } => (vec![partition], true),
+            GlobalIndexChange::Merge { lower, upper } => (vec![lower, upper], true),
+            GlobalIndexChange::SetNodes { partition, .. } => (vec![partition], false),
+            _ => return Err(Error::internal(format!("{change:?} is no split, merge or move"))),
+        };
+        let partitions = ids.iter().map(|id| id.0).collect();
+        let call = async {
+            match client.change_global_indexes(base.id, base.version, vec![change]).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                result => return Ok(Reply::PartitionsCommitted { version: result?.0 }),
+            }
+            let latest = client.refresh_table_snapshot(base.id).await?;
+            let unchanged = latest.global_indexes.iter_partitions().filter(|(_, partition)| {
+                ids.contains(&partition.id)
+                    && partition.changed_at <= base.version
+                    && (!needs_serving_state || partition.state == PartitionState::Serving)
+            });
+            let has_changed = unchanged.count() < ids.len() || latest.lineage != base.lineage;
+            Ok(Reply::PartitionsRejected { has_changed })
+        };
+        let request = Request::CommitPartitions { base_version: base.version.0, partitions };
+        Ok(matches!(self.record_operation(request, call).await?, Reply::PartitionsCommitted { .. }))
     }
 }
 
@@ -77,20 +116,15 @@ pub(super) async fn run_queries(mut worker: Worker) {
 
 pub(super) async fn run_changes(mut worker: Worker) {
     while worker.wait_for_next_request(MEAN_CHANGE_INTERVAL_MS).await {
-        let client = worker.client.with_timeout(REQUEST_TIMEOUT);
         let random = ChaCha8Rng::from_rng(&mut worker.random);
-        let call = async {
-            let change_count = change_partition(&client, &worker.load.table, random).await?;
-            worker.load.add_coverage("changes of partitions", change_count);
-            Ok(Reply::Done)
-        };
-        _ = worker.record_operation(Request::ChangePartitions, call).await;
+        _ = worker.change_random_partition(random).await;
     }
 }
 
 /// Splits, merges or moves a random partition, and returns the number of changes.
-async fn change_partition(client: &Client, table: &str, mut random: ChaCha8Rng) -> Result<u64> {
-    let snapshot = client.get_table_snapshot(table).await?;
+async fn change_partition(worker: &Worker, mut random: ChaCha8Rng) -> Result<u64> {
+    let client = worker.client.with_timeout(REQUEST_TIMEOUT);
+    let snapshot = client.get_table_snapshot(&worker.load.table).await?;
     let Some(index) = snapshot.global_indexes.indexes.choose(&mut random) else { return Ok(0) };
     let position = random.random_range(0..index.partitions.len());
     let partition = &index.partitions[position];
@@ -110,6 +144,12 @@ async fn change_partition(client: &Client, table: &str, mut random: ChaCha8Rng) 
         }
     };
     let Some(change) = change else { return Ok(0) };
-    client.change_global_indexes(snapshot.id, snapshot.version, vec![change]).await?;
+    let changed_id = if let GlobalIndexChange::Merge { upper, .. } = change { upper } else { partition.id };
+    if !worker.commit_partitions(&snapshot, change).await? {
+        return Ok(0);
+    }
+    // It has the same base version, so it must be rejected.
+    let conflicting = GlobalIndexChange::SetNodes { partition: changed_id, nodes: partition.nodes.clone() };
+    worker.commit_partitions(&snapshot, conflicting).await?;
     client.activate_global_indexes(snapshot.id).await.map(|_| 1)
 }

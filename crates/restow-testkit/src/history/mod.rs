@@ -94,6 +94,11 @@ pub enum Request {
     Organize,
     /// Splits, merges or moves partitions of a global index, and waits until they are built.
     ChangePartitions,
+    /// The commit of such a change, which touches `partitions`.
+    CommitPartitions {
+        base_version: u64,
+        partitions: Vec<u64>,
+    },
     /// Makes every replica check its blocks. `expects_corruption` follows a fault that flipped bytes.
     Verify {
         expects_corruption: bool,
@@ -175,6 +180,13 @@ pub enum Reply {
     Selected {
         values: Vec<u64>,
     },
+    PartitionsCommitted {
+        version: u64,
+    },
+    /// A `Conflict`. `has_changed` says whether a later version shows another change of one of the partitions.
+    PartitionsRejected {
+        has_changed: bool,
+    },
     Done,
     /// `container_versions` is indexed by container.
     Verified {
@@ -201,8 +213,11 @@ impl Reply {
             | Self::Answered { version, .. }
             | Self::Counted { version, .. }
             | Self::VersionRead { version }
+            | Self::PartitionsCommitted { version }
             | Self::Verified { version, .. } => Some(*version),
-            Self::Listed { .. } | Self::Selected { .. } | Self::Done => None,
+            Self::Listed { .. } | Self::Selected { .. } | Self::PartitionsRejected { .. } | Self::Done => {
+                None
+            }
         }
     }
 }

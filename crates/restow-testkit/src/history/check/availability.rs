@@ -14,7 +14,7 @@ pub(super) fn check_availability(entries: &[Entry], operations: &[Operation], ve
     }
     for operation in operations {
         // A verification needs every replica, a new partition needs its node, and the organizer has one timeout for
-        // any amount of work.
+        // any amount of work. The final check requires the first two to succeed.
         let may_fail = operation.has_short_timeout
             || matches!(
                 operation.request,

@@ -6,6 +6,7 @@ mod answers;
 mod availability;
 mod catalog;
 mod commits;
+mod partitions;
 mod races;
 mod reorganizations;
 #[cfg(test)]
@@ -103,6 +104,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     let commits = commits::check_commits(&operations, &mut verdict);
     answers::check_answers(&operations, &commits, &mut verdict);
     reorganizations::check_reorganizations(&operations, &commits, &mut verdict);
+    partitions::check_partition_changes(&operations, &mut verdict);
     catalog::check_listings(&operations, &mut verdict);
     races::check_races(&operations, &mut verdict);
     availability::check_availability(entries, &operations, &mut verdict);
@@ -114,14 +116,14 @@ fn check_error(operation: &Operation, retention_us: u64, verdict: &mut Verdict) 
     let Some(error) = operation.get_error() else { return };
     let request = operation.request;
     let is_append = matches!(request, Request::Append { .. } | Request::ReuseId { .. });
-    let is_reorganization =
-        matches!(request, Request::Reorganize(_) | Request::Organize | Request::ChangePartitions);
+    let is_reorganization = matches!(request, Request::Reorganize(_) | Request::Organize);
     let is_permitted = match error.kind {
         ErrorKind::Unavailable | ErrorKind::Overloaded => true,
         ErrorKind::OutcomeUnknown => {
             is_append
                 || is_reorganization
                 || matches!(request, Request::Create { .. } | Request::Drop { .. } | Request::Race { .. })
+                || matches!(request, Request::ChangePartitions | Request::CommitPartitions { .. })
         }
         ErrorKind::Conflict => is_reorganization,
         ErrorKind::InvalidInput => matches!(request, Request::ReuseId { .. } | Request::Race { .. }),

@@ -290,3 +290,24 @@ fn racing_statements_need_a_serial_order() {
     ]));
     assert!(!is_linearizable(vec![insert(ErrorKind::Unavailable), rename(), select(&[1, 2])]));
 }
+
+#[test]
+fn changes_of_partitions_conflict_exactly_if_they_overlap() {
+    let commit = |base_version, partitions: &[u64]| Request::CommitPartitions {
+        base_version,
+        partitions: partitions.to_vec(),
+    };
+    let history =
+        History::new().add_operation(commit(2, &[1, 2]), 1, Ok(Reply::PartitionsCommitted { version: 3 }));
+    let committed = || Ok(Reply::PartitionsCommitted { version: 4 });
+    for (request, result, expected) in [
+        (commit(2, &[3]), committed(), &[][..]),
+        (commit(3, &[2]), committed(), &[]),
+        (commit(2, &[2]), committed(), &[OverlappingCommits]),
+        (commit(2, &[2]), Ok(Reply::PartitionsRejected { has_changed: true }), &[]),
+        (commit(2, &[3]), Ok(Reply::PartitionsRejected { has_changed: false }), &[UnjustifiedConflict]),
+        (Request::ChangePartitions, create_error(ErrorKind::Conflict), &[UnexpectedError]),
+    ] {
+        history.clone().add_operation(request, 1, result).assert_violations(expected);
+    }
+}
