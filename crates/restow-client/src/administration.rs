@@ -18,8 +18,15 @@ impl Client {
     pub async fn find_node(&self, name: &str) -> Result<NodeId> {
         let pool = self.get_pool();
         pool.refresh_topology().await;
-        let nodes = pool.list_nodes().into_iter().filter(|node| node.name == name);
-        let node = nodes.min_by_key(|node| pool.is_removed(node.id)).map(|node| node.id);
+        let find_known_node = || {
+            let nodes = pool.list_nodes().into_iter().filter(|node| node.name == name);
+            nodes.min_by_key(|node| pool.is_removed(node.id)).map(|node| node.id)
+        };
+        // A refresh does not wait for a slow or distant node.
+        if pool.subscribe_to_topology().borrow().version == 0 || find_known_node().is_none() {
+            self.get_status().await;
+        }
+        let node = find_known_node();
         node.ok_or_else(|| {
             Error::invalid_input(format!("no node is named {name:?}; `restow status` lists them"))
         })

@@ -1,7 +1,5 @@
 //! Starts the recovery of groups that cannot prove that they hold every acknowledged commit.
 
-use futures::future::join_all;
-use restow_protocol::messages::placement::GetTopology;
 use restow_protocol::messages::recovery::{RecoverCluster, RecoveryReport, RecoveryScope};
 use restow_types::{Error, ErrorKind, GroupId, NodeId, Result};
 
@@ -49,24 +47,7 @@ impl Client {
         report
     }
 
-    /// Asks every node for the others, since those with stale or emptied disks lack the latest ones.
-    async fn discover_all_nodes(&self, lost_nodes: &[NodeId]) -> Result<()> {
-        let pool = self.get_pool();
-        loop {
-            let known_version = pool.subscribe_to_topology().borrow().version;
-            let request = &GetTopology { known_version };
-            let nodes = pool.list_nodes().into_iter().map(|node| node.id);
-            let nodes = nodes.filter(|node| !lost_nodes.contains(node) && !pool.is_removed(*node));
-            let responses = join_all(nodes.map(|node| pool.call(node, request))).await;
-            responses.into_iter().flatten().flatten().for_each(|delta| pool.apply_topology_delta(delta));
-            if pool.subscribe_to_topology().borrow().version == known_version {
-                return Ok(());
-            }
-        }
-    }
-
     async fn list_live_nodes(&self, lost_nodes: &[NodeId]) -> Result<Vec<NodeId>> {
-        self.run_until_deadline(self.discover_all_nodes(lost_nodes)).await?;
         let mut live_nodes = Vec::new();
         for report in self.get_status().await.into_iter().filter(|report| !report.is_removed) {
             let id = report.node.id;

@@ -8,7 +8,7 @@ use restow_protocol::NodeEntry;
 use restow_protocol::messages::node::{
     CheckLinks, GetNodeStatus, LinkFault, NodeStatus, Ping, QueueStatus, TestDisk,
 };
-use restow_protocol::messages::placement::ClusterDescription;
+use restow_protocol::messages::placement::{ClusterDescription, GetTopology};
 use restow_types::directory::{NodeState, get_replica_count};
 use restow_types::{NodeId, Result};
 use serde::Serialize;
@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use crate::Client;
 
-/// A node that takes longer to answer a ping is not tested.
+/// A node that takes longer to answer a ping is tested only after it has given its status.
 const PING_TIMEOUT: Duration = Duration::from_millis(500);
 /// A node ends its own tests before this.
 const TEST_TIMEOUT: Duration = Duration::from_millis(1800);
@@ -152,27 +152,54 @@ impl NodeReport {
 
 impl Client {
     /// Asks every node for its status, starting with those of the cluster file, in its order. It needs no leader or majority.
+    /// The reports include each node that any node with a status knows.
     pub async fn get_status(&self) -> Vec<NodeReport> {
         let pool = &self.shared.pool;
         pool.refresh_topology().await;
-        let reports = pool.list_nodes().into_iter().map(|node| async move {
-            let status = self.get_node_status(node.id).await;
-            NodeReport { is_removed: pool.is_removed(node.id), node, status, link_problems: Vec::new() }
-        });
-        let mut reports = join_all(reports).await;
+        let mut reports: Vec<NodeReport> = Vec::new();
+        loop {
+            let mut nodes = pool.list_nodes();
+            reports.retain(|report| nodes.contains(&report.node));
+            nodes.retain(|node| reports.iter().all(|report| report.node != *node));
+            if nodes.is_empty() {
+                break;
+            }
+            let new_reports = nodes.into_iter().map(async |node| {
+                let status = self.get_node_status(node.id).await;
+                NodeReport { is_removed: false, node, status, link_problems: Vec::new() }
+            });
+            reports.extend(join_all(new_reports).await);
+        }
+        reports.iter_mut().for_each(|report| report.is_removed = pool.is_removed(report.node.id));
         add_missing_voters(&mut reports);
         reports
     }
 
+    /// Also applies the node's topology, because a refresh does not wait for a slow or distant node.
     async fn get_node_status(&self, node: NodeId) -> Result<NodeStatus> {
-        self.run_until_deadline(async { Ok(self.get_pool().call(node, &GetNodeStatus).await?) }).await
+        let pool = self.get_pool();
+        let request = GetTopology { known_version: pool.subscribe_to_topology().borrow().version };
+        let calls =
+            async { Ok(tokio::try_join!(pool.call(node, &GetNodeStatus), pool.call(node, &request))?) };
+        let (status, delta) = self.run_until_deadline(calls).await?;
+        delta.into_iter().for_each(|delta| pool.apply_topology_delta(delta));
+        Ok(status)
     }
 
     /// Like [`Self::get_status`], but the nodes also test their disks and links, which an idle cluster does not use.
     /// That takes a fraction of a second, or about 2 seconds during a fault.
     pub async fn check_health(&self) -> Vec<NodeReport> {
         let pool = &self.shared.pool;
-        let (mut reports, mut results) = tokio::join!(self.get_status(), self.test_nodes());
+        let (mut reports, (tested_nodes, mut results)) = tokio::join!(self.get_status(), async {
+            let nodes = self.list_responsive_nodes().await;
+            let results = self.test_nodes(&nodes).await;
+            (nodes, results)
+        });
+        let answered = reports.iter().filter(|report| report.status.is_ok() && !report.is_removed);
+        let answered_nodes = Vec::from_iter(answered.map(|report| report.node.id));
+        if answered_nodes.iter().any(|node| !tested_nodes.contains(node)) {
+            results.extend(self.test_nodes(&answered_nodes).await);
+        }
         let retry_through_forwarder = async |report: &mut NodeReport| {
             if report.status.is_err() && pool.wait_for_forwarder(report.node.id).await.is_some() {
                 report.status = self.get_node_status(report.node.id).await;
@@ -202,15 +229,19 @@ impl Client {
         reports
     }
 
-    /// Tests the nodes that answer, and only the links among those.
-    async fn test_nodes(&self) -> HashMap<NodeId, TestResult> {
+    async fn list_responsive_nodes(&self) -> Vec<NodeId> {
         let pool = &self.shared.pool;
         pool.refresh_topology().await;
         let ping_node = async |node: NodeEntry| {
             matches!(timeout(PING_TIMEOUT, pool.call(node.id, &Ping)).await, Ok(Ok(()))).then_some(node.id)
         };
         let nodes = pool.list_nodes().into_iter().filter(|node| !pool.is_removed(node.id));
-        let nodes: &Vec<_> = &join_all(nodes.map(ping_node)).await.into_iter().flatten().collect();
+        join_all(nodes.map(ping_node)).await.into_iter().flatten().collect()
+    }
+
+    /// Tests the disks of `nodes`, and only the links among those.
+    async fn test_nodes(&self, nodes: &[NodeId]) -> HashMap<NodeId, TestResult> {
+        let pool = &self.shared.pool;
         let test_node = |index: usize| async move {
             // Each node starts with other peers, since it pings only the first few.
             let request = CheckLinks { nodes: [&nodes[index + 1..], &nodes[..index]].concat() };

@@ -252,3 +252,24 @@ async fn a_replica_that_falls_behind_on_a_full_disk_is_reported_and_moved() {
     append_batches(&client, 40..60).await;
     assert_values(&cluster, 0..60).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_lists_a_dead_joined_node_although_the_founders_answer_late() {
+    let (mut cluster, _) = start_with_table(3, None).await;
+    let joined = join_node(&mut cluster).await;
+    cluster.kill_node(joined);
+    let mut node_count = 0;
+    wait_until("the founders answer a new client", async || {
+        let client = Client::connect(cluster.get_cluster_file()).await.unwrap();
+        (0..3).for_each(|index| cluster.pause_node(index).unwrap());
+        let (reports, ()) = tokio::join!(client.get_status(), async {
+            // Longer than a refresh of the topology waits.
+            tokio::time::sleep(Duration::from_millis(650)).await;
+            (0..3).for_each(|index| cluster.resume_node(index).unwrap());
+        });
+        node_count = reports.len();
+        reports[..3].iter().all(|report| report.status.is_ok())
+    })
+    .await;
+    assert_eq!(node_count, 4);
+}
