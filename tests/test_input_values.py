@@ -100,7 +100,9 @@ def test_a_file_of_another_locale_proves_no_decimal_mark(load_files, columns, na
 def test_a_decimal_comma_makes_the_points_of_other_columns_ambiguous(load_files, columns, text):
     assert "--decimal-mark" in load_files(text, columns=columns, expected_code=INVALID_INPUT)[1]
     assert load_files(text, "--decimal-mark", "comma", columns=columns)[0]["weight"] == [1234]
-    assert load_files(text, columns="price TEXT, weight DOUBLE")[0]["weight"] == [1.234]
+    load_files(text, columns="price TEXT, weight DOUBLE", expected_code=INVALID_INPUT)
+    rows, _ = load_files(text, "--decimal-mark", "point", columns="price TEXT, weight DOUBLE")
+    assert rows["weight"] == [1.234]
 
 
 @pytest.mark.parametrize("columns", [None, "price DOUBLE, weight DOUBLE"])
@@ -110,10 +112,26 @@ def test_a_decimal_comma_in_a_later_chunk_makes_points_ambiguous(load_files, col
     assert load_files(text + "3\t0.5\n", columns=columns)[0]["weight"][0] == 1.234
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column of text proves no decimal mark")
-def test_decimal_commas_beside_a_word_make_points_ambiguous(load_files):
-    text = "price\tweight\n1,5\t1.234\n2,5\t2.500\nk.A.\t3.000\n"
-    load_files(text, expected_code=INVALID_INPUT)
+@pytest.mark.parametrize("columns", [None, "price TEXT, weight DOUBLE"])
+@pytest.mark.parametrize(
+    "prices",
+    [
+        ["1,5", "2,5", "k.A."],
+        ["k.A."] * 300 + ["1,5"],
+        ["1.234", "k.A.", "2,5"],
+        ["1.234.567"] * 2 + ["k.A."],
+    ],
+    ids=["one word", "one number", "late proof", "groups"],
+)
+def test_decimal_commas_beside_a_word_make_points_ambiguous(load_files, columns, prices):
+    text = "price\tweight\n" + "".join(f"{price}\t1.234\n" for price in prices)
+    assert "--decimal-mark" in load_files(text, columns=columns, expected_code=INVALID_INPUT)[1]
+    rows, _ = load_files(text, "--decimal-mark", "comma", columns=columns)
+    assert rows == {"price": prices, "weight": [1234] * len(prices)}
+
+
+def test_addresses_do_not_make_points_ambiguous(load_files):
+    assert load_files("host,seconds\n192.168.100.200,1.234\n10.0.0.1,2.500\n")[0]["seconds"] == [1.234, 2.5]
 
 
 def test_a_later_comma_does_not_turn_decimal_points_into_thousands(load_files):
@@ -311,6 +329,15 @@ def test_a_directory_fills_a_parquet_column_of_text_with_its_own_spelling(load_f
 def test_a_named_range_index_of_pandas_is_a_column(load_files):
     frame = pandas.DataFrame({"x": range(20_000)}, index=pandas.RangeIndex(60_000, 1, -3, name="id"))
     assert load_files(frame.to_parquet())[0] == frame.reset_index().to_dict("list")
+
+
+def test_a_sorted_table_with_a_range_index_has_the_bytes_of_an_unsorted_one():
+    def convert_frame(values):
+        return pa.Table.from_pandas(pandas.DataFrame({"x": values}, index=pandas.RangeIndex(3, name="id")))
+
+    assert encode_parquet(convert_frame([30, 20, 10]).sort_by("x")) == encode_parquet(
+        convert_frame([10, 20, 30])
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file does not show that it was sorted")

@@ -10,3 +10,4 @@
 the metadata would drop the index of every such frame.
 
 **Test.** `test_a_range_index_follows_rows_that_pyarrow_has_sorted` in tests/test_input_values.py is expected to fail.
+`test_a_sorted_table_with_a_range_index_has_the_bytes_of_an_unsorted_one` shows that the two files are equal.

@@ -7,6 +7,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use restow_types::{Column, Error, Result, TableSchema};
 
 use super::header::Header;
+use super::numbers::proves_decimal_comma;
 use super::profile::Profile;
 use super::records::{Cell, Key, RecordSink};
 use super::values::{ColumnBuilder, Conventions};
@@ -20,6 +21,8 @@ pub(super) struct ColumnPlan {
     /// For each field of the header, its index in `columns`.
     field_columns: Vec<Option<usize>>,
     pub schema: SchemaRef,
+    /// Whether `1.234` is read with a decimal point although no profile has shown that the file allows that.
+    may_assume_points: bool,
 }
 
 pub(super) struct BatchBuilder<'a> {
@@ -106,23 +109,29 @@ impl ColumnPlan {
         }
         let schema =
             Arc::new(Schema::new(columns.iter().map(|column| column.to_arrow()).collect::<Vec<_>>()));
+        let may_assume_points = header.is_some()
+            && conventions.is_point_usual
+            && conventions.decimal_mark.is_none()
+            && schema.fields().iter().any(|field| field.data_type().is_numeric());
         let columns = columns.into_iter().map(|column| (column.clone(), conventions)).collect();
-        Ok(Self { table: table.clone(), columns, field_columns, schema })
+        Ok(Self { table: table.clone(), columns, field_columns, schema, may_assume_points })
     }
 
-    /// `1.234` is taken to have a decimal point, which a decimal comma in another column of numbers puts in doubt.
+    /// `1.234` is taken to have a decimal point, which a decimal comma in another column puts in doubt.
     pub fn check_assumed_points(&self, profile: &Profile) -> Result<()> {
         let is_numeric = |name: &str| {
             let target = find_table_column(&self.table, name)?;
             Some(target.column_type.to_arrow().is_numeric())
         };
-        for source in profile.columns.iter().filter(|source| !source.comma_columns.is_empty()) {
-            // A column that is left out counts too, and one that is stored as text does not.
+        for source in &profile.columns {
+            // A column that is left out counts too. One that is stored as text can hold lists or addresses.
             let comma_column = source.comma_columns.iter().find(|name| is_numeric(name) != Some(false));
+            let comma_column = comma_column.or(source.comma_proof_column.as_ref());
             if let Some(comma_column) = comma_column.filter(|_| is_numeric(&source.name) == Some(true)) {
                 return Err(Error::invalid_input(format!(
                     "column {:?}: its points may separate thousands, because column {comma_column:?} is written for \
-                     a decimal comma; pass --decimal-mark comma if they do, or else write both columns in one style",
+                     a decimal comma; pass --decimal-mark comma if they do, --decimal-mark point if that column is \
+                     text, or else write both columns in one style",
                     source.name
                 )));
             }
@@ -132,6 +141,7 @@ impl ColumnPlan {
 
     /// Takes each decimal mark and date order that no option gave from `profile`.
     pub fn adopt_conventions(&mut self, profile: &Profile) {
+        self.may_assume_points = false;
         for source in &profile.columns {
             let target = find_table_column(&self.table, &source.name);
             if let Some((_, conventions)) = self.columns.iter_mut().find(|(column, _)| Some(column) == target)
@@ -189,6 +199,13 @@ impl RecordSink for BatchBuilder<'_> {
         let (builder, (column, _)) = (&mut self.builders[index], &self.plan.columns[index]);
         if builder.row_count > self.row_count {
             return Err(create_repetition_error(&column.name, line));
+        }
+        if self.plan.may_assume_points
+            && self.plan.schema.field(index).data_type().is_string()
+            && cell.is_some_and(|cell| proves_decimal_comma(cell.text.trim_ascii()))
+        {
+            self.needs_profile = true;
+            return Err(Error::internal("a decimal comma in a column of text needs the profile of the file"));
         }
         builder.add_value(cell).map_err(|error| {
             self.needs_profile = error.is_ambiguity();

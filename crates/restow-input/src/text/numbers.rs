@@ -163,6 +163,14 @@ pub(super) fn find_decimal_mark(text: &str, is_point_usual: bool) -> Option<Deci
     }
 }
 
+/// Returns whether `text` is a number only under a decimal comma. It is fast for most other text.
+pub(super) fn proves_decimal_comma(text: &str) -> bool {
+    let bytes = text.as_bytes();
+    bytes.first().is_some_and(|first| !first.is_ascii_alphabetic())
+        && (bytes.contains(&b',') || matches!(bytes, [.., b'.', _, _, _, b'.', _, _, _]))
+        && find_decimal_mark(text, false) == Some(DecimalMark::Comma)
+}
+
 /// Parses NaN and the infinities.
 pub(super) fn parse_special_float(text: &str) -> Option<f64> {
     let is_word = text.as_bytes().last().is_some_and(u8::is_ascii_alphabetic);

@@ -8,7 +8,9 @@ use restow_types::{Error, MAX_COLUMN_COUNT, Result, TableSchema};
 
 use super::columns::{find_key, find_table_column};
 use super::dates::split_timestamp;
-use super::numbers::{Number, find_decimal_mark, format_shortest_to_even, parse_special_float};
+use super::numbers::{
+    Number, find_decimal_mark, format_shortest_to_even, parse_special_float, proves_decimal_comma,
+};
 use super::records::{Cell, Key, Origin, RecordSink};
 use super::serial_dates::is_plausible_serial;
 use crate::{DateOrder, DecimalMark, TextOptions};
@@ -77,6 +79,12 @@ pub(super) struct ColumnProfile {
     has_point_proof: bool,
     /// The columns with a decimal comma in those files in which this column's point is only assumed.
     pub comma_columns: BTreeSet<String>,
+    /// Another column of such a file that proves its locale even if it is stored as text.
+    pub comma_proof_column: Option<String>,
+    /// Whether a value with a comma is a number only under a decimal comma.
+    has_comma_proof: bool,
+    /// Whether a value is a list such as `1,2,3`, beside which `1,2` is one too.
+    has_comma_list: bool,
     /// The delimiter of each file whose numbers have a point or a comma, with its own or its usual decimal mark.
     file_marks: Vec<(u8, DecimalMark)>,
     /// Indexed by [`DecimalMark`], since a later value may decide how the earlier ones read.
@@ -138,12 +146,15 @@ impl Profile {
         let usual_mark = if self.is_point_usual { DecimalMark::Point } else { DecimalMark::Comma };
         let comma_columns = self.columns.iter().filter(|column| column.has_comma_numbers());
         let comma_columns = BTreeSet::from_iter(comma_columns.map(|column| column.name.clone()));
+        let proof_column = self.columns.iter().find(|column| column.proves_comma_locale());
+        let proof_name = proof_column.map(|column| column.name.clone());
         for column in &mut self.columns {
             if self.decimal_mark.is_none()
                 && column.decimal_mark == Some(DecimalMark::Point)
                 && !column.has_point_proof
             {
                 column.comma_columns.clone_from(&comma_columns);
+                column.comma_proof_column = proof_name.clone().filter(|name| *name != column.name);
             }
             if column.decimal_mark.is_some() || column.numbers.iter().any(|summary| summary.has_point) {
                 column.file_marks.push((delimiter, column.decimal_mark.unwrap_or(usual_mark)));
@@ -195,6 +206,9 @@ impl Profile {
             column.may_fail |= later.may_fail;
             column.has_point_proof |= later.has_point_proof;
             column.comma_columns.extend(later.comma_columns);
+            column.comma_proof_column = column.comma_proof_column.take().or(later.comma_proof_column);
+            column.has_comma_proof |= later.has_comma_proof;
+            column.has_comma_list |= later.has_comma_list;
             column.has_non_address |= later.has_non_address;
             column.is_quoted |= later.is_quoted;
             column.has_time |= later.has_time;
@@ -266,6 +280,10 @@ impl ColumnProfile {
             && count_values(Kind::Number) + count_values(Kind::DottedDigits) > count_values(Kind::Text)
     }
 
+    fn proves_comma_locale(&self) -> bool {
+        self.has_comma_proof && !self.has_comma_list || self.has_non_address && self.has_comma_numbers()
+    }
+
     /// Summarizes the numbers as they will be read.
     pub fn summarize_numbers(&self) -> NumberSummary {
         let mut summary = self.numbers[self.decimal_mark.unwrap_or(DecimalMark::Point) as usize];
@@ -292,6 +310,8 @@ impl ColumnProfile {
         } else if is_missing_marker(text) {
             Kind::MissingMarker
         } else {
+            self.has_comma_list |= text.bytes().all(|byte| byte.is_ascii_digit() || byte == b',')
+                && text.matches(',').count() > 1;
             Kind::Text
         }
     }
@@ -339,6 +359,7 @@ impl ColumnProfile {
         self.decimal_mark = self.decimal_mark.or_else(|| find_decimal_mark(text, is_point_usual));
         self.has_point_proof =
             self.has_point_proof || find_decimal_mark(text, false) == Some(DecimalMark::Point);
+        self.has_comma_proof = self.has_comma_proof || text.contains(',') && proves_decimal_comma(text);
         let mut kind = None;
         for mark in MARKS {
             if let Some(number) = Number::parse(text, mark) {
