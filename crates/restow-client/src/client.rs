@@ -88,8 +88,10 @@ impl Client {
 
     /// Must be called within a tokio runtime.
     pub fn with_options(cluster: ClusterFile, options: ClientOptions) -> Self {
-        let create_pool =
-            Arc::new(move || ConnectionPool::new(Credentials::for_client(&cluster), &cluster.nodes));
+        let create_pool = Arc::new(move || {
+            ConnectionPool::new(Credentials::for_client(&cluster), &cluster.nodes)
+                .with_cluster_file(cluster.path.clone())
+        });
         let pool = create_pool();
         let create_organizer =
             |options| BackgroundOrganizer::new(Box::new(move || create_pool()), options, || {});

@@ -20,6 +20,9 @@ pub struct ClusterFile {
     #[serde(flatten)]
     pub tls: TlsSettings,
     pub nodes: Vec<NodeEntry>,
+    /// Where it was read from. A client looks there for new nodes when no known node answers.
+    #[serde(skip)]
+    pub path: Option<PathBuf>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,7 +60,7 @@ impl NodeEntry {
 impl ClusterFile {
     /// Creates a file without a certificate authority, which reaches only loopback addresses.
     pub fn new(token: Token, nodes: Vec<NodeEntry>) -> Self {
-        Self { token, tls: TlsSettings::default(), nodes }
+        Self { token, tls: TlsSettings::default(), nodes, path: None }
     }
 
     /// Returns the file of another user, without the fields for operators. A gateway acts for each of its
@@ -78,7 +81,7 @@ impl ClusterFile {
         }
         let file: Self = read_json_file(path)?;
         file.validate().map_err(|error| error.with_context(path.display()))?;
-        Ok(file)
+        Ok(Self { path: std::path::absolute(path).ok(), ..file })
     }
 
     pub fn validate(&self) -> Result<()> {
@@ -172,7 +175,7 @@ impl ClusterConfig {
             no_merge: false,
             repair_delay: Self::DEFAULT_REPAIR_DELAY,
             repair_megabytes_per_second: Self::DEFAULT_REPAIR_RATE,
-            cluster: ClusterFile { token: Token::generate(), tls, nodes },
+            cluster: ClusterFile { token: Token::generate(), tls, nodes, path: None },
         })
     }
 

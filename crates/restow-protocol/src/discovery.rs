@@ -4,6 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -16,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::leader::CallProgress;
 use crate::messages::placement::{GetPlacement, GetTopology};
-use crate::{ConnectionPool, NodeEntry, Request};
+use crate::{ClusterFile, ConnectionPool, NodeEntry, Request};
 
 /// Several nodes are asked, because one can be cut off or have just started.
 const TOPOLOGY_SOURCE_COUNT: usize = 3;
@@ -30,6 +31,9 @@ pub(crate) struct Discovery {
     /// The cluster file's addresses take precedence, because they can differ from machine to machine.
     listed_nodes: Vec<NodeEntry>,
     listed_ids: HashSet<NodeId>,
+    cluster_file_path: Option<PathBuf>,
+    /// The nodes that were unknown when the cluster file was read again.
+    later_listed_nodes: Mutex<Vec<NodeEntry>>,
     topology: watch::Sender<Topology>,
     /// The start of the latest refresh. It is locked during a refresh, so concurrent callers share the next one.
     refresh_time: tokio::sync::Mutex<Option<Instant>>,
@@ -47,6 +51,8 @@ impl Discovery {
         Self {
             listed_nodes: nodes.to_vec(),
             listed_ids: nodes.iter().map(|node| node.id).collect(),
+            cluster_file_path: None,
+            later_listed_nodes: Mutex::default(),
             topology: watch::Sender::new(topology),
             refresh_time: Default::default(),
             locations: Mutex::default(),
@@ -54,7 +60,7 @@ impl Discovery {
     }
 
     fn is_listed(&self, id: NodeId) -> bool {
-        self.listed_ids.contains(&id)
+        self.listed_ids.contains(&id) || self.later_listed_nodes.lock().iter().any(|node| node.id == id)
     }
 }
 
@@ -64,6 +70,12 @@ fn create_entry(info: &NodeInfo) -> NodeEntry {
 }
 
 impl ConnectionPool {
+    /// Makes the pool look for new nodes in the cluster file at `path` whenever no known node answers.
+    pub fn with_cluster_file(mut self, path: Option<PathBuf>) -> Self {
+        self.discovery.cluster_file_path = path;
+        self
+    }
+
     /// Returns the topology that this process knows. Its version is 0 until it has learned one.
     pub fn subscribe_to_topology(&self) -> watch::Receiver<Topology> {
         self.discovery.topology.subscribe()
@@ -89,10 +101,12 @@ impl ConnectionPool {
             .nodes
             .values()
             .filter(|node| !node.is_removed && !self.discovery.is_listed(node.info.id));
+        let later_listed_nodes = self.discovery.later_listed_nodes.lock().clone();
         self.discovery
             .listed_nodes
             .iter()
             .cloned()
+            .chain(later_listed_nodes)
             .chain(others.map(|node| create_entry(&node.info)))
             .collect()
     }
@@ -141,8 +155,8 @@ impl ConnectionPool {
         let request = &GetTopology { known_version: self.discovery.topology.borrow().version };
         let calls = futures::stream::iter(sources).map(|node| self.call(node, request));
         let mut responses = calls.buffer_unordered(TOPOLOGY_SOURCE_COUNT);
+        let mut response_count = 0;
         let apply_responses = async {
-            let mut response_count = 0;
             while response_count < TOPOLOGY_SOURCE_COUNT
                 && !is_sufficient()
                 && let Some(response) = responses.next().await
@@ -154,6 +168,21 @@ impl ConnectionPool {
             }
         };
         let _ = timeout(TOPOLOGY_TIMEOUT, apply_responses).await;
+        if response_count == 0 {
+            let _ = timeout(TOPOLOGY_TIMEOUT, self.add_later_listed_nodes()).await;
+        }
+    }
+
+    /// Every known node may have been replaced while this process sent nothing. The next refresh asks the new ones.
+    async fn add_later_listed_nodes(&self) {
+        let Some(path) = self.discovery.cluster_file_path.clone() else { return };
+        let Ok(Ok(file)) = tokio::task::spawn_blocking(move || ClusterFile::read(&path)).await else {
+            return;
+        };
+        for node in file.nodes.into_iter().filter(|node| self.find_peer(node.id).is_none()) {
+            self.peers.set_peer(node.clone());
+            self.discovery.later_listed_nodes.lock().push(node);
+        }
     }
 
     /// Adds the group's replicas that were looked up to `listed`. Either list can be the newer one.

@@ -70,15 +70,17 @@ async fn appends_continue_while_every_node_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the idle client knows no live node")]
 async fn an_idle_client_outlives_every_node_that_it_has_used() {
     let (mut cluster, _) = start_with_table(3, None).await;
-    let idle_client = cluster.create_client();
-    idle_client.list_tables().await.unwrap();
+    let options = restow_client::ClientOptions::without_organizing();
+    let idle_client = Client::connect_with_options(cluster.get_cluster_file(), options).await.unwrap();
+    idle_client.get_table_snapshot(TABLE).await.unwrap();
     replace_founders(&mut cluster).await;
+    // No node is stopped, so this only updates the cluster file.
+    cluster.restart_stopped_nodes().await.unwrap();
     (0..3).for_each(|index| cluster.kill_node(index));
-    let result = idle_client.with_timeout(Duration::from_secs(3)).list_tables().await;
-    result.expect("the idle client knows no live node");
+    idle_client.get_table_snapshot(TABLE).await.expect("the idle client knows no live node");
+    assert_eq!(idle_client.list_tables().await.unwrap(), [TABLE]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
