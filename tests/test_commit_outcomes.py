@@ -18,6 +18,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -32,8 +33,11 @@ ROWS = pa.table({"a": [2]})
 INITIAL_STATE = {"a": [1]}
 SHORT_TIMEOUT_SECONDS = 1
 MAX_REQUESTS_PER_METHOD = 2
+UNAVAILABLE_CODE = 6
 UNKNOWN_OUTCOME_CODE = 7
 TABLE_NUMBERS = itertools.count()
+BOX = (0, 0, 9, 9)
+TOKEN_IDS = {}
 
 
 @dataclass
@@ -47,6 +51,8 @@ class Operation:
     has_id: bool = True
     # For a change that keeps the rows. It takes the cluster and the table's name.
     count_changes: Callable | None = None
+    # It takes the cluster, a client and the table's name, and runs before the operation.
+    prepare: Callable | None = None
 
 
 def read_json(cluster, *arguments):
@@ -66,6 +72,24 @@ def count_tokens(cluster, table):
     return int(any(token["user"] == table for token in read_json(cluster, "token", "list")["tokens"]))
 
 
+def add_points(cluster, client, table):
+    client.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT 1 AS a, 1 AS b")
+
+
+def add_block_beside_tree(cluster, client, table):
+    add_points(cluster, client, table)
+    client.split(table, ("a", "b"), BOX)
+    client.sql(f"INSERT INTO {table} VALUES (2, 2)")
+
+
+def add_token(cluster, client, table):
+    TOKEN_IDS[table] = read_json(cluster, "token", "create", table)["id"]
+
+
+def create_reorganization(expected_state, prepare=None):
+    return Operation(None, "{t}", expected_state, True, count_reorganizations, prepare)
+
+
 OPERATIONS = {
     # The queries read their own target, so a second run would give other rows.
     "insert": Operation("INSERT INTO {t} SELECT a + 1 FROM {t}", "{t}", {"a": [1, 2]}),
@@ -80,11 +104,29 @@ OPERATIONS = {
     "ingest replace": Operation(None, "{t}", {"a": [2]}),
     "import": Operation(None, "{t}", {"a": [1, 2]}),
     "restore": Operation(None, "{new}", {"a": [2]}, False),
-    "recluster": Operation(None, "{t}", INITIAL_STATE, True, count_reorganizations),
+    "recluster": create_reorganization(INITIAL_STATE),
+    "split": create_reorganization({"a": [1], "b": [1]}, add_points),
+    "absorb": create_reorganization({"a": [1, 2], "b": [1, 2]}, add_block_beside_tree),
+    "merge": create_reorganization({"a": [1, 2]}, lambda _, client, table: client.append(table, ROWS)),
+    "index": create_reorganization(INITIAL_STATE),
+    "drop index": create_reorganization(INITIAL_STATE, lambda _, client, table: client.index(table, "a")),
+    "drop global index": Operation(
+        None,
+        "{t}",
+        INITIAL_STATE,
+        False,
+        lambda cluster, table: -count_global_indexes(cluster, table),
+        lambda cluster, _, table: cluster.run_command("global-index", "create", table, "--key", "a"),
+    ),
+    "revoke": Operation(
+        None, "{t}", INITIAL_STATE, False, lambda cluster, table: -count_tokens(cluster, table), add_token
+    ),
     "global index": Operation(None, "{t}", INITIAL_STATE, False, count_global_indexes),
     "token": Operation(None, "{t}", INITIAL_STATE, False, count_tokens),
 }
 STATEMENTS = [name for name, operation in OPERATIONS.items() if operation.statement]
+REORGANIZATIONS = ["recluster", "split", "absorb", "merge", "index", "drop index"]
+ADMINISTRATION = ["restore", "global index", "drop global index", "token", "revoke"]
 
 
 @dataclass
@@ -122,12 +164,16 @@ def check_trial(cluster, client, name, run_faulty, run_retry):
     tables = {"t": f"old_{number}", "new": f"new_{number}"}
     client.append(tables["t"], pa.table(INITIAL_STATE), create=True)
     checked_table = operation.checked_table.format(**tables)
+    if operation.prepare:
+        operation.prepare(cluster, client, checked_table)
     initial_state = read_state(client, checked_table)
+    count_changes = partial(operation.count_changes or (lambda *_: 0), cluster, checked_table)
+    initial_count = count_changes()
     outcome = run_faulty(tables)
     if outcome.kind == "failure":
         assert read_state(client, checked_table) == initial_state
-        assert not operation.count_changes or operation.count_changes(cluster, checked_table) == 0
-        if name == "recluster":
+        assert count_changes() == initial_count
+        if name in REORGANIZATIONS:
             # The failed attempt's reservation gives a conflict until it expires.
             wait_until(lambda: run_retry(tables, None).kind == "success")
         else:
@@ -139,7 +185,7 @@ def check_trial(cluster, client, name, run_faulty, run_retry):
             client.sql(f"DROP TABLE {checked_table}")
             assert run_retry(tables, None).kind == "success"
     assert read_state(client, checked_table) == operation.expected_state
-    assert not operation.count_changes or operation.count_changes(cluster, checked_table) == 1
+    assert not operation.count_changes or count_changes() == initial_count + 1
     for table in tables.values():
         client.sql(f"DROP TABLE IF EXISTS {table}")
     return outcome
@@ -199,9 +245,7 @@ def check_each_request(cluster, client, name, fault, run_operation, thread_count
 
 
 @pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
-@pytest.mark.parametrize(
-    "name", [*STATEMENTS, "append", "import", "restore", "recluster", "global index", "token"]
-)
+@pytest.mark.parametrize("name", [*STATEMENTS, "append", "import", *REORGANIZATIONS, *ADMINISTRATION])
 def test_command(cluster, client, name, fault):
     def run_command(target, tables, id, timeout, cancellations):
         backup = cluster.directory / "backup"
@@ -211,10 +255,17 @@ def test_command(cluster, client, name, fault):
             "restore": ["restore", tables["new"], backup],
             "recluster": ["recluster", tables["t"], "--by", "a"],
             "global index": ["global-index", "create", tables["t"], "--key", "a"],
+            "split": ["split", tables["t"], "--columns", "a,b", "--box", "0,0,9,9"],
+            "absorb": ["absorb", tables["t"], "--columns", "a,b"],
+            "merge": ["merge", tables["t"]],
+            "index": ["index", tables["t"], "--column", "a"],
+            "drop index": ["index", tables["t"], "--column", "a", "--drop"],
+            "drop global index": ["global-index", "drop", tables["t"], "0"],
             "token": ["token", "create", tables["t"]],
+            "revoke": ["token", "revoke", TOKEN_IDS.get(tables["t"])],
         }.get(name) or ["sql", OPERATIONS[name].statement.format(**tables)]
         # A killed command states nothing, so its caller needs an id of its own.
-        if fault == "cancellation" and name not in ["restore", "global index", "token"]:
+        if fault == "cancellation" and name not in ADMINISTRATION:
             id = "chosen"
         arguments += ["--id", id] if id else []
         arguments += ["--timeout", f"{timeout}s"] if timeout else []
@@ -233,7 +284,7 @@ def test_command(cluster, client, name, fault):
 
 
 @pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
-@pytest.mark.parametrize("name", [*STATEMENTS, "append", "recluster"])
+@pytest.mark.parametrize("name", [*STATEMENTS, "append", *REORGANIZATIONS])
 def test_python(cluster, client, name, fault):
     is_armed = threading.Event()
 
@@ -251,8 +302,15 @@ def test_python(cluster, client, name, fault):
                 try:
                     if name == "append":
                         faulty_client.append(tables["t"], ROWS, id=id)
-                    elif name == "recluster":
-                        faulty_client.recluster(tables["t"], by=["a"], id=id)
+                    elif name in REORGANIZATIONS:
+                        options = {
+                            "recluster": {"by": ["a"]},
+                            "split": {"columns": ("a", "b"), "box": BOX},
+                            "absorb": {"columns": ("a", "b")},
+                            "index": {"column": "a"},
+                            "drop index": {"column": "a", "drop": True},
+                        }.get(name, {})
+                        getattr(faulty_client, name.removeprefix("drop "))(tables["t"], id=id, **options)
                     else:
                         result = faulty_client.sql(OPERATIONS[name].statement.format(**tables), id=id)
                 finally:
@@ -448,6 +506,43 @@ def test_a_token_command_whose_output_fails_reports_its_effect(cluster):
     assert run_command("create", "unprinted") != 0
     assert run_command("revoke", read_json(cluster, "token", "create", "unprinted")["id"]) == 0
     assert count_tokens(cluster, "unprinted") == 0
+
+
+def test_other_commands_whose_output_fails_report_their_effect(cluster, client, table_name):
+    client.append(table_name, ROWS, create=True)
+    node = read_json(cluster, "cluster", "nodes")["nodes"][0]["name"]
+    for arguments in [["global-index", "create", table_name, "--key", "a"], ["cluster", "undrain", node]]:
+        with open("/dev/full", "w") as output:
+            assert subprocess.run(cluster.build_command(*arguments), stdout=output).returncode == 0
+    assert count_global_indexes(cluster, table_name) == 1
+
+
+def test_a_failure_after_the_change_of_a_node_is_no_certain_failure(cluster):
+    node = read_json(cluster, "cluster", "nodes")["nodes"][0]["name"]
+    with start_proxy(cluster, ["directory.describe_cluster"]) as proxy:
+        timeout_seconds = SHORT_TIMEOUT_SECONDS
+        while not proxy.has_request.is_set():
+            command = proxy.build_command("cluster", "undrain", node, "--timeout", f"{timeout_seconds}s")
+            process = subprocess.run(command, timeout=TIMEOUT_SECONDS)
+            timeout_seconds *= 2
+    assert process.returncode == UNKNOWN_OUTCOME_CODE
+
+
+def test_a_restore_that_times_out_leaves_no_table_without_another_request(cluster, client, table_name):
+    with serve_proxy(cluster, ReplyProxy(cluster)) as proxy:
+        timeout_seconds = SHORT_TIMEOUT_SECONDS
+        while not proxy.has_request.is_set():
+            proxy.set_trigger("container.commit_append", 0)
+            arguments = [
+                "restore",
+                table_name,
+                cluster.directory / "backup",
+                "--timeout",
+                f"{timeout_seconds}s",
+            ]
+            process = subprocess.run(proxy.build_command(*arguments), timeout=TIMEOUT_SECONDS)
+            timeout_seconds *= 2
+        assert process.returncode == UNAVAILABLE_CODE and table_name not in client.list_tables()
 
 
 def test_a_timeout_near_the_latency_hides_no_commit(client):

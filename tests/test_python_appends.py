@@ -217,9 +217,20 @@ def test_an_input_that_a_failed_append_has_read_is_rejected(client, table_name, 
     assert client.append(table_name, parts, create=True).row_count == len(parts)
 
 
+class BatchIterator:
+    def __init__(self, batches):
+        self.batches = batches
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return next(self.batches)
+
+
 @pytest.mark.parametrize("id", [None, "load"])
 @pytest.mark.parametrize("source_kind", ["reader", "generator"])
-@pytest.mark.parametrize("wrapper", ["expression", "argument", "map", "nested"])
+@pytest.mark.parametrize("wrapper", ["expression", "argument", "map", "nested", "class"])
 def test_a_new_iterator_around_a_used_source_is_rejected(client, table_name, wrapper, source_kind, id):
     def copy_batches(batches):
         yield from batches
@@ -230,6 +241,7 @@ def test_a_new_iterator_around_a_used_source_is_rejected(client, table_name, wra
         "expression": lambda: (batch for batch in source),
         "argument": lambda: copy_batches(source),
         "map": lambda: map(pa.record_batch, source),
+        "class": lambda: BatchIterator(source),
         "nested": lambda: itertools.islice(copy_batches(filter(len, source)), 1000),
     }[wrapper]
     # A closed generator would close a generator that it delegates to.
@@ -240,7 +252,43 @@ def test_a_new_iterator_around_a_used_source_is_rejected(client, table_name, wra
         client.append(table_name, create_input(), id=id, create=True)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a reader does not expose its source")
+@pytest.mark.parametrize("id", [None, "load"])
+@pytest.mark.parametrize("batch_count", [2, 100])
+def test_a_retry_by_id_needs_the_first_rows_in_any_order(client, table_name, id, batch_count):
+    def append_batches(batches, **options):
+        return client.append(table_name, pa.RecordBatchReader.from_batches(schema, batches), **options)
+
+    def create_batches():
+        numbers = (range(start, start + 300) for start in range(0, 300 * batch_count, 300))
+        return [pa.record_batch({"n": part, "kind": ["a"] * 300}) for part in numbers]
+
+    def fail_after_first_batch():
+        yield next(source)
+        raise restow.UnavailableError("the producer has failed")
+
+    source, schema = iter(create_batches()), create_batches()[0].schema
+    client.sql(f"CREATE TABLE {table_name} (n BIGINT, kind TEXT)")
+    with pytest.raises(restow.UnavailableError) as failure:
+        append_batches(fail_after_first_batch(), id=id)
+    # The second retry finds the source exhausted.
+    for _ in range(2):
+        with pytest.raises(restow.InvalidInputError, match="has already read"):
+            append_batches(source, id=failure.value.id)
+    append_batches(reversed(create_batches()), id=failure.value.id)
+    assert client.sql(f"SELECT * FROM {table_name}").to_arrow().num_rows == 300 * batch_count
+
+
+def test_a_retry_by_id_may_correct_a_row_or_a_type(client, table_name):
+    client.sql(f"CREATE TABLE {table_name} (n BIGINT)")
+    for id, rejected, corrected in [("row", [1.5, 2, 3], [1.0, 2, 3]), ("type", [b"a", b"b"], [4, 5])]:
+        with pytest.raises(restow.InvalidInputError):
+            client.append(table_name, iter([pa.table({"n": rejected})]), id=id)
+        assert client.append(table_name, iter([pa.table({"n": corrected})]), id=id).row_count == len(
+            corrected
+        )
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without an id, it can be a new append")
 def test_a_new_reader_around_a_used_source_is_rejected(client, table_name):
     source = pa.concat_tables(pa.table({"n": [value]}) for value in range(100)).to_reader()
     with pytest.raises(restow.InvalidInputError, match="does not exist"):

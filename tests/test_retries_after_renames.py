@@ -1,14 +1,18 @@
 """The retry of an unknown outcome stores no row twice, although its table has been renamed."""
 
+import json
 import re
 import signal
+import socket
 import subprocess
 import threading
 
 import pyarrow as pa
 import pytest
 import restow
+from adbc_driver_manager import Error
 from cluster import TIMEOUT_SECONDS, start_cluster, wait_until
+from gateway import get_root_token, start_gateway
 from reply_proxy import ReplyProxy
 from request_proxy import serve_proxy
 
@@ -70,19 +74,16 @@ def interrupt_operation(client, proxy, loader, table, operation, id):
     method = "directory.publish_table" if operation == "replace" else "container.commit_append"
     run_call = {
         "append": lambda id: loader.append(table, ROWS, id=id),
+        "create": lambda id: loader.append(table, ROWS, id=id, create=True),
+        "file": lambda id: loader.append(table, proxy.directory / "rows.csv", id=id, create=True),
         "insert": lambda id: loader.sql(f"INSERT INTO {table} VALUES (2)", id=id),
         "replace": lambda id: loader.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT 2 AS a", id=id),
     }[operation]
     return interrupt_commit(client, proxy, table, method, lambda: run_call(id)), run_call
 
 
-APPEND_FAILURE = pytest.mark.xfail(
-    strict=True, raises=(AssertionError, restow.InvalidInputError), reason="the id does not name its table"
-)
-
-
 @pytest.mark.parametrize("has_successor", [False, True])
-@pytest.mark.parametrize("operation", ["insert", "replace", pytest.param("append", marks=APPEND_FAILURE)])
+@pytest.mark.parametrize("operation", ["insert", "replace", "append", "create", "file"])
 def test_python_gets_the_first_receipt(client, proxy, table_name, operation, has_successor):
     with restow.connect(proxy.cluster_file, organize=False) as loader:
         stated_id, run_call = interrupt_operation(client, proxy, loader, table_name, operation, None)
@@ -90,6 +91,65 @@ def test_python_gets_the_first_receipt(client, proxy, table_name, operation, has
         run_call(stated_id)
     assert count_rows(client, f"old_{table_name}") == 1
     assert count_rows(client, table_name) == 0 if has_successor else table_name not in client.list_tables()
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE {0}", "CREATE OR REPLACE TABLE {0} AS SELECT * FROM {0}"])
+@pytest.mark.parametrize("operation", ["insert", "append", "create", "file"])
+def test_a_stated_id_stays_unknown_after_a_drop(client, proxy, table_name, operation, statement):
+    with restow.connect(proxy.cluster_file, organize=False) as loader:
+        stated_id, run_call = interrupt_operation(client, proxy, loader, table_name, operation, None)
+        client.sql(statement.format(table_name))
+        with pytest.raises(restow.OutcomeUnknownError, match="use a new id"):
+            run_call(stated_id)
+    assert (
+        table_name not in client.list_tables() if "DROP" in statement else count_rows(client, table_name) == 1
+    )
+
+
+def test_the_id_of_a_certain_failure_loads_the_next_table(cluster, client, table_name):
+    def replace_table():
+        yield ROWS
+        # The upload has begun once the queue of batches has drained.
+        yield from [ROWS.slice(0, 0)] * 10
+        client.sql(f"CREATE OR REPLACE TABLE {table_name} (a BIGINT)")
+
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    with restow.connect(cluster.cluster_file, organize=False) as loader:
+        with pytest.raises(restow.InvalidInputError) as failure:
+            loader.append(table_name, replace_table())
+        assert loader.append(table_name, ROWS, id=failure.value.id).row_count == 1
+
+
+@pytest.mark.parametrize("mode", ["append", "create_append", "create", "replace"])
+def test_adbc_gets_the_first_receipt(cluster, client, proxy, table_name, mode):
+    def run_ingest(gateway, id):
+        with gateway.connect(token) as connection, connection.cursor() as cursor:
+            cursor.adbc_statement.set_options(**{"adbc.flight.sql.rpc.call_header.idempotency-key": id})
+            return cursor.adbc_ingest(table_name, ROWS, mode=mode)
+
+    def revoke_token(connection):
+        """The gateway then cannot ask for the outcome."""
+        wait_until(lambda: table_name in client.list_tables() and count_rows(client, table_name) == 1)
+        cluster.run_command("token", "revoke", created["id"])
+        connection.shutdown(socket.SHUT_RDWR)
+        proxy.release.set()
+
+    created = json.loads(
+        cluster.run_command("token", "create", table_name, "--grant", "admin", "--json").stdout
+    )
+    token = created["token"]
+    if mode == "create":
+        client.sql(f"DROP TABLE {table_name}")
+    with start_gateway(proxy, "--no-organize") as gateway:
+        method = "container.commit_append" if "append" in mode else "directory.publish_table"
+        proxy.set_trigger(method, 0, revoke_token)
+        with pytest.raises(Error, match="OutcomeUnknown") as failure:
+            run_ingest(gateway, "")
+        id = re.search(r"idempotency-key: (\w+)", str(failure.value))[1]
+        token = get_root_token(cluster)
+        client.sql(f"ALTER TABLE {table_name} RENAME TO old_{table_name}")
+        assert run_ingest(gateway, id) == 1
+    assert count_rows(client, f"old_{table_name}") == 1 and table_name not in client.list_tables()
 
 
 @pytest.mark.parametrize("operation", ["append", "insert", "replace"])
@@ -144,6 +204,15 @@ def test_the_append_command_names_the_renamed_table(cluster, client, proxy, tabl
     assert f'pass the table "old_{table_name}"' in process.stderr.decode()
     cluster.run_command("append", f"old_{table_name}", path, "--id", id)
     assert count_rows(client, f"old_{table_name}") == 1
+
+
+def test_the_append_command_stays_unknown_after_a_drop(cluster, client, proxy, table_name):
+    arguments = ["append", table_name, cluster.directory / "rows.csv"]
+    id = run_until_unknown_outcome(client, proxy, table_name, *arguments)
+    client.sql(f"CREATE OR REPLACE TABLE {table_name} AS SELECT * FROM {table_name}")
+    process = cluster.run_command(*arguments, "--id", id, expected_code=UNKNOWN_OUTCOME_CODE)
+    assert process.stderr.decode().strip().endswith("use a new id")
+    assert count_rows(client, table_name) == 1
 
 
 @pytest.mark.xfail(

@@ -9,17 +9,11 @@ it found the cases of stdout and `global-index`.
 **Cause.** The error of a later step became the exit code. The restore dropped its table under the deadline that had
 just expired, and ignored the failure.
 
-**Fix.** An output that fails after a commit is a warning. The restore's drop has 10 s of its own; if that fails too,
-the result is `OutcomeUnknown` and says what to drop. `global-index` exits 7 if it fails after its commit. A command
+**Fix.** An output that fails after a commit is a warning. A restore [fills a staged table](restore-exceeds-timeout.md).
+`global-index` exits 7 if it fails after its commit. A command
 that fails after some of its files have committed names its random id.
-
-**Alternatives.** Restoring into a staged table would leave nothing even after a kill. It was not built, because a
-forced recovery of the directory that loses the publication would then discard a complete table.
 
 **Test.** `test_an_output_that_fails_after_the_commit_is_a_warning` and the `restore` cases of
 `tests/test_commit_outcomes.py`.
 
-**Cost.** A failing restore can exceed `--timeout` by 10 s.
-
-**The 10 s after a restore's timeout stay.** The usual cause of that timeout is an outage, during which the drop cannot commit either. Taking
-the drop's time out of `--timeout` would leave the incomplete table behind whenever the outage outlasts it, and fail restores that would fit.
+**Cost.** None.

@@ -15,11 +15,21 @@ It also finds the readers and generators behind a generator, `map` or an `iterto
 Appends can take consecutive parts of one source, so those count only for the same table and `id`. That is the
 given id or the stated one; a review found that the first version missed the latter.
 
-**Open.** An Arrow reader does not expose its source, and an attribute of the caller's own class can be anything. Comparing the first
-batch of two attempts was rejected: a query without an order gives other rows each time.
+The attributes of the caller's own class count as sources too.
 
-**Test.** `test_an_input_that_a_failed_append_has_read_is_rejected` and the two `..._around_a_used_source_is_rejected` in
+An Arrow reader does not expose its source, so a retry by id is checked by its rows. A failed append that has read an iterator leaves the hashes
+of its first 256 rows, and the retry must have half of them before it commits. Comparing the first batches was rejected, because a query
+without an order gives other rows each time; requiring all rows would reject a corrected value. Only columns whose name and type are unchanged
+count. The check passes if later rows of the source equal the first ones.
+
+**No fix without an id.** The reader keeps its source in C++, where neither `gc` nor a frame shows it. Without an id, the remainder of a source
+then has the same objects and rows as a new append of those rows, which must be stored.
+`test_a_new_reader_around_a_used_source_is_rejected` is expected to fail.
+
+**Test.** `test_an_input_that_a_failed_append_has_read_is_rejected`, `test_a_new_iterator_around_a_used_source_is_rejected` and
+`test_a_retry_by_id_needs_the_first_rows_in_any_order` in
 `tests/test_python_appends.py`.
 
 **Cost.** An iterator without weak references, such as `iter(list)`, stays in memory from its failure until the next
-append after its last use.
+append after its last use. The hashes of the latest 1,024 failures take up to 2 KiB for each column. A retry that computes a column anew,
+such as the time of the load, is rejected in the same process until it has a new id.

@@ -1,6 +1,6 @@
 //! The outcome of a command that commits once per file or container: its text, its JSON and its exit code.
 
-use restow_client::{Client, format_table_id};
+use restow_client::{Client, format_table_id, needs_retry_hint};
 use restow_types::{Error, ErrorKind, Result, TableId, TableVersion};
 use serde_json::{Value, json};
 
@@ -103,7 +103,7 @@ impl Report {
             print_diagnostic(format_args!("error ({:?}): {other}", other.kind));
         }
         match error {
-            Some(error) if error.kind == ErrorKind::OutcomeUnknown => {
+            Some(error) if needs_retry_hint(error) => {
                 Err(Error::outcome_unknown(format!("{error}; run the command again with --id {}", self.id)))
             }
             Some(error) if self.is_id_random && self.items.iter().any(|item| item.outcome.is_ok()) => {

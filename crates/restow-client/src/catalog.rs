@@ -44,15 +44,20 @@ impl Client {
         if let Some(snapshot) = self.submit_create_table(name, &schema, options).await? {
             return Ok(snapshot);
         }
-        // A forced recovery of the directory can lose a drop that the table's log has.
-        if let Some(handle) = self.look_up_table(name).await?
-            && handle.read_snapshot_unless_dropped(self.get_call_deadline()).await?.is_none()
-        {
-            self.drop_named_table(name, Some(handle.get_location().id)).await?;
-        }
+        self.release_dropped_name(name).await?;
         self.submit_create_table(name, &schema, options)
             .await?
             .ok_or_else(|| create_duplicate_name_error(name))
+    }
+
+    /// Returns whether `name` is free. A forced recovery of the directory can lose a drop that the table's log has.
+    pub(crate) async fn release_dropped_name(&self, name: &str) -> Result<bool> {
+        let Some(handle) = self.look_up_table(name).await? else { return Ok(true) };
+        let is_dropped = handle.read_snapshot_unless_dropped(self.get_call_deadline()).await?.is_none();
+        if is_dropped {
+            self.drop_named_table(name, Some(handle.get_location().id)).await?;
+        }
+        Ok(is_dropped)
     }
 
     /// Returns the current version of the table. An existing table keeps its own schema and options.

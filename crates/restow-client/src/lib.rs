@@ -18,7 +18,10 @@ mod status;
 mod tokens;
 mod upload;
 
-pub use append::{AppendOptions, JsonEncoderFactory, derive_table_schema, format_table_id, parse_table_id};
+pub use append::{
+    AppendOptions, JsonEncoderFactory, StatedTable, create_dropped_retry_error, derive_table_schema,
+    format_table_id, needs_retry_hint, parse_table_id,
+};
 pub use client::{CLUSTER_FILE_VARIABLE, Client, ClientOptions, DEFAULT_CLUSTER_FILE};
 pub use global_index::{CopyVerification, GlobalIndexStatus};
 pub use history::{CommitDetails, HistoryEntry, ReorganizationEntry};

@@ -105,15 +105,7 @@ impl Database for ClusterDatabase {
         if !commit.may_be_retry {
             return Ok(None);
         }
-        let mut receipt =
-            client.find_named_append(name, &commit.options, Some(digest)).await?.and_then(|it| it.1);
-        // In this order, a rename between the two lookups hides no commit.
-        if receipt.is_none()
-            && let Some(table) = commit.stated_table
-            && let Some(snapshot) = client.find_renamed_table(name, table).await?
-        {
-            receipt = client.find_append(&snapshot, &commit.options, Some(digest)).await?;
-        }
+        let receipt = client.find_earlier_append(name, commit).await?.and_then(|it| it.1);
         let Some(receipt) = receipt else { return Ok(None) };
         commit.begin()?;
         Ok(Some((receipt.version, receipt.row_count)))
@@ -136,7 +128,11 @@ impl Database for ClusterDatabase {
     }
 
     async fn open_writer(&self, name: &str) -> Result<Box<dyn TableWriter>> {
-        let snapshot = self.0.get_table_snapshot(name).await?;
+        // Of the statements with a writer, only `INSERT` has a digest, and uses its id.
+        let snapshot = match self.2.get_statement_digest() {
+            Some(_) => self.0.get_append_table(name, &self.2).await?,
+            None => self.0.get_table_snapshot(name).await?,
+        };
         Ok(Box::new(ClusterTableWriter {
             client: self.0.clone(),
             name: name.to_owned(),
@@ -185,10 +181,9 @@ impl TableWriter for ClusterTableWriter {
     }
 
     async fn append_rows(&self, batches: BatchStream) -> Result<(TableVersion, u64)> {
-        let mut upload =
+        let upload =
             self.client.upload_statement_rows(&self.name, &self.snapshot, batches, &self.commit).await?;
-        self.commit.begin_on_table(self.snapshot.id)?;
-        let receipt = upload.commit(Vec::new()).await?;
+        let receipt = self.commit.commit_upload(upload).await?;
         Ok((receipt.version, receipt.row_count))
     }
 }

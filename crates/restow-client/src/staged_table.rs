@@ -84,9 +84,15 @@ impl Client {
             return self.wait_for_other_attempt(name, commit).await;
         }
         if !is_published {
-            _ = self.with_timeout(DISCARD_TIMEOUT).call_directory(&DiscardTable { table }).await;
+            self.discard_staged_table(table).await;
         }
         result
+    }
+
+    /// Does not outlast the client's deadline.
+    pub(crate) async fn discard_staged_table(&self, table: TableId) {
+        let deadline = self.get_call_deadline().min(Instant::now() + DISCARD_TIMEOUT);
+        _ = self.get_pool().call_directory(&DiscardTable { table }, deadline).await;
     }
 
     async fn is_caused_by_discard(&self, error: &Error, table: TableId) -> bool {
@@ -118,11 +124,11 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<Option<(Arc<TableSnapshot>, Option<Receipt>)>> {
         self.call_directory(&FindTable { name: name.to_owned() }).await?;
-        self.find_named_append(name, &commit.options, commit.get_statement_digest()).await
+        self.find_earlier_append(name, commit).await
     }
 
     /// Returns a staged table without rows. No other staged table of an earlier attempt can be published afterwards.
-    async fn stage_table(
+    pub(crate) async fn stage_table(
         &self,
         name: &str,
         schema: TableSchema,
@@ -157,7 +163,7 @@ impl Client {
     }
 
     /// Returns only if the table has been discarded.
-    async fn renew_staged_table(&self, table: TableId) -> Error {
+    pub(crate) async fn renew_staged_table(&self, table: TableId) -> Error {
         let mut interval = DISCARD_TIMEOUT;
         loop {
             match self.call_directory(&RenewStagedTable { table }).await {

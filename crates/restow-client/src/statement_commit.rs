@@ -1,12 +1,15 @@
-//! The id of a statement's commit, and the one decision between that commit and a cancellation.
+//! The id of the commit of a statement or an append, and the one decision between that commit and a cancellation.
 
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use restow_types::{ContentHash, Error, ErrorKind, Result, TableId, serialize};
 
-use crate::{AppendOptions, Client, TableSnapshot, Upload, format_table_id, parse_table_id};
+use crate::{
+    AppendOptions, Client, Receipt, TableSnapshot, Upload, format_table_id, needs_retry_hint, parse_table_id,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Decision {
@@ -14,9 +17,11 @@ enum Decision {
     Cancel,
 }
 
-/// Belongs to one run of one statement; see [`crate::Client::sql_with_commit`].
+/// Belongs to one run of one statement or append; see [`Client::sql_with_commit`] and [`Client::append_with_commit`].
 #[derive(Debug)]
 pub struct StatementCommit {
+    /// The given or random id, without the table that it names.
+    base_id: String,
     pub(crate) options: AppendOptions,
     /// False for a random id, which no earlier commit has.
     pub(crate) may_be_retry: bool,
@@ -25,8 +30,8 @@ pub struct StatementCommit {
     decision: OnceLock<Decision>,
     /// The table that the given id names; see [`format_table_id`].
     pub(crate) stated_table: Option<TableId>,
-    /// The table that this run has submitted its commit to.
-    pub(crate) submitted_table: OnceLock<TableId>,
+    /// The table that this run has submitted its commit to, unless that has certainly failed.
+    submitted_table: Mutex<Option<TableId>>,
 }
 
 impl StatementCommit {
@@ -34,36 +39,46 @@ impl StatementCommit {
     pub fn new(id: Option<String>) -> Arc<Self> {
         let id = id.filter(|id| !id.is_empty());
         let may_be_retry = id.is_some();
-        if let Some((random_id, table)) = id.as_deref().and_then(parse_table_id) {
-            return Self::create(AppendOptions::with_id(random_id), may_be_retry, Some(table));
-        }
         Self::for_append(id.map(AppendOptions::with_id).unwrap_or_default(), may_be_retry)
     }
 
+    /// `may_be_retry` is false for a random id.
     pub fn for_append(options: AppendOptions, may_be_retry: bool) -> Arc<Self> {
-        Self::create(options, may_be_retry, None)
+        Self::create(options, may_be_retry, "")
     }
 
-    fn create(options: AppendOptions, may_be_retry: bool, stated_table: Option<TableId>) -> Arc<Self> {
+    /// Like [`Self::for_append`], but an append under the same id does not pass for this replacement of a table.
+    pub fn for_replacement(options: AppendOptions, may_be_retry: bool) -> Arc<Self> {
+        Self::create(options, may_be_retry, "/replacement")
+    }
+
+    fn create(options: AppendOptions, may_be_retry: bool, id_suffix: &str) -> Arc<Self> {
+        let (base_id, stated_table) = parse_table_id(&options.id).unzip();
+        let base_id = base_id.unwrap_or(&options.id).to_owned();
         Arc::new(Self {
-            options,
-            may_be_retry,
+            options: AppendOptions { id: format!("{base_id}{id_suffix}"), ..options },
+            base_id,
+            may_be_retry: may_be_retry || stated_table.is_some(),
             statement_digest: OnceLock::new(),
             decision: OnceLock::new(),
             stated_table,
-            submitted_table: OnceLock::new(),
+            submitted_table: Mutex::new(None),
         })
     }
 
-    /// Returns the id for a retry. Once a statement with a random id has begun its commit, the id names its table too.
+    /// Returns the id for a retry. Once a commit with a random id has begun, the id names its table too.
     pub fn get_id(&self) -> String {
         let is_random = !self.may_be_retry || self.stated_table.is_some();
-        let has_statement = self.get_statement_digest().is_some();
-        let submitted_table = self.submitted_table.get().copied().filter(|_| is_random && has_statement);
+        let submitted_table = self.submitted_table.lock().filter(|_| is_random);
         match submitted_table.or(self.stated_table) {
-            Some(table) => format_table_id(&self.options.id, table),
-            None => self.options.id.clone(),
+            Some(table) => format_table_id(&self.base_id, table),
+            None => self.base_id.clone(),
         }
+    }
+
+    /// Returns the id under which the table records the commit, and the routing key.
+    pub fn get_options(&self) -> &AppendOptions {
+        &self.options
     }
 
     /// Keeps the statement from committing, and returns true, unless its commit has begun. Whoever ends a statement
@@ -78,7 +93,7 @@ impl StatementCommit {
 
     /// Names the id in an error of kind `OutcomeUnknown`. `parameter` is what the caller writes before it.
     pub fn add_retry_hint(&self, error: Error, parameter: &str) -> Error {
-        if error.kind != ErrorKind::OutcomeUnknown {
+        if !needs_retry_hint(&error) {
             return error;
         }
         Error::outcome_unknown(format!(
@@ -97,8 +112,18 @@ impl StatementCommit {
 
     /// Like [`Self::begin`], for a request that commits rows to `table`.
     pub(crate) fn begin_on_table(&self, table: TableId) -> Result<()> {
-        _ = self.submitted_table.set(table);
-        self.begin()
+        *self.submitted_table.lock() = Some(table);
+        self.begin().inspect_err(|_| *self.submitted_table.lock() = None)
+    }
+
+    /// After a certain failure the id does not name the table, whose drop would leave a retry without an outcome.
+    pub(crate) async fn commit_upload(&self, mut upload: Upload) -> Result<Receipt> {
+        self.begin_on_table(upload.get_table_id())?;
+        let result = upload.commit(Vec::new()).await;
+        if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutcomeUnknown) {
+            *self.submitted_table.lock() = None;
+        }
+        result
     }
 
     pub(crate) fn get_statement_digest(&self) -> Option<u128> {

@@ -9,14 +9,16 @@ use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::prelude::*;
 use pyo3::types::PyIterator;
-use restow_client::{AppendOptions, Client, Receipt, TableOptions, TableSnapshot};
+use restow_client::{Client, Receipt, TableOptions, TableSnapshot};
 use restow_input::{InputFile, TextOptions};
 use restow_types::{Error, Result, TableSchema};
 use tokio::sync::mpsc;
 
 use crate::arrow_stream::{convert_input_error, import_stream};
 use crate::batch_copy::copy_batch;
+use crate::commit::Commit;
 use crate::error::CallResult;
+use crate::input_sample::InputSample;
 use crate::runtime::{run_task, spawn_task, wait_interruptibly};
 
 /// The batches that the caller may read ahead of the upload.
@@ -26,15 +28,14 @@ const QUEUE_LENGTH: usize = 2;
 #[pyo3(from_item_all)]
 pub struct AppendRequest {
     table: String,
-    id: String,
-    routing_key: Option<String>,
+    commit: Commit,
     create: bool,
     container_rows: Option<u64>,
     write_streams: Option<u32>,
 }
 
 impl AppendRequest {
-    fn create_options(&self) -> Result<(AppendOptions, TableOptions)> {
+    fn create_options(&self) -> Result<TableOptions> {
         let defaults = TableOptions::default();
         if self.container_rows == Some(0) {
             return Err(Error::invalid_input("container_rows is 0; it must be at least 1"));
@@ -45,11 +46,11 @@ impl AppendRequest {
             ..defaults
         };
         table_options.validate()?;
-        Ok((AppendOptions { id: self.id.clone(), routing_key: self.routing_key.clone() }, table_options))
+        Ok(table_options)
     }
 
     async fn needs_table(&self, client: &Client) -> Result<bool> {
-        Ok(self.create && client.find_table_snapshot(&self.table).await?.is_none())
+        Ok(self.create && client.find_append_table(&self.table, &self.commit.0).await?.is_none())
     }
 }
 
@@ -59,6 +60,7 @@ pub fn append_streams(
     client: Client,
     request: AppendRequest,
     capsules: Bound<'_, PyIterator>,
+    sample: &InputSample,
 ) -> CallResult<Receipt> {
     let py = capsules.py();
     let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
@@ -79,7 +81,8 @@ pub fn append_streams(
                 Either::Left((Err(_), upload)) => return Ok(wait_interruptibly(py, upload)??),
                 Either::Right((result, _)) => return Ok(result?),
             }
-            next_batch = py.detach(|| batches.next()).transpose().map_err(convert_input_error)?;
+            let read_batch = || batches.next().map(|batch| batch.inspect(|batch| sample.add_batch(batch)));
+            next_batch = py.detach(read_batch).transpose().map_err(convert_input_error)?;
         }
     }
     Ok(wait_interruptibly(py, async {
@@ -94,7 +97,7 @@ async fn upload_batches(
     request: AppendRequest,
     receiver: mpsc::Receiver<Option<RecordBatch>>,
 ) -> Result<Receipt> {
-    let (options, table_options) = request.create_options()?;
+    let table_options = request.create_options()?;
     let mut batches = Box::pin(stream::try_unfold(receiver, |mut receiver| async move {
         let batch = receiver.recv().await.ok_or_else(|| Error::invalid_input("the append was cancelled"))?;
         Ok(batch.map(|batch| (batch, receiver)))
@@ -106,7 +109,7 @@ async fn upload_batches(
         client.create_table_for_append(&request.table, &first_batch.schema(), table_options).await?;
     }
     let batches = stream::iter([Ok(first_batch)]).chain(batches);
-    client.append(&request.table, batches, &options).await
+    client.append_with_commit(&request.table, batches, &request.commit.0).await
 }
 
 /// Passes the reader's notes about a text file to `report_note`, before anything commits, because it can raise.
@@ -118,7 +121,7 @@ pub fn append_file(
     report_note: &Bound<'_, PyAny>,
 ) -> CallResult<Receipt> {
     let py = report_note.py();
-    let (options, table_options) = request.create_options()?;
+    let table_options = request.create_options()?;
     let (input, table) = run_task(py, open_file(client.clone(), request.clone(), path, text_options))?;
     for note in input.get_notes() {
         report_note.call1((note,))?;
@@ -128,7 +131,7 @@ pub fn append_file(
             let schema = input.get_schema().clone();
             client.create_table_for_append(&request.table, &schema, table_options).await?;
         }
-        client.append_parsed_rows(&request.table, table.as_ref(), input, &options).await
+        client.append_parsed_rows(&request.table, table.as_ref(), input, &request.commit.0).await
     })
 }
 
@@ -139,13 +142,12 @@ async fn open_file(
     path: PathBuf,
     text_options: TextOptions,
 ) -> Result<(InputFile, Option<Arc<TableSnapshot>>)> {
-    let (options, _) = request.create_options()?;
     let table = match request.needs_table(&client).await? {
         true => None,
-        false => Some(client.get_table_snapshot(&request.table).await?),
+        false => Some(client.get_append_table(&request.table, &request.commit.0).await?),
     };
     let open = move |path: &Path, schema: Option<&TableSchema>| InputFile::open(path, schema, &text_options);
-    let target = table.as_deref().map(|table| (table, &options));
+    let target = table.as_deref().map(|table| (table, request.commit.0.get_options()));
     Ok((client.open_append_file(path, target, open, InputFile::get_schema).await?, table))
 }
 

@@ -1,18 +1,28 @@
-//! The id of a statement, and whether its commit has begun.
+//! The id of a statement or an append, and whether its commit has begun.
 
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use restow_client::StatementCommit;
+use restow_client::{AppendOptions, StatementCommit};
 
-#[pyclass(frozen, module = "restow._native")]
+#[derive(Clone)]
+#[pyclass(frozen, from_py_object, module = "restow._native")]
 pub struct Commit(pub Arc<StatementCommit>);
 
 #[pymethods]
 impl Commit {
     #[new]
-    fn new(id: Option<String>) -> Self {
-        Self(StatementCommit::new(id))
+    #[pyo3(signature = (id, routing_key = None))]
+    fn new(id: Option<String>, routing_key: Option<String>) -> Self {
+        let id = id.filter(|id| !id.is_empty());
+        let may_be_retry = id.is_some();
+        let options = AppendOptions { routing_key, ..id.map(AppendOptions::with_id).unwrap_or_default() };
+        Self(StatementCommit::for_append(options, may_be_retry))
+    }
+
+    /// Returns the id without the table that it names.
+    fn get_base_id(&self) -> &str {
+        &self.0.get_options().id
     }
 
     fn get_id(&self) -> String {

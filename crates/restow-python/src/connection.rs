@@ -16,6 +16,7 @@ use restow_types::{Error, ErrorKind, Result, TableVersion};
 use crate::append::{AppendRequest, TextArguments, append_file, append_streams};
 use crate::commit::Commit;
 use crate::error::{CallError, CallResult};
+use crate::input_sample::InputSample;
 use crate::parameters::convert_parameters;
 use crate::query::Query;
 use crate::reorganize::{OperationArguments, ReportFields, convert_outcomes};
@@ -141,9 +142,10 @@ impl Connection {
         &self,
         request: AppendRequest,
         capsules: Bound<'_, PyIterator>,
+        sample: &InputSample,
         timeout: Option<f64>,
     ) -> CallResult<ReceiptFields> {
-        append_streams(self.get_client(timeout)?, request, capsules).map(convert_receipt)
+        append_streams(self.get_client(timeout)?, request, capsules, sample).map(convert_receipt)
     }
 
     fn append_file(

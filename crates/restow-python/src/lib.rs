@@ -12,6 +12,7 @@ mod batch_copy;
 mod commit;
 mod connection;
 mod error;
+mod input_sample;
 mod network;
 mod parameters;
 mod query;
@@ -27,6 +28,8 @@ mod _native {
     use crate::commit::Commit;
     #[pymodule_export]
     use crate::connection::Connection;
+    #[pymodule_export]
+    use crate::input_sample::{InputSample, SampleHashes};
     #[pymodule_export]
     use crate::query::{Query, QueryReader};
 

@@ -7,7 +7,7 @@ use restow_types::{
 use serde_json::{Value, json};
 
 use crate::options::ClientOptions;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, warn_after_commit};
 use crate::report::add_error_field;
 
 #[derive(clap::Subcommand)]
@@ -60,11 +60,17 @@ pub async fn run(command: Command) -> Result<()> {
     | Command::Split { arguments, .. }
     | Command::Drop { arguments, .. }) = &command;
     match commit_change(&command, arguments).await {
-        Ok(fields) if arguments.json => print_json(&fields),
-        Ok(fields) => print_line(format_args!(
-            "global index {}: {} partitions, version {}",
-            fields["index"], fields["partition_count"], fields["version"]
-        )),
+        Ok(fields) => {
+            warn_after_commit(if arguments.json {
+                print_json(&fields)
+            } else {
+                print_line(format_args!(
+                    "global index {}: {} partitions, version {}",
+                    fields["index"], fields["partition_count"], fields["version"]
+                ))
+            });
+            Ok(())
+        }
         Err(error) if arguments.json => print_json(&add_error_field(json!({}), Some(&error))).and(Err(error)),
         Err(error) => Err(error),
     }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use restow_client::{Client, NodeState};
 use restow_protocol::{ClusterConfig, NodeEntry, get_next_node_id, write_private_json_file};
-use restow_types::{NodeId, Result};
+use restow_types::{Error, NodeId, Result};
 use serde_json::json;
 
 use crate::options::ClientOptions;
-use crate::output::{print_diagnostic, print_json, print_line, print_table};
+use crate::output::{print_diagnostic, print_json, print_line, print_table, warn_after_commit};
 
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -89,18 +89,25 @@ pub async fn run(command: Command) -> Result<()> {
         }
     }
     client.set_node_state(node, state).await?;
-    if state == NodeState::Removed {
-        client.move_partitions_off_removed_nodes().await.map_err(|error| {
-            error
-                .with_context(format_args!("{name} is removed; run the command again to move its partitions"))
-        })?;
-    }
-    let replica_count = count_replicas(&client, node).await?;
+    let complete_change = async {
+        if state == NodeState::Removed {
+            client.move_partitions_off_removed_nodes().await.map_err(|error| {
+                error.with_context(format_args!("{name} is removed, but not all its partitions have moved"))
+            })?;
+        }
+        count_replicas(&client, node).await
+    };
+    // Every other kind would say that nothing was committed.
+    let replica_count = complete_change.await.map_err(|error| {
+        Error::outcome_unknown(format!("{error}; the state of {name} has changed, so run the command again"))
+    })?;
     let state = describe_state(state, replica_count);
-    if arguments.common.json {
-        return print_json(&json!({ "name": name, "state": state, "replica_count": replica_count }));
-    }
-    print_line(format_args!("{name} is {state}"))
+    warn_after_commit(if arguments.common.json {
+        print_json(&json!({ "name": name, "state": state, "replica_count": replica_count }))
+    } else {
+        print_line(format_args!("{name} is {state}"))
+    });
+    Ok(())
 }
 
 async fn count_replicas(client: &Client, node: NodeId) -> Result<u32> {
@@ -158,10 +165,11 @@ fn add_node(arguments: JoinArguments) -> Result<()> {
     config.cluster.validate()?;
     write_private_json_file(&path, &config)?;
     let path = path.display();
-    print_line(format_args!(
+    warn_after_commit(print_line(format_args!(
         "added {name} with id {id}; copy {path} to every node, and run on the new one:\n  \
          restow node --config {path} --name {name} --data-dir DIR"
-    ))
+    )));
+    Ok(())
 }
 
 async fn print_nodes(arguments: CommonArguments) -> Result<()> {

@@ -84,10 +84,11 @@ pub async fn run_import(arguments: ImportArguments) -> Result<()> {
 async fn import_files(arguments: &ImportArguments, report: &mut Report) -> Result<()> {
     let client = arguments.client.connect().await?;
     let (first, _) = ExportedContainer::open_file(&arguments.files[0])?;
-    check_retry_table(&client, &arguments.table, arguments.id.as_deref()).await?;
+    check_retry_table(&client, &arguments.table, arguments.id.as_deref(), None).await?;
     let table = client
         .create_table_if_missing(&arguments.table, (*first.schema).clone(), first.table_options)
         .await?;
+    check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id)).await?;
     report.set_base_version(table.version);
     report.add_table_to_id(table.id);
     let progress = Progress::start_bar("importing", "files", Some(arguments.files.len() as u64));

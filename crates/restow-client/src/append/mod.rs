@@ -22,9 +22,11 @@ pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
 use self::decoded_size::choose_slice_rows;
 pub use self::json::JsonEncoderFactory;
-pub use self::renamed_tables::{format_table_id, parse_table_id};
+pub use self::renamed_tables::{
+    StatedTable, create_dropped_retry_error, format_table_id, needs_retry_hint, parse_table_id,
+};
 use self::segments::{Segment, SegmentBuilder};
-use crate::{Client, Receipt, TableOptions, TableSnapshot, Upload};
+use crate::{Client, Receipt, StatementCommit, TableOptions, TableSnapshot, Upload};
 
 /// Each thread holds one segment, so the limit bounds the memory of an append.
 static ENCODING_THREAD_COUNT: LazyLock<usize> =
@@ -77,13 +79,36 @@ impl Client {
     ///
     /// Columns match by name, in any order and letter case, and values are converted only without loss. The
     /// input needs every column that the table was created with; a column added later defaults to null.
+    ///
+    /// `OutcomeUnknown` states a longer form of the id, with which a retry also finds the table after a rename.
     pub async fn append(
         &self,
         table: &str,
         batches: impl Stream<Item = Result<RecordBatch>> + Send,
         options: &AppendOptions,
     ) -> Result<Receipt> {
-        self.upload_to_current_version(table, batches.boxed(), options).await?.commit(Vec::new()).await
+        let commit = StatementCommit::for_append(options.clone(), false);
+        let result = self.append_with_commit(table, batches, &commit).await;
+        result.map_err(|error| match needs_retry_hint(&error) {
+            true => Error::outcome_unknown(format!("{error}; retry with the id {}", commit.get_id())),
+            false => error,
+        })
+    }
+
+    /// Like [`Self::append`]. After `OutcomeUnknown`, [`StatementCommit::get_id`] returns the id for the retry.
+    pub async fn append_with_commit(
+        &self,
+        table: &str,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send,
+        commit: &StatementCommit,
+    ) -> Result<Receipt> {
+        let upload = if commit.stated_table.is_some() {
+            let snapshot = self.get_append_table(table, commit).await?;
+            self.upload_rows(table, &snapshot, batches.boxed(), &commit.options).await?
+        } else {
+            self.upload_to_current_version(table, batches.boxed(), &commit.options).await?
+        };
+        commit.commit_upload(upload).await
     }
 
     pub(crate) async fn upload_rows(
@@ -128,20 +153,18 @@ impl Client {
         self.append(table, read_on_thread(batches), options).await
     }
 
-    /// Like [`Self::append_reader`], for rows that were converted for the schema of `snapshot`. It fails if that table has
+    /// Like [`Self::append_with_commit`], for an iterator of rows that were converted for the schema of `snapshot`. It fails if that table has
     /// lost the name `table`. Without a snapshot, it appends to the table that has the name.
     pub async fn append_parsed_rows(
         &self,
         table: &str,
         snapshot: Option<&Arc<TableSnapshot>>,
         batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
-        options: &AppendOptions,
+        commit: &StatementCommit,
     ) -> Result<Receipt> {
-        let Some(snapshot) = snapshot else { return self.append_reader(table, batches, options).await };
-        self.upload_rows(table, snapshot, read_on_thread(batches).boxed(), options)
-            .await?
-            .commit(Vec::new())
-            .await
+        let batches = read_on_thread(batches);
+        let Some(snapshot) = snapshot else { return self.append_with_commit(table, batches, commit).await };
+        commit.commit_upload(self.upload_rows(table, snapshot, batches.boxed(), &commit.options).await?).await
     }
 }
 

@@ -1,4 +1,5 @@
 //! Restores a backup into a new table, which nobody can read or write until it is complete.
+//! It is staged until it has all its rows, so the directory discards it if the client cannot.
 //!
 //! Each container is imported into the container with its id, so its rows get their old `_row_id`s. The copy of
 //! the layout then proves that: a node commits it only if the file and the container hold the same values under
@@ -11,8 +12,10 @@ use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
+use restow_protocol::messages::directory::PublishTable;
 use restow_protocol::messages::table::RestoreTable;
 use restow_rewrite::{BlockSink, ContainerView, RewriteOptions, read_rows_by_id};
+use restow_types::directory::create_duplicate_name_error;
 use restow_types::table::RestoreStep;
 use restow_types::{
     ContainerId, ContainerVersion, Error, ErrorKind, Result, TableId, TableSchema, TableVersion,
@@ -23,13 +26,11 @@ use super::container::upload_blocks;
 use super::run_blocking;
 use super::transfer::ExportedFile;
 use crate::staged_table::mark_unsubmitted;
-use crate::{Client, ContainerSnapshot, SchemaChange, TableOptions, TableSnapshot};
+use crate::{Client, ContainerSnapshot, SchemaChange, StatementCommit, TableOptions, TableSnapshot};
 
 /// A node's merge of the appended blocks can conflict with the copy of the layout.
 const MAX_LAYOUT_ATTEMPTS: usize = 5;
 const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// For the drop of an incomplete table. It is added to the deadline, which is often the cause of the failure.
-const CLEANUP_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn report_incomplete_table(name: &str, cause: &Error) -> Error {
     Error::outcome_unknown(format!(
@@ -43,33 +44,50 @@ impl Client {
         let backup = Backup::read(directory)?;
         let columns = backup.schema.columns.iter().take(backup.initial_column_count).cloned().collect();
         let options = TableOptions { is_restoring: true, ..backup.options };
-        let table = match self.create_table(name, TableSchema { columns }, options).await {
+        if !self.release_dropped_name(name).await.map_err(mark_unsubmitted)? {
+            return Err(create_duplicate_name_error(name));
+        }
+        let commit = StatementCommit::new(None);
+        let table = self
+            .stage_table(name, TableSchema { columns }, options, &commit)
+            .await
+            .map_err(mark_unsubmitted)?;
+        let publish = async {
+            let byte_count = self.fill_table(table, &backup, directory).await.map_err(mark_unsubmitted)?;
+            let request_id = self.create_request_id().await?;
+            self.call_directory(&PublishTable { table, name: name.to_owned(), replaces: false, request_id })
+                .await?;
+            Ok(byte_count)
+        };
+        let result: Result<u64> = tokio::select! {
+            result = publish => result,
+            error = self.renew_staged_table(table) => Err(error),
+        };
+        let byte_count = match result {
+            Ok(byte_count) => byte_count,
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
                 return Err(report_incomplete_table(name, &error));
             }
-            result => result?.id,
+            Err(error) => {
+                self.discard_staged_table(table).await;
+                return Err(error);
+            }
         };
-        let error = match self.fill_table(table, &backup, directory).await {
-            Ok(byte_count) => match self.finish_restore(table).await {
-                Ok(version) => {
-                    let row_count = backup.containers.iter().map(|container| container.row_count).sum();
-                    return Ok(BackupSummary { version, row_count, byte_count });
-                }
-                // The table may be complete, and other clients may have appended to it since.
-                Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
-                    return Err(error.with_context(format_args!(
-                        "table {name:?} has all its rows, but the last step is unconfirmed; if it rejects queries, \
-                         drop it and restore again"
-                    )));
-                }
-                Err(error) => error,
+        match self.finish_restore(table).await {
+            Ok(version) => {
+                let row_count = backup.containers.iter().map(|container| container.row_count).sum();
+                Ok(BackupSummary { version, row_count, byte_count })
+            }
+            // The table may be complete, and other clients may have appended to it since.
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => Err(error.with_context(format_args!(
+                "table {name:?} has all its rows, but the last step is unconfirmed; if it rejects queries, drop it \
+                 and restore again"
+            ))),
+            Err(error) => match self.drop_named_table(name, Some(table)).await {
+                Ok(_) => Err(error),
+                Err(_) => Err(report_incomplete_table(name, &error)),
             },
-            Err(error) => error,
-        };
-        Err(match self.with_timeout(CLEANUP_TIMEOUT).drop_named_table(name, Some(table)).await {
-            Ok(_) => mark_unsubmitted(error),
-            Err(_) => report_incomplete_table(name, &error),
-        })
+        }
     }
 
     async fn finish_restore(&self, table: TableId) -> Result<TableVersion> {
@@ -80,6 +98,8 @@ impl Client {
     /// Returns the size of the backup's blocks.
     async fn fill_table(&self, table: TableId, backup: &Backup, directory: &Path) -> Result<u64> {
         let handle = self.get_table_handle(table)?;
+        // This waits for the log's first leader.
+        self.refresh_table_snapshot(table).await?;
         for column in backup.schema.columns.iter().skip(backup.initial_column_count) {
             let change = SchemaChange::AddColumn {
                 name: column.name.clone(),

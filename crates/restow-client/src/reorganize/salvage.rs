@@ -8,7 +8,7 @@ use restow_rewrite::{RewriteOptions, read_rows_by_id};
 use restow_types::{ContainerKey, Result};
 
 use super::run_blocking;
-use crate::{AppendOptions, Client, ContainerSnapshot};
+use crate::{AppendOptions, Client, ContainerSnapshot, StatementCommit};
 
 impl Client {
     /// A repeated call completes an interrupted one.
@@ -36,9 +36,14 @@ impl Client {
         let snapshot = container.table.clone();
         let read_rows = move || read_rows_by_id(&container.get_view(), &RewriteOptions::default());
         let batches = run_blocking(read_rows).await?;
-        self.append_parsed_rows(name, Some(&snapshot), batches, &AppendOptions::with_id(append_id))
-            .await
-            .map(drop)
+        self.append_parsed_rows(
+            name,
+            Some(&snapshot),
+            batches,
+            &StatementCommit::for_append(AppendOptions::with_id(append_id), true),
+        )
+        .await
+        .map(drop)
     }
 
     /// Returns `None` if the container has expired.

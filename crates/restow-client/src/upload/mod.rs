@@ -21,7 +21,8 @@ use restow_protocol::{Backoff, CallError};
 use restow_types::container::{CommitId, Rejection};
 use restow_types::table::is_dropped_table_error;
 use restow_types::{
-    BlockId, ContainerId, ContainerVersion, Error, ErrorKind, GroupId, Result, TableVersion, UploadId,
+    BlockId, ContainerId, ContainerVersion, Error, ErrorKind, GroupId, Result, TableId, TableVersion,
+    UploadId,
 };
 
 use self::attempt::Attempt;
@@ -298,6 +299,10 @@ impl Upload {
     /// Returns the bytes that leaders have staged so far, repeated uploads included.
     pub fn get_bytes_written(&self) -> u64 {
         self.bytes_written.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_table_id(&self) -> TableId {
+        self.snapshot.id
     }
 
     fn get_receipt(&self) -> Option<Receipt> {

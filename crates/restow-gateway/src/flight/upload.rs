@@ -93,7 +93,7 @@ pub(super) async fn ingest_rows(
     request: Request<PeekableFlightDataStream>,
 ) -> Result<i64> {
     let header_id = get_header_id(&request)?;
-    let has_id = header_id.is_some() || command.options.contains_key("id");
+    let has_id = header_id.is_some() || command.options.get("id").is_some_and(|id| !id.is_empty());
     let options = convert_ingest_options(&command, header_id)?;
     let caller = &query.caller;
     let client = &caller.client;
@@ -134,15 +134,21 @@ pub(super) async fn ingest_rows(
     let mode = definition.if_exists();
     let replaces = mode == TableExistsOption::Replace;
     let commit = StatementCommit::for_append(options.clone(), has_id);
+    let replacement = StatementCommit::for_replacement(options, has_id);
     let ingest = async {
         let exists = client.find_table_snapshot(table).await?.is_some();
         if replaces && (exists || may_create) {
-            // An append under the same id must not pass for this replacement.
-            let options = AppendOptions { id: format!("{}/replacement", options.id), ..options.clone() };
-            let commit = StatementCommit::for_append(options, has_id);
             return client
-                .create_table_with_commit(table, &schema, batches, TableOptions::default(), true, &commit)
-                .await;
+                .create_table_with_commit(
+                    table,
+                    &schema,
+                    batches,
+                    TableOptions::default(),
+                    true,
+                    &replacement,
+                )
+                .await
+                .map_err(|error| replacement.add_retry_hint(error, ID_HINT));
         }
         let creates = if exists {
             mode == TableExistsOption::Fail
@@ -157,15 +163,18 @@ pub(super) async fn ingest_rows(
                 true => Error::invalid_input(format!(
                     "table {table:?} already exists; use the mode append or replace"
                 )),
-                false => error,
+                false => commit.add_retry_hint(error, ID_HINT),
             });
         }
-        if !exists && may_create {
-            client.create_table_for_append(table, &schema, TableOptions::default()).await?;
-        }
-        client.append(table, batches, &options).await
+        let append = async {
+            if !exists && may_create && client.find_append_table(table, &commit).await?.is_none() {
+                client.create_table_for_append(table, &schema, TableOptions::default()).await?;
+            }
+            client.append_with_commit(table, batches, &commit).await
+        };
+        append.await.map_err(|error| commit.add_retry_hint(error, ID_HINT))
     };
-    Ok(ingest.await.map_err(|error| commit.add_retry_hint(error, ID_HINT))?.row_count as i64)
+    Ok(ingest.await?.row_count as i64)
 }
 
 fn convert_ingest_options(
@@ -181,6 +190,7 @@ fn convert_ingest_options(
     let mut options = header_id.map_or_else(AppendOptions::default, AppendOptions::with_id);
     for (name, value) in &command.options {
         match name.as_str() {
+            "id" if value.is_empty() => {}
             "id" => options.id = value.clone(),
             "routing_key" => options.routing_key = Some(value.clone()),
             _ => {

@@ -14,7 +14,7 @@ from restow._input import AppendData, FilePath, TextOptions, export_streams
 from restow._parameters import convert_parameters
 from restow._reports import Advice, ContainerOutcome, OrganizeTotals, Receipt, Report
 from restow._result import QueryResult
-from restow._used_inputs import track_iterators
+from restow._used_inputs import track_input
 from restow.errors import InvalidInputError, OutcomeUnknownError, RestowError
 
 
@@ -104,28 +104,35 @@ class Client:
             if value is not None and not create:
                 raise InvalidInputError(f"{name} applies only to a new table; pass create=True")
         timeout = self._resolve_timeout(timeout)
-        append_key = (table.lower(), id)
-        with track_commit(id) as id:
-            request = {
-                "table": table,
-                "id": id,
-                "routing_key": routing_key,
-                "create": create,
-                "container_rows": container_rows,
-                "write_streams": write_streams,
-            }
+        commit = _native.Commit(id, routing_key)
+        append_keys = {(table.lower(), id or None), (table.lower(), commit.get_base_id())}
+        id = commit.get_id()
+        request = {
+            "table": table,
+            "commit": commit,
+            "create": create,
+            "container_rows": container_rows,
+            "write_streams": write_streams,
+        }
+        try:
             if not isinstance(data, str | os.PathLike):
                 if text_options is not None:
                     raise InvalidInputError("text_options applies only to a file; pass a path as data")
-                with track_iterators({append_key, (table.lower(), id)}) as claim_input:
-                    streams = export_streams(data, claim_input)
-                    return Receipt(id, *self._connection.append_streams(request, streams, timeout))
+                with track_input(append_keys) as tracker:
+                    streams = tracker.check_streams(export_streams(data, tracker.claim_input))
+                    return Receipt(
+                        id, *self._connection.append_streams(request, streams, tracker.sample, timeout)
+                    )
 
             def report_note(note: str) -> None:
                 warnings.warn(f"{os.fspath(data)}: {note}", stacklevel=3)
 
             options = text_options or TextOptions()
             return Receipt(id, *self._connection.append_file(request, data, options, report_note, timeout))
+        except BaseException as error:
+            if not commit.try_cancel() or isinstance(error, RestowError | KeyboardInterrupt):
+                add_commit_id(error, commit.get_id())
+            raise
 
     def list_tables(self, *, timeout: float | None = None) -> list[str]:
         """Returns the sorted names of the tables."""

@@ -7,7 +7,7 @@ import pyarrow as pa
 from restow._input import FilePath, TextOptions
 from restow.errors import RestowError
 
-__all__ = ["VERSION", "Commit", "Connection", "Query", "QueryReader"]
+__all__ = ["VERSION", "Commit", "Connection", "InputSample", "Query", "QueryReader", "SampleHashes"]
 
 VERSION: str
 
@@ -19,9 +19,19 @@ class ReportFields(TypedDict):
 
 @final
 class Commit:
-    def __new__(cls, id: str | None) -> Self: ...
+    def __new__(cls, id: str | None, routing_key: str | None = None) -> Self: ...
+    def get_base_id(self) -> str: ...
     def get_id(self) -> str: ...
     def try_cancel(self) -> bool: ...
+
+@final
+class SampleHashes: ...
+
+@final
+class InputSample:
+    def __new__(cls, earlier: SampleHashes | None) -> Self: ...
+    def hash_first_rows(self) -> SampleHashes | None: ...
+    def lacks_earlier_rows(self) -> bool: ...
 
 @final
 class QueryReader:
@@ -53,7 +63,7 @@ class Connection:
         timeout: float | None,
     ) -> Query: ...
     def append_streams(
-        self, request: Mapping[str, object], capsules: Iterator[object], timeout: float | None
+        self, request: Mapping[str, object], capsules: Iterator[object], sample: InputSample, timeout: float | None
     ) -> tuple[int, int, int]: ...
     def append_file(
         self,

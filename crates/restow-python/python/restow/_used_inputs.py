@@ -6,8 +6,10 @@ import threading
 import weakref
 from collections.abc import Callable, Generator, Iterator
 from contextlib import contextmanager
+from itertools import islice
 from types import GeneratorType
 
+from restow import _native
 from restow.errors import InvalidInputError
 
 Reference = Callable[[], object]
@@ -15,6 +17,7 @@ Reference = Callable[[], object]
 AppendKeys = set[tuple[str, str | None]]
 
 MAX_SOURCE_COUNT = 64
+MAX_SAMPLE_COUNT = 1024
 
 
 class StrongReference:
@@ -31,6 +34,8 @@ class StrongReference:
 _lock = threading.Lock()
 # By the id of the iterator, with the keys of the failed append if the iterator was a source of its input.
 _used_iterators: dict[int, tuple[Reference, AppendKeys | None]] = {}
+# The first rows that the latest failed appends have taken from iterators, by table and id.
+_first_rows: dict[tuple[str, str | None], _native.SampleHashes] = {}
 
 
 def is_reader(value: object) -> bool:
@@ -47,11 +52,12 @@ def list_direct_sources(iterator: object) -> list[object]:
         arguments = [variables.get(name) for name in code.co_varnames[: code.co_argcount]]
         others = [*variables.values(), *map(frame.f_globals.get, code.co_names)]
         return [*(it for it in arguments if isinstance(it, Iterator)), *filter(is_reader, others)]
-    if type(iterator).__module__ not in ("builtins", "itertools"):
-        return []
-    # map, zip and chain keep their sources in a tuple.
-    groups = (it[:MAX_SOURCE_COUNT] if isinstance(it, tuple) else [it] for it in gc.get_referents(iterator))
-    return [it for group in groups for it in group if isinstance(it, Iterator)]
+    # map, zip and chain keep their sources in a tuple, and other objects can keep them in a dictionary.
+    groups = (
+        it.values() if type(it) is dict else it if type(it) is tuple else [it]
+        for it in gc.get_referents(iterator)
+    )
+    return [it for group in groups for it in islice(group, MAX_SOURCE_COUNT) if isinstance(it, Iterator)]
 
 
 def list_sources(iterator: object) -> list[object]:
@@ -62,37 +68,68 @@ def list_sources(iterator: object) -> list[object]:
     return [it for it in iterators[1:] if is_reader(it) or isinstance(it, Generator)]
 
 
-@contextmanager
-def track_iterators(keys: AppendKeys) -> Iterator[Callable[[object], None]]:
-    """Yields a function to call before an input is read. It rejects one that a failed append has read.
+class InputTracker:
+    """Rejects an input that a failed append has read.
 
     Appends can take consecutive parts of one source, so a source of an input counts only with one of `keys`.
     """
-    entries: dict[int, tuple[Reference, AppendKeys | None]] = {}
 
-    def claim_iterator(iterator: object, scope: AppendKeys | None) -> None:
+    def __init__(self, keys: AppendKeys) -> None:
+        self.keys = keys
+        self.sample_keys = [key for key in keys if key[1] is not None]
+        self.sample = _native.InputSample(next(filter(None, map(_first_rows.get, self.sample_keys)), None))
+        self.iterators: dict[int, tuple[Reference, AppendKeys | None]] = {}
+
+    def claim_input(self, data: object) -> None:
+        """Precedes the first read of `data`."""
+        if isinstance(data, Iterator):
+            for source in list_sources(data):
+                self._claim_iterator(source, self.keys)
+            self._claim_iterator(data, None)
+
+    def check_streams(self, streams: Iterator[object]) -> Iterator[object]:
+        """Yields `streams`, and then checks their rows, which show a used source that no object exposes."""
+        yield from streams
+        if self.iterators and self.sample.lacks_earlier_rows():
+            raise InvalidInputError(
+                "data lacks the first rows that a failed append with this id has already read; create its "
+                "source again for the retry, or pass a new id if these are other rows"
+            )
+
+    def _claim_iterator(self, iterator: object, scope: AppendKeys | None) -> None:
         used = _used_iterators.get(id(iterator))
-        if used is not None and used[0]() is iterator and (used[1] is None or used[1] & keys):
+        if used is not None and used[0]() is iterator and (used[1] is None or used[1] & self.keys):
             raise InvalidInputError(
                 f"data is or contains a {type(iterator).__name__} that a failed append has already read, so "
                 "its first rows are gone; create it again for the retry"
             )
         try:
-            entries[id(iterator)] = (weakref.ref(iterator), scope)
+            self.iterators[id(iterator)] = (weakref.ref(iterator), scope)
         except TypeError:
-            entries[id(iterator)] = (StrongReference(iterator), scope)
+            self.iterators[id(iterator)] = (StrongReference(iterator), scope)
 
-    def claim_input(data: object) -> None:
-        if isinstance(data, Iterator):
-            for source in list_sources(data):
-                claim_iterator(source, keys)
-            claim_iterator(data, None)
 
+@contextmanager
+def track_input(keys: AppendKeys) -> Iterator[InputTracker]:
+    """Remembers what the append has read if it fails."""
+    tracker = InputTracker(keys)
     try:
-        yield claim_input
-        entries.clear()
+        yield tracker
+    except BaseException:
+        hashes = tracker.sample.hash_first_rows() if tracker.iterators else None
+        with _lock:
+            _used_iterators.update(item for item in tracker.iterators.items() if item[1][0]() is not None)
+            for key in tracker.sample_keys:
+                if hashes is not None:
+                    _first_rows.setdefault(key, hashes)
+            while len(_first_rows) > MAX_SAMPLE_COUNT:
+                del _first_rows[next(iter(_first_rows))]
+        raise
+    else:
+        with _lock:
+            for key in tracker.sample_keys:
+                _first_rows.pop(key, None)
     finally:
         with _lock:
-            _used_iterators.update(item for item in entries.items() if item[1][0]() is not None)
             for unused_id in [it for it, (reference, _) in _used_iterators.items() if reference() is None]:
                 del _used_iterators[unused_id]

@@ -6,7 +6,7 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use restow_client::{AppendOptions, Client, Receipt, TableOptions, TableSnapshot};
+use restow_client::{AppendOptions, Client, Receipt, StatementCommit, TableOptions, TableSnapshot};
 use restow_input::InputFile;
 use restow_types::{Result, TableSchema};
 
@@ -58,7 +58,7 @@ async fn append_files(arguments: &Arguments, report: &mut Report) -> Result<()> 
     let client = arguments.client.connect().await?;
     // A pipe can be read only once, so the file that gave the schema stays open for its append.
     let mut first_input = None;
-    check_retry_table(&client, &arguments.table, arguments.id.as_deref()).await?;
+    check_retry_table(&client, &arguments.table, arguments.id.as_deref(), None).await?;
     let table = resolve_table(&client, arguments, &mut first_input).await;
     report.set_base_version(table.as_ref().map(|table| table.version).unwrap_or_default());
     table.iter().for_each(|table| report.add_table_to_id(table.id));
@@ -68,10 +68,13 @@ async fn append_files(arguments: &Arguments, report: &mut Report) -> Result<()> 
             let append_file = async |index: usize, options: AppendOptions| {
                 let path = &arguments.files[index];
                 if let Some(input) = first_input.take_if(|_| index == 0) {
+                    check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id))
+                        .await?;
                     return append_input(&client, arguments, path, None, input, &options).await;
                 }
                 // Another table can have taken the name since the previous file.
                 let table = client.get_table_snapshot(&arguments.table).await?;
+                check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id)).await?;
                 let input = open_input(&client, arguments, path, Some((&table, &options))).await?;
                 append_input(&client, arguments, path, Some(&table), input, &options).await
             };
@@ -149,5 +152,6 @@ async fn append_input(
     let bar = progress.clone();
     let batches =
         input.inspect(move |batch| bar.inc(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64)));
-    client.append_parsed_rows(&arguments.table, table, batches, options).await
+    let commit = StatementCommit::for_append(options.clone(), true);
+    client.append_parsed_rows(&arguments.table, table, batches, &commit).await
 }

@@ -4,6 +4,7 @@ mod aging;
 mod appends;
 mod bad_disks;
 mod collection;
+mod commit_outcomes;
 mod corruption;
 mod drops;
 mod early_seals;

@@ -15,9 +15,12 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use restow_client::{AppendOptions, Client, TableSnapshot, parse_table_id};
+use restow_client::{
+    AppendOptions, Client, StatedTable, StatementCommit, TableSnapshot, create_dropped_retry_error,
+    parse_table_id,
+};
 use restow_protocol::messages::directory::ListTables;
-use restow_types::{Error, ErrorKind, Result};
+use restow_types::{Error, ErrorKind, Result, TableId};
 
 /// Without a marker, the search for used ids ends after this many unused ones.
 const MAX_ID_GAP: usize = 1024;
@@ -65,7 +68,8 @@ impl<T, F: AsyncFnMut(usize, AppendOptions) -> Result<T>> AppendTarget for Table
     }
 
     async fn append_marker(&mut self, id: String) -> Result<()> {
-        self.client.append(self.name, futures::stream::empty(), &self.create_options(id)).await.map(drop)
+        let commit = StatementCommit::for_append(self.create_options(id), true);
+        self.client.append_with_commit(self.name, futures::stream::empty(), &commit).await.map(drop)
     }
 
     async fn find_used_ids(&mut self, ids: Vec<String>) -> Result<Vec<bool>> {
@@ -74,15 +78,25 @@ impl<T, F: AsyncFnMut(usize, AppendOptions) -> Result<T>> AppendTarget for Table
     }
 }
 
-/// Fails if `id` is the stated id of a run whose table has been renamed since. The name's next table lacks the ids of
-/// that run's files, and would store them again.
-pub(crate) async fn check_retry_table(client: &Client, name: &str, id: Option<&str>) -> Result<()> {
-    let Some((_, table)) = id.and_then(parse_table_id) else { return Ok(()) };
-    if client.find_renamed_table(name, table).await?.is_none() {
+/// Fails if `id` is the stated id of a run whose table has lost `name` since. The name's next table lacks the ids of
+/// that run's files, and would store them again. `target` is the table that `name` has led to, if it has been resolved.
+pub(crate) async fn check_retry_table(
+    client: &Client,
+    name: &str,
+    id: Option<&str>,
+    target: Option<TableId>,
+) -> Result<()> {
+    let Some((_, table)) = id.and_then(parse_table_id).filter(|it| Some(it.1) != target) else {
         return Ok(());
+    };
+    match client.find_stated_table(name, table).await? {
+        StatedTable::Unchanged => return Ok(()),
+        StatedTable::Dropped => return Err(create_dropped_retry_error(name)),
+        StatedTable::Renamed(_) => {}
     }
     let locations = client.get_pool().call_directory(&ListTables, client.get_call_deadline()).await?;
-    let Some(location) = locations.iter().find(|location| location.id == table) else { return Ok(()) };
+    let location =
+        locations.iter().find(|it| it.id == table).ok_or_else(|| create_dropped_retry_error(name))?;
     Err(Error::outcome_unknown(format!(
         "table {name:?} has been renamed since the first run, whose rows it may hold; pass the table {:?}",
         location.name
