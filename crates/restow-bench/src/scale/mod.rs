@@ -162,6 +162,7 @@ impl Generator {
         let status_before = read_status().await;
         let start_time = self.wait_for_common_start(step).await?;
 
+        let earlier_failure_count = self.harness.get_append_failure_count();
         let start = Instant::now();
         let ((outcome, usage), appends, ()) = tokio::try_join!(
             trial.measure(plan.only_kind),
@@ -176,7 +177,9 @@ impl Generator {
             }
             false => None,
         };
-        let result = GeneratorTrial::new(start, &outcome, usage, &appends, cluster_usage);
+        let failed_append_count = self.harness.get_append_failure_count() - earlier_failure_count;
+        let result =
+            GeneratorTrial::new(start, &outcome, usage, &appends, failed_append_count, cluster_usage);
         let results = self.exchange.gather(&format!("{step}/result"), &result).await?;
 
         let verification_start = Instant::now();

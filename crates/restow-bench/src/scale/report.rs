@@ -39,6 +39,7 @@ pub struct GeneratorTrial {
     windows: BTreeMap<u32, Window>,
     reorganization: ReorganizationCost,
     first_errors: BTreeMap<String, String>,
+    failed_append_count: u64,
     cluster_usage: Option<ClusterUsage>,
 }
 
@@ -48,11 +49,13 @@ impl GeneratorTrial {
         outcome: &TrialOutcome,
         usage: Usage,
         appends: &[AppendOutcome],
+        failed_append_count: u64,
         cluster_usage: Option<ClusterUsage>,
     ) -> Self {
         let mut trial = Self {
             client_cpu_seconds: usage.client_cpu_seconds.unwrap_or(f64::NAN),
             reorganization: outcome.reorganization,
+            failed_append_count,
             cluster_usage,
             ..Self::default()
         };
@@ -102,6 +105,7 @@ impl GeneratorTrial {
         }
         self.reorganization += other.reorganization;
         self.first_errors.extend(other.first_errors);
+        self.failed_append_count += other.failed_append_count;
         self.cluster_usage = self.cluster_usage.take().or(other.cluster_usage);
     }
 }
@@ -130,6 +134,8 @@ pub struct ClusterTrial {
     client_cpu_seconds: f64,
     reorganization: ReorganizationCost,
     first_errors: BTreeMap<String, String>,
+    /// The appends that returned an error. Each was repeated, so its latency includes the retry.
+    failed_append_count: u64,
     #[serde(flatten)]
     cluster_usage: ClusterUsage,
     verification: Verification,
@@ -182,6 +188,7 @@ impl ClusterTrial {
             client_cpu_seconds: total.client_cpu_seconds,
             reorganization: total.reorganization,
             first_errors: total.first_errors,
+            failed_append_count: total.failed_append_count,
             cluster_usage,
             verification,
             verification_seconds: verification_duration.as_secs_f64(),
@@ -200,6 +207,9 @@ impl ClusterTrial {
                 write!(formatter, " {miss_count} failed")?;
             }
             write!(formatter, ";")?;
+        }
+        if let Some(Summary { max_ms, .. }) = self.operations.get("append") {
+            write!(formatter, "\n  longest append {max_ms:.0} ms, {} failed", self.failed_append_count)?;
         }
         write!(formatter, "\n  each 5 s, rate/p50/p99/append p99[!failed]:")?;
         for WindowSummary { answered_rate, queries, append_p99_ms } in &self.timeline {
