@@ -1,7 +1,7 @@
-# Builds of global indexes delay appends and take memory
+# Builds of global indexes delay appends
 
-**Open, after a partial fix.** Found by a model that had not written the code, testing indexes and reorganization (508) and the guards (610).
-Neither has an expected-failure test: 508 needs 110 nodes, and both depend on the machine's speed.
+**Open, after a partial fix.** Found by a model that had not written the code, testing indexes and reorganization (508).
+It has no expected-failure test: it needs 110 nodes, and depends on the machine's speed.
 
 ## 508: stalled appends
 
@@ -27,13 +27,3 @@ append 1.6 s, and the median 0.14 to 0.34 s. With them the pairs took 28 and 54 
 **So on such a host the spacing makes a small build 9 to 18 times slower.**
 
 An organizer still adds the second copies of all partitions in one change, which is not spaced.
-
-## 610: memory
-
-Builds took a node to 279 to 294 MiB of 256. Each table's first build had its own buffer, and each buffer can pass its limit by a zone.
-
-**Changes.** All first builds of a node share the memory of two buffers (`the_builds_of_many_tables_share_the_memory_of_two_buffers`), builds hold
-6 MiB fewer rows, and a segment in a k-d order that is too large to merge gets a file however well it compresses.
-
-The case then peaked at 242 MiB in one run, but the unchanged code also passed that day, with 228 MiB. Under the fault harness on a saturated
-machine, a node still logged 251 MiB beside its caches.

@@ -7,7 +7,9 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
+use std::ffi::{c_int, c_long};
 use std::ptr::null_mut;
+use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use mimalloc::MiMalloc;
@@ -22,11 +24,29 @@ const CLASS_COUNT: usize = SizeClass::for_size(MAX_BLOCK_BYTES).index + 1;
 /// thread compares this with the count at which it last did.
 static RELEASE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
-// SAFETY: this is the signature in mimalloc.h, and any thread may call the function at any time.
+/// `mi_option_purge_delay`: the milliseconds for which free pages stay resident.
+const PURGE_DELAY_OPTION: c_int = 15;
+
+// SAFETY: these are the signatures in mimalloc.h, and any thread may call the functions at any time. An option is one
+// word, of which a concurrent reader gets the old or the new value.
 unsafe extern "C" {
     /// Frees the calling thread's empty pages. With `force`, that includes the last page of each size class, and all
     /// free pages go back to the system at once instead of after a second.
     safe fn mi_collect(force: bool);
+    safe fn mi_option_get(option: c_int) -> c_long;
+    safe fn mi_option_set(option: c_int, value: c_long);
+}
+
+/// With `is_immediate`, each page returns to the system as soon as it is free, so its next use costs page faults.
+/// Otherwise it stays for a second, and threads that replace large buffers keep many times their size resident.
+pub fn set_immediate_purge(is_immediate: bool) {
+    static DEFAULT_DELAY_MS: LazyLock<c_long> = LazyLock::new(|| mi_option_get(PURGE_DELAY_OPTION));
+    let default_delay_ms = *DEFAULT_DELAY_MS;
+    if is_immediate {
+        // Without a delay, mimalloc no longer looks for the pages that are waiting.
+        release_thread_memory();
+    }
+    mi_option_set(PURGE_DELAY_OPTION, if is_immediate { 0 } else { default_delay_ms });
 }
 
 /// Calls [`release_thread_memory`], and makes every other thread empty its stacks at its next deallocation.

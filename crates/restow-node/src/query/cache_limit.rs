@@ -3,7 +3,7 @@
 //! Those cannot be rejected or evicted, so the node measures its resident size instead of accounting for them.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use restow_format::BlockCache;
 
@@ -15,6 +15,11 @@ const PRESSURE_SHARE: f64 = 0.5;
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below that share they do so after the node has grown by this much, since idle threads would keep theirs forever.
 const RELEASE_GROWTH_BYTES: u64 = 64 << 20;
+/// Between two checks, jobs on wide rows can free this much without reusing it. So freed pages are purged at once while
+/// the node is closer than that to its limit, or past [`TARGET_SHARE`].
+const PURGE_HEADROOM_BYTES: u64 = 128 << 20;
+/// Purging lowers the resident size that caused it, so it goes on for this long.
+const PURGE_DURATION: Duration = Duration::from_secs(10);
 /// The rest of the limit is for what grows between two checks.
 const TARGET_SHARE: f64 = 0.85;
 /// The caches keep a tenth of their capacity, without which every page would parse its blocks again.
@@ -24,7 +29,17 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let full_capacities = [MemoryUse::MetadataCache, MemoryUse::ChunkCache].map(|it| memory.get_share(it));
     let mut current_capacities = full_capacities;
     let mut min_resident_bytes = u64::MAX;
+    let target_bytes = (memory.get_bytes() as f64 * TARGET_SHARE) as u64;
+    let purge_threshold_bytes = target_bytes.min(memory.get_bytes().saturating_sub(PURGE_HEADROOM_BYTES));
+    let mut purge_end_time = None;
     while let Some(mut resident_bytes) = read_resident_bytes() {
+        if resident_bytes > purge_threshold_bytes {
+            if purge_end_time.replace(Instant::now() + PURGE_DURATION).is_none() {
+                let _ = tokio::task::spawn_blocking(|| restow_allocator::set_immediate_purge(true)).await;
+            }
+        } else if purge_end_time.take_if(|time| *time <= Instant::now()).is_some() {
+            restow_allocator::set_immediate_purge(false);
+        }
         let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;
         min_resident_bytes = min_resident_bytes.min(resident_bytes);
         if has_pressure || resident_bytes - min_resident_bytes > RELEASE_GROWTH_BYTES {
@@ -33,7 +48,7 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
             min_resident_bytes = resident_bytes;
         }
         let other_bytes = resident_bytes.saturating_sub(cache.get_used_bytes());
-        let free_bytes = ((memory.get_bytes() as f64 * TARGET_SHARE) as u64).saturating_sub(other_bytes);
+        let free_bytes = target_bytes.saturating_sub(other_bytes);
         let capacities = compute_capacities(free_bytes, full_capacities);
         if capacities != current_capacities {
             if capacities == compute_capacities(0, full_capacities) {
@@ -49,7 +64,8 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
                 tokio::task::spawn_blocking(move || cache.set_capacities(metadata_bytes, chunk_bytes)).await;
             current_capacities = capacities;
         }
-        tokio::time::sleep(if has_pressure { PRESSURE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
+        let is_near_limit = has_pressure || resident_bytes + PURGE_HEADROOM_BYTES > purge_threshold_bytes;
+        tokio::time::sleep(if is_near_limit { PRESSURE_CHECK_INTERVAL } else { CHECK_INTERVAL }).await;
     }
 }
 
