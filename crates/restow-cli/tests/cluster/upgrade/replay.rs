@@ -18,6 +18,7 @@ struct Coverage {
     /// The variants of the replayed commands.
     variants: BTreeSet<u8>,
     compared_checkpoint_count: usize,
+    compacted_log_count: usize,
 }
 
 impl Coverage {
@@ -32,6 +33,7 @@ impl Coverage {
         let mut entries = log.entries.iter().zip(log.header.start.index + 1..).peekable();
         if log.header.start.index > 0 {
             // A compacted log continues from its checkpoint.
+            self.compacted_log_count += 1;
             let checkpoint = checkpoint.unwrap();
             state = deserialize_record(&checkpoint.state).unwrap();
             while entries.next_if(|(_, index)| *index <= checkpoint.position.index).is_some() {}
@@ -55,7 +57,8 @@ impl Coverage {
 fn logs_of_format_1_replay_to_their_checkpoints() {
     // The last test has the three missing variants.
     let expected_variants = [vec![0, 1, 2, 3, 4, 5, 6, 8, 9], Vec::from_iter(0..9), vec![0, 1, 2, 4, 5, 6]];
-    assert_logs_replay(&Fixture::extract(1), expected_variants);
+    let compacted_log_count = assert_logs_replay(&Fixture::extract(1), expected_variants);
+    assert_eq!(compacted_log_count, 0, "the fixture's logs are not compacted");
 }
 
 #[test]
@@ -68,8 +71,9 @@ fn logs_of_format_2_replay_to_their_checkpoints() {
     assert_logs_replay(&Fixture::extract(2), expected_variants);
 }
 
-/// `expected_variants` has the commands of the directory, the table logs and the containers.
-fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) {
+/// `expected_variants` has the commands of the directory, the table logs and the containers. Returns the number of
+/// compacted logs, whose replay starts at their checkpoint.
+fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) -> usize {
     let config = fixture.read_config();
     let [mut directories, mut tables, mut containers] = std::array::from_fn(|_| Coverage::default());
     let mut groups = vec![GroupId::Directory];
@@ -123,9 +127,10 @@ fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) {
         coverages.each_ref().map(|coverage| Vec::from_iter(coverage.variants.clone())),
         expected_variants
     );
-    for coverage in coverages {
+    for coverage in &coverages {
         assert!(coverage.compared_checkpoint_count >= config.cluster.nodes.len());
     }
+    coverages.iter().map(|coverage| coverage.compacted_log_count).sum()
 }
 
 #[test]
