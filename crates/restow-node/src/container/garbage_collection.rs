@@ -97,7 +97,9 @@ impl Leadership {
     pub async fn expire_versions(&self) {
         let schedule = &self.replica.retention_schedule;
         let ages = self.replica.storage.state.read().get_version_ages().to_vec();
-        schedule.lock().add_ages(&ages, &self.replica.get_collection_timing(), Instant::now());
+        // So the time as a follower and in elections counts too, which can be most of a short run of the node.
+        let arrival_time = *self.replica.storage.age_arrival_time.lock();
+        schedule.lock().add_ages(&ages, &self.replica.get_collection_timing(), arrival_time);
         let has_deadline = schedule.lock().has_deadline.clone();
         loop {
             let Some((deadline, _)) = schedule.lock().deadlines.front().copied() else {
@@ -127,6 +129,7 @@ impl Leadership {
             storage.wait_for_state(|state| state.get_block_usage().retained_block_count > 0).await;
             tokio::time::sleep(timing.get_age_record_delay(start_time.elapsed())).await;
             let ages = self.replica.retention_schedule.lock().compute_ages(&timing, Instant::now());
+            *storage.age_arrival_time.lock() = Instant::now();
             self.commit_command("record version ages", ContainerCommand::RecordVersionAges(ages)).await;
         }
     }

@@ -46,6 +46,8 @@ pub(super) struct ReplicaStorage {
     /// The blocks that were archived since the node last evicted such blocks from its cache.
     pub archived_hashes: Mutex<Vec<ContentHash>>,
     pub suspect_blocks: Arc<SuspectBlocks>,
+    /// When version ages last reached this replica, by any path. Those in `state` were measured before that.
+    pub age_arrival_time: Mutex<Instant>,
     /// A copy from `state`, so that a scan checks it without a lock.
     oldest_readable_version: AtomicU64,
     manifests: RwLock<VecDeque<Arc<Manifest>>>,
@@ -64,6 +66,7 @@ impl ReplicaStorage {
             changes: watch::Sender::new(()),
             missing_blocks: MissingBlocks::default(),
             archived_hashes: Mutex::default(),
+            age_arrival_time: Mutex::new(Instant::now()),
             oldest_readable_version: AtomicU64::new(0),
             manifests: RwLock::default(),
         }
@@ -82,6 +85,7 @@ impl ReplicaStorage {
     /// The restored state can lack unpublished versions of the current one, and then reuses their numbers.
     pub fn restore_state(&self, position: LogPosition, restored: ContainerState) {
         self.update_state(position, |state| {
+            *self.age_arrival_time.lock() = Instant::now();
             *state = restored;
             self.clear_manifests();
         });

@@ -59,6 +59,9 @@ impl StateMachine for ContainerStateMachine {
 
     fn has_entry_payload(&mut self, source: NodeId, position: LogPosition, command: &[u8]) -> bool {
         let command: ContainerCommand = decode_or_exit(position, command);
+        if matches!(command, ContainerCommand::RecordVersionAges(_)) {
+            *self.0.age_arrival_time.lock() = Instant::now();
+        }
         self.0.require_blocks(Some(source), command.list_added_blocks())
     }
 

@@ -2,6 +2,8 @@ use std::os::unix::fs::MetadataExt;
 use std::time::Instant;
 
 use restow_client::ErrorKind;
+use restow_protocol::messages::placement::GetPlacement;
+use restow_state::container::ContainerCommand;
 
 use super::*;
 
@@ -78,6 +80,60 @@ async fn container_is_collected_although_every_node_restarts_more_often_than_the
     .await;
     assert!(start.elapsed() >= retention);
     fixture.assert_rows(0..1000).await;
+}
+
+/// Returns the term and the first age of each `RecordVersionAges` in a running replica's log.
+fn read_age_records(fixture: &Fixture, index: usize) -> Vec<(u64, u64)> {
+    let copy = tempfile::tempdir().unwrap();
+    let path = copy.path().join("raft");
+    fixture.cluster.pause_node(index).unwrap();
+    restow_testkit::copy_directory(&fixture.cluster.get_data_directory(index).join("raft"), &path).unwrap();
+    fixture.cluster.resume_node(index).unwrap();
+    let log =
+        restow_consensus::read_stored_groups(&path, &[GroupId::Container(fixture.key)]).unwrap().remove(0);
+    let commands = log.entries.iter().filter(|entry| !entry.is_membership && !entry.data.is_empty());
+    let read_record = |term, data| match restow_types::deserialize_record(data).unwrap() {
+        ContainerCommand::RecordVersionAges(ages) => Some((term, ages.first()?.age_ms)),
+        _ => None,
+    };
+    commands.filter_map(|entry| read_record(entry.term, &entry.data)).collect()
+}
+
+/// After a restart of every node, the elections can take most of a short run.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_time_before_an_election_counts_toward_the_retention() {
+    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
+    let mut fixture = Fixture::start_with(options, TableOptions::default()).await;
+    wait_until("the table's log has five voters", async || {
+        let request = GetPlacement { group: GroupId::Table(fixture.key.table) };
+        let placement =
+            fixture.client.get_pool().call_directory(&request, fixture.client.get_call_deadline()).await;
+        placement.is_ok_and(|it| it.is_some_and(|it| it.replicas.len() == 5))
+    })
+    .await;
+    fixture.append_rows("id", 0..1000).await;
+    fixture.recluster_table().await;
+    let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
+    let indexes = Vec::from_iter(snapshot.containers[0].replicas.iter().map(|node| node.0 as usize - 1));
+    for index in &indexes {
+        wait_until("the log has an age", async || !read_age_records(&fixture, *index).is_empty()).await;
+    }
+    let old_term = read_age_records(&fixture, indexes[0]).pop().unwrap().0;
+
+    // The table's log waits for the other two nodes, and the container for that log.
+    fixture.cluster.kill_all_nodes();
+    indexes.iter().for_each(|index| fixture.cluster.spawn_node(*index).unwrap());
+    fixture.wait_for_replicas("the replica opens", &indexes, |_| true).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    let is_new = |(term, _): &(u64, u64)| restow_types::get_epoch(*term) > restow_types::get_epoch(old_term);
+    wait_until("a new leader records an age", async || {
+        read_age_records(&fixture, indexes[0]).iter().any(is_new)
+    })
+    .await;
+    let records = read_age_records(&fixture, indexes[0]);
+    let index = records.iter().position(is_new).unwrap();
+    assert!(records[index].1 >= records[index - 1].1 + 1999, "{records:?}");
 }
 
 #[tokio::test]
