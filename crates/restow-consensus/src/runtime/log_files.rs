@@ -16,6 +16,8 @@ use parking_lot::Mutex;
 use raft_engine::env::{DefaultFileSystem, FileSystem, Handle, Permission, WriteExt};
 use restow_types::DiskFault;
 
+use super::log_reserve::LogReserve;
+
 type DefaultHandle = <DefaultFileSystem as FileSystem>::Handle;
 
 #[derive(Default)]
@@ -26,7 +28,7 @@ struct SyncFailure {
 }
 
 #[derive(Clone, Default)]
-pub struct LogFileSystem(Arc<Mutex<SyncFailure>>);
+pub struct LogFileSystem(Arc<Mutex<SyncFailure>>, Arc<Mutex<LogReserve>>);
 
 impl LogFileSystem {
     /// Fails if a sync has failed since the last [`Self::discard_unsynced_writes`].
@@ -123,6 +125,15 @@ impl Handle for LogFile {
 }
 
 impl LogFile {
+    fn run_with_space<T>(
+        &self,
+        byte_count: usize,
+        operation: impl FnMut() -> io::Result<T>,
+    ) -> io::Result<T> {
+        let directory = self.path.parent().unwrap_or(&self.path);
+        self.file_system.1.lock().run_with_space(directory, byte_count, operation)
+    }
+
     fn record_sync(&self, result: io::Result<()>) {
         let unsynced_offset = self.unsynced_offset.lock().take();
         if let Err(error) = result {
@@ -141,9 +152,9 @@ pub struct LogFileWriter {
 impl Write for LogFileWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.file.file_system.check_synced()?;
-        DiskFault::check_write()?;
+        DiskFault::check_device_write()?;
         self.file.unsynced_offset.lock().get_or_insert(self.inner.stream_position()?);
-        self.inner.write(bytes)
+        self.file.run_with_space(bytes.len(), || self.inner.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
@@ -163,7 +174,7 @@ impl WriteExt for LogFileWriter {
     }
 
     fn allocate(&mut self, offset: usize, size: usize) -> io::Result<()> {
-        self.inner.allocate(offset, size)
+        self.file.run_with_space(size, || self.inner.allocate(offset, size))
     }
 }
 

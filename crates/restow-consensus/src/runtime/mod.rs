@@ -10,6 +10,7 @@ mod group;
 mod log_engine;
 mod log_files;
 mod log_records;
+mod log_reserve;
 mod log_store;
 mod workers;
 

@@ -44,6 +44,10 @@ pub enum DiskFault {
     HungFile { inode: u64 },
     /// Every read of a table log's segment fails, and no other.
     UnreadableSegments,
+    /// The reads of one container file fail if they include the byte at `offset`.
+    BadSector { inode: u64, offset: u64 },
+    /// Like `Full`, but the Raft log can write into space that it has freed for that write.
+    FullUntilFreed,
 }
 
 impl DiskFault {
@@ -83,6 +87,17 @@ impl DiskFault {
         }
     }
 
+    pub fn check_range_read(file: &File, range: &std::ops::Range<u64>) -> io::Result<()> {
+        match Self::get_current() {
+            Some(Self::BadSector { inode, offset })
+                if range.contains(&offset) && file.metadata()?.ino() == inode =>
+            {
+                Err(io::Error::from_raw_os_error(EIO))
+            }
+            _ => Self::check_read(file),
+        }
+    }
+
     pub fn check_segment_read(file: &File) -> io::Result<()> {
         match Self::get_current() {
             Some(Self::UnreadableSegments) => Err(io::Error::from_raw_os_error(EIO)),
@@ -100,6 +115,20 @@ impl DiskFault {
     }
 
     pub fn check_write() -> io::Result<()> {
+        Self::check_allocation().and_then(|()| Self::check_device_write())
+    }
+
+    /// The part of [`Self::check_write`] that freed space avoids.
+    pub fn check_allocation() -> io::Result<()> {
+        match Self::get_current() {
+            Some(Self::FullUntilFreed) => {
+                Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn check_device_write() -> io::Result<()> {
         match Self::get_current() {
             Some(Self::Full) => Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk")),
             Some(Self::FailedWrite) => Err(io::Error::from_raw_os_error(EIO)),

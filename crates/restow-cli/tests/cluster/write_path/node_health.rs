@@ -450,15 +450,18 @@ async fn a_scan_succeeds_although_each_node_has_many_corrupt_blocks_and_repairs_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "DROP TABLE cannot make room")]
 async fn a_table_is_dropped_although_another_program_has_filled_most_disks() {
-    let fixture = start_with_one_container(3, None).await;
+    let version_retention = Some(SHORT_RETENTION);
+    let options = ClusterOptions { enable_disk_faults: true, version_retention, ..ClusterOptions::default() };
+    let fixture = Fixture::start_with(options, TableOptions::default()).await;
+    fixture.append_rows("id", 0..1000).await;
     for index in 0..2 {
-        fixture.cluster.set_disk_fault(index, Some(DiskFault::Full)).unwrap();
+        fixture.cluster.set_disk_fault(index, Some(DiskFault::FullUntilFreed)).unwrap();
     }
-    let output = run_restow(&fixture.cluster, &["sql", "--timeout", "5s", "DROP TABLE numbers"]).await;
-    assert!(matches!(output.status.code(), Some(0 | 4..)), "{output:?}");
+    let output = run_restow(&fixture.cluster, &["sql", "DROP TABLE numbers"]).await;
     assert!(output.status.success(), "DROP TABLE cannot make room: {output:?}");
+    wait_until("the files are deleted", async || (0..3).all(|index| !fixture.get_file_path(index).exists()))
+        .await;
 }
 
 /// Beside other busy programs, a lower priority makes a small reorganization take over nine times as long.

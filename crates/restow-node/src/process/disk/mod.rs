@@ -175,7 +175,9 @@ impl Disk {
             free_inode_count: if disk.f_files == 0 { u64::MAX } else { disk.f_favail },
         };
         Ok(match DiskFault::get_current() {
-            Some(DiskFault::Full) => Space { free_bytes: 0, free_log_bytes: 0, ..space },
+            Some(DiskFault::Full | DiskFault::FullUntilFreed) => {
+                Space { free_bytes: 0, free_log_bytes: 0, ..space }
+            }
             Some(DiskFault::FreeSpace(free_bytes)) => {
                 Space { free_bytes, free_log_bytes: free_bytes, ..space }
             }

@@ -1,0 +1,20 @@
+# `DROP TABLE` could not make room while another program kept the disks full
+
+**Found by** a model that had not written the code, testing bad disks.
+
+**Symptom.** With most disks full, `DROP TABLE` timed out.
+
+**Cause.** A drop needs a majority of the Raft logs. raft-engine allocates at most 2 MiB ahead, and gives that up whenever it closes a file.
+A node frees its ballast once, and a program that goes on writing takes that space too.
+
+**Fix.** The Raft log has its own reserve of 8 MiB, in an unnamed file. When a write or an allocation fails for lack of space, it frees that
+many bytes and repeats it at once, until it succeeds or the reserve is empty.
+
+**Rejected.** Allocating further ahead in the log's own files: a rotation, a scrub and every reopening truncate them.
+
+**What remains.** The reserve is finite, and a restart gives it up.
+
+**Test.** `a_table_is_dropped_although_another_program_has_filled_most_disks` was an expected failure. Its fault rejected every write of the
+log, which no fix can survive. It now accepts a write into space that the log has just freed, and the test also waits for the files' deletion.
+
+**Cost.** 8 MiB and one file descriptor on each node.
