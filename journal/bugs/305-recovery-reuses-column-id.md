@@ -29,3 +29,10 @@ although they survive.
 ## Cost
 
 The operator renames the column.
+
+## Whether the name could be kept
+
+Not with today's formats. Only the table's log stores a name: blocks and container logs have ids and types, and the directory has the first
+schema. The name is lost only with every copy of that entry, apart from caches in memory, which may be stale. Keeping it would take a copy of
+each schema change outside the log, committed with it. A rename could still be lost, and a wrong name is worse than one that is plainly
+made up. No value is lost.

@@ -14,3 +14,7 @@ Accepting fences in a dropped table's log was rejected, since it would change th
 **Test.** `a_scan_reads_a_dropped_table_from_restarted_replicas` in `scan_retries.rs`.
 
 **Cost.** One read of the table log after each failed fence.
+
+**The control.** Without the replacement, the same scan fails today, and passes with a repair delay of 3 s. Four restarted replicas of the
+table's log [wait for the fifth](109-old-disks.md), and the container waits for that log. That is the [known outage](515-outages-with-a-majority-up.md),
+which the control predates.

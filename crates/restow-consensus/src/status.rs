@@ -146,3 +146,11 @@ pub struct GroupStatus {
     /// Whether the replica hears its leader and has still not stored what was committed 5 seconds ago.
     pub is_lagging: bool,
 }
+
+impl GroupStatus {
+    /// Returns whether a log without observers has ever continued after a restart of a majority or a forced recovery.
+    /// Every disk may then have been an old copy, so the counters in its state may repeat lost values.
+    pub fn may_have_lost_entries(&self) -> bool {
+        self.term >= crate::settings::UNCONFIRMED_TERM_GAP
+    }
+}

@@ -56,6 +56,8 @@ pub struct GroupLoss {
     pub max_lost_row_count: Option<u64>,
     /// The data blocks that no replica has intact. `kept` excludes their rows, and `max_lost_row_count` includes them.
     pub lost_blocks: Vec<LostBlock>,
+    /// The nodes that know of a drop of the table, which the others still hold. The recovery repeats that drop.
+    pub dropping_nodes: Vec<NodeId>,
 }
 
 impl Request for RecoverCluster {
@@ -110,7 +112,7 @@ pub struct AppliedContainer {
 /// The parts of the directory that every node copies.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DirectoryCopy {
-    /// Above every table id that the node knows.
+    /// Above every consecutive table id that the node knows.
     pub table_count: u32,
     pub dropped_tables: BTreeSet<TableId>,
     pub released_containers: BTreeSet<ContainerKey>,
@@ -265,6 +267,8 @@ pub enum BlockCondition {
     Corrupt {
         checksum: u64,
     },
+    /// Its reads have given I/O errors for the repair delay, on a disk that otherwise works.
+    Unreadable,
 }
 
 impl Request for FetchCorruptBlock {

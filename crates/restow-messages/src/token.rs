@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use restow_types::TokenId;
-use restow_types::directory::{RenameList, RequestId, TokenDelta, TokenVerifier};
+use restow_types::directory::{RenameList, RequestId, TableListPrefix, TokenDelta, TokenVerifier};
+use restow_types::{TableId, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Permissions, Request};
@@ -103,8 +103,10 @@ pub struct ReadAccess {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct AccessUpdate {
     pub tokens: Option<TokenDelta>,
-    /// The names of the tables with ids from `table_count`. Rights name tables, but requests carry ids.
-    pub table_names: Vec<String>,
+    /// The sender's first `table_count` tables, or all if it has fewer.
+    pub table_prefix: TableListPrefix,
+    /// The tables after `table_prefix`. Rights name tables, but requests carry ids.
+    pub table_names: Vec<(TableId, String)>,
     pub renames: Option<RenameList>,
 }
 

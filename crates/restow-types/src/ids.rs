@@ -63,6 +63,11 @@ define_id! {
     PartitionId(u64)
 }
 
+impl TableId {
+    /// Lower ids are consecutive. A directory that may have lost entries draws its ids from this range.
+    pub const RANDOM_RANGE: std::ops::Range<u32> = 1 << 24..1 << 31;
+}
+
 impl TokenId {
     /// The token in the nodes' configuration.
     pub const ROOT: Self = Self(0);

@@ -91,11 +91,11 @@ fn create_group_report(client: &Client, loss: &GroupLoss) -> GroupReport {
         table: loss.group.get_table().map(|_| loss.table_name.clone()),
         source: loss.source.map(|node| client.get_pool().get_node_name(node)),
         max_lost_row_count: loss.max_lost_row_count,
-        loss: describe_loss(loss) + &describe_lost_blocks(loss),
+        loss: describe_loss(client, loss) + &describe_lost_blocks(loss),
     }
 }
 
-fn describe_loss(loss: &GroupLoss) -> String {
+fn describe_loss(client: &Client, loss: &GroupLoss) -> String {
     let table = &loss.table_name;
     let kept = loss.kept.unwrap_or_default();
     match (loss.group, loss.published, loss.max_lost_row_count) {
@@ -103,6 +103,11 @@ fn describe_loss(loss: &GroupLoss) -> String {
             "it may LOSE the latest tables, containers, drops and token changes that no running node has"
                 .to_owned()
         }
+        (GroupId::Table(_), ..) if !loss.dropping_nodes.is_empty() => format!(
+            "table {table:?} is DROPPED with all its rows, because nodes {:?} know of a drop that the directory has \
+             lost; a recovery that names them as lost keeps it",
+            Vec::from_iter(loss.dropping_nodes.iter().map(|node| client.get_pool().get_node_name(*node)))
+        ),
         (GroupId::Table(_), ..) => format!(
             "table {table:?} may LOSE its latest version numbers and column names, and any container without a \
              surviving replica; if its log is forced, its retention is switched off until you set it again"

@@ -291,7 +291,12 @@ impl<M: StateMachine> Replica<M> {
                 term_gap += self.random.random_range(1..UNCONFIRMED_TERM_GAP);
             }
         }
-        self.adopt_min_log_position(evidence.get_highest_term() + term_gap, evidence.get_best_position());
+        // See `GroupStatus::may_have_lost_entries`. A log has no entry before the first round of a new group.
+        let is_restart = self.raft.raft_log.last_index() > 0
+            && self.gate.as_ref().is_some_and(|gate| gate.min_log_position.is_none());
+        let min_term = if is_restart && !self.has_observers { UNCONFIRMED_TERM_GAP } else { 0 };
+        let term = min_term.max(evidence.get_highest_term() + term_gap);
+        self.adopt_min_log_position(term, evidence.get_best_position());
     }
 
     /// Records that the entry at `position` had committed before this replica opened, or since.

@@ -45,7 +45,7 @@ pub(super) trait Device: Send + Sync {
 
 impl Device for File {
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        DiskFault::check_read(self)?;
+        DiskFault::check_range_read(self, &range)?;
         let length = (range.end - range.start) as usize;
         // Reading into spare capacity avoids zeroing a buffer that the kernel overwrites.
         let mut bytes = Vec::with_capacity(length);

@@ -29,6 +29,10 @@ impl ContainerReplica {
             (BlockCondition::Intact, _) => {
                 return Err(Error::unavailable("another replica has an intact copy"));
             }
+            // The errors may still end, and a move would delete that copy. Only a forced recovery gives it up.
+            (BlockCondition::Unreadable, _) => {
+                return Err(Error::unavailable("another replica's copy gives I/O errors"));
+            }
         };
         // A committed block that every replica has lost becomes a corrupt one, so that the others can be copied.
         let fingerprint = self.storage.state.read().find_fingerprint(id);
@@ -48,23 +52,25 @@ impl ContainerReplica {
         Ok(())
     }
 
-    /// Fails if one of `nodes` does not answer, unless an earlier one has an intact copy.
+    /// Fails if one of `nodes` does not answer, unless another one has an intact copy.
     async fn fetch_best_copy(&self, id: BlockId, nodes: &[NodeId]) -> Result<(BlockCondition, Bytes)> {
         let request = FetchCorruptBlock { key: self.key, block: id };
         let mut best_copy = (BlockCondition::Missing, Bytes::new());
+        let mut failure = None;
         for node in nodes {
-            let copy = self.shared.node.pool.call_with_payload(*node, &request, Bytes::new()).await?;
+            let result = self.shared.node.pool.call_with_payload(*node, &request, Bytes::new()).await;
+            let Ok(copy) = result.map_err(|error| failure = Some(error)) else { continue };
             match (&copy.0, &best_copy.0) {
                 (BlockCondition::Intact, _) => return Ok(copy),
-                (BlockCondition::Missing, _) => {}
+                (BlockCondition::Missing, _) | (_, BlockCondition::Unreadable) => {}
                 (
                     BlockCondition::Corrupt { checksum: ContainerFile::UNKNOWN_CHECKSUM },
                     BlockCondition::Corrupt { .. },
                 ) => {}
-                (BlockCondition::Corrupt { .. }, _) => best_copy = copy,
+                (BlockCondition::Corrupt { .. } | BlockCondition::Unreadable, _) => best_copy = copy,
             }
         }
-        Ok(best_copy)
+        failure.map_or(Ok(best_copy), |error| Err(error.into()))
     }
 }
 
@@ -94,19 +100,39 @@ pub(super) async fn handle_fetch_corrupt_block(
     _payload: Bytes,
 ) -> Result<(BlockCondition, Bytes)> {
     let storage = service.get_replica(key)?.storage.clone();
-    run_blocking(move || storage.read_copy(id)).await
+    let reader = storage.clone();
+    let result = run_blocking(move || reader.read_copy(id)).await;
+    let error = match result {
+        Err(error) if error.kind == ErrorKind::Corruption => error,
+        Ok((BlockCondition::Intact, _)) => {
+            storage.suspect_blocks.record_read(id, true);
+            return result;
+        }
+        result => return result,
+    };
+    // An I/O error says nothing about the bytes.
+    let error_duration = storage.suspect_blocks.record_read(id, false);
+    let node = &service.shared.node;
+    let repair_delay = node.config.repair_delay;
+    if error_duration < repair_delay {
+        return Err(Error::unavailable(format!(
+            "node {:?}: {}; repair the disk, or give the block up by repeating the command once the errors, which \
+             began {error_duration:.0?} ago, have lasted {repair_delay:?}",
+            node.pool.get_node_name(node.id),
+            error.message
+        )));
+    }
+    service.check_other_files().await?;
+    Ok((BlockCondition::Unreadable, Bytes::new()))
 }
 
 impl ReplicaStorage {
+    /// Fails with `Corruption` after an I/O error.
     fn read_copy(&self, id: BlockId) -> Result<(BlockCondition, Bytes)> {
         let Some(block) = self.file.get_block(id) else {
             return Ok((BlockCondition::Missing, Bytes::new()));
         };
-        // An I/O error fails the request, since it says nothing about the bytes.
-        let (bytes, checksum) = block.read_unchecked().map_err(|error| match error.kind {
-            ErrorKind::Corruption => error.with_kind(ErrorKind::Unavailable),
-            _ => error,
-        })?;
+        let (bytes, checksum) = block.read_unchecked()?;
         Ok(match checksum {
             None => (BlockCondition::Intact, Bytes::new()),
             // A corrupt copy must not let an entry commit (invariant I1).

@@ -1,6 +1,6 @@
 //! Finds corrupt bytes in container files, by a background scrub and from failed reads, and replaces them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -33,6 +33,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(super) struct SuspectBlocks {
     blocks: Mutex<BTreeSet<BlockId>>,
+    /// Since when each block has failed every read.
+    first_error_times: Mutex<BTreeMap<BlockId, Instant>>,
     has_blocks: Notify,
     report_count: AtomicU64,
     pub losses: Losses,
@@ -45,6 +47,16 @@ impl SuspectBlocks {
         self.blocks.lock().insert(id);
         self.report_count.fetch_add(1, Ordering::Relaxed);
         self.has_blocks.notify_one();
+    }
+
+    /// Records the result of a read or repair of the whole block, and returns for how long those have failed.
+    pub fn record_read(&self, id: BlockId, is_ok: bool) -> Duration {
+        let mut times = self.first_error_times.lock();
+        if is_ok {
+            times.remove(&id);
+            return Duration::ZERO;
+        }
+        times.entry(id).or_insert_with(Instant::now).elapsed()
     }
 
     pub fn get_report_count(&self) -> u64 {
@@ -252,10 +264,11 @@ impl ContainerReplica {
                 };
                 match self.repair_block(id, fingerprint.hash).await {
                     Err(error) if error.kind != ErrorKind::VersionExpired => {
+                        suspects.record_read(id, false);
                         problem = Some(format!("block {id} is corrupt and cannot be replaced yet: {error}"));
                         suspects.add_block(id);
                     }
-                    _ => {}
+                    _ => _ = suspects.record_read(id, true),
                 }
             }
             if problem.is_none() {

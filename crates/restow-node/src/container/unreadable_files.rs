@@ -58,9 +58,31 @@ impl ContainerService {
             return Err(error);
         }
         let path = self.get_file_path(key);
-        run_blocking(move || rename_file(&path)).await?;
+        run_blocking(move || rename_file(&path, "unreadable")).await?;
         tracing::error!("{error}; renamed the file, and copying {key} from its other replicas");
         self.shared.node.disk.update_status(|status| status.repaired_file_count += 1);
+        Ok(())
+    }
+
+    /// Renames the file of a replica that is about to be removed, since it may have the only copy of its rows.
+    pub async fn preserve_lost_file(&self, key: ContainerKey) -> Result<()> {
+        if let Ok(replica) = self.get_replica(key) {
+            // Without it, the file lacks at most its latest commits.
+            _ = replica.group.store_checkpoint().await;
+            run_blocking(move || {
+                replica.storage.file.detach_path();
+                Ok(())
+            })
+            .await?;
+        }
+        if self.may_have_file(key).await {
+            let path = self.get_file_path(key);
+            tracing::error!(
+                "{} is of a lost container whose id is in use again; renaming it",
+                path.display()
+            );
+            run_blocking(move || rename_file(&path, "lost")).await?;
+        }
         Ok(())
     }
 
@@ -70,7 +92,7 @@ impl ContainerService {
         Ok(!self.can_move_replica(key, &entry.replicas).await? && self.has_intact_peer(key, &entry).await)
     }
 
-    async fn check_other_files(&self) -> Result<()> {
+    pub(super) async fn check_other_files(&self) -> Result<()> {
         let node = self.shared.node.clone();
         run_blocking(move || {
             let name = node.pool.get_node_name(node.id);
@@ -123,8 +145,8 @@ impl ContainerService {
 }
 
 /// Never replaces a file that was renamed earlier.
-fn rename_file(path: &Path) -> Result<()> {
-    let mut targets = (1..).map(|number: u32| path.with_added_extension(format!("unreadable-{number}")));
+fn rename_file(path: &Path, extension: &str) -> Result<()> {
+    let mut targets = (1..).map(|number: u32| path.with_added_extension(format!("{extension}-{number}")));
     let target = targets.find(|target| !target.exists()).unwrap_or_default();
     std::fs::rename(path, target).map_err(|error| describe_file_error(path, error))
 }

@@ -7,6 +7,7 @@ mod tokens;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
@@ -62,6 +63,8 @@ pub struct DirectoryService {
     pub(crate) renewal_times: RenewalTimes,
     /// The version of the renames that every responsive node has applied. It is locked while the nodes are asked.
     applied_rename_version: tokio::sync::Mutex<u64>,
+    /// The latest term in which this node has committed `RecoveryCommand::SkipVersions`.
+    version_skip_term: AtomicU64,
 }
 
 impl DirectoryService {
@@ -72,6 +75,7 @@ impl DirectoryService {
             health: watch::Sender::default(),
             renewal_times: Arc::default(),
             applied_rename_version: Default::default(),
+            version_skip_term: AtomicU64::new(0),
         })
     }
 
@@ -149,6 +153,7 @@ impl DirectoryService {
         request_id: RequestId,
         command: DirectoryCommand,
     ) -> Result<(), HandlerError> {
+        let command = self.avoid_lost_ids(command).await?;
         self.get_replica()?
             .propose(&DirectoryCommand::ApplyOnce { request_id, command: Box::new(command) })
             .await
@@ -288,9 +293,15 @@ impl DirectoryService {
     }
 
     async fn read_assignments(self: Arc<Self>, request: ReadAssignments) -> Result<AssignmentPage> {
-        Ok(self
-            .get_replica()?
-            .read_applied(|state| state.create_assignment_page(request.node, request.cursor)))
+        let replica = self.get_replica()?;
+        // It may have entries that its group has lost, and a node cannot take back a drop.
+        if replica.get_group().subscribe_to_status().borrow().non_voting_reason.is_some() {
+            return Err(Error::unavailable(format!(
+                "the directory's replica on node {} is recovering",
+                self.node.id
+            )));
+        }
+        Ok(replica.read_applied(|state| state.create_assignment_page(request.node, request.cursor)))
     }
 
     async fn get_placement(

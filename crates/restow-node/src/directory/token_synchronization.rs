@@ -101,9 +101,12 @@ async fn follow_directory(node: &Node, authenticator: &Authenticator, has_change
     loop {
         let request = authenticator.create_read_request();
         let update = reader.call_replica(&request).await;
+        if update.as_ref().is_ok_and(|update| authenticator.clear_lost_tables(update.table_prefix)) {
+            continue;
+        }
         if let Some(update) = update.ok().filter(|update| !update.is_empty()) {
             let has_more = update.table_names.len() == MAX_UPDATE_TABLE_NAMES;
-            authenticator.apply_update(&request, update);
+            authenticator.apply_update(update);
             has_changed.notify_one();
             if has_more {
                 continue;
@@ -133,7 +136,7 @@ async fn follow_peers(node: &Node, authenticator: &Authenticator, has_changed: &
                 continue;
             };
             if !update.is_empty() {
-                authenticator.apply_update(&request.0, update);
+                authenticator.apply_update(update);
                 has_changed.notify_one();
             }
             if let Some(time) = age.and_then(|age| send_time.checked_sub(age)) {

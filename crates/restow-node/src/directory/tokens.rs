@@ -9,7 +9,7 @@ use restow_protocol::messages::token::{
 };
 use restow_protocol::{Authenticated, HandlerError, Router};
 use restow_state::directory::{DirectoryCommand, DirectoryState, Permissions, TokenCommand, TokenEntry};
-use restow_types::{Error, Result, TableId, TokenId};
+use restow_types::{Error, Result, TokenId};
 
 use super::DirectoryService;
 
@@ -72,11 +72,12 @@ impl DirectoryService {
 
     async fn read_access(self: Arc<Self>, request: ReadAccess) -> Result<AccessUpdate> {
         let create_update = |state: &DirectoryState| {
-            let tables =
-                (request.table_count..=u32::MAX as usize).map_while(|id| state.get_table(TableId(id as u32)));
+            let ids = state.get_table_ids();
+            let tables = ids.get_ids().iter().skip(request.table_count).filter_map(|id| state.get_table(*id));
             AccessUpdate {
                 tokens: state.get_tokens().create_delta(request.token_version),
-                table_names: tables.take(MAX_UPDATE_TABLE_NAMES).map(|table| table.name.clone()).collect(),
+                table_prefix: ids.compute_prefix(request.table_count),
+                table_names: tables.take(MAX_UPDATE_TABLE_NAMES).map(|it| (it.id, it.name.clone())).collect(),
                 renames: state.get_renames().create_delta(request.rename_version),
             }
         };

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use restow_protocol::TableHandle;
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::messages::recovery::{
-    AppliedContainer, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, StoredReplica,
+    AppliedContainer, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, NodeInventory, StoredReplica,
 };
 use restow_state::directory::Placement;
 use restow_state::table::{ContainerPosition, TableSnapshot};
@@ -43,6 +43,7 @@ pub(super) struct Survey<'a> {
     placements: &'a BTreeMap<GroupId, Placement>,
     replicas: BTreeMap<GroupId, Vec<(NodeId, &'a StoredReplica)>>,
     table_names: BTreeMap<TableId, &'a str>,
+    inventories: &'a Inventories,
 }
 
 impl<'a> Survey<'a> {
@@ -65,7 +66,7 @@ impl<'a> Survey<'a> {
                 table_names.extend(replica.assignment.table.iter().map(|it| (it.id, it.name.as_str())));
             }
         }
-        Self { node, plan, placements, replicas, table_names }
+        Self { node, plan, placements, replicas, table_names, inventories }
     }
 
     pub fn get_replicas(&self, group: GroupId) -> &[(NodeId, &'a StoredReplica)] {
@@ -127,7 +128,24 @@ impl<'a> Survey<'a> {
             // The rows of a sealed container are final.
             max_lost_row_count: applied.is_some_and(|applied| applied.is_sealed).then_some(0),
             lost_blocks: Vec::new(),
+            dropping_nodes: Vec::new(),
         }
+    }
+
+    /// Describes the tables that the directory's recovery drops although most of their log's replicas do not know that.
+    /// Such a table may have taken appends since the directory lost its drop.
+    fn list_repeated_drops(&self) -> Vec<GroupLoss> {
+        let describe_drop = |(&group, placement): (&GroupId, &Placement)| {
+            let GroupId::Table(table) = group else { return None };
+            let knows_drop = |inventory: &NodeInventory| {
+                inventory.directory_copy.as_ref().is_some_and(|copy| copy.dropped_tables.contains(&table))
+            };
+            let nodes = self.inventories.iter().filter(|(_, it)| knows_drop(it)).map(|(node, _)| *node);
+            let dropping_nodes = Vec::from_iter(nodes);
+            (!dropping_nodes.is_empty() && self.get_replicas(group).len() > placement.replicas.len() / 2)
+                .then(|| GroupLoss { dropping_nodes, ..self.describe_group(group) })
+        };
+        self.placements.iter().filter_map(describe_drop).collect()
     }
 
     /// Returns `None` if the log is unavailable, and `Some(None)` if the table has been dropped.
@@ -179,6 +197,9 @@ impl LossEstimate {
         for (group, plan) in survey.plan.groups.iter().filter(|(group, _)| survey.needs_force(**group)) {
             let loss = self.groups.entry(*group).or_insert_with(|| survey.describe_group(*group));
             loss.source = Some(plan.source);
+        }
+        if survey.plan.groups.contains_key(&GroupId::Directory) {
+            self.groups.extend(survey.list_repeated_drops().into_iter().map(|loss| (loss.group, loss)));
         }
     }
 

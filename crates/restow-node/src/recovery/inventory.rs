@@ -24,7 +24,9 @@ pub(super) async fn read_inventories(
         Ok(inventory) => Ok((*id, inventory)),
         Err(error) => {
             let name = node.pool.get_node_name(*id);
-            Err(Error::from(error).with_context(format_args!("cannot list the replicas of node {name:?}")))
+            Err(Error::from(error).with_context(format_args!(
+                "cannot list the replicas of node {name:?}; start it, or name it as lost"
+            )))
         }
     };
     try_join_all(nodes.iter().map(read_inventory)).await
@@ -72,19 +74,34 @@ pub async fn collect_cluster_inventory(node: &Node, live_nodes: &[NodeId]) -> Re
     Ok(merge_inventories(&read_inventories(node, live_nodes, None).await?))
 }
 
-/// The directory must be available. It has every container that has a replica, even after its own recovery.
-pub async fn collect_table_inventory(node: &Node, table: TableId) -> Result<TableInventory> {
+/// The directory must be available. It has every container that has a replica, even after its own recovery, unless it
+/// has continued from old disks. The ids of the containers that only `live_nodes` then have are skipped.
+pub async fn collect_table_inventory(
+    node: &Node,
+    table: TableId,
+    live_nodes: &[NodeId],
+) -> Result<TableInventory> {
     let directory = node.call_directory(&ListContainers { table }).await?;
     let holders = BTreeSet::from_iter(directory.placements.values().flat_map(Placement::list_holders));
-    let holders = Vec::from_iter(&holders - &directory.lost_nodes);
+    let mut nodes = &holders - &directory.lost_nodes;
+    nodes.extend(live_nodes);
+    let placed_count = directory.count_container_ids();
+    let mut container_count = placed_count;
     let mut containers = BTreeMap::new();
-    for (_, inventory) in read_inventories(node, &holders, Some(table)).await? {
+    for (holder, inventory) in read_inventories(node, &Vec::from_iter(nodes), Some(table)).await? {
         for replica in inventory.replicas {
             let Some(definition) = replica.definition else { continue };
+            container_count = container_count.max(definition.id.0 + 1);
+            let placement = directory.placements.get(&definition.id);
+            if !holders.contains(&holder)
+                || definition.id.0 >= placed_count
+                || placement.is_some_and(|it| it.supersedes_replica(holder, &replica.assignment.placement))
+            {
+                continue;
+            }
             let (_, position) = containers.entry(definition.id).or_insert((definition, Default::default()));
             *position = replica.applied.map(|it| it.log_position).unwrap_or_default().max(*position);
         }
     }
-    let container_count = directory.count_container_ids();
     Ok(TableInventory { container_count, containers, is_restored: directory.is_confirmed })
 }

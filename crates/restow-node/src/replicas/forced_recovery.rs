@@ -16,7 +16,7 @@ use restow_protocol::messages::token::ReadAccess;
 use restow_state::directory::{self, ClusterInventory, DirectoryCommand};
 use restow_state::table::{self, ContainerPosition, Publication, TableCommand, WitnessUpdate};
 use restow_types::{
-    ContainerKey, Error, ErrorKind, GroupId, Lineage, LogPosition, NodeId, Result, serialize_record,
+    ContainerKey, Error, ErrorKind, GroupId, Lineage, LogPosition, NodeId, Result, TableId, serialize_record,
 };
 
 use super::{OpenReplica, ReplicaManager, ReplicaRecord};
@@ -166,8 +166,9 @@ impl ReplicaManager {
             table_count: tables
                 .iter()
                 .chain(&dropped_tables)
+                .filter(|id| id.0 < TableId::RANDOM_RANGE.start)
                 .map(|id| id.0 + 1)
-                .fold(versions.table_count as u32, u32::max),
+                .fold(self.authenticator.count_consecutive_table_ids(), u32::max),
             dropped_tables,
             released_containers: self.released_containers.lock().iter().copied().collect(),
             topology: self.node.pool.subscribe_to_topology().borrow().clone(),
@@ -279,7 +280,7 @@ impl ReplicaManager {
                 )))
             }
             GroupId::Table(table) => {
-                let inventory = collect_table_inventory(&self.node, table).await?;
+                let inventory = collect_table_inventory(&self.node, table, &live_nodes).await?;
                 let lineage = Lineage(rand::random());
                 serialize_record(&TableCommand::Recover(table::RecoveryCommand::Start { lineage, inventory }))
             }

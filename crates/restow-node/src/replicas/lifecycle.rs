@@ -27,7 +27,10 @@ impl ReplicaManager {
         while !drop_signal.initialized() {
             let assignment = assignments.borrow_and_update().clone();
             let is_holder = assignment.placement.list_holders().contains(&self.node.id);
-            let result = if is_holder {
+            let removal = self.remove_superseded_replica(&assignment, &mut record, &replica).await;
+            let result = if removal.is_err() {
+                removal
+            } else if is_holder {
                 self.hold_replica(assignment, &mut record, &replica).await
             } else {
                 self.release_replica(assignment, &mut record, &replica).await
@@ -195,7 +198,7 @@ impl ReplicaManager {
         first_disk_id.map_or(is_upgraded_disk(self.disk_id), |id| id == self.disk_id)
     }
 
-    async fn delete_replica(&self, group: GroupId) -> Result<()> {
+    pub(super) async fn delete_replica(&self, group: GroupId) -> Result<()> {
         match group {
             // Its record stays, so that a founder does not create the directory again.
             GroupId::Directory => return self.directory.remove_replica().await,

@@ -11,6 +11,7 @@ mod forced_recovery;
 mod handover;
 mod health;
 mod lifecycle;
+mod lost_containers;
 mod membership;
 mod record;
 pub(crate) mod replicated;
@@ -165,7 +166,9 @@ impl ReplicaManager {
     fn assign_replica(self: &Arc<Self>, assignment: Assignment, record: Option<ReplicaRecord>) {
         let mut replicas = self.replicas.lock();
         if let Some(slot) = replicas.get(&assignment.group) {
-            if assignment.placement.version > slot.assignment.borrow().placement.version {
+            if self.is_superseded(&slot.assignment.borrow(), &assignment) {
+                tokio::spawn(Arc::clone(self).confirm_superseding_assignment(assignment));
+            } else if assignment.placement.version > slot.assignment.borrow().placement.version {
                 slot.assignment.send_replace(assignment);
             }
             return;

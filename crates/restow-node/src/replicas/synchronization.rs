@@ -1,5 +1,6 @@
 //! Registers the node with the directory, and follows the directory's decisions about it.
 
+use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -42,6 +43,7 @@ impl ReplicaManager {
         let mut reader = DirectoryReader::new(&self.node, &self.node.announcements.assignments);
         let topology_version = self.node.pool.subscribe_to_topology().borrow().version;
         let mut cursor = AssignmentCursor { topology_version, ..AssignmentCursor::default() };
+        let mut assigned_groups = Some(HashSet::new());
         loop {
             if let Ok(page) = reader.call_replica(&ReadAssignments { node: self.node.id, cursor }).await {
                 // After a forced recovery, the cursor does not match the directory's lists.
@@ -56,6 +58,9 @@ impl ReplicaManager {
                 }
                 let has_more = page.has_more;
                 cursor = page.next_cursor;
+                if let Some(groups) = &mut assigned_groups {
+                    groups.extend(self.list_matching_groups(&page.assignments));
+                }
                 self.apply_page(page);
                 if has_more {
                     continue;
@@ -64,6 +69,9 @@ impl ReplicaManager {
             if cursor.group_count < assignment_count {
                 reader.wait_before_retry().await;
             } else {
+                if let Some(groups) = assigned_groups.take() {
+                    self.check_unassigned_containers(&groups).await;
+                }
                 self.is_registered.store(true, Ordering::Release);
                 reader.wait_for_change().await;
             }

@@ -202,7 +202,7 @@ impl<'a> Round<'a> {
         let known_count = self.directory.count_container_ids();
         if log.read_applied(|state| state.get_container_count()) < known_count {
             // Format version 2 has started this recovery, without an inventory.
-            let inventory = collect_table_inventory(node, *table).await?;
+            let inventory = collect_table_inventory(node, *table, &[]).await?;
             let command = RecoveryCommand::Start { lineage: Lineage(rand::random()), inventory };
             return log.propose(&TableCommand::Recover(command)).await.map(drop);
         }

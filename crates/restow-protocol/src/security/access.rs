@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::RwLock;
 use restow_messages::Access;
 use restow_messages::table::TableUpdate;
-use restow_types::directory::{Permissions, RenameList, Right};
+use restow_types::directory::{Permissions, RenameList, Right, TableIdList};
 use restow_types::table::TableSnapshot;
 use restow_types::{Error, ErrorKind, NodeId, Result, TableId, TableLayout, TableVersion, TokenId};
 use serde::{Deserialize, Serialize};
@@ -15,9 +15,12 @@ use serde::{Deserialize, Serialize};
 /// The name of every table that was ever created.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TableNames {
-    /// Indexed by id.
+    /// In the order of `ids`.
     pub first_names: Vec<String>,
     pub renames: RenameList,
+    /// Absent from a file of a version whose ids were all consecutive.
+    #[serde(default, skip_serializing_if = "TableIdList::is_empty")]
+    pub ids: TableIdList,
     /// A node reads the dropped tables again at every start.
     #[serde(skip)]
     pub drop_token_versions: HashMap<TableId, u64>,
@@ -25,7 +28,7 @@ pub(crate) struct TableNames {
 
 impl TableNames {
     pub fn get_name(&self, table: TableId) -> Option<&String> {
-        self.renames.get_name(table).or(self.first_names.get(table.0 as usize))
+        self.renames.get_name(table).or_else(|| self.first_names.get(self.ids.find_index(table)?))
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use restow_types::directory::{Permissions, ROOT_USER, Right, TokenList, TokenVerifier};
+use restow_types::directory::{Permissions, ROOT_USER, Right, TableListPrefix, TokenList, TokenVerifier};
 use restow_types::{Error, NodeId, Record, Result, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -79,7 +79,11 @@ pub struct Authenticator {
 }
 
 impl Authenticator {
-    pub fn new(root_token: &Token, node_token: &Token, snapshot: AccessSnapshot) -> Self {
+    pub fn new(root_token: &Token, node_token: &Token, mut snapshot: AccessSnapshot) -> Self {
+        let names = &mut snapshot.table_names;
+        if names.ids.is_empty() {
+            names.ids = Vec::from_iter((0..names.first_names.len() as u32).map(TableId)).into();
+        }
         Self {
             root_verifier: root_token.compute_verifier(),
             node_verifier: node_token.compute_verifier(),
@@ -103,11 +107,28 @@ impl Authenticator {
         }
     }
 
-    /// Applies the response to `request`, even after later ones. Revoked tokens lose their connections.
-    pub fn apply_update(&self, request: &ReadAccess, update: AccessUpdate) {
+    /// Forgets the tables if they do not start with the directory's `prefix`, and returns whether it did.
+    pub fn clear_lost_tables(&self, prefix: TableListPrefix) -> bool {
+        let mut names = self.table_names.write();
+        let has_lost_tables = names.ids.compute_prefix(prefix.table_count) != prefix;
+        if has_lost_tables {
+            names.ids = Default::default();
+            names.first_names.clear();
+        }
+        has_lost_tables
+    }
+
+    /// Applies a response, even after later ones. Revoked tokens lose their connections.
+    pub fn apply_update(&self, update: AccessUpdate) {
         let mut table_names = self.table_names.write();
-        let known_count = table_names.first_names.len() - request.table_count;
-        table_names.first_names.extend(update.table_names.into_iter().skip(known_count));
+        let prefix = update.table_prefix;
+        if table_names.ids.compute_prefix(prefix.table_count) == prefix {
+            let known_count = table_names.first_names.len() - prefix.table_count;
+            for (id, name) in update.table_names.into_iter().skip(known_count) {
+                table_names.ids.add_id(id);
+                table_names.first_names.push(name);
+            }
+        }
         update.renames.into_iter().for_each(|delta| table_names.renames.apply_delta(delta));
         drop(table_names);
         if let Some(delta) = update.tokens {
@@ -125,9 +146,17 @@ impl Authenticator {
     pub fn create_update(&self, request: &ReadAccess, max_table_count: usize) -> AccessUpdate {
         let tokens = self.tokens.borrow().create_delta(request.token_version);
         let names = self.table_names.read();
-        let table_names =
-            names.first_names.iter().skip(request.table_count).take(max_table_count).cloned().collect();
-        AccessUpdate { tokens, table_names, renames: names.renames.create_delta(request.rename_version) }
+        let tables = names.ids.get_ids().iter().zip(&names.first_names).skip(request.table_count);
+        AccessUpdate {
+            tokens,
+            table_prefix: names.ids.compute_prefix(request.table_count),
+            table_names: tables.take(max_table_count).map(|(id, name)| (*id, name.clone())).collect(),
+            renames: names.renames.create_delta(request.rename_version),
+        }
+    }
+
+    pub fn count_consecutive_table_ids(&self) -> u32 {
+        self.table_names.read().ids.count_consecutive_ids()
     }
 
     /// Closes and rejects the connections of revocable tokens while `is_isolated`. Returns whether that changed.

@@ -44,7 +44,7 @@ impl From<DirectoryStateV2> for DirectoryState {
         Self {
             tokens: old.tokens,
             nodes: old.nodes,
-            tables: old.tables,
+            tables: old.tables.into(),
             table_ids: old.table_ids,
             placements: old.placements,
             changing_groups: old.changing_groups,
@@ -71,7 +71,7 @@ impl From<v1::DirectoryState> for DirectoryState {
         Self {
             tokens: convert_unchanged(old.tokens),
             nodes: convert_unchanged(old.nodes),
-            tables: old.tables.into_iter().map(Into::into).collect(),
+            tables: Vec::from_iter(old.tables.into_iter().map(Into::into)).into(),
             table_ids: old.table_ids,
             placements: convert_unchanged(old.placements),
             changing_groups: old.changing_groups,

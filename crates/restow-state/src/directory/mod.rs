@@ -11,6 +11,7 @@ mod placement_groups;
 mod planner;
 mod recovery;
 mod requests;
+mod table_list;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -103,14 +104,20 @@ pub enum DirectoryCommand {
         command: Box<DirectoryCommand>,
     },
     Recover(RecoveryCommand),
+    /// Applies a `CreateTable` with the first unused id from `min_id`, which is random. The next consecutive id may be
+    /// that of a table whose entry was lost, and whose replicas still exist.
+    CreateTableWithId {
+        min_id: TableId,
+        command: Box<DirectoryCommand>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DirectoryState {
     tokens: TokenList,
     nodes: BTreeMap<NodeId, NodeEntry>,
-    /// Indexed by table id. Dropped tables stay, so that ids are never reused.
-    tables: Vec<TableEntry>,
+    /// Dropped tables stay, so that ids are never reused.
+    tables: table_list::TableList,
     /// The tables that are not dropped, by lowercase name.
     table_ids: BTreeMap<String, TableId>,
     placements: BTreeMap<GroupId, Placement>,
@@ -135,7 +142,7 @@ impl DirectoryState {
         let mut state = Self {
             nodes: nodes.into_iter().map(|info| (info.id, NodeEntry::new(info))).collect(),
             tokens: TokenList::default(),
-            tables: Vec::new(),
+            tables: Default::default(),
             table_ids: BTreeMap::new(),
             placements: BTreeMap::new(),
             changing_groups: BTreeSet::new(),
@@ -155,7 +162,14 @@ impl DirectoryState {
 
     /// Applies a committed log entry. The proposer reads its result from the state.
     pub fn apply(&mut self, command: DirectoryCommand) -> Result<()> {
+        self.apply_with_table_id(command, None)
+    }
+
+    fn apply_with_table_id(&mut self, command: DirectoryCommand, min_id: Option<TableId>) -> Result<()> {
         match command {
+            DirectoryCommand::CreateTableWithId { min_id, command } => {
+                self.apply_with_table_id(*command, Some(min_id))?
+            }
             DirectoryCommand::ChangeTokens(command) => self.tokens.apply(command)?,
             DirectoryCommand::RegisterNode { info, boot_nonce } => self.register_node(info, boot_nonce)?,
             DirectoryCommand::RegisterDisk { node, disk_id } => self.register_disk(node, disk_id),
@@ -185,7 +199,7 @@ impl DirectoryState {
                             "the cluster has {MAX_TABLE_COUNT} tables, which is the limit; drop one"
                         )));
                     }
-                    let id = TableId(self.tables.len() as u32);
+                    let id = self.tables.choose_id(min_id);
                     if is_staged {
                         self.names.staged_tables.insert(id);
                     } else {
@@ -200,7 +214,7 @@ impl DirectoryState {
                         request_id,
                         is_dropped: false,
                     };
-                    self.tables.push(entry);
+                    self.tables.add_entry(entry);
                     self.place_group(GroupId::Table(id), &[], &unavailable_nodes, &absent_nodes);
                 }
             }
@@ -248,12 +262,17 @@ impl DirectoryState {
 
     /// Counts the dropped tables too.
     pub fn get_table_count(&self) -> usize {
-        self.tables.len()
+        self.tables.get_entries().len()
+    }
+
+    /// Includes the dropped tables.
+    pub fn get_table_ids(&self) -> &TableIdList {
+        self.tables.get_ids()
     }
 
     /// Returns a table even if it is dropped.
     pub fn get_table(&self, id: TableId) -> Option<&TableEntry> {
-        self.tables.get(id.0 as usize)
+        self.tables.get_entry(id)
     }
 
     /// Finds a table that is not dropped, by name in any letter case.
@@ -263,7 +282,7 @@ impl DirectoryState {
 
     /// Finds the table that a `CreateTable` has made, even if it has been renamed or dropped since.
     pub fn find_table_by_request(&self, request_id: u128) -> Option<&TableEntry> {
-        self.tables.iter().rfind(|table| table.request_id == request_id)
+        self.tables.get_entries().iter().rfind(|table| table.request_id == request_id)
     }
 
     /// Finds the table that a `CreateTable` has made, or that keeps it from making one.

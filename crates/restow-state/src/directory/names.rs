@@ -112,7 +112,7 @@ impl DirectoryState {
     }
 
     pub(super) fn drop_table(&mut self, table: TableId) {
-        let Some(entry) = self.tables.get_mut(table.0 as usize).filter(|entry| !entry.is_dropped) else {
+        let Some(entry) = self.tables.get_entry_mut(table).filter(|entry| !entry.is_dropped) else {
             return;
         };
         entry.is_dropped = true;
@@ -145,7 +145,7 @@ impl DirectoryState {
     /// Makes the nodes forget the renames that a forced recovery has lost.
     pub(super) fn restate_names(&mut self, version_gap: u64) {
         self.names.renames.skip_versions(version_gap);
-        for entry in self.tables.iter().filter(|entry| !entry.is_dropped) {
+        for entry in self.tables.get_entries().iter().filter(|entry| !entry.is_dropped) {
             self.names.renames.set_name(entry.id, entry.name.clone());
         }
     }
@@ -172,7 +172,8 @@ impl DirectoryState {
         };
         self.names.pending_changes.remove(&table);
         if self.find_table(&new_name).is_none_or(|holder| holder.id == table) {
-            let name = std::mem::replace(&mut self.tables[table.0 as usize].name, new_name.clone());
+            let Some(entry) = self.tables.get_entry_mut(table) else { return };
+            let name = std::mem::replace(&mut entry.name, new_name.clone());
             self.table_ids.remove(&name.to_ascii_lowercase());
             self.table_ids.insert(new_name.to_ascii_lowercase(), table);
             self.names.renames.set_name(table, new_name);
@@ -185,7 +186,7 @@ impl DirectoryState {
         if !self.names.staged_tables.contains(&table) {
             return self.check_not_discarded(table);
         }
-        if self.tables[table.0 as usize].name != name {
+        if self.get_table(table).is_none_or(|entry| entry.name != name) {
             return Err(Error::invalid_input(format!(
                 "table {table} was not staged under the name {name:?}"
             )));

@@ -32,6 +32,10 @@ pub enum RecoveryCommand {
     /// Records that a table which was staged or restored is complete, by listing its name among the renames. Every
     /// node copies that list, so the fact outlives the directory and the table's log.
     ConfirmTable(TableId),
+    /// Moves the versions of the tokens and of the renames to at least `min_version`, which is a time. A node that has
+    /// learned lost entries would otherwise ignore the changes that repeat their versions. `tokens` has what the
+    /// proposer's node knows of such entries.
+    SkipVersions { min_version: u64, tokens: Option<TokenDelta> },
 }
 
 /// The latest of what the surviving nodes have learned from the directory.
@@ -40,6 +44,7 @@ pub struct ClusterInventory {
     /// The replicas of the recovered directory. The first is its only voter.
     pub survivors: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
+    /// Above every consecutive table id that a node knows.
     pub table_count: u32,
     /// The tables that have a replica, as their assignments describe them.
     pub tables: BTreeMap<TableId, TableEntry>,
@@ -94,6 +99,12 @@ impl DirectoryState {
         match command {
             RecoveryCommand::AdoptInventory(inventory) => self.adopt_inventory(*inventory),
             RecoveryCommand::MarkNodesLost(nodes) => self.mark_nodes_lost(&nodes),
+            RecoveryCommand::SkipVersions { min_version, tokens } => {
+                tokens.into_iter().for_each(|tokens| self.tokens.apply_delta(tokens));
+                self.tokens.skip_versions(min_version.saturating_sub(self.tokens.get_version()));
+                let renames = &mut self.names.renames;
+                renames.skip_versions(min_version.saturating_sub(renames.get_version()));
+            }
             RecoveryCommand::ConfirmTable(table) => {
                 let is_pending = self.is_table_confirmed(table) || self.names.staged_tables.contains(&table);
                 if let Some(entry) = self.get_table(table).filter(|entry| !entry.is_dropped && !is_pending) {
@@ -120,10 +131,15 @@ impl DirectoryState {
         self.topology.version += VERSION_GAP;
     }
 
-    /// Makes the unknown ids below `table_count` those of dropped tables.
+    /// Makes the unknown consecutive ids below `table_count` those of dropped tables.
     fn add_dropped_tables(&mut self, table_count: u32) {
-        for id in (self.tables.len() as u32..table_count).map(TableId) {
-            self.tables.push(TableEntry {
+        let ids = self.get_table_ids().count_consecutive_ids()..table_count;
+        ids.for_each(|id| self.add_dropped_table(TableId(id)));
+    }
+
+    fn add_dropped_table(&mut self, id: TableId) {
+        if self.get_table(id).is_none() {
+            self.tables.add_entry(TableEntry {
                 id,
                 name: String::new(),
                 initial_schema: TableSchema { columns: Vec::new() },
@@ -169,16 +185,22 @@ impl DirectoryState {
     }
 
     fn adopt_tables(&mut self, inventory: &mut ClusterInventory) {
-        let known_count = self.tables.len() as u32;
-        for (id, entry) in inventory.tables.split_off(&TableId(known_count)) {
-            self.add_dropped_tables(id.0);
+        let known_count = self.get_table_count();
+        inventory.tables.retain(|id, _| self.get_table(*id).is_none());
+        for (id, entry) in std::mem::take(&mut inventory.tables) {
+            if id.0 < TableId::RANDOM_RANGE.start {
+                self.add_dropped_tables(id.0);
+            }
             if entry.is_dropped {
                 self.names.staged_tables.insert(id);
             }
-            self.tables.push(TableEntry { is_dropped: false, ..entry });
+            self.tables.add_entry(TableEntry { is_dropped: false, ..entry });
         }
         self.add_dropped_tables(inventory.table_count);
-        inventory.dropped_tables.iter().for_each(|table| self.drop_table(*table));
+        for table in &inventory.dropped_tables {
+            self.drop_table(*table);
+            self.add_dropped_table(*table);
+        }
         // A lost entry has finished such a rename, and others may have followed.
         let known_version = self.names.renames.get_version();
         self.names.pending_changes.retain(|table, change| {
@@ -194,21 +216,22 @@ impl DirectoryState {
 
     /// Gives each table its latest name. Two tables claim one name only if no node knows of a lost drop. The claim from
     /// a lost entry then wins, and the other table gets a suffix.
-    fn rebuild_table_names(&mut self, known_count: u32) {
+    fn rebuild_table_names(&mut self, known_count: usize) {
         let mut nameless_tables = self.names.staged_tables.clone();
         for change in self.names.pending_changes.values() {
             if let NameChange::Replace { successor } = change {
                 nameless_tables.insert(*successor);
             }
         }
-        let tables = self.tables.iter().filter(|it| !it.is_dropped && !nameless_tables.contains(&it.id));
-        let mut claims = Vec::from_iter(tables.map(|entry| {
+        let tables = self.tables.get_entries().iter().enumerate();
+        let tables = tables.filter(|(_, it)| !it.is_dropped && !nameless_tables.contains(&it.id));
+        let mut claims = Vec::from_iter(tables.map(|(index, entry)| {
             let name = self.names.renames.get_name(entry.id).unwrap_or(&entry.name);
-            (entry.id.0 >= known_count || *name != entry.name, entry.id, name.clone())
+            (index >= known_count || *name != entry.name, index, entry.id, name.clone())
         }));
         claims.sort();
         self.table_ids.clear();
-        for (_, id, mut name) in claims.into_iter().rev() {
+        for (_, _, id, mut name) in claims.into_iter().rev() {
             if self.table_ids.contains_key(&name.to_ascii_lowercase()) {
                 name.truncate(name.floor_char_boundary(MAX_NAME_PREFIX_BYTES));
                 while self.table_ids.contains_key(&format!("{name}_recovered_{id}").to_ascii_lowercase()) {
@@ -218,7 +241,9 @@ impl DirectoryState {
                 self.names.renames.set_name(id, name.clone());
             }
             self.table_ids.insert(name.to_ascii_lowercase(), id);
-            self.tables[id.0 as usize].name = name;
+            if let Some(entry) = self.tables.get_entry_mut(id) {
+                entry.name = name;
+            }
         }
     }
 
@@ -231,8 +256,11 @@ impl DirectoryState {
             let holders = holders.chain(inventory.holders.remove(&group).unwrap_or_default());
             let holders = BTreeSet::from_iter(holders.filter(|node| self.nodes.contains_key(node)));
             let weight = own.as_ref().map(|placement| placement.weight);
-            let latest =
-                inventory.placements.remove(&group).into_iter().chain(own).max_by_key(|it| it.version);
+            // The versions of a lost container with the same id do not compare.
+            let learned = inventory.placements.remove(&group).filter(|learned| {
+                !(group.is_container() && own.as_ref().is_some_and(|own| own.has_other_origin(learned)))
+            });
+            let latest = learned.into_iter().chain(own).max_by_key(|it| it.version);
             let is_dropped =
                 group.get_table().is_some_and(|id| self.get_table(id).is_none_or(|it| it.is_dropped))
                     || matches!(group, GroupId::Container(key) if self.released_containers.contains(&key));

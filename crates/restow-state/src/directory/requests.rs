@@ -85,6 +85,7 @@ impl DirectoryState {
     /// A pending change can be visible in its table's log already, so no outcome may depend on that name yet.
     fn check_names(&self, command: &DirectoryCommand) -> Result<()> {
         match command {
+            DirectoryCommand::CreateTableWithId { command, .. } => self.check_names(command),
             DirectoryCommand::CreateTable { name, is_staged: false, .. } => {
                 self.check_name_settled(name)?;
                 self.find_table(name).map_or(Ok(()), |_| Err(create_duplicate_name_error(name)))

@@ -1,10 +1,14 @@
 use std::collections::BTreeSet;
 
 use restow_state::directory::{
-    Announcer, AssignmentCursor, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo, find_placement_group,
+    Announcer, AssignmentCursor, ClusterInventory, DirectoryCommand, DirectoryState, NodeHealth, NodeInfo,
+    RecoveryCommand, find_placement_group,
 };
 use restow_state::table::{Publication, TableCommand, TableOptions, TableState};
-use restow_types::{ContainerId, ContainerKey, ContainerVersion, GroupId, LogPosition, NodeId, TableId};
+use restow_types::{
+    ContainerId, ContainerKey, ContainerVersion, GroupId, LogPosition, NodeId, TableId, deserialize_record,
+    serialize_record,
+};
 
 use crate::fixtures::create_schema;
 
@@ -161,4 +165,51 @@ fn a_placement_and_its_release_reach_only_the_nodes_that_hold_the_container() {
         let page = directory.create_assignment_page(node, AssignmentCursor::default());
         assert_eq!(page.released_containers.contains(&key), replicas.contains(&node));
     }
+}
+
+#[test]
+fn a_recovery_keeps_a_table_with_a_random_id_apart_from_lost_ones() {
+    let create_table = |directory: &mut DirectoryState, name: &str, min_id: Option<u32>| {
+        let mut command = DirectoryCommand::CreateTable {
+            name: name.to_owned(),
+            schema: create_schema(),
+            options: TableOptions::default(),
+            request_id: 0,
+            unavailable_nodes: Vec::new(),
+            lineage: Default::default(),
+            absent_nodes: Vec::new(),
+            is_staged: false,
+        };
+        if let Some(min_id) = min_id.map(TableId) {
+            command = DirectoryCommand::CreateTableWithId { min_id, command: Box::new(command) };
+        }
+        directory.apply(command).unwrap();
+        directory.find_table(name).unwrap().clone()
+    };
+    let random_id = TableId::RANDOM_RANGE.start + 100;
+    let mut directory = create_directory(3);
+    let mut lost_directory = directory.clone();
+    let table_count = directory.get_table_count() as u32;
+    let lost_ids =
+        [("dropped", None), ("lost", None), ("lower", Some(random_id - 9)), ("gone", Some(random_id + 9))];
+    let lost_tables = lost_ids.map(|(name, id)| create_table(&mut lost_directory, name, id));
+    assert_eq!(create_table(&mut directory, "new", Some(random_id)).id.0, random_id);
+    assert_eq!(create_table(&mut directory, "next", Some(random_id)).id.0, random_id + 1);
+
+    let inventory = ClusterInventory {
+        survivors: vec![directory.iter_nodes().next().unwrap().info.id],
+        table_count: table_count + 2,
+        tables: lost_tables.iter().map(|table| (table.id, table.clone())).collect(),
+        dropped_tables: [lost_tables[0].id, lost_tables[3].id].into(),
+        ..ClusterInventory::default()
+    };
+    directory.apply(DirectoryCommand::Recover(RecoveryCommand::AdoptInventory(Box::new(inventory)))).unwrap();
+    let directory: DirectoryState = deserialize_record(&serialize_record(&directory)).unwrap();
+    let ids = ["dropped", "lost", "lower", "gone", "new", "next"]
+        .map(|name| Some(directory.find_table(name)?.id.0));
+    assert_eq!(
+        ids,
+        [None, Some(table_count + 1), Some(random_id - 9), None, Some(random_id), Some(random_id + 1)]
+    );
+    assert_eq!(directory.get_table_count() as u32, table_count + 6);
 }

@@ -13,8 +13,8 @@ pub use node::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};
 pub use placement::{CONTAINER_REPLICA_COUNT, InitialReplica, Placement, ReplicaChange, get_replica_count};
 pub use tables::{
-    RenameList, RequestId, TableEntry, create_duplicate_name_error, create_missing_table_error,
-    validate_table_name,
+    RenameList, RequestId, TableEntry, TableIdList, TableListPrefix, create_duplicate_name_error,
+    create_missing_table_error, validate_table_name,
 };
 pub use tokens::{ROOT_USER, TokenCommand, TokenDelta, TokenEntry, TokenList, TokenVerifier};
 pub use topology::{Topology, TopologyNode};

@@ -68,6 +68,21 @@ impl Placement {
         self.replicas.iter().copied().chain(self.iter_added_nodes()).collect()
     }
 
+    /// Returns whether `other` is known to place another container with the same id, as after a loss of log entries.
+    pub fn has_other_origin(&self, other: &Self) -> bool {
+        let differs = |(left, right): (&InitialReplica, &InitialReplica)| {
+            left.node != right.node || left.boot_nonce.zip(right.boot_nonce).is_some_and(|(a, b)| a != b)
+        };
+        self.initial_replicas.len() != other.initial_replicas.len()
+            || self.initial_replicas.iter().zip(&other.initial_replicas).any(differs)
+    }
+
+    /// Returns whether the replica that `node` got under `held` is of another container. A voter keeps its replica in
+    /// any case, since that may have acknowledged commits under this placement.
+    pub fn supersedes_replica(&self, node: NodeId, held: &Self) -> bool {
+        self.has_other_origin(held) && !self.replicas.contains(&node)
+    }
+
     pub fn get_final_replicas(&self) -> &[NodeId] {
         self.change
             .as_ref()

@@ -23,6 +23,62 @@ pub struct TableEntry {
     pub is_dropped: bool,
 }
 
+/// The id of every table that was ever created, in the directory's order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(from = "Vec<TableId>", into = "Vec<TableId>")]
+pub struct TableIdList {
+    ids: Vec<TableId>,
+    indexes: BTreeMap<TableId, usize>,
+}
+
+/// Identifies the start of a [`TableIdList`]. Two copies differ there only if the directory has lost entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableListPrefix {
+    pub table_count: usize,
+    id_sum: u64,
+}
+
+impl TableIdList {
+    pub fn is_empty(&self) -> bool {
+        self.ids.is_empty()
+    }
+
+    pub fn get_ids(&self) -> &[TableId] {
+        &self.ids
+    }
+
+    pub fn find_index(&self, id: TableId) -> Option<usize> {
+        self.indexes.get(&id).copied()
+    }
+
+    /// Returns the number of ids below [`TableId::RANDOM_RANGE`], which is the next of them.
+    pub fn count_consecutive_ids(&self) -> u32 {
+        self.indexes.range(..TableId(TableId::RANDOM_RANGE.start)).next_back().map_or(0, |(id, _)| id.0 + 1)
+    }
+
+    pub fn add_id(&mut self, id: TableId) {
+        self.indexes.insert(id, self.ids.len());
+        self.ids.push(id);
+    }
+
+    pub fn compute_prefix(&self, max_table_count: usize) -> TableListPrefix {
+        let ids = &self.ids[..self.ids.len().min(max_table_count)];
+        TableListPrefix { table_count: ids.len(), id_sum: ids.iter().map(|id| u64::from(id.0)).sum() }
+    }
+}
+
+impl From<Vec<TableId>> for TableIdList {
+    fn from(ids: Vec<TableId>) -> Self {
+        Self { indexes: ids.iter().copied().zip(0..).collect(), ids }
+    }
+}
+
+impl From<TableIdList> for Vec<TableId> {
+    fn from(list: TableIdList) -> Self {
+        list.ids
+    }
+}
+
 /// Makes a client's request to the directory take effect at most once, however often and however late it arrives.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestId {

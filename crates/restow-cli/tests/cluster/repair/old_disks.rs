@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use restow_client::TableOptions;
+use restow_protocol::messages::node::Ping;
 use restow_protocol::messages::placement::GetPlacement;
 use restow_protocol::messages::table::ReadTableReplica;
 use restow_testkit::copy_directory;
@@ -264,6 +265,37 @@ async fn a_table_stops_when_the_only_current_replica_of_its_log_returns_after_it
     check_return_after_replacement(true).await;
 }
 
+/// The sixth node has lost containers. The table reuses the ids of some while it is away, and would reach the others later.
+#[tokio::test(flavor = "multi_thread")]
+async fn the_containers_of_a_lost_history_never_join_their_table_again() {
+    let (mut cluster, client, _) = start_with_container(5, Some(Duration::from_secs(3)), 20).await;
+    let current = join_node(&mut cluster).await;
+    let log_nodes = [0, 1, 2, 3, 4];
+    copy_disks(&cluster, &log_nodes);
+    append_batches(&client, 1000..1400).await;
+    append_until_observed(&cluster, &client, current).await;
+    cluster.kill_all_nodes();
+    restart_from_copies(&mut cluster, &log_nodes);
+    let client = cluster.create_client();
+    wait_until("the current node counts as dead", async || {
+        client.describe_cluster().await.is_ok_and(|it| it.nodes[current].is_dead)
+    })
+    .await;
+    append_batches(&client, 10..200).await;
+    cluster.spawn_node(current).unwrap();
+    wait_for_problem(&client, is_table_log, "have lost acknowledged commits").await;
+    run_restow_json(&cluster, &RECOVER).await;
+
+    // Every container then has a replica on that node.
+    for index in 0..3 {
+        run_restow_json(&cluster, &["cluster", "drain", &cluster.get_nodes()[index].name]).await;
+    }
+    append_batches(&client, 200..400).await;
+    wait_for_full_groups(&cluster, &client, &[3, 4, current]).await;
+    assert_values(&cluster, 0..400).await;
+    assert_replicas_agree(&cluster).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_survivor_with_a_longer_and_different_history_gets_a_new_lineage() {
     let (mut cluster, client, indexes) = start_with_container(3, None, 1000).await;
@@ -319,16 +351,108 @@ async fn a_table_stops_when_every_disk_is_old() {
     );
 }
 
-/// If a node that knew the lost table returns, its replicas are taken for those of the new table.
+/// If a node that knew a lost table returns, its replicas must not be taken for those of a new one.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the id of the lost table is reused")]
 async fn a_directory_that_continues_from_old_disks_reuses_no_table_id() {
     let (mut cluster, client, indexes) = start_with_container(3, None, 1000).await;
     copy_disks(&cluster, &indexes);
     let lost_table = client.create_table("lost", get_schema(), TableOptions::default()).await.unwrap();
-    cluster.kill_all_nodes();
+    let mut table_ids = BTreeSet::from([lost_table.id]);
+    for _ in 0..2 {
+        cluster.kill_all_nodes();
+        restart_from_copies(&mut cluster, &indexes);
+        cluster.wait_until_ready().await.unwrap();
+        copy_disks(&cluster, &indexes);
+        let table = cluster.create_client().create_table("new", get_schema(), TableOptions::default()).await;
+        assert!(table_ids.insert(table.unwrap().id), "the id of the lost table is reused");
+    }
+}
+
+/// The joined node is no replica of the directory, and its copies of the tokens and tables are ahead of the old disks.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_knows_lost_entries_of_the_directory_learns_new_tables_and_tokens() {
+    let (mut cluster, client, _) = start_with_container(5, None, 1000).await;
+    join_node(&mut cluster).await;
+    let (indexes, node) = ([0, 1, 2, 3, 4], cluster.get_nodes()[5].id);
+    let create_reader = async |cluster: &ProcessCluster, name: &str| {
+        let client = cluster.create_client();
+        let table = client.create_table(name, get_schema(), TableOptions::default()).await.unwrap().id;
+        let (grant, file) = (format!("reader:{name}"), format!("{name}.json"));
+        let token =
+            run_restow_json(cluster, &["token", "create", name, "--grant", &grant, "--output", &file]).await;
+        let reader = Client::connect(&cluster.get_directory().join(file)).await.unwrap();
+        reader.get_pool().discover_nodes(&[node]).await;
+        wait_until("the joined node accepts the token for the table", async || {
+            let request = ReadTableReplica { table, known_version: None };
+            matches!(
+                reader.get_pool().call(node, &request).await,
+                Ok(_) | Err(restow_protocol::CallError::NotLeader { .. })
+            )
+        })
+        .await;
+        (token["id"].to_string(), reader)
+    };
+    let is_denied = async |reader: &Client| {
+        let result = reader.get_pool().call(node, &Ping).await.map_err(restow_types::Error::from);
+        result.is_err_and(|error| error.kind == restow_types::ErrorKind::PermissionDenied)
+    };
+    let (kept_token, kept_reader) = create_reader(&cluster, "kept").await;
+    copy_disks(&cluster, &indexes);
+    let mut lost_tokens = Vec::new();
+    for name in ["lost1", "lost2", "lost3"] {
+        lost_tokens.push(create_reader(&cluster, name).await.0);
+    }
+    indexes.iter().for_each(|index| cluster.kill_node(*index));
     restart_from_copies(&mut cluster, &indexes);
-    cluster.wait_until_ready().await.unwrap();
-    let new_table = cluster.create_client().create_table("new", get_schema(), TableOptions::default()).await;
-    assert_ne!(new_table.unwrap().id, lost_table.id, "the id of the lost table is reused");
+    wait_until("the directory is available", async || client.describe_cluster().await.is_ok()).await;
+
+    run_restow_json(&cluster, &["token", "revoke", &kept_token]).await;
+    wait_until("the revocation takes effect", async || is_denied(&kept_reader).await).await;
+    assert!(!lost_tokens.contains(&create_reader(&cluster, "new").await.0));
+}
+
+/// Four old disks lose the drop of the table, which then takes the values `10..20`. The fifth node returns.
+async fn lose_drop_and_append() -> ProcessCluster {
+    let (mut cluster, client, _) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
+    let others = [0, 1, 2, 3];
+    copy_disks(&cluster, &others);
+    assert_exit_code(&run_restow(&cluster, &["sql", &format!("DROP TABLE {TABLE}")]).await, 0);
+    let path = cluster.get_data_directory(4).join("dropped_tables.json");
+    wait_until("the fifth node stores the drop", async || path.exists()).await;
+    // The directory now commits only with that node, which stores the commit index with each entry.
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index));
+    for name in ["first", "second"] {
+        client.create_table(name, get_schema(), TableOptions::default()).await.unwrap();
+    }
+    cluster.kill_all_nodes();
+    restart_from_copies(&mut cluster, &others);
+    let client = cluster.create_client();
+    wait_until("the table returns", async || client.get_table_snapshot(TABLE).await.is_ok()).await;
+    append_batches(&client, 10..20).await;
+    cluster.spawn_node(4).unwrap();
+    wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_estimate_names_a_table_whose_lost_drop_the_recovery_would_repeat() {
+    let mut cluster = lose_drop_and_append().await;
+    let estimate = run_restow_json(&cluster, &["cluster", "recover"]).await;
+    let is_dropped = |group: &serde_json::Value| {
+        group["table"] == TABLE && group["loss"].as_str().unwrap().contains("is DROPPED with all its rows")
+    };
+    assert!(estimate["groups"].as_array().unwrap().iter().any(is_dropped), "{estimate}");
+
+    cluster.kill_node(4);
+    run_restow_json(&cluster, &[&RECOVER[..], &["--lost", &cluster.get_nodes()[4].name]].concat()).await;
+    assert_values(&cluster, 0..20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the recovery has repeated the drop")]
+async fn a_recovery_keeps_a_table_that_has_taken_appends_since_its_drop_was_lost() {
+    let cluster = lose_drop_and_append().await;
+    run_restow_json(&cluster, &RECOVER).await;
+    let result = cluster.create_client().get_table_snapshot(TABLE).await;
+    assert!(result.is_ok(), "the recovery has repeated the drop");
 }

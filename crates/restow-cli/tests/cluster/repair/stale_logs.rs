@@ -166,13 +166,12 @@ async fn a_restored_table_stays_restored_and_an_unfinished_restore_stays_unreada
     scenario.restore_table().await;
     let log_nodes = scenario.list_log_holders().await;
     let options = TableOptions { is_restoring: true, ..TableOptions::default() };
-    scenario.client.create_table("unfinished", get_schema(), options).await.unwrap();
+    let table = scenario.client.create_table("unfinished", get_schema(), options).await.unwrap().id;
     scenario.destroy_disks(&log_nodes, &[]).await;
     scenario.recover_cluster().await;
     scenario.append_batches(3).await;
     scenario.retry_appends().await;
 
-    let table = restow_types::TableId(scenario.table.0 + 1);
     let log_nodes = scenario.list_holders(GroupId::Table(table)).await;
     scenario.destroy_disks(&log_nodes[..4], &[]).await;
     scenario.recover_cluster().await;

@@ -65,7 +65,7 @@ impl Fixture {
     async fn start_with(options: ClusterOptions, edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
         let directory = TempDir::new().unwrap();
         let options = ClusterOptions { directory: Some(directory.path().into()), no_merge: true, ..options };
-        drop(start_cluster_with(options.clone()).await);
+        drop(ProcessCluster::create(crate::support::BINARY, options.clone()).unwrap());
         let path = directory.path().join("nodes.json");
         let mut config = ClusterConfig::read(&path).unwrap();
         edit_config(&mut config);

@@ -1,11 +1,14 @@
 //! Flipped bytes in each kind of file.
 
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 
 use restow_format::BlockStore as _;
 use restow_protocol::messages::container::ReportCorruption;
 use restow_protocol::messages::node::DiskStatus;
+use restow_protocol::messages::recovery::FindLostBlocks;
+use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
+use restow_types::{DiskFault, Error, NodeId};
 
 use super::replication::verify_table;
 use super::*;
@@ -41,6 +44,10 @@ pub(super) async fn start_fixture(scrub_interval: Option<Duration>) -> Fixture {
     let version_retention = Some(Duration::from_secs(5));
     let options =
         ClusterOptions { no_merge: true, scrub_interval, version_retention, ..ClusterOptions::default() };
+    start_fixture_with(options).await
+}
+
+async fn start_fixture_with(options: ClusterOptions) -> Fixture {
     let fixture = Fixture::start_with(options, TableOptions::default()).await;
     let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
     let mut upload = fixture.client.open_append(&snapshot, "id", "id").await.unwrap();
@@ -285,4 +292,53 @@ async fn a_forced_recovery_keeps_a_block_that_one_replica_has_intact() {
     let report = run_restow_json(&fixture.cluster, &["cluster", "recover", "--accept-data-loss"]).await;
     assert_eq!(report["groups"], serde_json::json!([]));
     fixture.assert_rows(0..ROW_COUNT).await;
+}
+
+/// The first block has a bad sector on each of the three replicas, and the second has 100 rows.
+async fn start_with_bad_sectors(repair_delay: Duration) -> Fixture {
+    let options = ClusterOptions {
+        no_merge: true,
+        enable_disk_faults: true,
+        repair_delay: Some(repair_delay),
+        ..ClusterOptions::default()
+    };
+    let fixture = start_fixture_with(options).await;
+    fixture.append_rows("intact", ROW_COUNT..ROW_COUNT + 100).await;
+    verify_table(&fixture).await;
+    for index in 0..3 {
+        let inode = fixture.get_file_path(index).metadata().unwrap().ino();
+        let fault = DiskFault::BadSector { inode, offset: find_block_offset(&fixture, index) };
+        fixture.cluster.set_disk_fault(index, Some(fault)).unwrap();
+    }
+    assert!(!run_restow(&fixture.cluster, &["verify", TABLE]).await.status.success());
+    fixture
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_forced_recovery_gives_up_a_block_whose_every_copy_has_a_bad_sector() {
+    let fixture = start_with_bad_sectors(Duration::from_secs(3)).await;
+    for arguments in [&["cluster", "recover"][..], &["cluster", "recover", "--accept-data-loss"]] {
+        let report = run_restow_json(&fixture.cluster, arguments).await;
+        assert_eq!(report["max_lost_row_count"], ROW_COUNT, "{report}");
+    }
+    fixture.assert_rows(ROW_COUNT..ROW_COUNT + 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_whose_io_errors_end_within_the_repair_delay_is_not_given_up() {
+    let fixture = start_with_bad_sectors(Duration::from_secs(3600)).await;
+    let request = FindLostBlocks { key: fixture.key, holders: (1..=3).map(NodeId).collect() };
+    let config = ClusterConfig::read(&fixture.cluster.get_directory().join("nodes.json")).unwrap();
+    let pool =
+        Arc::new(ConnectionPool::new(Credentials::for_node(&config, NodeId(1)), &config.cluster.nodes));
+    let find_lost_blocks = async || Ok::<_, Error>(pool.call(NodeId(1), &request).await?);
+    let error = find_lost_blocks().await.unwrap_err();
+    assert!(error.message.contains("give the block up by repeating the command"), "{error}");
+
+    // The holders that are asked first still fail.
+    fixture.cluster.set_disk_fault(2, None).unwrap();
+    assert!(find_lost_blocks().await.unwrap().is_empty());
+    let report = run_restow_json(&fixture.cluster, &["cluster", "recover", "--accept-data-loss"]).await;
+    assert_eq!(report["max_lost_row_count"], 0, "{report}");
+    fixture.assert_rows(0..ROW_COUNT + 100).await;
 }
