@@ -134,7 +134,7 @@ pub fn create_layout_map(
     };
     let mut chunk_budget = MAX_DECODED_CHUNK_COUNT;
     for (block, data) in view.manifest.iter_data_blocks() {
-        let bounds = axes.map(|column| convert_bounds(column, data.statistics.get_column(column.id)?));
+        let bounds = axes.map(|column| convert_bounds(column, &*data.statistics.get_column(column.id)?));
         let [Some(x), Some(y)] = bounds else {
             map.hidden_block_count += 1;
             if map.counted_block_count < MAX_OPENED_BLOCK_COUNT {

@@ -130,7 +130,7 @@ fn adapt_example(
     index: usize,
 ) -> QueryShape {
     let adapt_test = |(axis, test): (usize, &RangeTest)| {
-        let bounds = statistics.get_column(test.column)?;
+        let bounds = &*statistics.get_column(test.column)?;
         if convert_test(view.schema, test)?.overlaps_bounds(bounds) {
             return Some(test.clone());
         }

@@ -85,7 +85,7 @@ impl Query {
     /// A column that `statistics` lack holds only nulls.
     pub fn may_match(&self, statistics: &Statistics) -> bool {
         (self.sets.iter())
-            .all(|(id, set)| statistics.get_column(*id).is_some_and(|bounds| set.overlaps_bounds(bounds)))
+            .all(|(id, set)| statistics.get_column(*id).is_some_and(|bounds| set.overlaps_bounds(&bounds)))
     }
 
     /// Returns the number of columns read in every zone, and of those read only in zones with a match.

@@ -84,7 +84,7 @@ pub(crate) fn plan_container(
             let block = &target.manifest.blocks[step.position];
             let column = top_k.get_first_column();
             let Some(data) = block.as_data() else {
-                return Some(top_k.rank_statistics(block.get_statistics()?.get_column(column)?));
+                return Some(top_k.rank_statistics(&*block.get_statistics()?.get_column(column)?));
             };
             let bounds = RowSetBounds::for_block(target.container, data);
             Some(bounds.visit_column(column, |statistics| top_k.rank_statistics(statistics)))

@@ -152,7 +152,7 @@ impl<'a> IndexChooser<'a> {
     }
 
     fn may_match_part(&self, statistics: &Statistics) -> bool {
-        self.iter_tests().all(|test| statistics.get_column(test.column).is_none_or(|it| test.may_match(it)))
+        self.iter_tests().all(|test| statistics.get_column(test.column).is_none_or(|it| test.may_match(&it)))
     }
 
     /// Returns the tests of stored columns that every matching row passes.

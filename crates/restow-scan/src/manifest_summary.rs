@@ -118,7 +118,7 @@ impl ManifestSummary {
             {
                 index.part_positions.push(position);
                 if index.key.get_hashed_column().is_some() {
-                    let bounds = part.statistics.get_column(index.key).cloned();
+                    let bounds = part.statistics.get_column(index.key).as_deref().cloned();
                     let row_count = part.statistics.row_count;
                     index.hash_bounds.push(bounds.unwrap_or_else(|| ColumnStatistics::for_nulls(row_count)));
                 }
@@ -140,8 +140,10 @@ impl ManifestSummary {
             });
         }
         indexes.sort_by_key(|index| index.kind != BlockKind::CoveringIndex);
-        let last_columns = manifest.iter_data_blocks().filter_map(|(_, data)| data.statistics.columns.last());
-        let column_id_count = last_columns.map(|(id, _)| id.0 as usize + 1).max().unwrap_or(0);
+        let last_columns = manifest
+            .iter_data_blocks()
+            .filter_map(|(_, data)| data.statistics.columns.iter_ids().next_back());
+        let column_id_count = last_columns.map(|id| id.0 as usize + 1).max().unwrap_or(0);
         let bounds = (0..column_id_count).map(|_| OnceLock::new()).collect();
         let data_block_count = manifest.iter_data_blocks().count();
         let row_counts =
@@ -175,7 +177,7 @@ impl ManifestSummary {
                 // A data block that lacks a column has nulls in it, but an index part says nothing about it.
                 let absent_range = if block.as_data().is_some() { KeyRange::EMPTY } else { KeyRange::FULL };
                 let statistics = block.get_statistics().and_then(|statistics| statistics.get_column(column));
-                statistics.map_or(absent_range, KeyRange::from_statistics)
+                statistics.as_deref().map_or(absent_range, KeyRange::from_statistics)
             };
             self.manifest.blocks.iter().map(get_range).collect()
         });

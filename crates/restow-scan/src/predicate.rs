@@ -69,7 +69,7 @@ impl<'a> RowSetBounds<'a> {
             return visit(&create_row_id_statistics(self.row_ids.clone()));
         }
         match self.statistics.get_column(column) {
-            Some(statistics) => visit(statistics),
+            Some(statistics) => visit(&statistics),
             None => visit(&ColumnStatistics::for_nulls(self.statistics.row_count)),
         }
     }

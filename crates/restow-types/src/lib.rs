@@ -2,6 +2,7 @@
 
 mod block;
 mod codec;
+mod column_statistics_list;
 pub mod container;
 pub mod directory;
 mod error;
@@ -25,6 +26,7 @@ pub use block::{
     IndexDefinition, IndexPartInfo,
 };
 pub use codec::{deserialize, serialize, serialize_in_parts};
+pub use column_statistics_list::ColumnStatisticsList;
 pub use error::{Error, ErrorKind, Result};
 pub use global_index::{
     GlobalIndex, GlobalIndexDefinition, GlobalIndexes, IndexChangeKind, IndexChangeRecord, KeyAxis, KeyCell,

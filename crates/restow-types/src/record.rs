@@ -1,5 +1,7 @@
 //! The versioned encoding of everything that a node stores. docs/file-format.md has the rules for changing it.
 
+use std::ops::Range;
+
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -11,6 +13,8 @@ pub const STORAGE_FORMAT_VERSION: u8 = 3;
 /// Precedes the version. Records of version 1 have neither, and start with a varint. These bytes are an overlong
 /// varint, which postcard never writes.
 const VERSION_MARKER: [u8; 2] = [0x80, 0x00];
+/// The spare capacity of a smaller record is negligible, and that of a larger one is rarely resident.
+const COPIED_RECORD_BYTES: Range<usize> = 16 << 10..1 << 20;
 
 /// A type that is stored: a log record, a command, a checkpoint or the contents of a JSON file.
 pub trait Record: Serialize + DeserializeOwned {
@@ -41,8 +45,10 @@ pub fn check_record_version<T: Record>(version: u64) -> Result<()> {
 
 /// Encodes `record` with its version.
 pub fn serialize_record<T: Record>(record: &T) -> Vec<u8> {
-    postcard::to_extend(record, [&VERSION_MARKER[..], &[T::VERSION]].concat())
-        .expect("every Restow type has a known length and serializes to memory")
+    let bytes = postcard::to_extend(record, [&VERSION_MARKER[..], &[T::VERSION]].concat())
+        .expect("every Restow type has a known length and serializes to memory");
+    // A Raft log keeps the buffer, up to half of which is spare. Shrinking it in place would free nothing.
+    if COPIED_RECORD_BYTES.contains(&bytes.len()) { bytes.as_slice().to_vec() } else { bytes }
 }
 
 /// Decodes a record of any version up to [`Record::VERSION`].

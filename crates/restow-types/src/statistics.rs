@@ -1,8 +1,10 @@
 //! Column bounds and null counts of a zone, a block or a container.
 
+use std::borrow::Cow;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Value};
+use crate::{ColumnId, ColumnStatisticsList, Value};
 
 /// What is known about one column over a set of rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -46,26 +48,29 @@ pub struct Statistics {
     pub row_count: u64,
     /// Sorted by id. A column that is absent was added after the rows were written, so it is all null.
     /// [`ColumnId::ROW_ID`] is never listed.
-    pub columns: Vec<(ColumnId, ColumnStatistics)>,
+    pub columns: ColumnStatisticsList,
 }
 
 impl Statistics {
     /// Returns `None` for a column that the rows do not store, whose values are all null.
-    pub fn get_column(&self, column: ColumnId) -> Option<&ColumnStatistics> {
-        let index = self.columns.binary_search_by_key(&column, |(id, _)| *id).ok()?;
-        Some(&self.columns[index].1)
+    pub fn get_column(&self, column: ColumnId) -> Option<Cow<'_, ColumnStatistics>> {
+        self.columns.find_column(column)
     }
 
     /// Widens `self` to describe the rows of `other` too.
     pub fn merge(&mut self, other: &Self) {
-        for (id, _) in &other.columns {
-            if let Err(index) = self.columns.binary_search_by_key(id, |(id, _)| *id) {
-                self.columns.insert(index, (*id, ColumnStatistics::for_nulls(self.row_count)));
+        let mut columns = std::mem::take(&mut self.columns).into_vec();
+        for id in other.columns.iter_ids() {
+            if let Err(index) = columns.binary_search_by_key(&id, |(id, _)| *id) {
+                columns.insert(index, (id, ColumnStatistics::for_nulls(self.row_count)));
             }
         }
-        for (id, column) in &mut self.columns {
-            column.merge(other.get_column(*id).unwrap_or(&ColumnStatistics::for_nulls(other.row_count)));
+        for (id, column) in &mut columns {
+            column.merge(
+                &other.get_column(*id).unwrap_or(Cow::Owned(ColumnStatistics::for_nulls(other.row_count))),
+            );
         }
+        self.columns = columns.into();
         self.row_count += other.row_count;
     }
 }
@@ -76,7 +81,7 @@ mod tests {
 
     fn create_statistics(row_count: u64, column: u32, min: i64, max: Option<i64>) -> Statistics {
         let bounds = ColumnStatistics { null_count: 0, min: Some(Value::Int(min)), max: max.map(Value::Int) };
-        Statistics { row_count, columns: vec![(ColumnId(column), bounds)] }
+        Statistics { row_count, columns: vec![(ColumnId(column), bounds)].into() }
     }
 
     #[test]

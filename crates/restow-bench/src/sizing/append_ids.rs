@@ -74,7 +74,7 @@ impl AppendSimulator {
         };
         let publication = Publication {
             version: ContainerVersion(indexes.end),
-            statistics: Statistics { row_count: indexes.end, columns: Vec::new() },
+            statistics: Statistics { row_count: indexes.end, columns: Default::default() },
             ..Publication::default()
         };
         let appends = indexes.map(describe_append).collect();

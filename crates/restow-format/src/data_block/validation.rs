@@ -147,7 +147,7 @@ fn validate_zones(
         visit_zone(&decoded)?;
     }
     columns.retain(|(id, _)| *id != ColumnId::ROW_ID);
-    Ok(Statistics { row_count: reader.get_row_count() as u64, columns })
+    Ok(Statistics { row_count: reader.get_row_count() as u64, columns: columns.into() })
 }
 
 /// Returns the zone and its decoded size, and merges its statistics into `totals`.

@@ -19,7 +19,7 @@ use crate::support::{create_random, generate_array, list_column_types, validate_
 fn count_matches(zones: &[ArrayRef], set: &ValueSet) -> (usize, usize) {
     let (block, schema) = write_block(&zones.iter().map(|array| vec![array.clone()]).collect::<Vec<_>>());
     let info = validate_append(&block, &schema).unwrap();
-    if !set.overlaps_bounds(info.statistics.get_column(ColumnId(1)).unwrap()) {
+    if !set.overlaps_bounds(&info.statistics.get_column(ColumnId(1)).unwrap()) {
         return (0, 0);
     }
     let reader = DataBlockReader::from_block(&block).unwrap();

@@ -171,9 +171,10 @@ impl Leadership {
                 })
             });
         }
-        let stored_columns =
-            manifest.iter_data_blocks().filter_map(|(_, data)| data.statistics.columns.last());
-        let column_count = stored_columns.map(|(id, _)| id.0 as usize).max().unwrap_or(0);
+        let stored_columns = manifest
+            .iter_data_blocks()
+            .filter_map(|(_, data)| data.statistics.columns.iter_ids().next_back());
+        let column_count = stored_columns.map(|id| id.0 as usize).max().unwrap_or(0);
         let schema = replica.get_schema_with_columns(column_count).await?;
         let inputs = Arc::new(MergeInputs { schema, manifest, replica });
 

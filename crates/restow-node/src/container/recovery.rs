@@ -88,7 +88,7 @@ pub(super) async fn handle_follow_seal(
 
 fn list_columns(block: &BlockDescriptor) -> Vec<ColumnId> {
     match &block.content {
-        BlockContent::Data(data) => data.statistics.columns.iter().map(|(id, _)| *id).collect(),
+        BlockContent::Data(data) => data.statistics.columns.iter_ids().collect(),
         BlockContent::Index(index) => match &index.definition {
             IndexDefinition::QuadTree { x, y } => vec![*x, *y],
             IndexDefinition::Secondary { key } | IndexDefinition::Hash { key } => vec![*key],

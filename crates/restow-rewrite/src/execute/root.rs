@@ -41,7 +41,7 @@ fn derive_range(mut values: Vec<f64>, column: &Column, statistics: &Statistics) 
     let (low, high) = (values[outlier_count], values[values.len() - 1 - outlier_count]);
     let (min, max) = ((low - (high - low)).max(f64::MIN), (high + (high - low)).min(f64::MAX));
 
-    let bounds = statistics.get_column(column.id).cloned().unwrap_or_default();
+    let bounds = statistics.get_column(column.id).unwrap_or_default();
     let bounds = build_array(&column.column_type, [bounds.min.as_ref(), bounds.max.as_ref()])?;
     let bounds = convert_coordinates(&bounds)?;
     // `min` and `max` ignore a NaN bound.

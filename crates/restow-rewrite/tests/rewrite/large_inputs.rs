@@ -49,7 +49,7 @@ fn count_blocks_at(
     };
     let holders = statistics.iter().filter(|statistics| {
         point.iter().all(|(column, value)| {
-            statistics.get_column(*column).is_some_and(|it| create_set(*column, value).overlaps_bounds(it))
+            statistics.get_column(*column).is_some_and(|it| create_set(*column, value).overlaps_bounds(&it))
         })
     });
     (holders.count(), statistics.len())

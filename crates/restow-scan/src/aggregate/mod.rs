@@ -303,11 +303,11 @@ impl Aggregator {
             if let Some(Node { operation: Operation::Column(slot), .. }) = argument {
                 let Some(column) = statistics.get_column(columns[*slot].id) else { continue };
                 count -= column.null_count;
-                bound = if *function == AggregateFunction::Min { &column.min } else { &column.max }.as_ref();
+                bound = if *function == AggregateFunction::Min { &column.min } else { &column.max }.clone();
             }
             let states = match function {
                 AggregateFunction::Count => Arc::new(Int64Array::from(vec![count as i64])),
-                _ => build_array(accumulator.get_result_type(), [bound])?,
+                _ => build_array(accumulator.get_result_type(), [bound.as_ref()])?,
             };
             accumulator.merge(&states, Some(&[0]), 1)?;
         }

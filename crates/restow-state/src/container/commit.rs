@@ -63,6 +63,7 @@ impl ContainerState {
             }
             self.blocks.add(block, version);
         }
+        self.statistics.columns.compact();
         for id in touched {
             self.blocks.touch(id, version);
         }

@@ -94,7 +94,7 @@ impl HashInput {
 
     fn add_statistics(&mut self, statistics: &Statistics) {
         self.add_unsigned(statistics.row_count);
-        self.add_list(&statistics.columns, |input, (id, column)| {
+        self.add_list(&Vec::from_iter(statistics.columns.iter()), |input, (id, column)| {
             input.add_numbers([id.0.into(), column.null_count]);
             input.add_list(column.min.as_slice(), Self::add_value);
             input.add_list(column.max.as_slice(), Self::add_value);

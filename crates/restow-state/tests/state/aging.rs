@@ -45,7 +45,7 @@ impl Simulation {
         let publication = Publication {
             version,
             manifest_hash: ContentHash([1; 32]),
-            statistics: Statistics { row_count: total_row_count, columns: Vec::new() },
+            statistics: Statistics { row_count: total_row_count, columns: Default::default() },
             is_sealed: total_row_count >= entry.definition.row_limit,
             size: StoredSize { data_bytes: total_row_count * ROW_BYTES, index_bytes: 0 },
             ..Publication::default()
@@ -223,7 +223,7 @@ fn a_forced_recovery_withdraws_the_rows_and_the_ids_that_are_in_segments() {
     let mut simulation = Simulation::new(TableOptions::default());
     let versions: Vec<_> = (0..20_000).map(|_| simulation.append_rows(1)).collect();
     simulation.advance_clock(1);
-    let statistics = Statistics { row_count: 100, columns: Vec::new() };
+    let statistics = Statistics { row_count: 100, columns: Default::default() };
     let publication = Publication { version: ContainerVersion(100), statistics, ..Publication::default() };
     let rewind =
         TableCommand::Rewind { container: ContainerId(0), publication, fence_term: 0, lineage: Lineage(1) };

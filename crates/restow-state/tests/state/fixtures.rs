@@ -20,7 +20,7 @@ pub fn get_block_id(sequence: u64, index: u32) -> BlockId {
 }
 
 pub fn describe_data(row_count: u64) -> BlockContent {
-    let statistics = Statistics { row_count, columns: Vec::new() };
+    let statistics = Statistics { row_count, columns: Default::default() };
     BlockContent::Data(DataBlockInfo { statistics, row_offset_base: 0, row_offsets: 0..row_count })
 }
 

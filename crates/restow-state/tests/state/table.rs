@@ -29,7 +29,7 @@ fn publish_rows(
     let publication = Publication {
         version: ContainerVersion(version),
         manifest_hash: ContentHash::compute(&row_count.to_le_bytes()),
-        statistics: Statistics { row_count, columns: Vec::new() },
+        statistics: Statistics { row_count, columns: Default::default() },
         is_sealed: row_count >= 100,
         ..Publication::default()
     };

@@ -75,6 +75,7 @@ impl ContainerChunk {
         self.statistics.get_or_init(|| {
             let mut statistics = Statistics::default();
             self.entries.iter().for_each(|entry| statistics.merge(&entry.publication.statistics));
+            statistics.columns.compact();
             statistics
         })
     }
