@@ -1,6 +1,7 @@
 """Runs `restow gateway` in front of a test cluster."""
 
 import json
+import re
 import subprocess
 import urllib.error
 import urllib.request
@@ -11,7 +12,7 @@ from pathlib import Path
 
 from adbc_driver_flightsql import dbapi
 from adbc_driver_manager import Error
-from cluster import BINARY, Cluster
+from cluster import BINARY, Cluster, wait_until
 
 
 @dataclass
@@ -77,3 +78,10 @@ def run_query(gateway, token, query, **options):
 def count_running_threads(gateway):
     paths = Path(f"/proc/{gateway.process_id}/task").glob("*/stat")
     return sum("(caller) R" in path.read_text() for path in paths)
+
+
+def read_peak_bytes(gateway):
+    """Waits for the computations of cancelled queries, which can outlast their calls."""
+    wait_until(lambda: count_running_threads(gateway) == 0)
+    status = Path(f"/proc/{gateway.process_id}/status").read_text()
+    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) * 1024

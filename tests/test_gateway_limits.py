@@ -6,7 +6,6 @@ import re
 import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -18,10 +17,13 @@ from gateway import (
     create_token,
     get_root_token,
     list_queries,
+    read_peak_bytes,
+    revoke_token,
     run_query,
     send_request,
     start_gateway,
 )
+from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
@@ -53,6 +55,9 @@ ENDLESS_QUERIES = [
     "SELECT count(*) FROM numbers a JOIN numbers b ON a.n % 2 = b.n % 2 AND a.n + b.n = -1",
     "SELECT * FROM numbers a, numbers b",
 ]
+PIN_QUERIES = """Object.assign(document.getElementById("queries").closest("section").style,
+    { position: "fixed", top: `${arguments[0]}px`, zIndex: 2 });
+    document.querySelectorAll("#queries td").forEach((cell) => (cell.style.minWidth = "150px"));"""
 
 
 @pytest.fixture(scope="module")
@@ -75,13 +80,6 @@ def notes(client):
         [index % 9 for index in range(30_000)], [c * 20_000 for c in "abcdefghi"]
     )
     client.append("notes", pa.table({"id": range(len(texts)), "note": texts}), create=True)
-
-
-def read_peak_bytes(gateway):
-    """Waits for the computations of cancelled queries, which can outlast their calls."""
-    wait_until(lambda: count_running_threads(gateway) == 0)
-    status = Path(f"/proc/{gateway.process_id}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) * 1024
 
 
 def ingest_rows(gateway, token, table_name, rows):
@@ -140,6 +138,27 @@ def test_the_console_cancels_a_query(cluster, gateway, browser):
         assert "cancelled the query" in outcome.result(TIMEOUT_SECONDS)
 
 
+def test_the_console_loses_no_click_on_cancel(cluster, gateway, browser):
+    token = create_token(cluster, "fay")
+    with ThreadPoolExecutor() as executor:
+        outcomes = [executor.submit(run_query, gateway, token, ENDLESS_QUERIES[1]) for _ in range(3)]
+        try:
+            wait_until(lambda: sum(query["memory_bytes"] > 0 for query in list_queries(gateway, token)) == 3)
+            sign_in(browser, gateway, token)
+            buttons = wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#queries button"))
+            # Only the test moves the buttons: between a press and its release.
+            browser.execute_script(PIN_QUERIES, 0)
+            ActionChains(browser).click_and_hold(buttons[0]).perform()
+            browser.execute_script(PIN_QUERIES, 300)
+            ActionChains(browser).release().perform()
+            wait_until(lambda: sum(outcome.done() for outcome in outcomes) == 1)
+            browser.execute_script("[...arguments].forEach((button) => button.click())", *buttons[1:])
+            wait_until(lambda: all(outcome.done() for outcome in outcomes))
+            assert all("cancelled the query" in outcome.result() for outcome in outcomes)
+        finally:
+            revoke_token(cluster, token)
+
+
 def test_runaway_queries_fail_within_the_memory_limit_and_are_counted(cluster, gateway):
     queries = [
         "SELECT count(*) FROM (SELECT a.n + b.n AS n FROM numbers a, numbers b) x "
@@ -175,23 +194,23 @@ def test_one_call_of_a_function_stays_within_the_memory_limit(cluster, small_gat
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unnest copies a wide value to a whole batch")
 def test_one_batch_of_an_unnest_stays_within_the_memory_limit(cluster, small_gateway):
     query = "SELECT repeat('x', 100000 + n), unnest(range(8000)) FROM numbers WHERE n = 1"
-    run_query(small_gateway, get_root_token(cluster), query)
+    assert run_query(small_gateway, get_root_token(cluster), query) == 8000
     wait_until(lambda: list_queries(small_gateway, get_root_token(cluster)) == [])
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each element becomes an expression")
 def test_any_of_a_long_range_stays_within_the_memory_limit(cluster, small_gateway):
     query = "SELECT count(*) FROM numbers WHERE n < 2 AND n = ANY(range(0, 2000000))"
-    run_query(small_gateway, get_root_token(cluster), query)
+    assert run_query(small_gateway, get_root_token(cluster), query) == 1
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
 
-def test_a_pattern_for_each_row_stays_within_the_memory_limit(cluster, small_gateway):
-    query = "SELECT * FROM numbers WHERE n < 400 AND repeat('a', 50) || n ~ ('\\w{50}' || n)"
+@pytest.mark.parametrize(("operator", "characters"), [("~", "\\w"), ("SIMILAR TO", "[a\\pL]")])
+def test_a_pattern_for_each_row_stays_within_the_memory_limit(cluster, small_gateway, operator, characters):
+    pattern = f"('{characters}{{50}}' || n)"
+    query = f"SELECT * FROM numbers WHERE n < 400 AND repeat('a', 50) || n {operator} {pattern}"
     assert run_query(small_gateway, get_root_token(cluster), query) == 400
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
@@ -201,7 +220,6 @@ def test_a_sort_spills_under_a_small_query_limit(cluster, gateway):
     assert run_query(gateway, get_root_token(cluster), query) == 1_000_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge holds whole batches of wide rows")
 def test_a_small_gateway_spills_a_sort_of_wide_rows(cluster, client, small_gateway, table_name):
     texts = [f"{index:032}" * 60 for index in range(200_000)]
     client.append(table_name, pa.table({"n": range(len(texts)), "text": texts}), create=True)

@@ -2,7 +2,6 @@
 
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -45,6 +44,7 @@ REJECTED_STATEMENTS = {
     "deep_type": (chain_queries(nest_text("[@]", 10, "x"), 90), "levels deep"),
     "doubling_type": (chain_queries("struct(x, x)", 30), "nested fields"),
     "fixed_size_type": ("SELECT CAST(NULL AS INT[2000000000][2000000000])", "fixed size"),
+    "fixed_size_binary": ("SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') IS NULL", "fixed size"),
     "parser_backtracking": ("SELECT " + nest_text("position(@, 'b')", 40, "'a'"), "too deeply to parse"),
     "function_aliases": (f"SELECT {nest_text('pow(@, 1)', 45, 'n')} FROM numbers", "aliases"),
     "maps": (f"SELECT {nest_text('map([1], [@])', 22, 'n')} FROM numbers", "calls of map"),
@@ -108,13 +108,14 @@ def test_a_long_computation_is_listed_and_ends_with_its_caller(cluster, gateway,
     wait_until(lambda: list_queries(gateway, root) == [] and count_running_threads(gateway) == 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="finding all matches is quadratic in one call")
-def test_a_count_of_matches_ends_with_its_token(cluster, numbers):
+@pytest.mark.parametrize(
+    "call", ["regexp_count(@)", "regexp_instr(@, 1, 4000000)", "regexp_replace(@, 'c', 'g')"]
+)
+def test_a_search_for_all_matches_ends_with_its_token(cluster, numbers, call):
     token, root = create_token(cluster, "ada", "reader:numbers"), get_root_token(cluster)
-    statement = "SELECT regexp_count(repeat('a', 5000000), 'a.*b|a')"
+    statement = "SELECT " + call.replace("@", "repeat('a', 5000000), 'a.*b|a'")
     with ThreadPoolExecutor() as executor, start_gateway(cluster, "--no-organize") as gateway:
         executor.submit(run_query, gateway, token, statement)
         wait_until(lambda: [query for query in list_queries(gateway, root) if query["seconds"] > 2])
         revoke_token(cluster, token)
-        time.sleep(3)
-        assert list_queries(gateway, root) == []
+        wait_until(lambda: list_queries(gateway, root) == [] and count_running_threads(gateway) == 0)

@@ -9,8 +9,7 @@
 **Fix.** `general/bounded` estimates the result of each operation on strings and lists before it runs, and reserves it in the query's memory. A batch
 whose estimate is large runs in slices, so only the actual result or one row's estimate can fail it. Windows are charged for the copies of their results.
 
-**Still open.** DataFusion's joins and `unnest` copy a wide value to a batch of 8,192 rows in one call, before any check.
-`test_one_batch_of_an_unnest_stays_within_the_memory_limit` is expected to fail.
+Joins and `unnest` needed [a fix of their own](604-operators-copy-wide-values.md).
 
 **Test.** `test_one_call_of_a_function_stays_within_the_memory_limit` in tests/test_gateway_limits.py.
 

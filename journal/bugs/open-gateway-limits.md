@@ -1,9 +1,13 @@
-# Work that the gateway's limits miss
+# Wide intermediate values in a filter or a sort key
 
-**Open.** Found by a model that had not written the code, testing the fixes of 601 to 605. Each has a test that is expected to fail.
+**Open.** Found by a model that had not written the code, testing the fixes of SQL and the gateway.
 
-| Symptom | Cause | Why it is open |
-|---|---|---|
-| `n = ANY(range(0, 7000000))` exceeds the memory limit. | DataFusion's `array_has` turns a constant list into one expression for each element. | Disabling that would stop the pushdown of short lists. No fix has been tried. |
-| `regexp_count(repeat('a', 5000000), 'a.*b\|a')` runs long after a cancellation, on its token's own threads. | Finding all matches is quadratic for such a pattern, within one call of the library. | Charging that cost would reject word counts of long texts. It needs our own loop over the matches. |
-| A gateway of 1 GiB cannot sort 200,000 rows of 640 bytes. | Probably the eight sorters and their merge hold batches of 8,192 rows, whatever their width. | No fix has been tried. |
+**Symptom.** `WHERE length(repeat(s, 20)) > 5`, on rows of 640 bytes in a gateway of 1 GiB, exceeds the query's memory limit. So can
+`row_number() OVER (ORDER BY repeat(s, 20))`. The error is clear, and the gateway stays within its limit.
+
+**Cause.** A scan's page and a sorter evaluate an expression on up to 8,192 rows at once, on several threads, and each result is charged twice.
+
+**Failed attempt.** Slicing the rows of one call changed nothing, because `repeat` and `length` are separate calls of a scan. A sort would have
+to store its computed keys, which doubles what `ORDER BY lower(s)` spills.
+
+**Test.** `test_wide_intermediate_values_fit_a_small_gateway` is expected to fail.

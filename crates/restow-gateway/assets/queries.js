@@ -15,6 +15,16 @@ async function cancelQuery(id) {
   }
 }
 
+/** A request aborts the running one of its panel, so each cancellation waits for the one before it. */
+let lastCancellation = Promise.resolve();
+
+function createCancelButton(id) {
+  const button = createButton("Cancel", () => (lastCancellation = lastCancellation.then(() => cancelQuery(id))));
+  // The panels above can grow and move the button between the press and the release.
+  button.addEventListener("pointerdown", (event) => button.setPointerCapture(event.pointerId));
+  return button;
+}
+
 /** The row of each listed query. Replacing one during a click would lose the click. */
 const rows = new Map();
 
@@ -26,8 +36,7 @@ function renderQueries(queries) {
   }
   for (const { id, user, statement, seconds, memory_bytes } of queries) {
     if (!rows.has(id)) {
-      const button = createButton("Cancel", () => cancelQuery(id));
-      rows.set(id, getElement("queries").appendChild(createRow([user, "", "", button, statement])));
+      rows.set(id, getElement("queries").appendChild(createRow([user, "", "", createCancelButton(id), statement])));
     }
     rows.get(id).cells[1].textContent = formatDuration(seconds);
     rows.get(id).cells[2].textContent = formatBytes(memory_bytes);

@@ -24,6 +24,9 @@ const DEFAULT_QUERY_SHARE_DIVISOR: u64 = 4;
 const SPILL_LIMIT_FACTOR: u64 = 4;
 /// Queries are cancelled at this share of the limit, which leaves room for what they allocate until they stop.
 const CANCELLATION_PERCENT: u64 = 80;
+/// Past this share, the threads return their free memory, so that it does not get a query cancelled.
+const RELEASE_PERCENT: u64 = 50;
+const RELEASE_INTERVAL: Duration = Duration::from_millis(50);
 const MEMORY_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 /// A query that is younger, and seems to hold less, is not the cause of a shortage.
 const MIN_CANCELLED_AGE: Duration = Duration::from_millis(200);
@@ -187,9 +190,16 @@ impl QueryRegistry {
     pub async fn enforce_memory_limit(&self) {
         let threshold_bytes = self.options.limit_bytes / 100 * CANCELLATION_PERCENT;
         let is_short = || (self.options.read_resident_bytes)().is_some_and(|bytes| bytes > threshold_bytes);
+        let release_bytes = self.options.limit_bytes / 100 * RELEASE_PERCENT;
+        let mut release_time = Instant::now();
         loop {
             tokio::time::sleep(MEMORY_CHECK_INTERVAL).await;
-            if is_short() {
+            let resident_bytes = (self.options.read_resident_bytes)().unwrap_or(0);
+            if resident_bytes > release_bytes && release_time.elapsed() >= RELEASE_INTERVAL {
+                restow_allocator::release_free_memory();
+                release_time = Instant::now();
+            }
+            if resident_bytes > threshold_bytes {
                 restow_allocator::release_free_memory();
                 self.is_short_of_memory.store(is_short(), Ordering::Relaxed);
             } else {
@@ -248,6 +258,10 @@ impl RunningQuery {
         };
         guard.0 = None;
         result.inspect_err(|error| self.record_outcome(Outcome::Failed(error.kind)))
+    }
+
+    pub fn get_limit_bytes(&self) -> usize {
+        self.registry.query_limit_bytes
     }
 
     pub fn create_call_guard(&self) -> CallGuard {

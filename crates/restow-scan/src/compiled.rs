@@ -27,6 +27,8 @@ pub struct CompiledScan {
     pub(crate) use_pruning: bool,
     /// For the expressions of one batch of rows.
     pub(crate) work_limit: u64,
+    /// Past this size, a [`crate::ResultMerger`] spills its partial groups.
+    pub(crate) max_merge_bytes: usize,
     /// The CPU time of [`Self::new`], which a node spends for each page.
     pub(crate) compile_time: Duration,
     /// Identifies the filter in the filter cache.
@@ -66,6 +68,11 @@ impl CompiledScan {
         Self::compile_plan(plan, programs, u64::MAX)
     }
 
+    /// Lowers the memory in which a [`crate::ResultMerger`] holds partial groups.
+    pub fn limit_merge_memory(self, byte_count: usize) -> Self {
+        Self { max_merge_bytes: self.max_merge_bytes.min(byte_count), ..self }
+    }
+
     fn compile_plan(plan: &ScanPlan, programs: Vec<Arc<Program>>, work_limit: u64) -> Result<Self> {
         let mut compiler = Compiler::new(SlotTable::new(&plan.columns)?, &programs, work_limit);
         let filter = plan.filter.as_ref().map(|filter| compiler.compile_boolean(filter)).transpose()?;
@@ -94,6 +101,7 @@ impl CompiledScan {
         Ok(Self {
             use_pruning: plan.use_pruning,
             work_limit,
+            max_merge_bytes: crate::aggregate::MAX_BUFFERED_BYTES,
             compile_time: Duration::ZERO,
             filter_identity: FilterIdentity::new(plan, &programs),
             output: Arc::new(output),

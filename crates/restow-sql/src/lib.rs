@@ -53,7 +53,7 @@ pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;
 use self::query::{QueryContext, QueryTable};
 pub use self::result::{SqlResult, SqlStatistics};
-pub use self::work_limits::inherit_work_limits;
+pub use self::work_limits::{get_merge_limit_bytes, inherit_work_limits};
 
 const PLAN_COLUMNS: [&str; 1] = ["plan"];
 const TABLE_LIST_COLUMNS: [&str; 1] = ["table_name"];

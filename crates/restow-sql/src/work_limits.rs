@@ -7,7 +7,7 @@ use std::any::Any;
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::pin::pin;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -21,6 +21,10 @@ use crate::{MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory};
 
 /// A smaller allocation is not worth a reservation.
 const MIN_RESERVED_BYTES: usize = 1 << 20;
+/// The memory of one expression, with the copies that planning makes.
+const EXPRESSION_BYTES: usize = 1024;
+/// A merge holds up to three copies of its groups.
+const MERGE_SHARE_DIVISOR: usize = 4;
 
 thread_local! {
     static CURRENT_LIMITS: RefCell<Option<Arc<WorkLimits>>> = const { RefCell::new(None) };
@@ -31,6 +35,8 @@ pub(crate) struct WorkLimits {
     memory: OnceLock<Arc<QueryMemory>>,
     /// Stops the tasks that outlast their statement.
     has_ended: AtomicBool,
+    /// The expressions that planning has made of the elements of constant lists.
+    added_expression_count: AtomicUsize,
     parent: Option<Arc<WorkLimits>>,
 }
 
@@ -43,7 +49,13 @@ pub(crate) struct LimitPropagator;
 impl WorkLimits {
     pub fn new(deadline: Option<Instant>, memory: Option<Arc<QueryMemory>>) -> Arc<Self> {
         let memory = memory.map_or_else(OnceLock::new, OnceLock::from);
-        Arc::new(Self { deadline, memory, has_ended: AtomicBool::new(false), parent: None })
+        Arc::new(Self {
+            deadline,
+            memory,
+            has_ended: AtomicBool::new(false),
+            added_expression_count: AtomicUsize::new(0),
+            parent: None,
+        })
     }
 
     /// Returns limits that end with these, and allow at most `limit_bytes`.
@@ -53,6 +65,7 @@ impl WorkLimits {
             deadline: None,
             memory: Arc::new(QueryMemory::new(limit_bytes, 0, SharedMemory::new(usize::MAX))).into(),
             has_ended: AtomicBool::new(false),
+            added_expression_count: AtomicUsize::new(0),
             parent: Some(self.clone()),
         })
     }
@@ -106,9 +119,29 @@ pub fn inherit_work_limits<T>(function: impl FnOnce() -> T) -> impl FnOnce() -> 
     }
 }
 
+/// Returns the size of the partial groups that a scan of the current statement may hold before it spills them.
+pub fn get_merge_limit_bytes() -> usize {
+    let limit_bytes = CURRENT_LIMITS.with_borrow(|limits| limits.as_deref().map(WorkLimits::get_limit_bytes));
+    limit_bytes.unwrap_or(MAX_QUERY_MEMORY_BYTES) / MERGE_SHARE_DIVISOR
+}
+
 /// Fails if the current statement has timed out, has been cancelled or has ended.
 pub(crate) fn check_interruption() -> Result<()> {
     CURRENT_LIMITS.with_borrow(|limits| limits.as_deref().map_or(Ok(()), WorkLimits::check_interruption))
+}
+
+/// Returns false, and counts nothing, if the current statement has no memory for `count` more expressions.
+pub(crate) fn try_add_expressions(count: usize) -> bool {
+    let Some(limits) = CURRENT_LIMITS.with_borrow(Clone::clone) else { return true };
+    let max_count = limits.get_limit_bytes() / EXPRESSION_BYTES;
+    let add_count = |total: usize| Some(total + count).filter(|total| *total <= max_count);
+    limits.added_expression_count.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_count).is_ok()
+}
+
+/// See [`QueryMemory::check_unreserved_bytes`].
+pub(crate) fn check_unreserved_memory(name: &str, byte_count: usize) -> Result<()> {
+    let Some(limits) = CURRENT_LIMITS.with_borrow(Clone::clone) else { return Ok(()) };
+    limits.get_memory().check_unreserved_bytes(name, byte_count)
 }
 
 /// Charges `byte_count` to the current statement until the result is dropped. `name` appears in the error.

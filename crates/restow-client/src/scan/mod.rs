@@ -101,7 +101,8 @@ pub(crate) struct PreparedScan {
 impl PreparedScan {
     pub fn new(plan: &ScanPlan, programs: Vec<Arc<Program>>) -> Result<Self> {
         let program_binaries = programs.iter().map(|program| program.get_binary().to_vec().into()).collect();
-        let compiled = CompiledScan::without_work_limit(plan, programs)?;
+        let compiled = CompiledScan::without_work_limit(plan, programs)?
+            .limit_merge_memory(restow_sql::get_merge_limit_bytes());
         Ok(Self { compiled, plan: serialize(plan).into(), program_binaries })
     }
 }

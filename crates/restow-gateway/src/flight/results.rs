@@ -20,6 +20,8 @@ use super::convert_error;
 use crate::queries::{Outcome, RunningQuery};
 
 const TARGET_MESSAGE_BYTES: usize = 2 << 20;
+/// Any stored row fits.
+const MIN_ROW_LIMIT_BYTES: usize = 64 << 20;
 const QUEUED_MESSAGE_COUNT: usize = 4;
 /// A query whose caller reads nothing for this long is cancelled.
 const READ_TIMEOUT: Duration = Duration::from_secs(600);
@@ -48,6 +50,7 @@ fn record_progress(
 ) -> impl Stream<Item = Result<RecordBatch>> + Unpin {
     stream::poll_fn(move |context| {
         let item = ready!(result.poll_next_unpin(context));
+        let item = item.map(|batch| check_row_sizes(batch?, query.get_limit_bytes()));
         match &item {
             Some(Ok(batch)) => {
                 _ = query.returned_bytes.fetch_add(measure_batch(batch) as u64, Ordering::Relaxed)
@@ -57,6 +60,20 @@ fn record_progress(
         }
         Poll::Ready(item)
     })
+}
+
+/// The columns of a row can share one value, of which a message has a copy for each.
+fn check_row_sizes(batch: RecordBatch, limit_bytes: usize) -> Result<RecordBatch> {
+    let limit_bytes = limit_bytes.max(MIN_ROW_LIMIT_BYTES);
+    if measure_batch(&batch) > limit_bytes
+        && let Some(row_bytes) = split_batch(batch.clone()).map(|slice| measure_batch(&slice)).max()
+        && row_bytes > limit_bytes
+    {
+        return Err(Error::invalid_input(format!(
+            "a row of the result needs {row_bytes} bytes of memory, and the query's limit is {limit_bytes}"
+        )));
+    }
+    Ok(batch)
 }
 
 pub(super) fn encode_batches(

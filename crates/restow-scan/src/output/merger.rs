@@ -7,7 +7,7 @@ use restow_types::{Error, Result};
 
 use super::row_buffer::create_batch;
 use super::{OutputBuffer, OutputKind, OutputPlan};
-use crate::aggregate::{AggregateMerger, MAX_BUFFERED_BYTES};
+use crate::aggregate::AggregateMerger;
 use crate::{CompiledScan, TopKBound};
 
 pub struct ResultMerger {
@@ -24,7 +24,7 @@ enum MergeState {
 
 impl ResultMerger {
     pub fn new(scan: &CompiledScan) -> Result<Self> {
-        Self::with_memory_limit(scan, MAX_BUFFERED_BYTES)
+        Self::with_memory_limit(scan, scan.max_merge_bytes)
     }
 
     /// Partial groups that take more than `max_buffered_bytes` are spilled to the temporary directory.

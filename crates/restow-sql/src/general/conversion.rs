@@ -31,6 +31,8 @@ use crate::time_bucket::{convert_date_trunc, create_time_bucket};
 const MAX_DEPTH: usize = MAX_EXPRESSION_DEPTH - 4;
 /// Substituting the expressions of nested projections can multiply the size of an expression at each level.
 const MAX_NODE_COUNT: usize = 4096;
+/// A scan in the client copies a constant to a whole batch without reserving memory.
+const MAX_COPIED_LITERAL_BYTES: usize = 4096;
 
 /// Each method returns `None` for what a scan cannot evaluate with the same result as DataFusion.
 pub(super) struct ExpressionConverter<'a> {
@@ -104,6 +106,17 @@ impl<'a> ExpressionConverter<'a> {
         self.get_column_type(left).filter(|left_type| self.get_column_type(right).as_ref() == Some(left_type))
     }
 
+    fn convert_literal(&self, scalar: &ScalarValue, expr: &Expr) -> Option<Expression> {
+        Some(Expression::Literal { column_type: self.get_column_type(expr)?, value: convert_scalar(scalar)? })
+    }
+
+    /// For a position in which a scan does not copy a constant to every row, so that it may have any size.
+    fn convert_uncopied_operand(&self, expr: &Expr, depth: usize) -> Option<Expression> {
+        let Some(scalar) = expr.as_literal() else { return self.convert_operand(expr, depth) };
+        self.add_nodes(1).filter(|()| depth <= MAX_DEPTH)?;
+        self.convert_literal(scalar, expr)
+    }
+
     /// Each guard tests only types and constants, so no operand is converted twice.
     fn convert_operand(&self, expr: &Expr, depth: usize) -> Option<Expression> {
         self.add_nodes(1).filter(|()| depth <= MAX_DEPTH)?;
@@ -122,10 +135,8 @@ impl<'a> ExpressionConverter<'a> {
                 self.add_nodes(count_nodes(value))?;
                 value.clone()
             }
-            Expr::Literal(scalar, _) => Expression::Literal {
-                column_type: self.get_column_type(expr)?,
-                value: convert_scalar(scalar)?,
-            },
+            Expr::Literal(scalar, _) if scalar.size() > MAX_COPIED_LITERAL_BYTES => return None,
+            Expr::Literal(scalar, _) => self.convert_literal(scalar, expr)?,
             Expr::BinaryExpr(BinaryExpr { op: op @ (Operator::And | Operator::Or), .. }) => {
                 let operands = split_binary(expr, *op).into_iter().map(|operand| Some(*convert(operand)?));
                 let operands = operands.collect::<Option<_>>()?;
@@ -135,7 +146,15 @@ impl<'a> ExpressionConverter<'a> {
                 if let Some(operator) = convert_comparison_operator(*op)
                     && self.get_common_type(left, right).is_some() =>
             {
-                Expression::Compare { operator, left: convert(left)?, right: convert(right)? }
+                let convert_side = |side: &Expr, other: &Expr| match other.any_column_refs() {
+                    true => self.convert_uncopied_operand(side, depth + 1).map(Box::new),
+                    false => convert(side),
+                };
+                Expression::Compare {
+                    operator,
+                    left: convert_side(left, right)?,
+                    right: convert_side(right, left)?,
+                }
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right })
                 if let Some(operator) = convert_arithmetic_operator(*op)
@@ -181,7 +200,9 @@ impl<'a> ExpressionConverter<'a> {
             }
             Expr::ScalarFunction(call) if let Some(name) = get_program_name(expr) => {
                 let (program_index, _) = self.options.find_program(name)?;
-                Expression::Program { program_index, arguments: convert_all(&call.args)? }
+                let arguments =
+                    call.args.iter().map(|argument| self.convert_uncopied_operand(argument, depth + 1));
+                Expression::Program { program_index, arguments: arguments.collect::<Option<_>>()? }
             }
             Expr::ScalarFunction(call) if let Some(operator) = find_checked_operator(call) => {
                 Expression::Arithmetic {

@@ -260,7 +260,7 @@ fn needs_canonical_form(data_type: &DataType) -> bool {
 }
 
 /// Also canonicalizes the floats inside lists, structs and maps.
-fn canonicalize_array(array: &ArrayRef) -> Result<ArrayRef> {
+pub(super) fn canonicalize_array(array: &ArrayRef) -> Result<ArrayRef> {
     if *array.data_type() == DataType::Interval(IntervalUnit::MonthDayNano) {
         return normalize_intervals(array);
     }

@@ -18,6 +18,8 @@ const MAX_SPILL_BYTES: u64 = 100 << 30;
 /// An operator that holds less than this share of the limit gains little by spilling. A query that does is exempt from
 /// the shared limit, so that large queries do not make small ones fail.
 const SMALL_SHARE_DIVISOR: usize = 64;
+/// The shared limit is half of a gateway's, which would cancel a query with two copies of this share of it.
+const UNRESERVED_PERCENT: usize = 80;
 
 /// Limits the sum of several queries' [`QueryMemory`].
 #[derive(Debug)]
@@ -82,6 +84,20 @@ impl QueryMemory {
 
     pub(crate) fn get_limit_bytes(&self) -> usize {
         self.limit_bytes
+    }
+
+    /// Fails if the process has no room for a copy of `byte_count` that an operator holds without a reservation.
+    /// The query's own limit does not apply, because that operator cannot spill.
+    pub(crate) fn check_unreserved_bytes(&self, name: &str, byte_count: usize) -> Result<(), Error> {
+        let limit_bytes = self.shared.limit_bytes / 100 * UNRESERVED_PERCENT;
+        if byte_count > limit_bytes {
+            return Err(Error::invalid_input(format!(
+                "the query needs too much memory; filter or aggregate its inputs first: {name} exceeds the limit of \
+                 {limit_bytes} bytes"
+            )));
+        }
+        self.record_allocation(byte_count);
+        Ok(())
     }
 
     /// Counts memory that the query holds without a reservation.

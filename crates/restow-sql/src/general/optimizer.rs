@@ -12,7 +12,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan, lit};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
-use super::bounded::expose_struct_fields;
+use super::bounded::{bound_list_search, expose_struct_fields};
 use super::dependencies::{ClearDependencies, DEPENDENT_RULES};
 use super::floats::canonicalize_operands;
 use super::join_inference::push_without_fallible_inference;
@@ -240,7 +240,7 @@ fn fold_constants(
     let has_special_float =
         |node: &Expr| Ok(matches!(node.as_literal(), Some(value) if is_special_float(value)));
     let plan = plan.map_expressions(|expr| {
-        let exposed = expr.transform_up(|node| Ok(expose_struct_fields(node)))?;
+        let exposed = expr.transform_up(|node| Ok(expose_struct_fields(bound_list_search(node))))?;
         if !exposed.data.exists(has_special_float)? {
             return Ok(exposed);
         }

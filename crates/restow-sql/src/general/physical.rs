@@ -29,6 +29,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::bounded::bound_batches;
 use super::ordinal::ORDINAL;
 use super::parallel::{distribute_batches, is_large, parallelize_operator};
 use super::probe_slices::slice_probe_input;
@@ -62,6 +63,7 @@ pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Sen
         Arc::new(EnsureCooperative::new()),
         Arc::new(NodeRule { name: "slice_probe_input", rewrite_node: slice_probe_input }),
         Arc::new(NodeRule { name: "yield_after_join", rewrite_node: yield_after_join }),
+        Arc::new(NodeRule { name: "bound_batches", rewrite_node: bound_batches }),
     ]
 }
 

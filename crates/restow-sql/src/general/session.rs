@@ -33,6 +33,8 @@ use crate::work_limits::LimitPropagator;
 
 /// Each of the up to eight partitions of a sort reserves this share of the query's memory for merging its spills.
 const MERGE_SHARE_DIVISOR: usize = 32;
+/// A merge of spills would otherwise take all the memory that is free.
+const MAX_MERGED_RUNS: usize = 16;
 
 /// Holds no table and no state of any query. It is built when a query first needs it.
 pub(super) static SESSION: LazyLock<SessionState> = LazyLock::new(create_session);
@@ -86,6 +88,7 @@ pub(super) fn create_task_context(memory: Arc<QueryMemory>) -> Result<Arc<TaskCo
     }
     let runtime = RuntimeEnvBuilder::new()
         .with_max_temp_directory_size(memory.spill_limit_bytes)
+        .with_max_spill_merge_fan_in(MAX_MERGED_RUNS)
         .with_memory_pool(memory)
         .build_arc()?;
     Ok(Arc::new(TaskContext::default().with_session_config(config).with_runtime(runtime)))

@@ -300,7 +300,12 @@ impl Visitor for ShapeChecker {
         }
         // Parentheses in the name of a field could hide the depth, so all count.
         let count = value.to_string().matches('(').count();
-        check_limit(count, MAX_LIST_LENGTH, "nested types in a call of arrow_cast")
+        check_limit(count, MAX_LIST_LENGTH, "nested types in a call of arrow_cast")?;
+        // Planning creates values of the type before any plan can be checked.
+        match value.value.clone().into_string().and_then(|text| text.parse().ok()).map(|it| check_type(&it)) {
+            Some(Err(error)) => ControlFlow::Break(error.message().into_owned()),
+            _ => ControlFlow::Continue(()),
+        }
     }
 
     fn pre_visit_ident(&mut self, identifier: &Ident) -> ControlFlow<String> {

@@ -3,8 +3,11 @@
 //! DataFusion's kernels reserve no memory and cannot be interrupted. So every operation on strings, lists and structs
 //! has its cost estimated before it runs. Operations on values of a fixed size are bounded by the size of a batch.
 
+mod batches;
+mod constant_lists;
 mod cost;
 mod functions;
+pub(super) mod matches;
 mod operators;
 mod windows;
 
@@ -12,8 +15,10 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
 
+pub(super) use self::batches::{bound_batches, measure_widest_row};
+pub(super) use self::constant_lists::bound_list_search;
 use self::functions::bound_function;
 pub(super) use self::functions::{bound_superlinear_function, expose_struct_fields};
 use self::operators::{Operation, create_operator_function};
@@ -33,7 +38,8 @@ const FRAME_READING_AGGREGATES: [&str; 2] = ["median", "percentile_cont"];
 /// No later stage may depend on the identity of a function, or on an operator on strings.
 pub(super) fn bound_expressions(plan: LogicalPlan) -> Result<LogicalPlan> {
     rewrite_expressions(plan, |expr, schema| {
-        expr.transform_up(|expr| bound_operation(expr, schema))?.transform_data(bound_constant)
+        expr.transform_up(|expr| bound_operation(expr, schema)?.transform_data(bound_subquery_arguments))?
+            .transform_data(bound_constant)
     })
 }
 
@@ -53,7 +59,7 @@ fn is_string_operator(expr: &Expr) -> bool {
         Expr::BinaryExpr(binary) => {
             matches!(binary.op, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch | StringConcat)
         }
-        _ => matches!(expr, Expr::Like(_)),
+        _ => matches!(expr, Expr::Like(_) | Expr::SimilarTo(_)),
     }
 }
 
@@ -112,6 +118,11 @@ pub(super) fn bound_operation(expr: Expr, schema: &DFSchema) -> Result<Transform
             let operation = Operation::Like { is_negated: like.negated, ignores_case: like.case_insensitive };
             call_operator(operation, DataType::Boolean, vec![*like.expr, *like.pattern])
         }
+        Expr::SimilarTo(like) if like.escape_char.is_none() => {
+            let operation =
+                Operation::SimilarTo { is_negated: like.negated, ignores_case: like.case_insensitive };
+            call_operator(operation, DataType::Boolean, vec![*like.expr, *like.pattern])
+        }
         Expr::Case(_) | Expr::Alias(_) => expr.map_children(bound_constant)?,
         _ => Transformed::no(expr),
     })
@@ -138,8 +149,32 @@ fn check_copied_constants(expr: &Expr) -> Result<()> {
 
 /// `expr` is in a position where a constant is copied to every row.
 fn bound_constant(expr: Expr) -> Result<Transformed<Expr>> {
-    Ok(match expr.as_literal().filter(|_| is_large_constant(&expr)) {
-        Some(value) => call_operator(Operation::Broadcast, value.data_type(), vec![expr.clone()]),
-        None => Transformed::no(expr),
-    })
+    if !is_large_constant(&expr) && !is_variable_subquery(&expr) {
+        return Ok(Transformed::no(expr));
+    }
+    Ok(call_operator(Operation::Broadcast, expr.get_type(&DFSchema::empty())?, vec![expr]))
+}
+
+/// The value of such a subquery is a constant whose size is not known yet.
+fn is_variable_subquery(expr: &Expr) -> bool {
+    let mut operand = expr;
+    while let Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) = operand {
+        operand = expr;
+    }
+    matches!(operand, Expr::ScalarSubquery(_)) && has_variable_size(expr, &DFSchema::empty())
+}
+
+/// Bounds the subqueries among the arguments of an aggregate or a window function.
+fn bound_subquery_arguments(mut expr: Expr) -> Result<Transformed<Expr>> {
+    let arguments = match &mut expr {
+        Expr::AggregateFunction(call) => &mut call.params.args,
+        Expr::WindowFunction(call) => &mut call.params.args,
+        _ => return Ok(Transformed::no(expr)),
+    };
+    let mut is_changed = false;
+    for argument in arguments.iter_mut().filter(|argument| is_variable_subquery(argument)) {
+        *argument = bound_constant(std::mem::take(argument))?.data;
+        is_changed = true;
+    }
+    Ok(Transformed::new_transformed(expr, is_changed))
 }

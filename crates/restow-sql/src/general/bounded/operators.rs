@@ -9,7 +9,7 @@ use datafusion::logical_expr::{
     ColumnarValue, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, Column, LikeExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, Column, LikeExpr, Literal, similar_to};
 
 use super::cost::{LIKE, MATCH_REGEX};
 
@@ -18,6 +18,10 @@ pub(super) enum Operation {
     /// `||` or a match with a regular expression.
     Binary(Operator),
     Like {
+        is_negated: bool,
+        ignores_case: bool,
+    },
+    SimilarTo {
         is_negated: bool,
         ignores_case: bool,
     },
@@ -41,7 +45,7 @@ impl ScalarUDFImpl for OperatorFunction {
     fn name(&self) -> &str {
         match self.operation {
             Operation::Binary(Operator::StringConcat) => "Concatenate",
-            Operation::Binary(_) => MATCH_REGEX,
+            Operation::Binary(_) | Operation::SimilarTo { .. } => MATCH_REGEX,
             Operation::Like { .. } => LIKE,
             Operation::Broadcast => "Broadcast",
         }
@@ -78,6 +82,9 @@ impl ScalarUDFImpl for OperatorFunction {
             }
             Operation::Like { is_negated, ignores_case } => {
                 LikeExpr::new(is_negated, ignores_case, left, operands[1].clone()).evaluate(&rows)
+            }
+            Operation::SimilarTo { is_negated, ignores_case } => {
+                similar_to(is_negated, ignores_case, left, operands[1].clone())?.evaluate(&rows)
             }
             Operation::Broadcast => left.evaluate(&rows),
         }

@@ -12,10 +12,11 @@ use regex::Regex;
 
 use super::distant_dates::extract_field;
 use super::{Kernel, apply_kernel};
+use crate::general::bounded::matches::{count_matches, locate_matches, replace_matches};
 use crate::general::row_encoding::{encode_rows, is_encodable_nested_type};
 use crate::general::session::SESSION;
 
-pub(super) const CORRECTED_FUNCTIONS: [&str; 11] = [
+pub(super) const CORRECTED_FUNCTIONS: [&str; 14] = [
     "array_remove",
     "array_remove_all",
     "date_part",
@@ -23,7 +24,10 @@ pub(super) const CORRECTED_FUNCTIONS: [&str; 11] = [
     "least",
     "log",
     "lpad",
+    "regexp_count",
+    "regexp_instr",
     "regexp_match",
+    "regexp_replace",
     "rpad",
     "signum",
     "split_part",
@@ -39,6 +43,9 @@ pub(super) fn invoke_corrected(function: &ScalarUDF, mut call: ScalarFunctionArg
         "greatest" if is_encodable_nested_type(&result_type) => |values, _| select_extremes(values, true),
         "least" if is_encodable_nested_type(&result_type) => |values, _| select_extremes(values, false),
         "log" => compute_logarithms,
+        "regexp_count" => count_matches,
+        "regexp_instr" => locate_matches,
+        "regexp_replace" if call.args.len() == 4 && !result_type.is_null() => replace_matches,
         "regexp_match" if !result_type.is_null() => match_groups,
         "signum" if result_type.is_floating() => compute_signs,
         // A negative length would panic.

@@ -15,6 +15,7 @@ use restow_scan::Expression;
 use restow_types::{ColumnType, Value};
 
 use super::{SubplanRunner, is_repeatable};
+use crate::general::bounded::measure_widest_row;
 use crate::general::conversion::test_for_true;
 use crate::general::lookup::{ValueList, create_lookup_call, create_lookup_expression};
 use crate::general::provider::ScanProvider;
@@ -22,6 +23,8 @@ use crate::general::pushdown::{RowSource, push_node};
 
 /// Each page of the scan carries the keys, and a node sorts or hashes them for each page.
 pub(in crate::general) const MAX_SMALL_ROW_COUNT: usize = 100_000;
+/// A lookup copies its value to a whole batch at once.
+const MAX_LOOKUP_ROW_BYTES: usize = 4096;
 
 /// What a join does with a row of its large input.
 #[derive(Clone, Copy, PartialEq)]
@@ -160,6 +163,7 @@ impl<'a> JoinInputs<'a> {
             _ => add_filter(is_matched)?,
         };
         if matches!(self.role, JoinRole::Inner | JoinRole::Preserved)
+            && measure_widest_row(&rows) <= MAX_LOOKUP_ROW_BYTES
             && let Some(lookups) = (rows.columns()[key_count..].iter().zip(self.small.schema().fields()))
                 .map(|(column, field)| {
                     create_lookup_call(
