@@ -1,10 +1,12 @@
 //! `restow cluster nodes`, `join`, `drain`, `undrain` and `remove`.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use restow_client::{Client, NodeState};
 use restow_protocol::{ClusterConfig, NodeEntry, get_next_node_id, write_private_json_file};
+use restow_types::directory::CONTAINER_REPLICA_COUNT;
 use restow_types::{Error, NodeId, Result};
 use serde_json::json;
 
@@ -116,15 +118,21 @@ async fn count_replicas(client: &Client, node: NodeId) -> Result<u32> {
 }
 
 async fn wait_for_drain(client: &Client, node: NodeId, name: &str) -> Result<()> {
-    let mut reported_count = None;
+    let mut reported_progress = String::new();
     let mut poll_interval = MIN_POLL_INTERVAL;
     loop {
-        let replica_count = count_replicas(client, node).await?;
-        if replica_count == 0 {
+        let nodes = client.describe_cluster().await?.nodes;
+        let Some(entry) = nodes.iter().find(|entry| entry.info.id == node && entry.replica_count > 0) else {
             return Ok(());
+        };
+        let mut progress = format!("replicas left on {name}: {}", entry.replica_count);
+        if nodes.iter().filter(|entry| entry.keeps_replicas()).count() < CONTAINER_REPLICA_COUNT {
+            progress +=
+                "; too few active nodes are alive to take them, so start a dead one or join a new one";
         }
-        if reported_count.replace(replica_count) != Some(replica_count) {
-            print_diagnostic(format_args!("replicas left on {name}: {replica_count}"));
+        if progress != reported_progress {
+            print_diagnostic(&progress);
+            reported_progress = progress;
         }
         tokio::time::sleep(poll_interval).await;
         poll_interval = (poll_interval * 3 / 2).min(MAX_POLL_INTERVAL);
@@ -155,8 +163,18 @@ fn describe_state(state: NodeState, replica_count: u32) -> &'static str {
     }
 }
 
+/// The file itself cannot hold a lock, because each change replaces it.
+fn lock_parent_directory(path: &Path) -> std::io::Result<File> {
+    let directory = File::open(std::path::absolute(path)?.with_file_name("."))?;
+    directory.lock()?;
+    Ok(directory)
+}
+
 fn add_node(arguments: JoinArguments) -> Result<()> {
     let JoinArguments { node: name, address, rack, config: path } = arguments;
+    let _lock = lock_parent_directory(&path).map_err(|error| {
+        Error::invalid_input(format!("cannot lock the directory of {}: {error}", path.display()))
+    })?;
     let mut config = ClusterConfig::read(&path)?;
     let id = get_next_node_id(&config.cluster.nodes);
     let entry = NodeEntry { id, name: name.clone(), address, rack, joined: true, ..NodeEntry::default() };

@@ -10,7 +10,9 @@ use restow_protocol::{ClusterConfig, ClusterFile, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 
-use crate::support::{BINARY, assert_failure, run_command, run_restow, start_cluster, wait_until};
+use crate::support::{
+    BINARY, assert_exit_code, assert_failure, run_command, run_restow, start_cluster, wait_until,
+};
 use crate::values::{TABLE, append_batches, create_table};
 
 struct Supervisor {
@@ -149,4 +151,24 @@ async fn a_directory_that_is_in_use_or_of_another_node_is_rejected() {
         2,
         "belongs to the node with id 2",
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_joins_add_every_node() {
+    let directory = tempfile::TempDir::new().unwrap();
+    let run_cluster_command = async |arguments: &[&str]| {
+        let arguments = [&["cluster"], arguments].concat();
+        assert_exit_code(
+            &run_command(std::process::Command::new(BINARY), directory.path(), &arguments).await,
+            0,
+        );
+    };
+    run_cluster_command(&["init", "a.invalid", "b.invalid", "c.invalid"]).await;
+    let config = "restow-config/nodes.json";
+    let joins = (0..16).map(async |index| {
+        let (name, address) = (format!("n{index}"), format!("n{index}.invalid:7100"));
+        run_cluster_command(&["join", &name, "--address", &address, "--config", config]).await;
+    });
+    futures::future::join_all(joins).await;
+    assert_eq!(ClusterConfig::read(&directory.path().join(config)).unwrap().cluster.nodes.len(), 19);
 }

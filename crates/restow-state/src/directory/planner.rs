@@ -6,7 +6,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use restow_types::{GroupId, NodeId};
 
 use super::placement::{count_same_rack_nodes, create_tie_breaker};
-use super::{ChangeStep, DirectoryCommand, DirectoryState, NodeEntry, Placement, get_replica_count};
+use super::{
+    CONTAINER_REPLICA_COUNT, ChangeStep, DirectoryCommand, DirectoryState, NodeEntry, NodeState, Placement,
+    get_replica_count,
+};
 
 /// A node copies at most this many replicas at once.
 const MAX_INCOMING_CHANGES: u32 = 4;
@@ -14,7 +17,6 @@ const MAX_INCOMING_CHANGES: u32 = 4;
 const MAX_RUNNING_CHANGES: usize = 1024;
 /// It bounds the time of one plan. The next plan continues the work.
 const MAX_PLANNED_CHANGES: usize = 128;
-
 /// What the directory's leader observes. It is not replicated.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NodeHealth {
@@ -134,11 +136,24 @@ impl<'a> Planner<'a> {
             if is_at_limit || self.commands.len() >= MAX_PLANNED_CHANGES {
                 continue;
             }
-            let target = self.choose_repair(group, placement).or_else(|| self.shrink_log(group, placement));
+            let target = (self.choose_repair(group, placement))
+                .or_else(|| self.remove_draining_replica(group, placement))
+                .or_else(|| self.shrink_log(group, placement));
             if let Some(target) = target.filter(|target| self.has_majority(target)) {
                 self.start_change(group, placement, target);
             }
         }
+    }
+
+    /// Returns the other replicas of a log that has one on a draining node, if only dead nodes could replace it.
+    fn remove_draining_replica(&self, group: GroupId, placement: &Placement) -> Option<Vec<NodeId>> {
+        let nodes = self.state.get_nodes(&placement.replicas);
+        let draining = nodes.iter().find(|node| node.state != NodeState::Active)?.info.id;
+        let live_count = nodes.iter().filter(|node| node.keeps_replicas()).count();
+        let has_every_live_node =
+            live_count == self.state.iter_nodes().filter(|it| it.keeps_replicas()).count();
+        (!group.is_container() && has_every_live_node && live_count >= CONTAINER_REPLICA_COUNT)
+            .then(|| placement.replicas.iter().copied().filter(|id| *id != draining).collect())
     }
 
     /// Returns the other two replicas of a log of three whose third has been unresponsive for a while.

@@ -263,3 +263,24 @@ fn a_stalled_disk_shrinks_only_the_logs_that_its_node_cannot_open() {
     let count_replicas = |group| directory.get_placement(group).unwrap().replicas.len();
     assert_eq!([GroupId::Directory, table_log].map(count_replicas), [3, 2]);
 }
+
+#[test]
+fn a_node_drains_while_another_is_dead() {
+    for (node_count, dead_nodes) in [(5, &[1][..]), (5, &[0, 1]), (6, &[0, 1]), (6, &[0, 1, 2])] {
+        for node in [NodeId(0), NodeId(1)] {
+            let mut directory = create_directory(node_count);
+            let health = kill_nodes(&mut directory, dead_nodes);
+            run_changes(&mut directory, &health);
+            directory.apply(DirectoryCommand::SetNodeState { node, state: NodeState::Draining }).unwrap();
+            run_changes(&mut directory, &health);
+            for (group, Placement { replicas, .. }) in directory.iter_placements() {
+                let live_count = replicas.iter().filter(|id| !health.unavailable.contains(id)).count();
+                let has_majority = live_count > replicas.len() / 2;
+                assert!(
+                    !has_majority || (!replicas.contains(&node) && live_count >= 3),
+                    "{group} is on {replicas:?} of {node_count} nodes; {node} drains, and {dead_nodes:?} are dead"
+                );
+            }
+        }
+    }
+}
