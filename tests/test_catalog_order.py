@@ -10,9 +10,10 @@ from contextlib import contextmanager, suppress
 import pyarrow as pa
 import pytest
 import restow
-from cluster import INVALID_INPUT, start_cluster
+from cluster import INVALID_INPUT, start_cluster, wait_until
 from request_proxy import start_proxy
 
+CONFLICT = 3
 UNAVAILABLE = 6
 OUTCOME_UNKNOWN = 7
 
@@ -253,3 +254,15 @@ def test_text_that_is_parsed_for_one_table_is_not_appended_to_its_replacement(cl
             pipe.write("x\n0.1\n")
         append.result()
     assert cluster.fetch_column("SELECT x FROM a") == []
+
+
+def test_reorganization_of_a_container_that_expires_meanwhile_is_a_conflict(cluster):
+    cluster.run_query("CREATE TABLE b (x BIGINT) WITH (container_rows = 3)")
+    cluster.run_query("INSERT INTO b VALUES (3), (1), (2)")
+    with ThreadPoolExecutor(1) as executor, start_proxy(cluster, ["container.commit_upload"]) as proxy:
+        result = executor.submit(proxy.run_command, "recluster", "b", "--by", "x", expected_code=CONFLICT)
+        proxy.wait_for_request()
+        cluster.run_query("ALTER TABLE b SET (retention = '1s')")
+        wait_until(lambda: cluster.fetch_column("SELECT x FROM b") == [])
+        proxy.release.set()
+        assert b"retention, and nothing was committed" in result.result().stderr

@@ -7,7 +7,7 @@ use restow_protocol::TableHandle;
 use restow_protocol::messages::container::PublishedCommit;
 use restow_protocol::messages::table::{FindTableVersion, Publish, PublishResponse};
 use restow_state::container::{CommitReceipt, ContainerCommand, Rejection};
-use restow_state::table::{Publication, create_dropped_table_error};
+use restow_state::table::{Publication, create_dropped_table_error, create_expired_container_error};
 use restow_types::{
     ContainerKey, ContainerVersion, ContentHash, Error, ErrorKind, Result, TableVersion, WitnessRecord,
 };
@@ -87,7 +87,8 @@ impl Leadership {
 
     /// Waits until the commit is published. Every retry of the commit gets the same table version.
     ///
-    /// `InvalidInput` means that the table was dropped without it. Every other error is `OutcomeUnknown`.
+    /// `InvalidInput` means that the table was dropped without it, and `Conflict` that the container expired without it.
+    /// Every other error is `OutcomeUnknown`.
     pub async fn publish_receipt(&self, receipt: CommitReceipt) -> Result<PublishedCommit> {
         let report_unknown_outcome = |error: Error| {
             error
@@ -95,7 +96,8 @@ impl Leadership {
                 .with_kind(ErrorKind::OutcomeUnknown)
         };
         let key = self.replica.key;
-        let mut is_dropped = false;
+        let (mut is_dropped, mut is_expired) = (false, false);
+        let expiry = create_expired_container_error(key.container).message;
         // An earlier container's commit was published with its seal.
         if receipt.container == key.container {
             match self.publish_version(receipt.version).await {
@@ -107,6 +109,7 @@ impl Leadership {
                 Err(error) if error.message == create_dropped_table_error(key.table).message => {
                     is_dropped = true
                 }
+                Err(error) if error.message == expiry => is_expired = true,
                 Err(error) => return Err(report_unknown_outcome(error)),
             }
         }
@@ -114,10 +117,14 @@ impl Leadership {
         let request =
             FindTableVersion { table: key.table, container: receipt.container, version: receipt.version };
         match table.call_leader(&request, get_call_deadline()).await.map_err(report_unknown_outcome)? {
-            Some(found) if !is_dropped || found.latest.is_some_and(|latest| self.has_version(latest)) => {
+            Some(found)
+                if !(is_dropped || is_expired)
+                    || found.latest.is_some_and(|latest| self.has_version(latest)) =>
+            {
                 Ok(PublishedCommit { receipt, table_version: found.table_version })
             }
             None if is_dropped => Err(create_uncommitted_error(&table)),
+            None if is_expired => Err(Error::conflict(format!("{expiry}, and nothing was committed"))),
             _ => Err(report_unknown_outcome(Error::unavailable(format!(
                 "the table log has another history of {key}"
             )))),

@@ -245,9 +245,7 @@ impl TableState {
         let is_expired = self.snapshot.get_container(container).is_none();
         if publication.version > published.version {
             if is_expired {
-                return Err(Error::invalid_input(format!(
-                    "container {container} has passed the table's retention"
-                )));
+                return Err(create_expired_container_error(container));
             }
             let published_version = published.version;
             self.add_publication(container, publication)?;

@@ -269,6 +269,10 @@ pub fn create_dropped_table_error(table: TableId) -> Error {
     Error::invalid_input(format!("table {table} has been dropped"))
 }
 
+pub fn create_expired_container_error(container: ContainerId) -> Error {
+    Error::invalid_input(format!("container {container} has passed the table's retention"))
+}
+
 /// Also matches the errors that give the table's name in place of its id.
 pub fn is_dropped_table_error(error: &Error) -> bool {
     error.kind == crate::ErrorKind::InvalidInput && error.message.ends_with(" has been dropped")
