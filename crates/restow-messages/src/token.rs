@@ -78,14 +78,14 @@ impl Request for DescribeCaller {
     }
 }
 
-/// Returns the version of the token list, by a linearizable read. No token has a greater id.
+/// Returns the versions of the token list and of the renames, by a linearizable read. No token has an id above the first.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadTokenVersion;
 
 impl Request for ReadTokenVersion {
     const METHOD: &'static str = "token.read_version";
     const IS_READ_ONLY: bool = true;
-    type Response = u64;
+    type Response = (u64, u64);
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

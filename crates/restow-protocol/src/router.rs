@@ -115,7 +115,7 @@ impl Router {
                 check_message_size(&caller, &message)?;
                 let request: I::Request = deserialize(&message)?;
                 drop(message);
-                caller.check_access(request.get_required_access())?;
+                caller.confirm_access(request.get_required_access()).await?;
                 let request = I::new(caller, request);
                 let (response, payload) = handler(service, request, payload).await.map_err(Into::into)?;
                 Ok((ResponseMessage::new(response), payload))

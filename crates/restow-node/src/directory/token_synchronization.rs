@@ -80,8 +80,8 @@ async fn check_unknown_tokens(node: &Node, authenticator: &Authenticator) {
 
 async fn read_directory_version(node: &Node, authenticator: &Authenticator) {
     let started_at = Instant::now();
-    if let Ok(version) = node.call_directory(&ReadTokenVersion).await {
-        authenticator.record_directory_version(started_at, version);
+    if let Ok((version, rename_version)) = node.call_directory(&ReadTokenVersion).await {
+        authenticator.record_directory_version(started_at, version, rename_version);
     }
 }
 

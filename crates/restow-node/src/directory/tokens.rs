@@ -66,8 +66,10 @@ impl DirectoryService {
         Ok((call.caller.user.to_string(), call.caller.permissions.clone()))
     }
 
-    async fn read_token_version(self: Arc<Self>, _: ReadTokenVersion) -> Result<u64, HandlerError> {
-        self.get_replica()?.read_linearizable(|state| state.get_tokens().get_version()).await
+    async fn read_token_version(self: Arc<Self>, _: ReadTokenVersion) -> Result<(u64, u64), HandlerError> {
+        let read_versions =
+            |state: &DirectoryState| (state.get_tokens().get_version(), state.get_renames().get_version());
+        self.get_replica()?.read_linearizable(read_versions).await
     }
 
     async fn read_access(self: Arc<Self>, request: ReadAccess) -> Result<AccessUpdate> {

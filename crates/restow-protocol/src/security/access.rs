@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use restow_messages::Access;
@@ -11,6 +12,19 @@ use restow_types::directory::{Permissions, RenameList, Right, TableIdList};
 use restow_types::table::TableSnapshot;
 use restow_types::{Error, ErrorKind, NodeId, Result, TableId, TableLayout, TableVersion, TokenId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+
+/// How long a denial waits for the directory to confirm the name that it depends on.
+const NAME_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Compares the node's copy of the tokens and names with the directory, on demand.
+#[derive(Debug, Default)]
+pub(crate) struct DirectoryCheck {
+    /// Notified when a caller's token, or a denial, needs a read of the directory.
+    pub demand: Notify,
+    /// The copy has every rename that the directory committed before this time.
+    pub rename_time: watch::Sender<Option<Instant>>,
+}
 
 /// The name of every table that was ever created.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -45,6 +59,7 @@ pub struct Caller {
     pub connection_id: u64,
     pub permissions: Permissions,
     pub(crate) table_names: Arc<RwLock<TableNames>>,
+    pub(crate) directory_check: Arc<DirectoryCheck>,
 }
 
 impl Caller {
@@ -60,6 +75,7 @@ impl Caller {
             node: None,
             permissions: Permissions::for_all_tables(right),
             table_names: Arc::default(),
+            directory_check: Arc::default(),
         }
     }
 
@@ -102,6 +118,36 @@ impl Caller {
         }
     }
 
+    /// Like [`Self::check_access`], but a denial that a rename could lift needs the directory's confirmation. Without
+    /// it the error is `Unavailable`, so the client asks another node.
+    pub(crate) async fn confirm_access(&self, access: Access<'_>) -> Result<()> {
+        let result = self.check_access(access);
+        let (table, rights) = match access {
+            _ if result.as_ref().err().is_none_or(|error| error.kind != ErrorKind::PermissionDenied) => {
+                return result;
+            }
+            Access::Table(table, right) => (table, [right; 2]),
+            Access::Upload(table) => (table, [Right::Appender, Right::Organizer]),
+            _ => return result,
+        };
+        if !rights.into_iter().any(|right| self.has_right_on_any_name(right)) {
+            return result;
+        }
+        let denial_time = Some(Instant::now());
+        let mut rename_time = self.directory_check.rename_time.subscribe();
+        self.directory_check.demand.notify_one();
+        let confirmation = rename_time.wait_for(|time| *time > denial_time);
+        let is_confirmed = tokio::time::timeout(NAME_CONFIRMATION_TIMEOUT, confirmation).await.is_ok();
+        self.check_access(access).map_err(|error| match is_confirmed {
+            true => error,
+            false => Error::unavailable(format!("this node cannot confirm the name of table {table}")),
+        })
+    }
+
+    fn has_right_on_any_name(&self, right: Right) -> bool {
+        self.permissions.tables.values().any(|granted| granted.includes(right))
+    }
+
     /// Fails with `PermissionDenied`, or with `Unavailable` if the answer depends on the name of a table that
     /// this node has yet to learn.
     pub fn check_access(&self, access: Access<'_>) -> Result<()> {
@@ -124,7 +170,7 @@ impl Caller {
                     }
                     Some(name) if permissions.has_right(name, right) => return Ok(()),
                     Some(name) if permissions.get_right(name).is_some() => describe_right(name, right),
-                    None if permissions.tables.values().any(|granted| granted.includes(right)) => {
+                    None if self.has_right_on_any_name(right) => {
                         return Err(Error::unavailable(format!("this node does not know table {table} yet")));
                     }
                     // The name is not revealed to a caller that cannot read the table.

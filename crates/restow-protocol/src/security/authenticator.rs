@@ -7,9 +7,9 @@ use parking_lot::RwLock;
 use restow_types::directory::{Permissions, ROOT_USER, Right, TableListPrefix, TokenList, TokenVerifier};
 use restow_types::{Error, NodeId, Record, Result, TableId, TokenId};
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 
-use super::access::{Caller, TableNames};
+use super::access::{Caller, DirectoryCheck, TableNames};
 use super::token::{Token, is_client_key_valid};
 use crate::messages::token::{AccessUpdate, ReadAccess};
 
@@ -72,8 +72,7 @@ pub struct Authenticator {
     is_isolated: watch::Sender<bool>,
     /// The copy has every change of the tokens that the directory committed before this time.
     confirmation_time: watch::Sender<Option<Instant>>,
-    /// Notified when a caller presents an id that is newer than the copy.
-    unknown_token: Notify,
+    directory_check: Arc<DirectoryCheck>,
     /// The start and the result of the latest linearizable read of the list's version.
     directory_version: watch::Sender<Option<(Instant, u64)>>,
 }
@@ -91,7 +90,7 @@ impl Authenticator {
             table_names: Arc::new(snapshot.table_names.into()),
             is_isolated: watch::Sender::new(false),
             confirmation_time: watch::Sender::new(None),
-            unknown_token: Notify::new(),
+            directory_check: Arc::default(),
             directory_version: watch::Sender::new(None),
         }
     }
@@ -166,7 +165,7 @@ impl Authenticator {
 
     /// Waits until a caller needs [`Self::record_directory_version`].
     pub async fn wait_for_unknown_token(&self) {
-        self.unknown_token.notified().await;
+        self.directory_check.demand.notified().await;
     }
 
     /// Records that the copy has every change of the tokens from before `time`.
@@ -179,7 +178,10 @@ impl Authenticator {
     }
 
     /// Rejects the greater ids that were presented before `read_started_at`.
-    pub fn record_directory_version(&self, read_started_at: Instant, version: u64) {
+    pub fn record_directory_version(&self, read_started_at: Instant, version: u64, rename_version: u64) {
+        if self.table_names.read().renames.get_version() >= rename_version {
+            self.directory_check.rename_time.send_modify(|time| *time = Some(read_started_at).max(*time));
+        }
         if self.tokens.borrow().get_version() >= version {
             self.record_confirmation(read_started_at);
         }
@@ -213,6 +215,7 @@ impl Authenticator {
         let create_caller = |user: &str, permissions| Caller {
             permissions,
             table_names: Arc::clone(&self.table_names),
+            directory_check: Arc::clone(&self.directory_check),
             ..Caller::for_user(user, id, Right::Reader)
         };
         if id == TokenId::ROOT {
@@ -237,7 +240,7 @@ impl Authenticator {
         let presented_at = Instant::now();
         let mut tokens = self.tokens.subscribe();
         let mut reads = self.directory_version.subscribe();
-        self.unknown_token.notify_one();
+        self.directory_check.demand.notify_one();
         let disproves_id = |read: &Option<(Instant, u64)>| {
             read.is_some_and(|(started_at, version)| started_at > presented_at && version < id.0)
         };

@@ -206,3 +206,28 @@ async fn a_bare_majority_of_the_directory_confirms_tokens_directly_and_through_a
             .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_may_have_missed_a_rename_denies_no_reader_of_the_new_name() {
+    let cluster = FaultCluster::start(BINARY.as_ref(), ClusterOptions::default(), &[]).await.unwrap();
+    let root = cluster.processes.create_client();
+    root.create_table(TABLE, get_schema(), TableOptions::default()).await.unwrap();
+    append_rows(&root, TABLE, "first", 0..100).await.unwrap();
+    let key = root.get_table_snapshot(TABLE).await.unwrap().get_container_key(ContainerId(0));
+    let permissions = Permissions::default().with_table("archive", Right::Reader);
+    let token = root.create_token("ada", permissions).await.unwrap();
+    let cluster_file = ClusterFile::read(&cluster.processes.get_cluster_file()).unwrap();
+    let reader = Client::new(cluster_file.with_token(token));
+    let read_first_node = async || get_error_kind(reader.get_replica_status(key, NodeId(1)).await);
+    wait_until("the node denies the old name", async || {
+        read_first_node().await == Some(ErrorKind::PermissionDenied)
+    })
+    .await;
+
+    (1..3).for_each(|index| cluster.network.reject_link(Endpoint::Node(0), Endpoint::Node(index)));
+    root.rename_table(TABLE, "archive").await.unwrap();
+    assert_eq!(read_first_node().await, Some(ErrorKind::Unavailable));
+    assert_eq!(reader.get_table_snapshot("archive").await.unwrap().get_row_count(), 100);
+    cluster.network.heal_partitions();
+    wait_until("the node serves the new name", async || read_first_node().await.is_none()).await;
+}
