@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import threading
+from functools import partial
 
 import pyarrow as pa
 import pytest
@@ -69,16 +70,20 @@ def interrupt_commit(client, proxy, table, method, run_call):
     return re.search(r"id='(\w+)'", interruption.value.__notes__[0])[1]
 
 
+def run_operation(proxy, loader, table, operation, id):
+    {
+        "append": lambda: loader.append(table, ROWS, id=id),
+        "create": lambda: loader.append(table, ROWS, id=id, create=True),
+        "file": lambda: loader.append(table, proxy.directory / "rows.csv", id=id, create=True),
+        "insert": lambda: loader.sql(f"INSERT INTO {table} VALUES (2)", id=id),
+        "replace": lambda: loader.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT 2 AS a", id=id),
+    }[operation]()
+
+
 def interrupt_operation(client, proxy, loader, table, operation, id):
     """Returns the stated id, and a function that runs the operation with an id."""
     method = "directory.publish_table" if operation == "replace" else "container.commit_append"
-    run_call = {
-        "append": lambda id: loader.append(table, ROWS, id=id),
-        "create": lambda id: loader.append(table, ROWS, id=id, create=True),
-        "file": lambda id: loader.append(table, proxy.directory / "rows.csv", id=id, create=True),
-        "insert": lambda id: loader.sql(f"INSERT INTO {table} VALUES (2)", id=id),
-        "replace": lambda id: loader.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT 2 AS a", id=id),
-    }[operation]
+    run_call = partial(run_operation, proxy, loader, table, operation)
     return interrupt_commit(client, proxy, table, method, lambda: run_call(id)), run_call
 
 
@@ -91,6 +96,28 @@ def test_python_gets_the_first_receipt(client, proxy, table_name, operation, has
         run_call(stated_id)
     assert count_rows(client, f"old_{table_name}") == 1
     assert count_rows(client, table_name) == 0 if has_successor else table_name not in client.list_tables()
+
+
+@pytest.mark.parametrize("operation", ["insert", "append", "file"])
+def test_a_rename_at_any_request_of_a_retry_stores_nothing_twice(client, proxy, table_name, operation):
+    def run_trial(table, method, index):
+        def rotate_and_release(_):
+            rotate_table(client, table, True)
+            proxy.release.set()
+
+        client.sql(f"CREATE TABLE {table} (a BIGINT)")
+        with restow.connect(proxy.cluster_file, organize=False) as loader:
+            stated_id, _ = interrupt_operation(client, proxy, loader, table, operation, None)
+        with restow.connect(proxy.cluster_file, organize=False) as loader:
+            proxy.set_trigger(method, index, rotate_and_release)
+            run_operation(proxy, loader, table, operation, stated_id)
+        if proxy.has_request.is_set():
+            assert [count_rows(client, name) for name in [f"old_{table}", table]] == [1, 0]
+        return proxy.has_request.is_set(), dict(proxy.request_counts)
+
+    _, counts = run_trial(f"{table_name}_clean", None, 0)
+    requests = [(method, index) for method, count in counts.items() for index in range(count)]
+    assert sum(run_trial(f"{table_name}_{number}", *it)[0] for number, it in enumerate(requests)) > 1
 
 
 @pytest.mark.parametrize("statement", ["DROP TABLE {0}", "CREATE OR REPLACE TABLE {0} AS SELECT * FROM {0}"])
