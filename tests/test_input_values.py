@@ -149,6 +149,49 @@ def test_a_decimal_comma_counts_in_an_ignored_column_and_beside_another_file(loa
     load_files({"a": text, "b": "price,weight\n3,1.5\n"}, expected_code=INVALID_INPUT)
 
 
+def test_a_real_column_does_not_round_a_whole_number_with_a_point(load_files):
+    for value in ["16777217.0", "-16777217.00", "123456789.0"]:
+        load_files(f"x\n{value}\n", columns="x REAL", expected_code=INVALID_INPUT)
+    # The last has the shortest digits of a REAL.
+    rows, _ = load_files("x\n16777216.0\n123456792.0\n0.1\n123456790.0\n", columns="x REAL")
+    assert rows["x"] == [16777216, 123456792, numpy.float32(0.1), 123456792]
+
+
+def test_a_column_without_a_zone_does_not_mix_two_zones(load_files):
+    text = "ts\n2026-01-01 11:00\n2026-01-01T10:00Z\n"
+    options = ["--time-zone", "Europe/Berlin"]
+    assert "TIMESTAMPTZ" in load_files(text, *options, columns="ts TIMESTAMP", expected_code=INVALID_INPUT)[1]
+    rows, _ = load_files(text, "--time-zone", "UTC", columns="ts TIMESTAMP")
+    assert [value.hour for value in rows["ts"]] == [11, 10]
+
+
+@pytest.mark.parametrize("columns", [None, "n BIGINT, region TEXT"])
+def test_an_empty_partition_value_is_not_null(load_files, columns):
+    values = ["", "__HIVE_DEFAULT_PARTITION__", "north"]
+    files = {f"region={value}/rows": encode_parquet(pa.table({"n": [n]})) for n, value in enumerate(values)}
+    rows, _ = load_files(files, columns=columns)
+    assert dict(zip(rows["n"], rows["region"], strict=True)) == {0: "", 1: None, 2: "north"}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# code, city\nHAM, Hamburg\nRTM, Rotterdam\n",
+        "# code, name of the city\nHAM, Hamburg\nRTM, Rotterdam\n",
+        "# port code, city\nHAM,Hamburg\nRTM,Rotterdam\n",
+        "# of trucks\nfew\nmany\n",
+    ],
+)
+def test_a_header_with_a_hash_is_not_skipped_as_a_comment(load_files, text):
+    assert "--header-line" in load_files(text, expected_code=INVALID_INPUT)[1]
+    assert all(len(values) == 2 for values in load_files(text, "--header-line", "1")[0].values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header has the form of a comment")
+def test_a_header_that_reads_as_a_sentence_is_not_skipped(load_files):
+    load_files("# code, name of city\nHAM,Hamburg\nRTM,Rotterdam\n", expected_code=INVALID_INPUT)
+
+
 def test_a_double_between_two_shortest_forms_stays_a_double(load_files):
     values = numpy.random.default_rng(1).uniform(-180, 180, 5000).astype("float32").tolist()
     assert load_files("x\n" + "".join(f"{value!r}\n" for value in values))[0]["x"] == values

@@ -129,7 +129,12 @@ fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bool> {
         return Ok(false);
     };
     let parts: Vec<_> = comment.split(char::from(sample.delimiter)).collect();
-    let is_sentence = comment.starts_with("# ") && parts[1..].iter().all(|part| part.starts_with(' '));
+    // NumPy starts a header with `# ` too. A sentence is longer than names, and is not spaced like the rows.
+    let is_sentence = comment.starts_with("# ")
+        && parts.len() > 1
+        && parts[1..].iter().all(|part| part.starts_with(' '))
+        && !header.is_spaced
+        && parts.iter().any(|part| part.trim_start_matches('#').split_whitespace().count() > 2);
     let is_header_certain =
         sample.match_count > 0 || sample.has_typed_column(sample.header_index, usize::MAX);
     if is_sentence || is_header_certain || parts.len() != header.fields.len() {

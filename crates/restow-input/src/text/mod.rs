@@ -29,7 +29,7 @@ use self::chunks::{Chunk, ChunkReader, Position, Source, count_line_ends};
 use self::columns::{BatchBuilder, ColumnPlan, resolve_name};
 pub(crate) use self::inference::infer_columns;
 pub(crate) use self::profile::Profile;
-use self::records::{Key, Origin, RecordSink, Syntax, create_cell};
+use self::records::{Cell, Key, Origin, RecordSink, Syntax};
 use self::values::Conventions;
 use crate::partitions::PartitionKey;
 use crate::{InputFile, TextOptions};
@@ -68,7 +68,9 @@ pub(crate) fn convert_records(
     ) -> Result<()> {
         for (record, line) in records.iter().zip(1..) {
             for (position, (name, value)) in record.iter().enumerate() {
-                let cell = value.as_ref().and_then(|text| create_cell(text, Origin::Field, options));
+                // A path has another spelling for null, so its empty text is a value.
+                let text = value.as_ref().filter(|text| !options.null_values.contains(text));
+                let cell = text.map(|text| Cell { text, origin: Origin::Field });
                 sink.add_cell(Key::Name { name, position }, cell, line)?;
             }
             sink.finish_record();

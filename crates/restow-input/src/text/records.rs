@@ -69,7 +69,7 @@ impl Syntax {
     }
 }
 
-pub(super) fn create_cell<'a>(text: &'a str, origin: Origin, options: &TextOptions) -> Option<Cell<'a>> {
+fn create_cell<'a>(text: &'a str, origin: Origin, options: &TextOptions) -> Option<Cell<'a>> {
     let is_null =
         text.is_empty() && origin == Origin::Field || options.null_values.iter().any(|value| value == text);
     (!is_null).then_some(Cell { text, origin })

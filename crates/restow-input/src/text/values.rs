@@ -184,7 +184,16 @@ impl ValueParser<'_> {
         let number = self.parse_number(text, origin)?;
         let value = number.text.parse::<T>().map_err(|_| ValueError::Malformed)?;
         let is_rounded_to_real = || {
-            size_of::<T>() == 4 && number.text.parse::<i64>().is_ok_and(|whole| whole as f64 != value.into())
+            // With a fraction of zeros, a whole number can also be the shortest digits of a `REAL`.
+            let has_shortest_digits = || {
+                let shortest = Number::parse_plain(format!("{:e}", value.into() as f32).into());
+                shortest.is_some_and(|it| it.iter_significant_digits().eq(number.iter_significant_digits()))
+            };
+            size_of::<T>() == 4
+                && number.get_exponent().is_none()
+                && number.get_fraction_digits().bytes().all(|digit| digit == b'0')
+                && number.text.parse::<f64>().is_ok_and(|whole| whole != value.into())
+                && !(number.has_point() && has_shortest_digits())
         };
         let is_underflow = value.into() == 0.0 && number.iter_significant_digits().next().is_some();
         let is_exact = value.into().is_finite()
@@ -251,6 +260,10 @@ impl ValueParser<'_> {
     ) -> Result<i64, ValueError> {
         let (time, offset_seconds) = self.parse_local_time(text, origin)?;
         let instant = match (offset_seconds, column_zone, self.options.time_zone) {
+            // The column's other values are in the zone of the option.
+            (Some(0), None, Some(zone)) if zone.from_utc_datetime(&time).naive_local() != time => {
+                return Err(ValueError::UnexpectedOffset);
+            }
             (None | Some(0), None, _) | (None, Some("UTC" | "+00:00" | "Etc/UTC"), None) => time,
             (Some(_), None, _) => return Err(ValueError::UnexpectedOffset),
             (Some(seconds), Some(_), _) => time - TimeDelta::seconds(seconds.into()),
