@@ -12,6 +12,9 @@ many bytes and repeats it at once, until it succeeds or the reserve is empty.
 
 **Rejected.** Allocating further ahead in the log's own files: a rotation, a scrub and every reopening truncate them.
 
+On two real ext4 file systems of 150 MB, each with a loop that kept filling it, and after enough statements to use up what raft-engine had
+allocated, the drop failed without the fix (one run) and succeeded with it (two runs). The first node deleted the files about 15 s later.
+
 **What remains.** The reserve is finite, and a restart gives it up.
 
 **Test.** `a_table_is_dropped_although_another_program_has_filled_most_disks` was an expected failure. Its fault rejected every write of the

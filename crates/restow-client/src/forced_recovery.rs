@@ -1,9 +1,12 @@
 //! Starts the recovery of groups that cannot prove that they hold every acknowledged commit.
 
-use restow_protocol::messages::recovery::{RecoverCluster, RecoveryReport, RecoveryScope};
+use futures::future::try_join_all;
+use restow_protocol::NodeEntry;
+use restow_protocol::messages::recovery::{ExchangeNodes, RecoverCluster, RecoveryReport, RecoveryScope};
+use restow_types::directory::NodeInfo;
 use restow_types::{Error, ErrorKind, GroupId, NodeId, Result};
 
-use crate::Client;
+use crate::{Client, NodeReport};
 
 impl Client {
     /// Recovers each group in `scope` that cannot proceed without `lost_nodes` or without the data of emptied disks,
@@ -47,9 +50,46 @@ impl Client {
         report
     }
 
+    /// Like [`Self::get_status`], with the nodes that only the configuration of another one lists.
+    ///
+    /// Fails if a node has had a connection from one whose address nobody knows.
+    pub async fn discover_all_nodes(&self) -> Result<Vec<NodeReport>> {
+        let pool = self.get_pool();
+        loop {
+            let reports = self.get_status().await;
+            let live_nodes =
+                reports.iter().filter(|it| it.status.is_ok() && !it.is_removed).map(|it| it.node.clone());
+            let nodes = live_nodes.map(|NodeEntry { id, name, address, rack, .. }| NodeInfo {
+                id,
+                name,
+                address,
+                rack,
+            });
+            let request = &ExchangeNodes { nodes: nodes.collect() };
+            let calls = try_join_all(request.nodes.iter().map(|node| pool.call(node.id, request)));
+            let responses = self.run_until_deadline(async { Ok(calls.await?) }).await?;
+            responses.iter().for_each(|response| pool.add_configured_nodes(&response.configured));
+            let is_unknown =
+                |id: &NodeId| !pool.is_removed(*id) && reports.iter().all(|it| it.node.id != *id);
+            if pool.list_nodes().iter().any(|node| is_unknown(&node.id)) {
+                continue;
+            }
+            for (node, response) in request.nodes.iter().zip(responses) {
+                if let Some(id) = response.connected.into_iter().find(is_unknown) {
+                    return Err(Error::invalid_input(format!(
+                        "the node with id {id} has connected to node {:?}, and may have later commits; add it to the \
+                         cluster file, as the latest nodes.json lists it",
+                        node.name
+                    )));
+                }
+            }
+            return Ok(reports);
+        }
+    }
+
     async fn list_live_nodes(&self, lost_nodes: &[NodeId]) -> Result<Vec<NodeId>> {
         let mut live_nodes = Vec::new();
-        for report in self.get_status().await.into_iter().filter(|report| !report.is_removed) {
+        for report in self.discover_all_nodes().await?.into_iter().filter(|report| !report.is_removed) {
             let id = report.node.id;
             let name = &report.node.name;
             match (lost_nodes.contains(&id), report.status) {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use restow_types::container::{AppendRecord, CommitId, ContainerDefinition};
-use restow_types::directory::{Assignment, Placement, RenameList, TokenDelta, Topology};
+use restow_types::directory::{Assignment, NodeInfo, Placement, RenameList, TokenDelta, Topology};
 use restow_types::table::{ContainerPosition, Publication};
 use restow_types::{
     BlockId, ColumnId, ColumnType, ContainerKey, ContainerVersion, Error, GroupId, Lineage, LogPosition,
@@ -64,6 +64,31 @@ impl Request for RecoverCluster {
     const METHOD: &'static str = "recovery.recover_cluster";
     const IS_READ_ONLY: bool = false;
     type Response = RecoveryReport;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+/// Precedes [`RecoverCluster`]. A survivor that was down can lack the nodes that have joined since, and so can the caller.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ExchangeNodes {
+    /// The nodes that answer the caller. The receiver reads the topology from those that it lacks.
+    pub nodes: Vec<NodeInfo>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KnownNodes {
+    /// The nodes of the receiver's configuration.
+    pub configured: Vec<NodeInfo>,
+    /// The nodes that have connected to the receiver since its start.
+    pub connected: BTreeSet<NodeId>,
+}
+
+impl Request for ExchangeNodes {
+    const METHOD: &'static str = "recovery.exchange_nodes";
+    const IS_READ_ONLY: bool = true;
+    type Response = KnownNodes;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::ClusterAdmin

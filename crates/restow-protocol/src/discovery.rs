@@ -179,9 +179,31 @@ impl ConnectionPool {
         let Ok(Ok(file)) = tokio::task::spawn_blocking(move || ClusterFile::read(&path)).await else {
             return;
         };
-        for node in file.nodes.into_iter().filter(|node| self.find_peer(node.id).is_none()) {
+        file.nodes.into_iter().for_each(|node| self.add_listed_node(node));
+    }
+
+    fn add_listed_node(&self, node: NodeEntry) {
+        if self.find_peer(node.id).is_none() {
             self.peers.set_peer(node.clone());
             self.discovery.later_listed_nodes.lock().push(node);
+        }
+    }
+
+    /// Treats those of `nodes` that are unknown as nodes of the cluster file.
+    pub fn add_configured_nodes(&self, nodes: &[NodeInfo]) {
+        nodes.iter().for_each(|info| self.add_listed_node(create_entry(info)));
+    }
+
+    /// Reads the topology from those of `nodes` that are unknown.
+    pub async fn read_topology_from_unknown_nodes(&self, nodes: &[NodeInfo]) {
+        for info in nodes {
+            if self.find_peer(info.id).is_none() {
+                self.peers.set_peer(create_entry(info));
+                let request = GetTopology { known_version: self.discovery.topology.borrow().version };
+                if let Ok(Some(delta)) = self.call(info.id, &request).await {
+                    self.apply_topology_delta(delta);
+                }
+            }
         }
     }
 

@@ -38,7 +38,14 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.client.connect().await?;
     let mut lost_nodes = Vec::new();
     for name in &arguments.lost {
-        lost_nodes.push(client.find_node(name).await?);
+        lost_nodes.push(match client.find_node(name).await {
+            Ok(node) => node,
+            Err(_) => {
+                // It may be only in a survivor's configuration.
+                client.discover_all_nodes().await?;
+                client.find_node(name).await?
+            }
+        });
     }
     let is_applied = arguments.accept_data_loss;
     let scope = if is_applied { RecoveryScope::Cluster } else { RecoveryScope::Estimate };

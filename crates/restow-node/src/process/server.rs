@@ -106,7 +106,9 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let authenticator = Arc::clone(&identity.authenticator);
     let access_file = data_directory.access_file.clone();
     tokio::spawn(synchronize_access(Arc::clone(&node), Arc::clone(&authenticator), access_file));
-    let router = start_services(node, &data_directory, authenticator, create_organizer).await?;
+    let mut router =
+        start_services(Arc::clone(&node), &data_directory, authenticator, create_organizer).await?;
+    crate::recovery::RecoveryService::register_handlers(&node, identity.connected_nodes.clone(), &mut router);
     tracing::info!("{name} is listening on {address}");
     restow_protocol::serve(listener, identity, router).await;
     Ok(())
@@ -147,7 +149,6 @@ async fn start_services(
     router.register(&node.disk, async |disk: Arc<Disk>, _: TestDisk| Result::<_>::Ok(disk.run_trial().await));
     start_topology_service(&node, data_directory.topology_file.clone(), &mut router);
     Announcements::register_handlers(&node, &mut router);
-    crate::recovery::RecoveryService::register_handlers(&node, &mut router);
     let directory = DirectoryService::new(Arc::clone(&node));
     directory.register_handlers(&mut router);
     let table_logs = TableLogService::new(Arc::clone(&node));

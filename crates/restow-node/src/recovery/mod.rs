@@ -16,7 +16,8 @@ use futures::{StreamExt, stream};
 use restow_protocol::Router;
 use restow_protocol::messages::placement::{ForceRecovery, ResetPlacement, Resynchronize};
 use restow_protocol::messages::recovery::{
-    AbandonFile, ListPlacements, MarkNodesLost, ReconcileTable, RecoverCluster, RecoveryReport, RecoveryScope,
+    AbandonFile, ExchangeNodes, KnownNodes, ListPlacements, MarkNodesLost, ReconcileTable, RecoverCluster,
+    RecoveryReport, RecoveryScope,
 };
 use restow_state::directory::Placement;
 use restow_types::{ContainerKey, Error, ErrorKind, GroupId, NodeId, Result};
@@ -27,6 +28,7 @@ pub use self::inventory::{collect_cluster_inventory, collect_table_inventory};
 use self::inventory::{merge_inventories, read_inventories};
 use self::plan::Plan;
 use crate::Node;
+use crate::directory::describe_node;
 use crate::node::CALL_TIMEOUT;
 
 const MAX_CONCURRENT_GROUPS: usize = 32;
@@ -42,12 +44,22 @@ const PROGRESS_TIMEOUT: Duration = Duration::from_secs(45);
 pub struct RecoveryService {
     node: Arc<Node>,
     lock: Mutex<()>,
+    connected_nodes: ConnectedNodes,
 }
 
+type ConnectedNodes = Arc<parking_lot::Mutex<BTreeSet<NodeId>>>;
+
 impl RecoveryService {
-    pub fn register_handlers(node: &Arc<Node>, router: &mut Router) {
-        router
-            .register(&Arc::new(Self { node: node.clone(), lock: Mutex::default() }), Self::recover_cluster);
+    pub fn register_handlers(node: &Arc<Node>, connected_nodes: ConnectedNodes, router: &mut Router) {
+        let service = Arc::new(Self { node: node.clone(), lock: Mutex::default(), connected_nodes });
+        router.register(&service, Self::exchange_nodes);
+        router.register(&service, Self::recover_cluster);
+    }
+
+    async fn exchange_nodes(self: Arc<Self>, request: ExchangeNodes) -> Result<KnownNodes> {
+        self.node.pool.read_topology_from_unknown_nodes(&request.nodes).await;
+        let configured = self.node.config.cluster.nodes.iter().map(describe_node).collect();
+        Ok(KnownNodes { configured, connected: self.connected_nodes.lock().clone() })
     }
 
     /// The end of the caller's connection does not stop it, since a table is unavailable between two of its steps.

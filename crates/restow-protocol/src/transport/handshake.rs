@@ -10,10 +10,12 @@
 //! This is the construction of SCRAM (RFC 5802), with the server's proof first, which is safe for random secrets.
 //! The token is never sent, and a verifier does not suffice to authenticate. All sizes are fixed.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::{Arc, Once};
 
 use bytes::{Buf, BufMut};
+use parking_lot::Mutex;
 use restow_types::{Error, NodeId, Result, TokenId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -111,6 +113,8 @@ impl Credentials {
 pub struct ServerIdentity {
     id: NodeId,
     pub authenticator: Arc<Authenticator>,
+    /// The nodes that have authenticated themselves.
+    pub connected_nodes: Arc<Mutex<BTreeSet<NodeId>>>,
     tls: ServerTls,
 }
 
@@ -122,6 +126,7 @@ impl ServerIdentity {
         Ok(Self {
             id,
             authenticator: Arc::new(Authenticator::new(&config.cluster.token, &config.node_token, snapshot)),
+            connected_nodes: Arc::default(),
             tls: ServerTls::new(&config.ca_key, id, host.as_slice(), config.cluster.tls.tls_on_loopback)?,
         })
     }
@@ -306,6 +311,7 @@ async fn authenticate_caller(stream: &mut Stream, identity: &ServerIdentity) -> 
     if !is_client_key_valid(&client_key, &verifier) {
         return Err(io::Error::other("the caller's token is wrong"));
     }
+    identity.connected_nodes.lock().extend(caller.node);
     Ok(caller)
 }
 

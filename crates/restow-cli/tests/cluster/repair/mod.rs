@@ -3,6 +3,7 @@
 mod dead_nodes;
 mod emptied_disks;
 mod forced_recovery;
+mod joined_nodes;
 mod majority_outages;
 mod membership;
 mod moved_groups;

@@ -125,7 +125,7 @@ async fn each_request_needs_exactly_its_right() {
     check_request(&callers, Level::Table(Organizer), &container::OpenUpload { purpose, ..append }).await;
     check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken, table::ReadContainerEntry,
         placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery, placement::Resynchronize,
-        recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
+        recovery::ExchangeNodes, recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
     check_requests!(Level::Node; recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
         recovery::ConfirmTable, recovery::ReconcileTable, recovery::ReadContainerState, recovery::ReadIdArchive,
         recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ConfirmCommit,
