@@ -207,11 +207,15 @@ def test_any_of_a_long_range_stays_within_the_memory_limit(cluster, small_gatewa
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
 
-@pytest.mark.parametrize(("operator", "characters"), [("~", "\\w"), ("SIMILAR TO", "[a\\pL]")])
-def test_a_pattern_for_each_row_stays_within_the_memory_limit(cluster, small_gateway, operator, characters):
-    pattern = f"('{characters}{{50}}' || n)"
-    query = f"SELECT * FROM numbers WHERE n < 400 AND repeat('a', 50) || n {operator} {pattern}"
+def test_a_pattern_for_each_row_stays_within_the_memory_limit(cluster, small_gateway):
+    query = "SELECT * FROM numbers WHERE n < 400 AND repeat('a', 50) || n ~ ('\\w{50}' || n)"
     assert run_query(small_gateway, get_root_token(cluster), query) == 400
+    assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
+
+
+def test_similar_to_with_a_pattern_for_each_row_stays_within_the_memory_limit(cluster, small_gateway):
+    query = "SELECT * FROM numbers WHERE n < 8000 AND repeat('a', 300) || n SIMILAR TO ('[aé-ÿ]{300}' || n)"
+    assert run_query(small_gateway, get_root_token(cluster), query) == 8000
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
 
