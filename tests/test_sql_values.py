@@ -269,6 +269,14 @@ NUMBER_ORIGINS = {
     ],
     "SELECT array_append(ARRAY[n * 1.25], n * 1.5), array_position(ARRAY[n * 1.25], n * 1.5), "
     "n * 0.5 = ANY(array_sort(ARRAY[n * 0.25 * 2])) FROM parcels WHERE id = 2": [([3.75, 4.5], None, True)],
+    # In a struct too, an integer or a decimal beside a float is a DOUBLE.
+    "SELECT {'a': n * 0.5} FROM operands UNION ALL SELECT {'a': 1e-30}": [({"a": 50},), ({"a": 1e-30},)],
+    "SELECT {'a': n * 0.5} < {'a': 'NaN'::DOUBLE}, ARRAY[{'a': n * 0.5}, {'a': 0.3333333333333333}], "
+    "coalesce({'a': n + 16777117}, {'a': r}), {'a': n::DECIMAL(6, 2)} < {'a': 1e300} FROM operands": [
+        (True, [{"a": 50}, {"a": 1 / 3}], {"a": 16777217}, True)
+    ],
+    "SELECT coalesce({'a': d, 'b': r}, {'a': 0.5, 'b': r})['a'] FROM operands": [(LONG_AMOUNT,)],
+    "SELECT map([1], [n * 0.5]) FROM operands UNION ALL SELECT map([1], [1e-30])": [([(1, 50)],), ([(1, 1e-30)],)],
     "SELECT median(trunc(price)) FROM parcels WHERE id < 3": [(Decimal("10.5"),)],
     # A fraction from a subquery is rounded beside a constant REAL, as in DuckDB.
     "SELECT (SELECT 0.1) < 0.1::REAL, (SELECT 0.1) IN (0.1::REAL, 3), "

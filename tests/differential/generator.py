@@ -36,6 +36,12 @@ class Scope:
     def without_outer_columns(self):
         return Scope(self.columns, (), self.unique_keys)
 
+    def without_computed_columns(self):
+        def list_stored(columns):
+            return [(text, kind) for text, kind in columns if (text.partition(".")[2], kind) in TABLE_COLUMNS]
+
+        return Scope(list_stored(self.columns), list_stored(self.outer_columns), self.unique_keys)
+
 
 @dataclass(frozen=True)
 class Query:
@@ -85,6 +91,8 @@ class Generator:
                 operands.append(self.generate_literal(name[1:]))
             elif name.startswith("@"):
                 operands.append(self.generate_column(name[1:], scope))
+            elif name.startswith("!"):
+                operands.append(self.generate_column(name[1:], scope.without_computed_columns()))
             else:
                 operands.append(self.generate_expression(name, scope, depth - 1))
             return operands[-1]

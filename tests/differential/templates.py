@@ -1,6 +1,7 @@
 """The forms of expressions, by the kind of their result.
 
-`{kind}` is any expression of that kind, `{@kind}` a column, `{#kind}` a literal and `{a|b}` one of the words.
+`{kind}` is any expression of that kind, `{@kind}` a column, `{!kind}` a column of a table, `{#kind}` a
+literal and `{a|b}` one of the words.
 A `Dialects` gives the oracles a text that states one of the rules of docs/sql.md, such as 64-bit arithmetic.
 Its texts name the same operands by number, so `{0}` is the first operand of Restow's text.
 """
@@ -270,7 +271,7 @@ TEMPLATES = {
         "CAST({bigint} AS {DOUBLE PRECISION|FLOAT(53)})",
         "CAST({real} AS DOUBLE PRECISION)",
         cast_result(
-            "extract(epoch FROM {@nanoseconds} - {@instant})",
+            "extract(epoch FROM {@nanoseconds} - {!instant})",
             "extract(epoch FROM {0} - {1})",
             "DOUBLE PRECISION",
         ),
@@ -373,7 +374,8 @@ TEMPLATES = {
         "({decimal} {|NOT }BETWEEN {#fraction} AND {#fraction})",
         f"({{timestamp}} {COMPARISON} {{#time_text}})",
         f"({{@instant}} {COMPARISON} {{#time_text}})",
-        f"({{@instant}} {COMPARISON} {{nanoseconds}})",
+        # A computed instant can be outside the range of nanoseconds.
+        f"({{!instant}} {COMPARISON} {{nanoseconds}})",
         f"({{interval}} {COMPARISON} {{#interval}})",
         f"(extract(year FROM {{@timestamp}}) {COMPARISON} 2026)",
         f"(floor({{@double}}) {COMPARISON} {{#int}})",

@@ -18,8 +18,9 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
 use super::expression::convert_comparison_operator;
 use super::functions::{
-    INTERVAL_LENGTH, MATCH_REAL, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits, has_nanoseconds,
+    INTERVAL_LENGTH, MATCH_REAL, MAX_EXACT_DIGITS, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits, has_nanoseconds,
 };
+use super::leaf_types::{TypeRule, contains_type, convert_leaves};
 use super::null_safe_joins::move_keys_to_filter;
 use super::number_origins::{
     DECLARED_CAST, INFERRED_CAST, Origin, Origins, create_named_cast, get_element_type, replace_element_type,
@@ -48,7 +49,7 @@ impl<'a> Operand<'a> {
     fn new(expr: &'a mut Expr, schema: &DFSchema, origins: &Origins) -> Result<Self> {
         let data_type = expr.get_type(schema)?;
         let origin = match get_element_type(&data_type) {
-            DataType::Float64 => origins.find_origin(expr, schema),
+            DataType::Float64 | DataType::Map(..) | DataType::Struct(_) => origins.find_origin(expr, schema),
             _ => Origin::for_type(&data_type),
         };
         Ok(Self { expr, data_type, origin })
@@ -403,6 +404,7 @@ fn convert_fractions(operands: &mut [Operand]) -> bool {
 /// Gives one type to the numbers of `operands`, if those include a list, and numbers of several kinds or
 /// decimals of several types. Only with `is_exact` can that type be a decimal.
 fn unify_elements(operands: &mut [Operand], is_exact: bool) {
+    unify_fields(operands);
     let has_element = |is_match: fn(&DataType) -> bool| {
         operands.iter().any(|operand| is_match(get_element_type(&operand.data_type)))
     };
@@ -441,6 +443,32 @@ fn unify_elements(operands: &mut [Operand], is_exact: bool) {
     }
 }
 
+/// Turns the integers and decimals in the structs and maps of `operands` into `DOUBLE`s where another has a float.
+fn unify_fields(operands: &mut [Operand]) {
+    let has_declared = |is_match: fn(&DataType) -> bool| {
+        operands.iter().any(|it| it.origin > Origin::Inferred && contains_type(&it.data_type, is_match))
+    };
+    if !operands.iter().any(|operand| get_element_type(&operand.data_type).is_nested()) {
+        return;
+    }
+    // A declared decimal stays one beside fractions. A struct has one origin, so the float may be one in any case.
+    let choose_type: TypeRule = match (has_declared(DataType::is_decimal), has_declared(DataType::is_floating)) {
+        (false, _) => choose_double_beside_float,
+        (true, false) => return,
+        (true, true) => |data_type, all_types| {
+            let is_long = |other: &&DataType| matches!(other, DataType::Decimal128(precision, _) if *precision > MAX_EXACT_DIGITS);
+            choose_double_beside_float(data_type, all_types).filter(|_| !all_types.iter().any(is_long))
+        },
+    };
+    let types = Vec::from_iter(operands.iter().map(|operand| operand.data_type.clone()));
+    convert_leaves(operands.iter_mut().map(|operand| &mut *operand.expr), &types, choose_type);
+}
+
+fn choose_double_beside_float(data_type: &DataType, all_types: &[&DataType]) -> Option<DataType> {
+    let is_exact = data_type.is_integer() || data_type.is_decimal();
+    (is_exact && all_types.iter().any(|other| other.is_floating())).then_some(DataType::Float64)
+}
+
 pub(super) fn unify_timestamps(operands: [&mut Expr; 2], schema: &DFSchema) -> Result<()> {
     let operands = operands.into_iter().map(|expr| Operand::new(expr, schema, &Origins::default()));
     unify_operands(operands.collect::<Result<_>>()?, false)
@@ -452,6 +480,7 @@ fn unify_operands(mut operands: Vec<Operand>, is_comparison: bool) -> Result<()>
         unify_elements(&mut operands, true);
         return Ok(());
     }
+    unify_fields(&mut operands);
     if operands.iter().any(|operand| operand.data_type.is_binary())
         && let Some(text) =
             operands.iter().filter_map(|operand| get_text(operand.expr)).find(|text| is_encoded_binary(text))

@@ -36,6 +36,7 @@ mod join_order;
 mod join_programs;
 mod join_row_order;
 mod labels;
+mod leaf_types;
 mod local_operator;
 mod lookup;
 mod memory;

@@ -3,17 +3,15 @@
 //! A text literal becomes the number that it spells. For other text, the numbers beside it get a type with room for its
 //! digits where that is possible, and the cast that coercion adds fails if it would drop one.
 
-use std::sync::Arc;
-
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::DFSchema;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, lit};
 
 use super::arithmetic::{MAX_INTEGER_SCALE, parse_decimal_literal};
 use super::common_type::get_text;
 use super::functions::{MAX_EXACT_DIGITS, count_digits};
-use super::number_origins::{Origin, Origins, get_element_type};
-use crate::scan::find_or_append;
+use super::leaf_types::{TypeRule, contains_type, convert_leaves};
+use super::number_origins::{Origin, Origins};
 
 /// What the operands with a common type are for.
 #[derive(Clone, Copy, PartialEq)]
@@ -78,22 +76,17 @@ pub(super) fn convert_numbers_beside_text(operands: &mut [(&mut Expr, &DFSchema,
         Usage::Alternatives => return,
     };
     let types = list_types(operands);
-    let mut distinct_types = Vec::new();
-    types.iter().for_each(|data_type| _ = find_or_append(&mut distinct_types, &data_type));
-    for ((operand, ..), data_type) in operands.iter_mut().zip(&types) {
-        let target = replace_types_beside_text(data_type, &distinct_types, choose_type);
-        if !target.equals_datatype(data_type) {
-            **operand = cast(std::mem::take(*operand), target);
-        }
-    }
+    convert_leaves(operands.iter_mut().map(|(operand, ..)| &mut **operand), &types, choose_type);
 }
 
-/// Takes the type of one value, and those of all values that get a common type with it. Returns `None` to keep it.
-type TypeRule = fn(&DataType, &[&DataType]) -> Option<DataType>;
+fn has_text(all_types: &[&DataType]) -> bool {
+    all_types.iter().any(|data_type| contains_type(data_type, DataType::is_string))
+}
 
 fn choose_double(data_type: &DataType, all_types: &[&DataType]) -> Option<DataType> {
     let is_exact = data_type.is_integer() || data_type.is_decimal();
-    (is_exact && all_types.iter().copied().any(has_fraction)).then_some(DataType::Float64)
+    (is_exact && has_text(all_types) && all_types.iter().copied().any(has_fraction))
+        .then_some(DataType::Float64)
 }
 
 /// Leaves room for the integer digits of every type, and for those of a 64-bit integer.
@@ -101,37 +94,8 @@ fn choose_wide_decimal(data_type: &DataType, all_types: &[&DataType]) -> Option<
     let DataType::Decimal128(_, scale) = data_type else { return None };
     let integer_digits = all_types.iter().filter_map(|other| Some(count_digits(other)?.0)).max()?;
     let max_scale = (i16::from(DECIMAL128_MAX_PRECISION) - integer_digits).min(MAX_INTEGER_SCALE.into());
-    Some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, (*scale).max(max_scale as i8)))
-}
-
-/// Applies `choose_type` to each element or field of `data_type` that is text in one of `all_types`.
-fn replace_types_beside_text(
-    data_type: &DataType,
-    all_types: &[&DataType],
-    choose_type: TypeRule,
-) -> DataType {
-    let element_types = Vec::from_iter(all_types.iter().map(|other| get_element_type(other)));
-    let replace_field_type = |field: &FieldRef, all_types: &[&DataType]| {
-        let data_type = replace_types_beside_text(field.data_type(), all_types, choose_type);
-        Arc::new(field.as_ref().clone().with_data_type(data_type))
-    };
-    match data_type {
-        DataType::List(item) => DataType::List(replace_field_type(item, all_types)),
-        DataType::Struct(fields) => {
-            let replace_struct_field = |field: &FieldRef| {
-                let field_types = element_types.iter().filter_map(|other| match other {
-                    DataType::Struct(fields) => Some(fields.find(field.name())?.1.data_type()),
-                    _ => None,
-                });
-                replace_field_type(field, &Vec::from_iter(field_types))
-            };
-            DataType::Struct(fields.iter().map(replace_struct_field).collect())
-        }
-        _ if element_types.iter().any(|other| contains_type(other, DataType::is_string)) => {
-            choose_type(data_type, &element_types).unwrap_or_else(|| data_type.clone())
-        }
-        _ => data_type.clone(),
-    }
+    has_text(all_types)
+        .then_some(DataType::Decimal128(DECIMAL128_MAX_PRECISION, (*scale).max(max_scale as i8)))
 }
 
 /// An invalid operand, which a later stage rejects, has the type of a null.
@@ -141,12 +105,4 @@ fn list_types(operands: &[(&mut Expr, &DFSchema, &Origins)]) -> Vec<DataType> {
 
 fn has_fraction(data_type: &DataType) -> bool {
     data_type.is_decimal() || data_type.is_floating()
-}
-
-fn contains_type(data_type: &DataType, is_match: fn(&DataType) -> bool) -> bool {
-    match get_element_type(data_type) {
-        DataType::Struct(fields) => fields.iter().any(|field| contains_type(field.data_type(), is_match)),
-        DataType::Dictionary(_, value_type) => is_match(value_type),
-        element_type => is_match(element_type),
-    }
 }
