@@ -81,6 +81,31 @@ PLANS = {
 }
 # Each fails on a correct implementation with a probability below 1e-9.
 RANDOM_DRAWS = {
+    **{
+        "SELECT count(*), count(*) FILTER (WHERE twice <> 2 * id), max(r) < 0.5 FROM "
+        f"(SELECT DISTINCT ON (bucket) id, 2 * id AS twice, {value} AS r "
+        f"FROM draws ORDER BY bucket, {key}) s": [(40, 0, True)]
+        for value, key in [("0", "random()"), ("0", "uuid()"), ("random()", "r")]
+    },
+    "SELECT count(DISTINCT r), max(r) < 4 FROM "
+    "(SELECT unnest(generate_series(1, 100)), id + random() AS r FROM parcels) s": [(300, True)],
+    "SELECT count(DISTINCT r) FROM (SELECT unnest(unnest([[1, 2], [3]])), random() AS r) s": [(3,)],
+    # Each of 50 outer rows draws among 50 ids, which gives about 32 different ones.
+    **{
+        f"SELECT count(*), count(DISTINCT pick) > 5, bool_and(pick % 40 = 7) FROM ({query}) s": [
+            (50, True, True)
+        ]
+        for pick in ["SELECT o.id FROM draws o WHERE o.bucket = d.bucket ORDER BY random() LIMIT 1"]
+        for query in [
+            f"SELECT ({pick}) AS pick FROM draws d WHERE bucket = 7",
+            f"SELECT pick FROM draws d, LATERAL ({pick}) p (pick) WHERE bucket = 7",
+        ]
+    },
+    "SELECT (SELECT random()) = (SELECT random())": [(False,)],
+    "SELECT count(*) FROM draws WHERE floor(random() * 2) IN (0, (SELECT 1))": [(2000,)],
+    "SELECT count(*) FROM draws WHERE (floor(random() * 2), 1) IN ((0, 1), (1, 1))": [(2000,)],
+    "SELECT bool_and((floor(random() * 2), 1) <= (1, 1)), count((random(), 1) > (NULL, 1)), "
+    "count(*) FILTER (WHERE random() > ALL (ARRAY[0.5, 0.5, 0.5, 0.5])) > 600 FROM draws": [(True, 0, True)],
     "SELECT count(*), count(DISTINCT bucket), max(id) >= 40, bool_and(half = 1) FROM (SELECT *, "
     "row_number() OVER w AS position, ntile(2) OVER w AS half, count(*) OVER (PARTITION BY random() < 0.5) "
     "FROM draws WINDOW w AS (PARTITION BY bucket ORDER BY random())) s WHERE position = 1": [
@@ -276,7 +301,10 @@ NUMBER_ORIGINS = {
         (True, [{"a": 50}, {"a": 1 / 3}], {"a": 16777217}, True)
     ],
     "SELECT coalesce({'a': d, 'b': r}, {'a': 0.5, 'b': r})['a'] FROM operands": [(LONG_AMOUNT,)],
-    "SELECT map([1], [n * 0.5]) FROM operands UNION ALL SELECT map([1], [1e-30])": [([(1, 50)],), ([(1, 1e-30)],)],
+    "SELECT map([1], [n * 0.5]) FROM operands UNION ALL SELECT map([1], [1e-30])": [
+        ([(1, 50)],),
+        ([(1, 1e-30)],),
+    ],
     "SELECT median(trunc(price)) FROM parcels WHERE id < 3": [(Decimal("10.5"),)],
     # A fraction from a subquery is rounded beside a constant REAL, as in DuckDB.
     "SELECT (SELECT 0.1) < 0.1::REAL, (SELECT 0.1) IN (0.1::REAL, 3), "
@@ -375,6 +403,20 @@ ROWS = {
     "WHERE a.k = p.id / 9 AND d.id = p.depot LIMIT 2": [(2, 2), (3, 1)],
 }
 FUNCTIONS = {
+    # As in DuckDB, and by the rule that a null is the greatest value.
+    "SELECT array_sort([2, NULL, 1]), array_sort([2, NULL, 1], 'asc'), array_sort([2, NULL, 1], 'DESC')": [
+        ([1, 2, None], [1, 2, None], [None, 2, 1])
+    ],
+    "SELECT min((p, id))['c1'], max((p, id))['c1'] FROM (VALUES (NULL, 1), (5, 2), (7, 3)) v (p, id)": [
+        (2, 1)
+    ],
+    "SELECT array_min(a)['c1'], array_max(a)['c1'] FROM (SELECT [(NULL, 1), (5, 2), (7, 3)] AS a) s": [
+        (2, 1)
+    ],
+    "SELECT (min((p, id)) OVER (ORDER BY id ROWS 1 PRECEDING))['c1'] "
+    "FROM (VALUES (NULL, 1), (5, 2), (7, 3), (NULL, 4)) v (p, id) ORDER BY id": [(1,), (2,), (2,), (3,)],
+    "SELECT cardinality(range(DATE '2026-01-01', DATE '2026-01-06', INTERVAL '2 days')), "
+    "cardinality(range(DATE '2026-01-05', DATE '2026-01-01', INTERVAL '-2 days'))": [(3, 2)],
     "SELECT ifnull(big, 'none'), nvl2(big, n, 'none'), (n * 0.5)::BOOLEAN, to_unixtime(n * 2.0) "
     "FROM parcels WHERE id = 3": [("none", "none", True, 18)],
     "SELECT array_remove(ARRAY[NULL, 1, NULL], NULL), array_remove(ARRAY[big, 1], big) "
@@ -410,6 +452,12 @@ FUNCTIONS = {
     "SELECT id FROM parcels ORDER BY ARRAY[big] NULLS FIRST": [(2,), (1,), (3,)],
 }
 TIMES = {
+    "SELECT DATE '2026-01-01' + INTERVAL '0.3 years' + INTERVAL '0.25 months', "
+    "DATE '2026-01-01' + '1.3 years -0.25 months'::INTERVAL": [
+        (datetime(2026, 5, 8, 12), datetime(2027, 4, 23, 12))
+    ],
+    "SELECT count(*) FROM parcels WHERE at = TIMESTAMP '2026-01-23 12:00' + INTERVAL '0.25 months'": [(3,)],
+    "SELECT '2026-07-01T10:00:00Z' AT TIME ZONE 'Asia/Tokyo'": [(datetime(2026, 7, 1, 19),)],
     # As in DuckDB's strptime.
     "SELECT to_timestamp('2026-01-30 08:00:00.123', '%Y-%m-%d %H:%M:%S.%f')::TEXT": [
         ("2026-01-30 08:00:00.123+00",)
@@ -448,6 +496,10 @@ TIMES = {
     "SELECT within_polygon(-120.02, 5, 'POLYGON((170 0, 239.98 0, 239.98 10, 170 10, 170 0))')": [(True,)],
 }
 SYNTAX = {
+    "SELECT count(*) FROM parcels WHERE id >= 0 /*! AND id < 2 */": [(3,)],
+    "SELECT interval - 1, (INTERVAL -1 DAY)::TEXT FROM (SELECT 600 AS interval) s": [(599, "-1 days")],
+    # As in DuckDB.
+    "SELECT count(*) FROM (FROM parcels UNION FROM parcels) s": [(3,)],
     "SELECT big ISNULL, big NOTNULL, 1 AS isnull FROM parcels WHERE id = 3": [(True, False, 1)],
     "SELECT 'keep '\n'frozen'": [("keep frozen",)],
     "SELECT id FROM parcels -- recent\rWHERE id > 2": [(3,)],
@@ -482,6 +534,10 @@ ERRORS = {
     "CREATE TABLE rounded_sums AS SELECT 4503599627370497 * 1.0 + 0.9": "4503599627370497.9",
     "SELECT n FROM parcels ORDER BY -1": "position",
     "SELECT count(*) FROM parcels GROUP BY (-1)": "position",
+    "SELECT '{a,b}'::TEXT[]": "cannot cast text",
+    "SELECT to_char(at - TIMESTAMP '2026-01-01', 'HH24:MI') FROM parcels": "no patterns",
+    "SELECT generate_series(DATE '2026-01-01', DATE '2026-01-06', INTERVAL '1 day 12 hours')": "whole days",
+    "SELECT 1 FROM parcels POSITIONAL JOIN depot": "not supported",
     "SELECT sqrt(-1.0)": "negative",
     "SELECT 20260130::DATE": "number of type",
     "CREATE TABLE rounded_ids AS SELECT coalesce(big, 0.0) FROM parcels": "9007199254740993",
@@ -581,6 +637,12 @@ def test_text_is_not_rounded_to_a_truncated_decimal(client):
     assert fetch_rows(client, query) == [(True,)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the float is cast to a decimal")
+def test_a_float_in_a_struct_is_not_rounded_beside_a_long_decimal(client):
+    query = "SELECT (CASE WHEN n < 0 THEN {'a': d} ELSE {'a': 1e-30} END)['a'] FROM operands"
+    assert fetch_rows(client, query) == [(1e-30,)]
+
+
 def test_a_number_is_not_inserted_as_a_date(client):
     client.sql("CREATE TABLE deliveries (day DATE)")
     for source in ["VALUES (20260130)", "SELECT n FROM parcels"]:
@@ -609,6 +671,13 @@ def test_a_float_parameter_is_a_double(client):
         ) == [(2,)]
         assert fetch_rows(client, "SELECT id FROM parcels WHERE big = ?", [2.0**60], **options) == [(1,)]
         assert fetch_rows(client, "SELECT id FROM parcels WHERE price = ?", [19.99], **options) == [(2,)]
+
+
+def test_a_timestamp_parameter_keeps_its_zone(client):
+    instant = datetime(2026, 7, 1, 10, tzinfo=UTC)
+    query = "SELECT ? AT TIME ZONE 'Asia/Tokyo', ?, ?"
+    expected = (datetime(2026, 7, 1, 19), instant, datetime(2026, 7, 1))
+    assert fetch_rows(client, query, [instant, instant, datetime(2026, 7, 1)]) == [expected]
 
 
 def test_a_parameter_is_not_a_position(client):

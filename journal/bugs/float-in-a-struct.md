@@ -7,8 +7,11 @@ release was right, unless the decimal was declared. An integer beside a `REAL` w
 
 **Cause.** The common type was chosen for values and arrays. For the fields of structs, DataFusion cast a `DOUBLE` to `DECIMAL(30, 15)`.
 
-**Fix.** An integer or a decimal becomes a `DOUBLE` where another struct has a float in that field. A declared decimal beside written fractions
-stays a decimal, with DataFusion's 15 decimal places.
+**Fix.** An integer or a decimal becomes a `DOUBLE` where another struct has a float in that field. The same holds for maps.
+
+**Not fixed.** A struct has one origin for all its fields, so a float in it may be a written fraction, beside which a long decimal must keep its
+digits. A float beside a declared decimal of over 15 digits is therefore still rounded to 15 decimal places. So is a longer fraction beside any
+declared decimal. `test_a_float_in_a_struct_is_not_rounded_beside_a_long_decimal` is expected to fail.
 
 **Test.** `NUMBER_ORIGINS` in `tests/test_sql_values.py`.
 

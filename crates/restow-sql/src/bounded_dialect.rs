@@ -21,7 +21,7 @@ const STEPS_PER_TOKEN: usize = 256;
 const MAX_CPU_TIME: Duration = Duration::from_secs(5);
 const STEPS_PER_CLOCK_READ: usize = 4096;
 
-/// Accepts the syntax of [`GenericDialect`].
+/// Accepts the syntax of [`GenericDialect`], but does not read a comment that starts with `/*!` as SQL.
 #[derive(Debug)]
 struct BoundedDialect {
     max_step_count: usize,
@@ -99,7 +99,7 @@ impl Dialect for BoundedDialect {
         GenericDialect.is_identifier_part(character)
     }
 
-    // Every flag that `GenericDialect` overrides. Compare the list with its source when the parser is upgraded.
+    // Every other flag that `GenericDialect` overrides. Compare the list with its source when the parser is upgraded.
     delegate_flags! {
         supports_unicode_string_literal supports_partition_by_after_order_by supports_array_join_syntax
         supports_group_by_expr supports_group_by_with_modifier
@@ -115,7 +115,7 @@ impl Dialect for BoundedDialect {
         supports_projection_trailing_commas supports_asc_desc_in_column_definition supports_try_convert
         supports_bitwise_shift_operators supports_comment_on supports_load_extension
         supports_named_fn_args_with_assignment_operator supports_struct_literal supports_empty_projections
-        supports_nested_comments supports_multiline_comment_hints supports_user_host_grantee
+        supports_nested_comments supports_user_host_grantee
         supports_string_escape_constant supports_array_typedef_with_brackets supports_match_against
         supports_set_names supports_comma_separated_set_assignments supports_filter_during_aggregation
         supports_select_wildcard_exclude supports_data_type_signed_suffix supports_interval_options

@@ -3,9 +3,14 @@
 //! Both planners use this, so a predicate means the same in both, and a column is never cast, which would
 //! prevent pruning.
 
-use arrow::compute::kernels::cast_utils::string_to_datetime;
+use std::sync::LazyLock;
+
+use arrow::compute::kernels::cast_utils::{
+    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config, string_to_datetime,
+};
 use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{DateTime, TimeDelta, Utc};
+use regex::Regex;
 use restow_scan::ComparisonOperator;
 use restow_types::{ColumnType, Value, get_nanoseconds_per_unit};
 
@@ -117,6 +122,40 @@ pub(crate) fn is_encoded_binary(text: &str) -> bool {
     text.contains("\\x")
         || groups.clone().map(str::len).eq([8, 4, 4, 4, 12])
             && groups.flat_map(str::bytes).all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// Returns whether the timestamp `text` has an offset or the name of a zone.
+pub(crate) fn has_zone(text: &str) -> bool {
+    let time = text.trim().split_once(['T', 't', ' ']).map_or("", |(_, time)| time);
+    time.contains(|character: char| matches!(character, '+' | '-') || character.is_ascii_alphabetic())
+}
+
+/// A number without a unit is in seconds. A fraction of a year is rounded to months, and a month has 30 days.
+pub(crate) fn parse_interval(text: &str) -> Option<IntervalMonthDayNano> {
+    static FRACTION: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"([-+]?[0-9]*\.[0-9]+)\s*([A-Za-z]+)").expect("the pattern is valid"));
+    let parse_truncated = |text: &str| {
+        parse_interval_month_day_nano_config(text, IntervalParseConfig::new(IntervalUnit::Second)).ok()
+    };
+    let mut interval = parse_truncated(text)?;
+    for (component, [amount, unit]) in FRACTION.captures_iter(text).map(|groups| groups.extract()) {
+        let amount: f64 = amount.parse().ok()?;
+        let truncated = parse_truncated(component)?;
+        let remainder = match parse_truncated(&format!("1 {unit}"))?.months {
+            0 => continue,
+            1 => {
+                let days = amount.fract() * 30.0 - f64::from(truncated.days);
+                IntervalMonthDayNano::new(0, 0, (days * 86_400e6).round() as i64 * 1000)
+            }
+            month_count => {
+                let months =
+                    (amount * f64::from(month_count)).round_ties_even() - f64::from(truncated.months);
+                IntervalMonthDayNano::new(months as i32, 0, 0)
+            }
+        };
+        interval = interval.checked_add(remainder)?;
+    }
+    Some(interval)
 }
 
 /// Returns the length of an interval in UTC, unless it has months, whose length varies.

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use restow_types::{ColumnType, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::constant::Constant;
+use super::constant::{Constant, has_zone};
 
 const MAX_PARAMETER_COUNT: usize = 8192;
 /// The limit of the strings in the bound statement. One value counts once for each placeholder that names it.
@@ -41,7 +41,7 @@ pub enum SqlParameter {
     Binary(Vec<u8>),
     /// `YYYY-MM-DD`.
     Date(String),
-    /// RFC 3339. Without an offset it is in UTC.
+    /// RFC 3339. With an offset it is a `TIMESTAMPTZ`, and without one a `TIMESTAMP`.
     Timestamp(String),
     /// The items of `IN (?)`, which are not lists. Without a serialized form, untrusted bytes cannot nest it.
     #[serde(skip)]
@@ -130,7 +130,10 @@ impl SqlParameter {
                 Expr::value(Value::HexStringLiteral(bytes.iter().map(|byte| format!("{byte:02x}")).collect()))
             }
             Self::Date(text) => create_cast(text, ast::DataType::Date),
-            Self::Timestamp(text) => create_cast(text, ast::DataType::Timestamp(None, TimezoneInfo::None)),
+            Self::Timestamp(text) => {
+                let zone = if has_zone(text) { TimezoneInfo::WithTimeZone } else { TimezoneInfo::None };
+                create_cast(text, ast::DataType::Timestamp(None, zone))
+            }
         })
     }
 }

@@ -1,9 +1,11 @@
 //! Splits a statement into tokens, and corrects those that the parser would take for an alias or a comment.
 
-use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
+
+use crate::bounded_dialect::parse_within_limits;
+use crate::constant::parse_interval;
 
 /// A word after one of these is a name, and never an operator.
 const NAME_PREFIXES: [Keyword; 24] = {
@@ -15,7 +17,11 @@ const NAME_PREFIXES: [Keyword; 24] = {
 };
 
 pub(crate) fn tokenize_statement(text: &str) -> Result<Vec<TokenWithSpan>, ParserError> {
-    let tokenize = |text: &str| Tokenizer::new(&GenericDialect, text).tokenize_with_location();
+    let tokenize = |text: &str| {
+        let tokens =
+            parse_within_limits(text.len(), |dialect| Tokenizer::new(dialect, text).tokenize_with_location());
+        Ok::<_, ParserError>(tokens.map_err(|error| ParserError::TokenizerError(error.message))??)
+    };
     let mut tokens = tokenize(text)?;
     let continues_past_return = |token: &TokenWithSpan| {
         matches!(&token.token, Token::Whitespace(Whitespace::SingleLineComment { comment, .. })
@@ -32,7 +38,46 @@ pub(crate) fn tokenize_statement(text: &str) -> Result<Vec<TokenWithSpan>, Parse
             ));
         }
     }
+    correct_keywords(&mut tokens)?;
     correct_tokens(tokens)
+}
+
+/// Reads `interval` in `interval - 1` as a name, and rejects `POSITIONAL JOIN`, whose first word would be an alias.
+fn correct_keywords(tokens: &mut [TokenWithSpan]) -> Result<(), ParserError> {
+    let tokens = tokens.iter_mut().map(|token| &mut token.token);
+    let mut tokens = Vec::from_iter(tokens.filter(|token| !matches!(token, Token::Whitespace(_))));
+    for index in 0..tokens.len() {
+        let is_type = index > 0 && *tokens[index - 1] == Token::DoubleColon;
+        match &mut tokens[index..] {
+            [
+                Token::Word(word),
+                Token::Minus | Token::Plus,
+                Token::Number(..) | Token::Placeholder(_),
+                rest @ ..,
+            ] if word.keyword == Keyword::INTERVAL
+                && !is_type
+                && !rest.first().is_some_and(|next| is_unit(next)) =>
+            {
+                word.keyword = Keyword::NoKeyword
+            }
+            [Token::Word(word), Token::Word(next), ..]
+                if next.keyword == Keyword::JOIN
+                    && word.quote_style.is_none()
+                    && word.value.eq_ignore_ascii_case("POSITIONAL") =>
+            {
+                return Err(ParserError::TokenizerError(
+                    "POSITIONAL JOIN is not supported; join on row_number(), or quote an alias of that name"
+                        .into(),
+                ));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn is_unit(token: &Token) -> bool {
+    matches!(token, Token::Word(word) if word.keyword != Keyword::NoKeyword && parse_interval(&format!("1 {}", word.value)).is_some())
 }
 
 /// Expands `ISNULL` and `NOTNULL`, and joins strings that a line break separates.

@@ -2,16 +2,13 @@
 
 use std::borrow::Cow;
 
-use arrow::compute::kernels::cast_utils::{
-    IntervalParseConfig, IntervalUnit, parse_interval_month_day_nano_config,
-};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, Expr, Interval, UnaryOperator, Value,
 };
 
 use super::syntax::recognize_call;
 use super::{Literal, Scope};
-use crate::constant::{Constant, get_interval_nanoseconds};
+use crate::constant::{Constant, get_interval_nanoseconds, parse_interval};
 use crate::parameters::parse_placeholder_number;
 
 impl Scope<'_> {
@@ -117,12 +114,9 @@ impl Scope<'_> {
             Some(unit) => format!("{} {unit}", amount.parse::<i64>().ok()?),
             None => amount,
         };
-        get_interval_nanoseconds(
-            parse_interval_month_day_nano_config(&text, IntervalParseConfig::new(IntervalUnit::Second))
-                .ok()?,
-        )
-        // The general planner decides on the precision of the sum.
-        .filter(|length_ns| length_ns % 1000 == 0)
-        .map(i128::from)
+        get_interval_nanoseconds(parse_interval(&text)?)
+            // The general planner decides on the precision of the sum.
+            .filter(|length_ns| length_ns % 1000 == 0)
+            .map(i128::from)
     }
 }

@@ -129,7 +129,7 @@ impl<'a> Lexer<'a> {
         !self.rest.is_empty()
     }
 
-    /// Returns whether it skipped a comment. It leaves a nested one, and `/*!`, whose text the parser reads as SQL.
+    /// Returns whether it skipped a comment. It leaves a nested one, and one that starts with `/*!`, to the parser.
     fn skip_comment(&mut self) -> bool {
         let rest = match self.rest.as_bytes() {
             [b'-', b'-', ..] => Some(self.rest.split_once('\n').unwrap_or((self.rest, "")))

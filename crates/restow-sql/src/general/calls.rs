@@ -5,8 +5,8 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::{ScalarFunction, WindowFunction};
 use datafusion::logical_expr::type_coercion::binary::type_union_resolution;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, Like, Operator, WindowFrameBound, WindowFrameUnits, binary_expr, cast,
-    lit, try_cast,
+    BinaryExpr, Cast, Expr, ExprSchemable, Like, Operator, TryCast, WindowFrameBound, WindowFrameUnits,
+    binary_expr, cast, lit, try_cast,
 };
 
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
@@ -90,6 +90,15 @@ pub(super) fn correct_call(expr: &Expr, schema: &DFSchema, origins: &Origins) ->
         Expr::Cast(node) if node.field.data_type().is_string() => origins
             .convert_for_text(&node.expr, schema)
             .map(|decimal| cast(decimal, node.field.data_type().clone())),
+        // Arrow would make an array of one element.
+        Expr::Cast(Cast { expr: operand, field }) | Expr::TryCast(TryCast { expr: operand, field })
+            if field.data_type().is_nested() && operand.get_type(schema)?.is_string() =>
+        {
+            return plan_err!(
+                "cannot cast text to {}; write ARRAY['a', 'b'], or split the text with string_to_array",
+                field.data_type()
+            );
+        }
         // Arrow has no such cast.
         Expr::Cast(node)
             if *node.field.data_type() == DataType::Boolean && node.expr.get_type(schema)?.is_decimal() =>
@@ -238,6 +247,30 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
                 return Ok(Some(parse_time(arguments)));
             }
             arguments = vec![parse_time(arguments)];
+        }
+        // DataFusion would ignore the pattern.
+        ("to_char", [Duration(_) | DataType::Interval(_), _]) => {
+            return plan_err!(
+                "to_char has no patterns for an interval or a difference of timestamps; cast it to TEXT, or add it to a date"
+            );
+        }
+        // DataFusion would end a whole step before the last date.
+        ("range", [start, end, _])
+            if [start, end].contains(&&Date32)
+                && [start, end].iter().all(|it| **it == Date32 || it.is_string()) =>
+        {
+            let end = convert_type(arguments[1].clone(), &Date32, schema);
+            return Ok(Some(call_function(
+                "array_remove",
+                vec![call_function("generate_series", arguments), end],
+            )));
+        }
+        ("array_sort", [_] | [_, _])
+            if arguments
+                .get(1)
+                .is_none_or(|order| get_text(order).is_some_and(|it| it.eq_ignore_ascii_case("ASC"))) =>
+        {
+            arguments.splice(1.., [lit("ASC"), lit("NULLS LAST")]);
         }
         ("to_char" | "to_date", [first, ..]) => {
             if call.name() == "to_char" && *first == Date32 {

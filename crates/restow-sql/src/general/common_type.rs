@@ -18,7 +18,8 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
 use super::expression::convert_comparison_operator;
 use super::functions::{
-    INTERVAL_LENGTH, MATCH_REAL, MAX_EXACT_DIGITS, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits, has_nanoseconds,
+    COMPARE_VALUES, INTERVAL_LENGTH, MATCH_REAL, MAX_EXACT_DIGITS, TO_WIDE_INTEGER, WIDE_INTEGER,
+    call_function, count_digits, has_nanoseconds,
 };
 use super::leaf_types::{TypeRule, contains_type, convert_leaves};
 use super::null_safe_joins::move_keys_to_filter;
@@ -287,6 +288,9 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
         {
             compare(vec![&mut binary.left, &mut binary.right])
         }
+        Expr::ScalarFunction(call) if call.name() == COMPARE_VALUES => {
+            compare(call.args.iter_mut().collect())
+        }
         Expr::InList(in_list) => compare(in_list.list.iter_mut().chain([&mut *in_list.expr]).collect()),
         Expr::Case(case) => {
             let (mut tests, mut results): (Vec<_>, Vec<_>) =
@@ -452,7 +456,10 @@ fn unify_fields(operands: &mut [Operand]) {
         return;
     }
     // A declared decimal stays one beside fractions. A struct has one origin, so the float may be one in any case.
-    let choose_type: TypeRule = match (has_declared(DataType::is_decimal), has_declared(DataType::is_floating)) {
+    let choose_type: TypeRule = match (
+        has_declared(DataType::is_decimal),
+        has_declared(DataType::is_floating),
+    ) {
         (false, _) => choose_double_beside_float,
         (true, false) => return,
         (true, true) => |data_type, all_types| {

@@ -33,7 +33,7 @@ use super::number_origins::{Origin, Origins};
 use super::overflow::check_overflow;
 use super::recursive_types::choose_recursive_types;
 use super::row_encoding::encode_ordered_operands;
-use super::volatility::retype_references;
+use super::volatility::{contains_random, retype_references};
 use crate::constant::{Constant, NANOSECONDS_PER_DAY};
 
 /// A `DOUBLE` tells apart all decimals whose digits, read as an integer, are below this.
@@ -160,6 +160,7 @@ impl Binder {
         // DataFusion's simplifier would turn a list of only a subquery into a subquery of any number of rows.
         if let Expr::InList(InList { expr: subject, list, negated }) = &expr
             && list.iter().any(|item| matches!(item, Expr::ScalarSubquery(_)))
+            && (list.len() == 1 || !contains_random(subject))
         {
             let (subqueries, others): (Vec<_>, Vec<_>) =
                 list.iter().cloned().partition(|item| matches!(item, Expr::ScalarSubquery(_)));

@@ -21,6 +21,7 @@ use restow_scan::{AggregateFunction, canonicalize_floats};
 use super::aggregates::create_exact_aggregate;
 use super::expression::{convert_comparison_operator, rewrite_expressions};
 use super::functions::normalize_intervals;
+use super::nested_extreme::create_nested_extreme;
 use super::row_encoding::{ENCODE_ROW, is_encodable_nested_type};
 use super::volatility::contains_random;
 use crate::scan::parse_aggregate_function;
@@ -206,6 +207,11 @@ impl Canonicalizer<'_> {
             // DataFusion's own implementations skip NaN in some groupings and keep it in others.
             Some(extreme @ (AggregateFunction::Min | AggregateFunction::Max)) => {
                 let Some(argument) = arguments.first() else { return Ok(()) };
+                if argument.get_type(self.schema).is_ok_and(|data_type| is_encodable_nested_type(&data_type))
+                {
+                    *function = create_nested_extreme(extreme == AggregateFunction::Min);
+                    self.is_changed = true;
+                }
                 if !argument.get_type(self.schema).is_ok_and(|data_type| data_type.is_floating()) {
                     return self.canonicalize_all(arguments);
                 }

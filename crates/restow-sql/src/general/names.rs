@@ -7,16 +7,14 @@ use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
     CteAsMaterialized, Expr, Ident, ObjectName, Query, Select, SelectItem, SetExpr, TableFactor, VisitMut,
     VisitorMut,
 };
 use restow_types::{Error, Result};
 
-use super::session::SESSION;
-use super::syntax::{ExpressionRewriter, prepare_query, prepare_select};
-use crate::parse::{get_single_identifier, get_table_name};
+use super::syntax::{ExpressionRewriter, is_random_call, prepare_query, prepare_select};
+use crate::parse::get_table_name;
 use crate::query::QueryTable;
 
 /// Each use of a common table expression counts as all the relations in it.
@@ -223,13 +221,7 @@ impl VisitorMut for Resolver {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
-        if let Expr::Function(call) = expr {
-            let function = get_single_identifier(&call.name)
-                .and_then(|name| SESSION.scalar_functions().get(&name.value));
-            self.mark_random(
-                function.is_some_and(|function| function.signature().volatility == Volatility::Volatile),
-            );
-        }
+        self.mark_random(is_random_call(expr));
         self.rewriter.leave_expression(expr).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 

@@ -3,18 +3,15 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, DFSchemaRef, Result, plan_err};
-use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::common::{DFSchemaRef, Result, plan_err};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Expr, Filter, LogicalPlan, MaterializedCte, MaterializedCteId, MaterializedCtePlan, MaterializedCteScan,
-    Projection, Window,
 };
 
 use super::ordinal::ORDINAL;
 use super::programs::is_program_call;
 use super::subqueries::{list_outer_columns, reads_work_table};
-use crate::scan::find_or_append;
 
 /// Starts the name of a `WITH` query that is evaluated once. The capital letter keeps it apart from written names.
 pub(super) const SHARED_QUERY_PREFIX: &str = "Shared";
@@ -56,46 +53,6 @@ pub(super) fn separate_volatile_conjuncts(plan: LogicalPlan) -> Result<Transform
         separated = LogicalPlan::Filter(Filter::try_new(predicate, Arc::new(separated))?);
     }
     Ok(Transformed::yes(separated))
-}
-
-/// Computes each random key of a window once, below it. The sort and the window would each draw their own values.
-pub(super) fn project_random_window_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
-    // The capital letters keep the name apart from those in the query.
-    let create_name = |index: usize| format!("RandomKey{index}");
-    let list_columns =
-        |plan: &LogicalPlan| Vec::from_iter(plan.schema().columns().into_iter().map(Expr::Column));
-    let rewrite_node = |plan: LogicalPlan| {
-        let LogicalPlan::Window(node) = &plan else { return Ok(Transformed::no(plan)) };
-        let mut keys = Vec::new();
-        let mut replace_keys = |mut expr: Expr| {
-            if let Expr::WindowFunction(call) = &mut expr {
-                let sort_keys = call.params.order_by.iter_mut().map(|key| &mut key.expr);
-                for key in
-                    call.params.partition_by.iter_mut().chain(sort_keys).filter(|key| contains_random(key))
-                {
-                    *key = Column::from_name(create_name(find_or_append(&mut keys, key))).into();
-                }
-            }
-            Ok(Transformed::yes(expr))
-        };
-        let mut calls = Vec::new();
-        for call in &node.window_expr {
-            let name = NamePreserver::new_for_projection().save(call);
-            calls.push(name.restore(call.clone().transform_up(&mut replace_keys)?.data));
-        }
-        if keys.is_empty() {
-            return Ok(Transformed::no(plan));
-        }
-        let mut inputs = list_columns(&node.input);
-        inputs.extend(keys.into_iter().enumerate().map(|(index, key)| key.alias(create_name(index))));
-        let input = LogicalPlan::Projection(Projection::try_new(inputs, node.input.clone())?);
-        let window = LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?);
-        Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(
-            list_columns(&plan),
-            Arc::new(window),
-        )?)))
-    };
-    Ok(plan.transform_up_with_subqueries(rewrite_node)?.data)
 }
 
 /// Replaces the copies of each shared `WITH` query by references to one materialized result.

@@ -18,10 +18,10 @@ use restow_types::get_nanoseconds_per_unit;
 
 use super::numbers::MAX_EXACT_EXPONENT;
 use super::text::format_values;
-use super::time::{convert_to_intervals, get_counts, parse_interval, set_time_type};
+use super::time::{convert_to_intervals, get_counts, set_time_type};
 use super::time_conversions::{convert_seconds, convert_to_local_times};
 use super::{WIDE_INTEGER, call_function, define_function};
-use crate::constant::{Constant, remove_time_of_day, scale_number};
+use crate::constant::{Constant, parse_interval, remove_time_of_day, scale_number};
 use crate::general::number_origins::DECLARED_CAST;
 use crate::time_zone::has_transitions;
 
@@ -51,10 +51,10 @@ pub(in crate::general) fn replace_cast(expr: &Expr, schema: &DFSchema) -> Result
     };
     let source = operand.get_type(schema)?;
     reject_number_as_date(&source, target)?;
+    let is_implicit = matches!(expr, Expr::Cast(node) if node.field.name() != DECLARED_CAST);
     if is_exact_in_arrow(&source, target) || !arrow::compute::can_cast_types(&source, target) {
         return Ok(None);
     }
-    let is_implicit = matches!(expr, Expr::Cast(node) if node.field.name() != DECLARED_CAST);
     let name = if is_implicit && parses_decimals(&source, target) { EXACT_CAST } else { name };
     Ok(Some(call_function(name, vec![*operand.clone(), lit(ScalarValue::try_new_null(target)?)])))
 }
@@ -71,7 +71,7 @@ fn parses_decimals(source: &DataType, target: &DataType) -> bool {
     }
 }
 
-fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
+pub(super) fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
     if let Some(result) = convert_children(array, target, cast_exactly)? {
         return Ok(result);
     }

@@ -4,26 +4,32 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int64Array, ListBuilder, StringBuilder};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{binary, cast, interleave, is_null};
+use arrow::compute::{binary, cast, interleave, is_null, take};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF};
 use regex::Regex;
 
 use super::distant_dates::extract_field;
+use super::time::convert_to_intervals;
 use super::{Kernel, apply_kernel};
+use crate::constant::NANOSECONDS_PER_DAY;
 use crate::general::bounded::matches::{count_matches, locate_matches, replace_matches};
 use crate::general::row_encoding::{encode_rows, is_encodable_nested_type};
 use crate::general::session::SESSION;
 
-pub(super) const CORRECTED_FUNCTIONS: [&str; 14] = [
+pub(super) const CORRECTED_FUNCTIONS: [&str; 18] = [
+    "array_max",
+    "array_min",
     "array_remove",
     "array_remove_all",
     "date_part",
+    "generate_series",
     "greatest",
     "least",
     "log",
     "lpad",
+    "range",
     "regexp_count",
     "regexp_instr",
     "regexp_match",
@@ -39,7 +45,13 @@ pub(super) fn invoke_corrected(function: &ScalarUDF, mut call: ScalarFunctionArg
         "array_remove" | "array_remove_all" if result_type.is_nested() => {
             return remove_elements(function, call);
         }
+        "array_max" if is_encodable_nested_type(&result_type) => |lists, _| select_elements(&lists[0], true),
+        "array_min" if is_encodable_nested_type(&result_type) => |lists, _| select_elements(&lists[0], false),
         "date_part" => return extract_field(function, call),
+        "generate_series" | "range" if call.args[0].data_type() == DataType::Date32 => {
+            check_date_steps(&call.args[2].to_array(1)?)?;
+            return function.invoke_with_args(call);
+        }
         "greatest" if is_encodable_nested_type(&result_type) => |values, _| select_extremes(values, true),
         "least" if is_encodable_nested_type(&result_type) => |values, _| select_extremes(values, false),
         "log" => compute_logarithms,
@@ -81,6 +93,16 @@ fn remove_elements(function: &ScalarUDF, call: ScalarFunctionArgs) -> Result<Col
         SESSION.scalar_functions()["array_compact"].invoke_with_args(list_call)?.into_array(row_count)?;
     let others = function.invoke_with_args(call)?.into_array(row_count)?;
     Ok(zip(&has_null_element, &cast(&compacted, others.data_type())?, &others)?.into())
+}
+
+/// DataFusion would drop the part of a day from each step.
+fn check_date_steps(steps: &ArrayRef) -> Result<()> {
+    if convert_to_intervals(steps)?.iter().flatten().any(|step| step.nanoseconds % NANOSECONDS_PER_DAY != 0) {
+        return exec_err!(
+            "the step of a series of dates must be whole days or months; cast the dates to TIMESTAMP"
+        );
+    }
+    Ok(())
 }
 
 fn get_integers(array: &ArrayRef) -> Result<ArrayRef> {
@@ -175,6 +197,26 @@ fn compile_pattern((pattern, flags): (&str, &str)) -> Result<Regex> {
             "regexp_match cannot compile the pattern {pattern:?} with the flags {flags:?}: {error}"
         )
     })
+}
+
+/// Selects the greatest or the least element of each list of lists or structs, as [`select_extremes`] does.
+fn select_elements(lists: &ArrayRef, is_greatest: bool) -> Result<ArrayRef> {
+    let (DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _)) =
+        lists.data_type()
+    else {
+        return exec_err!("array_min and array_max take an array, not {}", lists.data_type());
+    };
+    let lists = cast(lists, &DataType::LargeList(item.clone()))?;
+    let lists = lists.as_list::<i64>();
+    let keys = encode_rows(lists.values())?;
+    let select_element = |(row, bounds): (usize, &[i64])| {
+        let candidates =
+            (bounds[0]..bounds[1]).filter(|index| lists.is_valid(row) && keys.is_valid(*index as usize));
+        let get_key = |index: &i64| keys.value(*index as usize);
+        if is_greatest { candidates.max_by_key(get_key) } else { candidates.min_by_key(get_key) }
+    };
+    let indices: Int64Array = lists.offsets().windows(2).enumerate().map(select_element).collect();
+    Ok(take(lists.values(), &indices, None)?)
 }
 
 /// Selects among lists or structs, in which a null element is the greatest. A null argument is ignored.

@@ -16,13 +16,15 @@ mod wrapper;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, ScalarValue, exec_err};
+use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
+use self::casts::cast_exactly;
 pub(super) use self::casts::{CAST, MAX_EXACT_DIGITS, cast_strictly, count_digits, replace_cast};
 pub(super) use self::numbers::{
     DECIMAL_DIVIDE, DECIMAL_REMAINDER, FORMAT_ROUNDED, MATCH_REAL, ROUND_FLOAT, TO_WIDE_INTEGER,
@@ -35,8 +37,12 @@ pub(super) use self::time::{
 };
 pub(super) use self::time_conversions::{FORMAT_TIME, FROM_LOCAL_TIME, PARSE_TIME, TO_LOCAL_TIME};
 pub(super) use self::wrapper::wrap_faulty_function;
+use super::floats::canonicalize_array;
+use super::row_encoding::encode_rows;
 use super::session::SESSION;
 
+/// `CompareValues(left, right)` is 0, 1 or 2 for a `left` that is less, equal or greater.
+pub(super) const COMPARE_VALUES: &str = "CompareValues";
 /// `Label(value, text)` is `value`. See `labels`.
 pub(super) const LABEL: &str = "Label";
 /// `SingleValue(value, row_count)` is the `value` of a scalar subquery.
@@ -58,6 +64,7 @@ struct Function {
 pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
     let mut functions = vec![
         define_function(LABEL, get_first_type, |arguments, _| Ok(arguments[0].clone())),
+        define_function(COMPARE_VALUES, |_| Ok(DataType::Int64), compare_values),
         define_function(SINGLE_VALUE, get_first_type, check_single_value),
     ];
     functions.extend(casts::create_functions());
@@ -91,6 +98,17 @@ fn apply_kernel(
 
 fn get_first_type(types: &[DataType]) -> Result<DataType> {
     Ok(types[0].clone())
+}
+
+fn compare_values(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+    let [left_type, right_type] = [0, 1].map(|index| arguments[index].data_type());
+    let Some(data_type) = comparison_coercion(left_type, right_type) else {
+        return exec_err!("cannot compare a value of type {left_type} with one of type {right_type}");
+    };
+    let encode = |values: &ArrayRef| encode_rows(&canonicalize_array(&cast_exactly(values, &data_type)?)?);
+    let [left, right] = [encode(&arguments[0])?, encode(&arguments[1])?];
+    let orders = left.iter().zip(&right).map(|(left, right)| Some(left?.cmp(right?) as i64 + 1));
+    Ok(Arc::new(if data_type.is_null() { Int64Array::new_null(left.len()) } else { orders.collect() }))
 }
 
 fn check_single_value(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use arrow::array::timezone::Tz;
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Int64Array, IntervalMonthDayNanoArray};
 use arrow::compute::cast;
-use arrow::compute::kernels::cast_utils::{self, IntervalParseConfig, parse_interval_month_day_nano_config};
 use arrow::datatypes::{
     DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
 };
@@ -245,12 +244,6 @@ fn truncate_times(arguments: &[ArrayRef], data_type: &DataType) -> Result<ArrayR
             .push(field.and(count).map(|count| truncate(count).ok_or_else(create_range_error)).transpose()?);
     }
     set_time_type(results.into(), data_type)
-}
-
-/// A number without a unit is in seconds.
-pub(super) fn parse_interval(text: &str) -> Option<IntervalMonthDayNano> {
-    parse_interval_month_day_nano_config(text, IntervalParseConfig::new(cast_utils::IntervalUnit::Second))
-        .ok()
 }
 
 /// Carries each 24 hours into a day, so that the order of the fields is that of the lengths.

@@ -41,7 +41,7 @@ impl Rewriter {
         if let Some(correlation) = self.pull_up_filters(&subquery)? {
             return Ok(correlation);
         }
-        let domain = self.create_domain(outer_rows, list_outer_columns(&subquery))?;
+        let domain = self.create_domain(outer_rows, &subquery)?;
         Ok(Correlation { rows: self.join_domain(subquery, &domain)?, conditions: domain.list_conditions() })
     }
 
@@ -63,7 +63,7 @@ impl Rewriter {
             return Ok(Correlation { rows: LogicalPlan::Aggregate(groups), conditions });
         }
         let subquery = LogicalPlan::Aggregate(node);
-        let domain = self.create_domain(outer_rows, list_outer_columns(&subquery))?;
+        let domain = self.create_domain(outer_rows, &subquery)?;
         Ok(Correlation { rows: self.join_domain(subquery, &domain)?, conditions: domain.list_conditions() })
     }
 

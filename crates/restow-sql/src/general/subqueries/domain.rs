@@ -18,7 +18,8 @@ use datafusion::logical_expr::{
 
 use super::references::{bind_node, is_lateral, list_columns_outside, list_outer_columns, rename_outside};
 use super::{
-    Rewriter, add_filter, complete_aggregate, join_plans, list_columns, project_plan, reject_subquery,
+    ROW_NUMBER_PREFIX, Rewriter, add_filter, calls_random, complete_aggregate, join_plans, list_columns,
+    project_plan, reject_subquery,
 };
 use crate::general::null_safe_joins::compare_null_safely;
 
@@ -52,8 +53,13 @@ impl Rewriter {
     pub(super) fn create_domain(
         &mut self,
         outer_rows: &LogicalPlan,
-        outer_columns: Vec<Column>,
+        subquery: &LogicalPlan,
     ) -> Result<Domain> {
+        let mut outer_columns = list_outer_columns(subquery);
+        if calls_random(subquery) {
+            let columns = outer_rows.schema().columns().into_iter();
+            outer_columns.extend(columns.filter(|column| column.name.starts_with(ROW_NUMBER_PREFIX)));
+        }
         let keys: Vec<_> = outer_columns.iter().map(|_| self.create_column()).collect();
         let columns =
             outer_columns.iter().zip(&keys).map(|(column, key)| Expr::from(column.clone()).alias(&key.name));

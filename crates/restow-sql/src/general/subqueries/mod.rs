@@ -13,9 +13,10 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
+use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, Projection, lit};
+use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, lit};
 
 use self::expressions::OuterRows;
 pub(super) use self::references::list_outer_columns;
@@ -29,6 +30,8 @@ use super::volatility::is_random;
 const MAX_COPIED_STEP_COUNT: usize = 4096;
 /// The aggregates whose value for no rows is zero. That of the others is null.
 const COUNTING_AGGREGATES: [&str; 2] = ["count", "regr_count"];
+/// Starts the name of a column that numbers the outer rows of a random subquery.
+const ROW_NUMBER_PREFIX: &str = "OuterRow";
 
 #[derive(Default)]
 struct Rewriter {
@@ -48,7 +51,35 @@ pub(super) fn rewrite_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
 }
 
 impl Rewriter {
+    /// A correlated subquery that calls `random()` runs for each outer row, so its domain includes the row's number.
     fn rewrite_node(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        let draws_for_each_row =
+            |subquery: &LogicalPlan| calls_random(subquery) && !list_outer_columns(subquery).is_empty();
+        let mut needs_numbers = matches!(&plan, LogicalPlan::Join(join) if is_lateral(&join.right) && draws_for_each_row(&join.right));
+        plan.apply_expressions(|expr| {
+            needs_numbers |= contains_node(expr, |node| {
+                get_subquery(node).is_some_and(|it| draws_for_each_row(&it.subquery))
+            });
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        if !needs_numbers {
+            return self.join_subqueries(plan);
+        }
+        let columns = list_columns(plan.schema());
+        let numbered = plan.map_children(|input| self.number_rows(input))?.data.recompute_schema()?;
+        project_plan(self.join_subqueries(numbered)?.data, columns).map(Transformed::yes)
+    }
+
+    /// The numbers follow the order of the rows, so each copy of the result has the same.
+    fn number_rows(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        if is_lateral(&plan) {
+            return Ok(Transformed::no(plan));
+        }
+        let number = row_number().alias(format!("{ROW_NUMBER_PREFIX}{}", self.create_column().name));
+        LogicalPlanBuilder::from(plan).window([number])?.build().map(Transformed::yes)
+    }
+
+    fn join_subqueries(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let mut has_subquery = false;
         plan.apply_expressions(|expr| {
             has_subquery |= needs_join(expr);
@@ -73,7 +104,7 @@ impl Rewriter {
         // A program in a subquery sees only the rows that the other conjuncts keep (invariant I8).
         remaining.sort_by_key(is_volatile);
         for conjunct in remaining {
-            if is_volatile(&conjunct) && needs_join(&conjunct) && !has_expression(&rows.plan, &is_random) {
+            if is_volatile(&conjunct) && needs_join(&conjunct) && !calls_random(&rows.plan) {
                 rows = OuterRows::new(rows.plan);
             }
             self.apply_conjunct(&mut rows, conjunct)?;
@@ -146,7 +177,7 @@ impl Rewriter {
 
     fn rewrite_lateral_join(&mut self, mut join: Join) -> Result<LogicalPlan> {
         let columns = list_columns(&join.schema);
-        let domain = self.create_domain(&join.left, list_outer_columns(&join.right))?;
+        let domain = self.create_domain(&join.left, &join.right)?;
         join.right = Arc::new(self.join_domain(Arc::unwrap_or_clone(join.right), &domain)?);
         let conditions = domain.list_conditions().into_iter().map(references::bind_expression);
         join.filter = conjunction(conditions.collect::<Result<Vec<_>>>()?.into_iter().chain(join.filter));
@@ -161,7 +192,7 @@ impl Rewriter {
 
     /// Returns a copy of `plan` that gives the same rows.
     fn copy_plan(&mut self, plan: &LogicalPlan) -> Result<LogicalPlan> {
-        if has_expression(plan, &is_random) || reads_work_table(plan) {
+        if calls_random(plan) || reads_work_table(plan) {
             return reject_subquery(
                 "a subquery that depends on random() or on the rows of a recursive query",
             );
@@ -199,6 +230,10 @@ fn is_volatile(expr: &Expr) -> bool {
         node.is_volatile_node()
             || get_subquery(node).is_some_and(|node| has_expression(&node.subquery, &Expr::is_volatile_node))
     })
+}
+
+pub(super) fn calls_random(plan: &LogicalPlan) -> bool {
+    has_expression(plan, &is_random)
 }
 
 /// Returns whether `plan` reads the latest rows of a recursive query that it is a part of.

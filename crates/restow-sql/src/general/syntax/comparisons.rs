@@ -5,12 +5,14 @@
 
 use std::ops::ControlFlow;
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr,
-    Statement, UnaryOperator, visit_expressions,
+    BinaryOperator, CaseWhen, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Query,
+    SetExpr, Statement, UnaryOperator, Value, visit_expressions,
 };
 
-use super::{connect_operands, create_operation, skip_parentheses};
+use super::{connect_operands, create_operation, is_random_call, skip_parentheses};
+use crate::general::functions::COMPARE_VALUES;
 use crate::general::shape::MAX_LIST_LENGTH;
 use crate::parse::parse_statement;
 
@@ -76,11 +78,17 @@ fn find_expansion(expr: &Expr) -> Option<Expr> {
         Expr::BinaryOp { left, op, right } => compare_rows(&pair_fields(left, right)?, op),
         Expr::IsDistinctFrom(left, right) => connect_fields(left, right, Expr::IsDistinctFrom, &Or),
         Expr::IsNotDistinctFrom(left, right) => connect_fields(left, right, Expr::IsNotDistinctFrom, &And),
-        Expr::InList { expr, list, negated } if matches!(**expr, Expr::Tuple(_)) => {
+        Expr::InList { expr, list, negated } if let Expr::Tuple(fields) = &**expr => {
             let Some(test) = compare_with_each(expr, &Eq, list, &Or) else {
+                // The planner accepts only a tuple that starts with a name or a literal.
+                let is_accepted = matches!(
+                    fields.first(),
+                    Some(Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
+                );
+                let prefix = Vec::from_iter((!is_accepted).then(|| create_boolean(true)));
                 return Some(Expr::InSubquery {
-                    expr: expr.clone(),
-                    subquery: list_rows(list)?,
+                    expr: Box::new(Expr::Tuple([&prefix[..], fields].concat())),
+                    subquery: list_rows(list, &prefix)?,
                     negated: *negated,
                 });
             };
@@ -102,15 +110,15 @@ fn find_expansion(expr: &Expr) -> Option<Expr> {
     }
 }
 
-/// Returns `VALUES` with the rows `items`.
-fn list_rows(items: &[Expr]) -> Option<Box<Query>> {
+/// Returns `VALUES` with the rows `items`, each after the fields `prefix`.
+fn list_rows(items: &[Expr], prefix: &[Expr]) -> Option<Box<Query>> {
     let (Statement::Query(mut query), _) = parse_statement("VALUES (0)").ok()? else { return None };
     let SetExpr::Values(values) = &mut *query.body else { return None };
     let template = values.rows.pop()?;
     for item in items {
         let Expr::Tuple(fields) = item else { return None };
         values.rows.push(template.clone());
-        **values.rows.last_mut()? = fields.clone();
+        **values.rows.last_mut()? = [prefix, fields].concat();
     }
     Some(query)
 }
@@ -159,6 +167,16 @@ fn compare_rows(pairs: &[(&Expr, &Expr)], operator: &BinaryOperator) -> Option<E
         _ => return None,
     };
     can_repeat(pairs.iter().flat_map(|&(left, right)| [left, right]), pairs.len())?;
+    if let [(left, right), others @ ..] = pairs
+        && pairs.iter().rev().skip(1).any(|(left, right)| calls_random(left) || calls_random(right))
+    {
+        let is_less = strict_operator == Lt;
+        return Some(compare_once(
+            left,
+            right,
+            [create_boolean(is_less), compare_rows(others, operator)?, create_boolean(!is_less)],
+        ));
+    }
     // The first field that differs decides.
     let compare_at = |index: usize| {
         let mut tests = compare_fields(&pairs[..index], &Eq);
@@ -169,13 +187,41 @@ fn compare_rows(pairs: &[(&Expr, &Expr)], operator: &BinaryOperator) -> Option<E
     connect_operands((0..pairs.len()).filter_map(compare_at).collect(), &Or)
 }
 
+/// Evaluates `left` and `right` once. `results` are those for a `left` that is less, equal and greater.
+fn compare_once(left: &Expr, right: &Expr, results: [Expr; 3]) -> Expr {
+    let [left, right] = [left, right].map(|operand| Expr::Nested(Box::new(operand.clone())));
+    let op = BinaryOperator::Custom(COMPARE_VALUES.into());
+    let create_branch = |(index, result): (usize, Expr)| CaseWhen {
+        condition: Expr::value(Value::Number(index.to_string(), false)),
+        result,
+    };
+    Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: Some(Box::new(create_operation(left, op, right))),
+        conditions: results.into_iter().enumerate().map(create_branch).collect(),
+        else_result: None,
+    }
+}
+
+fn create_boolean(value: bool) -> Expr {
+    Expr::value(Value::Boolean(value))
+}
+
+fn calls_random(expr: &Expr) -> bool {
+    let check_node =
+        |node: &Expr| if is_random_call(node) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    visit_expressions(expr, check_node).is_break()
+}
+
 fn compare_with_each(
     subject: &Expr,
     operator: &BinaryOperator,
     items: &[Expr],
     connective: &BinaryOperator,
 ) -> Option<Expr> {
-    can_repeat([subject], items.len()).filter(|()| items.len() <= MAX_ITEM_COUNT)?;
+    can_repeat([subject], items.len())
+        .filter(|()| items.len() <= MAX_ITEM_COUNT && !calls_random(subject))?;
     let tests = items.iter().map(|item| create_operation(subject.clone(), operator.clone(), item.clone()));
     connect_operands(tests.collect(), connective)
 }

@@ -13,16 +13,20 @@ pub(super) mod scopes;
 
 use std::collections::HashMap;
 
+use datafusion::logical_expr::Volatility;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, UnaryOperator,
-    Value,
+    FunctionArguments, GroupByExpr, Ident, OrderByKind, Query, Select, SelectFlavor, SelectItem, SetExpr,
+    TimezoneInfo, UnaryOperator, Value,
 };
 use restow_types::Result;
 
 use self::precedence::{PREDICATE, get_operation_precedence, get_precedence};
-use super::functions::{LABEL, LIKE_PATTERN, has_nanoseconds};
+use super::functions::{COMPARE_VALUES, LABEL, LIKE_PATTERN, has_nanoseconds};
 use super::labels::{DEFAULT_TIMESTAMP_LABEL, NUMBER_LABEL};
+use super::session::SESSION;
+use crate::constant::has_zone;
+use crate::parse::get_single_identifier;
 
 const RANKING_FUNCTIONS: [&str; 4] = ["dense_rank", "ntile", "rank", "row_number"];
 
@@ -51,6 +55,11 @@ pub(super) fn prepare_query(query: &mut Query) {
 
 /// Runs before the expressions of `select` are rewritten, and after its outputs have been named.
 pub(super) fn prepare_select(select: &mut Select) {
+    // The planner would give `FROM t` no columns.
+    if select.flavor == SelectFlavor::FromFirstNoSelect {
+        select.flavor = SelectFlavor::Standard;
+        select.projection.push(SelectItem::Wildcard(Default::default()));
+    }
     for item in &mut select.projection {
         if let SelectItem::ExprWithAlias { expr, .. } = item {
             numbers::keep_written_form(expr);
@@ -59,6 +68,13 @@ pub(super) fn prepare_select(select: &mut Select) {
     if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
         keys.iter_mut().for_each(order::remove_parentheses);
     }
+}
+
+pub(super) fn is_random_call(expr: &Expr) -> bool {
+    let Expr::Function(call) = expr else { return false };
+    get_single_identifier(&call.name)
+        .and_then(|name| SESSION.scalar_functions().get(&name.value.to_ascii_lowercase()))
+        .is_some_and(|function| function.signature().volatility == Volatility::Volatile)
 }
 
 impl ExpressionRewriter {
@@ -70,6 +86,13 @@ impl ExpressionRewriter {
         numbers::quote_long_numbers(expr);
         numbers::cast_approximate_operands(expr);
         numbers::cast_padded_operands(expr);
+        // The planner would read the text as a local time.
+        if let Expr::AtTimeZone { timestamp, .. } = expr
+            && let Expr::Value(literal) = skip_parentheses(timestamp)
+            && let Some(text) = get_text(&literal.value).filter(|text| has_zone(text))
+        {
+            **timestamp = create_cast(text.to_owned(), DataType::Timestamp(None, TimezoneInfo::WithTimeZone));
+        }
     }
 
     /// Runs after the operands of `expr` have been rewritten.
@@ -130,6 +153,10 @@ impl ExpressionRewriter {
                 };
             }
             Expr::Function(call) => aggregates::rewrite_call(call)?,
+            // A call that is created any earlier would get its name in lowercase.
+            Expr::BinaryOp { left, op: BinaryOperator::Custom(name), right } if name == COMPARE_VALUES => {
+                *expr = create_call(COMPARE_VALUES, vec![take_expression(left), take_expression(right)])
+            }
             Expr::BinaryOp { left, op, right } => {
                 label_parentheses(left, get_precedence(op));
                 label_parentheses(right, get_precedence(op) + 1);
