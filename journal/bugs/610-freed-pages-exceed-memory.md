@@ -21,5 +21,6 @@ below that threshold, so always at the least limit.
 
 **Tests.** `test_builds_beside_queries_keep_a_node_within_its_memory_limit` peaks at 171 to 177 MiB with the fix, and at 230 to 233 without it, where
 it fails because it reserves 80 MiB for the executable. `freed_buffers_leave_the_resident_size_at_once` checks the allocator's option.
+The case peaked at 146, 163 and 165 MiB with the fix, and at 237 and 266 MiB on 1777732. Its control peaked at 124 and 135 MiB.
 
 **Cost.** Page faults. On a node that is so close to its limit, builds of wide rows took 8 to 31% longer in three comparisons. Queries were not timed.
