@@ -13,7 +13,8 @@ many bytes and repeats it at once, until it succeeds or the reserve is empty.
 **Rejected.** Allocating further ahead in the log's own files: a rotation, a scrub and every reopening truncate them.
 
 On two real ext4 file systems of 150 MB, each with a loop that kept filling it, and after enough statements to use up what raft-engine had
-allocated, the drop failed without the fix (one run) and succeeded with it (two runs). The first node deleted the files about 15 s later.
+allocated, the drop failed without the fix (one run) and succeeded with it (three runs). With a version retention of 2 s, both nodes deleted
+the files after 2 s in one run. In the two others that took over 5 s and over 15 s, for a cause that was not found.
 
 **What remains.** The reserve is finite, and a restart gives it up.
 

@@ -171,9 +171,14 @@ impl<M: StateMachine> Replica<M> {
         let evidence = self.get_evidence()?;
         Some(match evidence.find_corrupt_majority() {
             Some(corrupt) => NonVotingReason::MajorityCorrupt { corrupt },
-            None => NonVotingReason::AwaitingPeers {
-                missing: evidence.get_missing_voters().into_iter().collect(),
-            },
+            None => {
+                let mut missing = evidence.get_missing_voters();
+                // A sole voter waits for a hinted peer; see `advance_gate`.
+                if missing.is_empty() && gate.reports.is_empty() {
+                    missing.extend(self.peer_hints.iter().filter(|hint| **hint != self.node_id));
+                }
+                NonVotingReason::AwaitingPeers { missing: missing.into_iter().collect() }
+            }
         })
     }
 

@@ -42,6 +42,30 @@ async fn the_last_of_three_nodes_becomes_a_whole_cluster_again() {
     assert_values(&cluster, 0..140).await;
 }
 
+/// The earlier records are those of a survivor that is killed after it has forced a group, and before the placement follows.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_is_repeated_after_its_survivor_restarts_with_the_earlier_placements() {
+    let (mut cluster, client) = start_with_table(3, None).await;
+    wait_for_replicas(&cluster, &client, 2).await;
+    let records = cluster.get_data_directory(2).join("replicas");
+    let earlier_records = cluster.get_directory().join("earlier-records");
+    (0..2).for_each(|index| cluster.wipe_node(index).unwrap());
+    cluster.pause_node(2).unwrap();
+    restow_testkit::copy_directory(&records, &earlier_records).unwrap();
+    cluster.resume_node(2).unwrap();
+    let recover = ["cluster", "recover", "--lost", "node1,node2", "--accept-data-loss"];
+    run_restow_json(&cluster, &recover).await;
+
+    cluster.kill_node(2);
+    std::fs::remove_dir_all(&records).unwrap();
+    std::fs::rename(earlier_records, records).unwrap();
+    cluster.spawn_node(2).unwrap();
+    wait_until("the survivor answers", async || client.get_status().await[2].status.is_ok()).await;
+    run_restow_json(&cluster, &recover).await;
+    append_batches(&cluster.create_client(), 100..120).await;
+    assert_values(&cluster, 0..120).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cluster_file_without_a_survivor_is_rejected() {
     let (mut cluster, _client) = start_with_table(3, None).await;
