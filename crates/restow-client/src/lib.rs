@@ -41,7 +41,7 @@ pub use restow_protocol::messages::token::TokenInfo;
 pub use restow_protocol::{ClusterFile, Permissions, Right, Token};
 pub use restow_sql::{
     MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, SqlOptions, SqlParameter, SqlResult, SqlStatistics,
-    StatementDescription, install_scan_functions, measure_batch,
+    StatementDescription, install_scan_functions, measure_batch, split_statements,
 };
 pub use restow_types::directory::NodeState;
 pub use restow_types::table::{

@@ -24,6 +24,7 @@ mod result;
 mod scan;
 mod sort;
 mod stack;
+mod statement_list;
 #[cfg(test)]
 mod test_database;
 mod time_bucket;
@@ -53,6 +54,7 @@ pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;
 use self::query::{QueryContext, QueryTable};
 pub use self::result::{SqlResult, SqlStatistics};
+pub use self::statement_list::split_statements;
 pub use self::work_limits::{get_merge_limit_bytes, inherit_work_limits};
 
 const PLAN_COLUMNS: [&str; 1] = ["plan"];

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
 
-use restow_client::{Client, StatementCommit};
+use restow_client::{Client, StatementCommit, split_statements};
 use restow_types::{Error, Result};
 use rustyline::error::ReadlineError;
 use rustyline::history::FileHistory;
@@ -89,34 +89,6 @@ fn is_command(input: &str, commands: &[&str]) -> bool {
     commands.iter().any(|command| command.eq_ignore_ascii_case(input.trim().trim_end_matches(';')))
 }
 
-/// Splits at the semicolons outside quotes and comments. Returns `None` if the last statement lacks one.
-fn split_statements(input: &str) -> Option<Vec<&str>> {
-    let mut statements = Vec::new();
-    let mut start = 0;
-    let mut offset = 0;
-    let mut has_content = false;
-    while let rest @ [first, ..] = &input.as_bytes()[offset..] {
-        let skip_past = |opening_length: usize, closing: &str| {
-            Some(opening_length + input[offset + opening_length..].find(closing)? + closing.len())
-        };
-        let (length, is_content) = match rest {
-            [b'-', b'-', ..] => (skip_past(2, "\n").unwrap_or(rest.len()), false),
-            [b'/', b'*', ..] => (skip_past(2, "*/")?, false),
-            [b'\'', ..] => (skip_past(1, "'")?, true),
-            [b'"', ..] => (skip_past(1, "\"")?, true),
-            [b';', ..] => {
-                statements.extend(std::mem::take(&mut has_content).then(|| &input[start..offset]));
-                start = offset + 1;
-                (1, false)
-            }
-            _ => (1, !first.is_ascii_whitespace()),
-        };
-        has_content |= is_content;
-        offset += length;
-    }
-    (!has_content).then_some(statements)
-}
-
 impl Validator for StatementValidator {
     fn validate(&self, context: &mut ValidationContext) -> rustyline::Result<ValidationResult> {
         let input = context.input();
@@ -147,7 +119,18 @@ mod tests {
     fn semicolons_in_quotes_and_comments_do_not_end_a_statement() {
         let statements = split_statements("SELECT ';é''' AS \"a;\"; /* ; */ ; SELECT 2; -- it's ;");
         assert_eq!(statements.unwrap(), ["SELECT ';é''' AS \"a;\"", " SELECT 2"]);
-        for incomplete in ["SELECT 1", "SELECT ';", "SELECT 1 -- ;", "SELECT 1; SELECT /* ;"] {
+        let nested = "/*\nSELECT 1 /* check */;\nDROP TABLE t;\n*/\nSELECT 2";
+        for statement in [nested, "SELECT $$a;b$$", "SELECT $x$;$$;$x$", r"SELECT E'\';'", "SELECT `a;`"] {
+            assert_eq!(split_statements(&format!("{statement};")).unwrap(), [statement]);
+        }
+        for incomplete in [
+            "/* /* */ DROP TABLE t;",
+            "/*! DROP TABLE t;",
+            "SELECT 1",
+            "SELECT ';",
+            "SELECT 1 -- ;",
+            "SELECT 1; SELECT /* ;",
+        ] {
             assert_eq!(split_statements(incomplete), None, "{incomplete}");
         }
     }
