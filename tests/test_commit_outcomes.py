@@ -220,7 +220,7 @@ def check_each_request(cluster, client, name, fault, run_operation, thread_count
             actions = {
                 "lost reply": lose_reply(proxy),
                 "timeout": lambda _: None,
-                "cancellation": lambda _: cancellations[0](),
+                "cancellation": lambda _: wait_until(lambda: cancellations)[0](),
             }
             proxy.set_trigger(*request, actions[fault])
 
@@ -398,6 +398,34 @@ def test_flight_sql(cluster, client, proxied_gateway, name, fault):
             cluster, client, name, lambda tables, request=request: run_faulty(tables, request), run_call
         )
     assert clean_requests
+
+
+@pytest.mark.parametrize("fault", ["revocation", "outage"])
+def test_adbc_reports_no_error_after_a_commit(cluster, client, table_name, fault):
+    client.sql(f"CREATE TABLE {table_name} (a TEXT)")
+    created = read_json(cluster, "token", "create", table_name, "--grant", "writer")
+    with (
+        serve_proxy(cluster, ReplyProxy(cluster)) as proxy,
+        start_gateway(proxy, "--no-organize") as gateway,
+        gateway.connect(created["token"]) as connection,
+        connection.cursor() as cursor,
+    ):
+        # The handle that closes the statement takes several frames.
+        cursor.execute(f"INSERT INTO {table_name} VALUES ('{'x' * 100_000}')")
+        if fault == "revocation":
+            cluster.run_command("token", "revoke", created["id"])
+        else:
+            proxy.release.clear()
+
+        def is_rejected():
+            try:
+                connection.adbc_get_table_types()
+            except Error:
+                return True
+
+        wait_until(is_rejected)
+        assert cursor.fetchall() == []
+    assert len(read_state(client, table_name)["a"]) == 1
 
 
 def test_a_retry_does_not_depend_on_the_query(cluster, client):

@@ -1,6 +1,7 @@
-//! Arrow Flight SQL over HTTP/2. Every call is authenticated here, before its body is read.
+//! Arrow Flight SQL over HTTP/2. Every call that reads or changes anything is authenticated here, before its body is decoded.
 
 mod catalog;
+mod final_calls;
 mod id_header;
 mod results;
 mod service;
@@ -16,8 +17,8 @@ use std::time::Duration;
 
 use arrow_flight::flight_service_server::FlightServiceServer;
 use bytes::Bytes;
-use futures::{TryStreamExt, future};
-use http_body_util::{BodyStream, StreamBody};
+use futures::{StreamExt, TryStreamExt, future};
+use http_body_util::{BodyStream, Full, StreamBody};
 use hyper::body::{Frame, Incoming};
 use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
@@ -28,6 +29,7 @@ use restow_client::{Error, ErrorKind, SqlOptions};
 use tonic::body::Body;
 use tonic::{Code, Status};
 
+use self::final_calls::recognize_final_call;
 use self::id_header::DatabaseKey;
 use self::service::{SchemaRequest, SqlService};
 pub use self::write_batching::BatchedStream;
@@ -97,9 +99,15 @@ impl FlightServer {
 
     async fn serve_call(
         self: Arc<Self>,
-        mut request: Request<Incoming>,
+        request: Request<Incoming>,
         is_authenticated: Arc<AtomicBool>,
     ) -> Result<Response<Body>, Infallible> {
+        let mut request = request.map(|body| BodyStream::new(body).boxed());
+        if is_authenticated.load(Ordering::Relaxed)
+            && let Some(message) = recognize_final_call(&mut request).await
+        {
+            return self.service.call(request.map(|_| Body::new(Full::new(message)))).await;
+        }
         let caller = match self.clients.authenticate_caller(request.headers()).await {
             Ok(caller) => caller,
             Err(error) if error.kind == ErrorKind::PermissionDenied => {
@@ -129,11 +137,8 @@ impl FlightServer {
                 false => Ok(frame),
             })
         };
-        let request = request.map(|body| {
-            Body::new(StreamBody::new(
-                BodyStream::new(body).map_err(convert_body_error).and_then(check_memory),
-            ))
-        });
+        let request = request
+            .map(|body| Body::new(StreamBody::new(body.map_err(convert_body_error).and_then(check_memory))));
         self.service.call(request).await
     }
 }
