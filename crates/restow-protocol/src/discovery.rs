@@ -5,6 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -13,7 +14,7 @@ use rand::seq::SliceRandom;
 use restow_types::directory::{NodeInfo, Placement, Topology};
 use restow_types::{GroupId, NodeId, Result};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use crate::leader::CallProgress;
 use crate::messages::placement::{GetPlacement, GetTopology};
@@ -22,6 +23,8 @@ use crate::{ClusterFile, ConnectionPool, NodeEntry, Request};
 /// Several nodes are asked, because one can be cut off or have just started.
 const TOPOLOGY_SOURCE_COUNT: usize = 3;
 const TOPOLOGY_TIMEOUT: Duration = Duration::from_millis(500);
+/// A refresh waits this long for its first answer if the previous one had none in time, as over a slow link.
+const SLOW_TOPOLOGY_TIMEOUT: Duration = Duration::from_secs(2);
 /// A new group has a leader within this time, so its first callers need no lookup.
 const LOOKUP_DELAY: Duration = Duration::from_millis(100);
 /// A process asks the directory for one group at most once in this time.
@@ -37,6 +40,8 @@ pub(crate) struct Discovery {
     topology: watch::Sender<Topology>,
     /// The start of the latest refresh. It is locked during a refresh, so concurrent callers share the next one.
     refresh_time: tokio::sync::Mutex<Option<Instant>>,
+    /// Whether the latest refresh had no answer within [`TOPOLOGY_TIMEOUT`].
+    is_slow: AtomicBool,
     /// For each group that was looked up, when that was, and the replicas that the directory gave.
     locations: Mutex<HashMap<GroupId, (Instant, Vec<NodeId>)>>,
 }
@@ -55,6 +60,7 @@ impl Discovery {
             later_listed_nodes: Mutex::default(),
             topology: watch::Sender::new(topology),
             refresh_time: Default::default(),
+            is_slow: AtomicBool::new(false),
             locations: Mutex::default(),
         }
     }
@@ -129,7 +135,7 @@ impl ConnectionPool {
         Ok(self.call_leader(GroupId::Directory, &self.get_directory_replicas(), request, deadline).await?.0)
     }
 
-    /// Asks a few nodes for their topology. It returns within about a second, whether or not any answers.
+    /// Asks a few nodes for their topology. It returns within a few seconds, whether or not any answers.
     pub async fn refresh_topology(&self) {
         self.refresh_topology_until(|| false).await;
     }
@@ -148,26 +154,28 @@ impl ConnectionPool {
         if is_sufficient() || refresh_time.is_some_and(|time| time > call_time) {
             return;
         }
-        *refresh_time = Some(Instant::now());
+        let start_time = *refresh_time.insert(Instant::now());
         let mut sources: Vec<_> = self.list_nodes().iter().map(|node| node.id).collect();
         sources.shuffle(&mut rand::rng());
         sources.sort_by_cached_key(|node| self.find_peer(*node).is_none_or(|peer| peer.has_failed()));
         let request = &GetTopology { known_version: self.discovery.topology.borrow().version };
         let calls = futures::stream::iter(sources).map(|node| self.call(node, request));
         let mut responses = calls.buffer_unordered(TOPOLOGY_SOURCE_COUNT);
+        let was_slow = self.discovery.is_slow.swap(true, Ordering::Relaxed);
         let mut response_count = 0;
-        let apply_responses = async {
-            while response_count < TOPOLOGY_SOURCE_COUNT
-                && !is_sufficient()
-                && let Some(response) = responses.next().await
-            {
-                response_count += usize::from(response.is_ok());
-                if let Ok(Some(delta)) = response {
-                    self.apply_topology_delta(delta);
-                }
+        while response_count < TOPOLOGY_SOURCE_COUNT && !is_sufficient() {
+            let limit =
+                if was_slow && response_count == 0 { SLOW_TOPOLOGY_TIMEOUT } else { TOPOLOGY_TIMEOUT };
+            let Ok(Some(response)) = timeout_at((start_time + limit).into(), responses.next()).await else {
+                break;
+            };
+            let Ok(delta) = response else { continue };
+            response_count += 1;
+            delta.into_iter().for_each(|delta| self.apply_topology_delta(delta));
+            if start_time.elapsed() < TOPOLOGY_TIMEOUT {
+                self.discovery.is_slow.store(false, Ordering::Relaxed);
             }
-        };
-        let _ = timeout(TOPOLOGY_TIMEOUT, apply_responses).await;
+        }
         if response_count == 0 {
             let _ = timeout(TOPOLOGY_TIMEOUT, self.add_later_listed_nodes()).await;
         }

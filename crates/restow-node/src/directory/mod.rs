@@ -255,7 +255,7 @@ impl DirectoryService {
         candidates.retain(|node| !unavailable_nodes.contains(node));
         candidates.truncate(MAX_FULLY_PROBED_NODE_COUNT);
         let candidate_count = candidates.len();
-        let health = probe_nodes(&self.node.pool, candidates, BackgroundIntervals::MESSAGE_SPACING).await;
+        let health = probe_nodes(&self.node, candidates, BackgroundIntervals::MESSAGE_SPACING).await;
         Ok(candidate_count - health.unavailable.len() - health.full.len() > replica_count / 2)
     }
 
@@ -384,7 +384,7 @@ impl DirectoryService {
             });
         }
         let NodeHealth { mut unavailable, full, .. } =
-            probe_nodes(pool, nodes, BackgroundIntervals::MESSAGE_SPACING).await;
+            probe_nodes(&self.node, nodes, BackgroundIntervals::MESSAGE_SPACING).await;
         unavailable.extend(known_unavailable);
         // If too few nodes answered in time, a slow node is a better choice than one whose connection has failed.
         let replica_count = CONTAINER_REPLICA_COUNT.min(active_node_count.saturating_sub(1));

@@ -100,6 +100,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         disk,
         announcements: Announcements::default(),
         table_log_positions: Default::default(),
+        probe_durations: Default::default(),
         tables: Default::default(),
     });
 

@@ -1,11 +1,11 @@
 //! Detects dead nodes and lagging replicas. Only the directory's leader probes, at most 100 nodes a second.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use restow_protocol::ConnectionPool;
-use restow_protocol::messages::placement::ProbeNode;
+use restow_protocol::messages::placement::{NodeCondition, ProbeNode};
 use restow_state::directory::{
     BackgroundIntervals, CONTAINER_REPLICA_COUNT, DirectoryCommand, NodeHealth, NodeState,
 };
@@ -13,10 +13,13 @@ use restow_types::{GroupId, NodeId};
 use tokio::time::{sleep, timeout};
 
 use super::Coordinator;
+use crate::Node;
 
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Enough to reconnect to a node that is back, without delaying every seal while a node is paused.
 const SUSPECTED_NODE_PROBE_TIMEOUT: Duration = Duration::from_millis(20);
+/// An answer counts toward a node's round-trip time for this long, which also bounds the timeout of its next probe.
+const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is settled once it has answered, or been unresponsive, for this long or for the repair delay if that is
@@ -26,28 +29,43 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(10);
 /// the logs gives up nothing, and lets the other two restart; see docs/guarantees.md.
 const EXIT_SETTLING_TIME: Duration = Duration::from_millis(300);
 
+/// Returns `None` if `peer` fails or is late. The timeout is at least twice the duration of its latest answer, late or
+/// not, because a leader with slow links would otherwise count every other node as dead.
+async fn probe_peer(node: &Arc<Node>, peer: NodeId) -> Option<NodeCondition> {
+    let min_timeout = if node.pool.is_suspected(peer) { SUSPECTED_NODE_PROBE_TIMEOUT } else { PROBE_TIMEOUT };
+    let latest_duration = node.probe_durations.read().get(&peer).copied().unwrap_or_default();
+    let node = Arc::clone(node);
+    let call = tokio::spawn(async move {
+        let start_time = Instant::now();
+        let condition =
+            timeout(MAX_PROBE_TIMEOUT, node.pool.call(peer, &ProbeNode)).await.ok().and_then(Result::ok);
+        let duration = if condition.is_some() { start_time.elapsed() } else { Duration::ZERO };
+        node.probe_durations.write().insert(peer, duration);
+        condition
+    });
+    timeout(min_timeout.max(2 * latest_duration), call).await.ok()?.ok()?
+}
+
 /// Probes one of `nodes` every `spacing`. The result has no unsettled nodes, and every replica that lags now.
 ///
 /// A node whose disk has stalled counts as unavailable.
-pub async fn probe_nodes(pool: &ConnectionPool, nodes: Vec<NodeId>, spacing: Duration) -> NodeHealth {
+pub async fn probe_nodes(own_node: &Arc<Node>, nodes: Vec<NodeId>, spacing: Duration) -> NodeHealth {
     let probe_node = async |(node, index): (NodeId, u32)| {
         sleep(spacing * index).await;
-        let probe_timeout =
-            if pool.is_suspected(node) { SUSPECTED_NODE_PROBE_TIMEOUT } else { PROBE_TIMEOUT };
-        (node, timeout(probe_timeout, pool.call(node, &ProbeNode)).await)
+        (node, probe_peer(own_node, node).await)
     };
     let mut health = NodeHealth::default();
     for (node, result) in join_all(nodes.into_iter().zip(0..).map(probe_node)).await {
         match result {
-            Ok(Ok(condition)) if !condition.is_disk_stalled => {
+            Some(condition) if !condition.is_disk_stalled => {
                 health.full.extend(condition.is_full.then_some(node));
                 health.lagging.extend(condition.lagging_groups.into_iter().map(|group| (group, node)));
             }
-            Ok(Ok(condition)) => {
+            Some(condition) => {
                 health.unavailable.insert(node);
                 health.stalled.insert(node, condition.lagging_groups);
             }
-            _ => _ = health.unavailable.insert(node),
+            None => _ = health.unavailable.insert(node),
         }
     }
     health
@@ -69,7 +87,7 @@ impl Coordinator {
                 .map(|node| (node.info.id, node.boot_nonce, node.is_dead))
                 .collect();
             let node_ids = nodes.iter().map(|(id, ..)| *id).collect();
-            let mut health = probe_nodes(&self.node.pool, node_ids, BackgroundIntervals::PROBE_SPACING).await;
+            let mut health = probe_nodes(&self.node, node_ids, BackgroundIntervals::PROBE_SPACING).await;
             let round_duration = BackgroundIntervals::new(nodes.len()).probe;
             // A pause of this process is not unresponsiveness of the others.
             let max_elapsed = interval.max(round_duration) + PROBE_TIMEOUT;

@@ -6,6 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -29,6 +30,8 @@ struct Conditions {
     held_callers: HashSet<(Endpoint, Endpoint)>,
     /// The connections between these endpoints are closed, as by a firewall that rejects packets.
     rejected_links: HashSet<(Endpoint, Endpoint)>,
+    /// The least time that a response takes to each of these callers.
+    response_delays: HashMap<Endpoint, Duration>,
     reset_count: u64,
     power_loss_counts: HashMap<Endpoint, u64>,
 }
@@ -97,6 +100,11 @@ impl Network {
             .send_modify(|conditions| conditions.rejected_links.extend([(first, second), (second, first)]));
     }
 
+    /// Delays the responses on every connection that `caller` opens, by one to two times `delay`.
+    pub fn delay_responses(&self, caller: Endpoint, delay: Duration) {
+        self.conditions.send_modify(|conditions| _ = conditions.response_delays.insert(caller, delay));
+    }
+
     /// Closes every connection, and discards the bytes that are held back.
     pub fn reset_connections(&self) {
         self.conditions.send_modify(|conditions| conditions.reset_count += 1);
@@ -142,8 +150,9 @@ async fn forward_connection(
     incoming.set_nodelay(true)?;
     outgoing.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_target, to_target)) = (incoming.split(), outgoing.split());
-    let requests = forward_bytes(from_caller, to_target, conditions.clone(), are_requests_open);
-    let responses = forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open);
+    let requests = forward_bytes(from_caller, to_target, conditions.clone(), are_requests_open, None);
+    let responses =
+        forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open, Some(caller));
     let has_ended = |conditions: &Conditions| {
         conditions.rejected_links.contains(&(caller, target))
             || conditions.reset_count != reset_count
@@ -171,10 +180,16 @@ async fn forward_bytes(
     mut writer: WriteHalf<'_>,
     mut conditions: watch::Receiver<Conditions>,
     is_open: impl Fn(&Conditions) -> bool,
+    receiving_caller: Option<Endpoint>,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     loop {
         let result = reader.read(&mut buffer).await;
+        let delay =
+            receiving_caller.and_then(|caller| conditions.borrow().response_delays.get(&caller).copied());
+        if let Some(delay) = delay {
+            tokio::time::sleep(delay).await;
+        }
         // The end of the stream and a reset are held back too.
         conditions.wait_for(&is_open).await.map_err(io::Error::other)?;
         match result? {

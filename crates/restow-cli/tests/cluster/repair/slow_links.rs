@@ -1,0 +1,37 @@
+//! A node or client with a long round trip still tells live nodes from dead ones, and finds joined ones.
+
+use restow_testkit::faults::{Endpoint, FaultCluster};
+
+use super::*;
+use crate::support::BINARY;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_directory_with_slow_links_counts_only_the_stopped_node_as_dead() {
+    let options =
+        ClusterOptions { node_count: 5, repair_delay: SHORT_REPAIR_DELAY, ..ClusterOptions::default() };
+    let mut cluster = FaultCluster::start(BINARY.as_ref(), options, &[]).await.unwrap();
+    let client = cluster.processes.create_client();
+    (0..5)
+        .for_each(|index| cluster.network.delay_responses(Endpoint::Node(index), Duration::from_millis(310)));
+    // Longer than the repair delay, so that any false verdict precedes the true one.
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    cluster.processes.kill_node(4);
+    wait_until("only the stopped node is dead", async || {
+        let nodes = client.describe_cluster().await.unwrap().nodes;
+        nodes.iter().all(|node| node.is_dead == (node.info.id == NodeId(5)))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_with_a_slow_link_learns_of_a_joined_node() {
+    let mut cluster = FaultCluster::start(BINARY.as_ref(), ClusterOptions::default(), &[]).await.unwrap();
+    let client = cluster.processes.create_client();
+    cluster.add_node().await.unwrap();
+    cluster.network.delay_responses(Endpoint::Clients, Duration::from_millis(510));
+    wait_until("the client knows the joined node", async || {
+        client.get_pool().refresh_topology().await;
+        client.get_pool().list_nodes().len() == 4
+    })
+    .await;
+}
