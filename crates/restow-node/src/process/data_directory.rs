@@ -141,6 +141,8 @@ impl DataDirectory {
         let subdirectories =
             [&directory.log_directory, &directory.container_directory, &directory.replica_record_directory];
         subdirectories.into_iter().try_for_each(fs::create_dir_all).map_err(describe)?;
+        delete_temporary_files(path);
+        subdirectories.into_iter().for_each(|subdirectory| delete_temporary_files(subdirectory));
         match read_checksummed_file(&disk_path) {
             Ok(DiskIdentity { id }) => directory.disk_id = id,
             Err(error) if error.kind == ErrorKind::InvalidInput => return Err(error),
@@ -151,6 +153,20 @@ impl DataDirectory {
             File::open(synced).and_then(|file| file.sync_all()).map_err(describe)?;
         }
         Ok(directory)
+    }
+}
+
+/// Deletes the files that a killed process had yet to rename. Table logs and partitions delete their own.
+fn delete_temporary_files(directory: &Path) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        let name = entry.file_name().to_string_lossy().into_owned();
+        let is_random =
+            |suffix: &str| suffix.len() == 6 && suffix.chars().all(|it| it.is_ascii_alphanumeric());
+        if (name.strip_prefix(".tmp").is_some_and(is_random) || name.ends_with(".restow.tmp"))
+            && let Err(error) = fs::remove_file(entry.path())
+        {
+            tracing::warn!("cannot delete the temporary file {}: {error}", entry.path().display());
+        }
     }
 }
 

@@ -220,3 +220,19 @@ async fn a_block_that_cannot_be_read_is_not_missing_before_its_commit_is_applied
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_start_deletes_the_temporary_files_of_a_killed_node_and_no_others() {
+    let mut fixture = start_fixture(None).await;
+    fixture.cluster.kill_all_nodes();
+    let directory = fixture.cluster.get_data_directory(0);
+    let temporary_files =
+        [".tmpAb12Cd", "replicas/.tmpAb12Cd", "raft/.tmpAb12Cd", "containers/7-7.restow.tmp"];
+    let other_files = [".tmp-notes", "notes.tmp", "containers/7-7.restow.corrupt"];
+    for name in temporary_files.iter().chain(&other_files) {
+        std::fs::write(directory.join(name), "contents").unwrap();
+    }
+    assert_restart_keeps_rows(&mut fixture).await;
+    assert_eq!(temporary_files.map(|name| directory.join(name).exists()), [false; 4]);
+    assert_eq!(other_files.map(|name| directory.join(name).exists()), [true; 3]);
+}
