@@ -210,7 +210,17 @@ impl Client {
         // The table and the validator that were read before the latest lookup.
         let mut previous = None;
         while let Some(handle) = candidate {
-            let state = read(handle.clone()).await?;
+            let state = match read(handle.clone()).await {
+                // A renamed table has the rights of its new name.
+                Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                    candidate = self.look_up_table(name).await?;
+                    if candidate.as_ref().is_some_and(|it| it.get_location().id == handle.get_location().id) {
+                        return Err(error);
+                    }
+                    continue;
+                }
+                result => result?,
+            };
             let validator = state.as_ref().map(&get_validator);
             let current = Some((handle.get_location().id, validator));
             // A replacement or a rename may have come between the lookup and the read. A table can also get its name
@@ -228,6 +238,21 @@ impl Client {
             return Ok(state);
         }
         Ok(None)
+    }
+
+    /// Returns `InvalidInput` in place of the denial of a scan whose table has lost its name, and with it the caller's
+    /// right. No other token is needed to run the query again.
+    pub(crate) async fn convert_scan_denial(&self, table: TableId, error: Error) -> Error {
+        let Ok(handle) = self.get_table_handle(table) else { return error };
+        let name = handle.get_location().name.clone();
+        match self.look_up_table(&name).await {
+            Ok(holder) if holder.as_ref().is_none_or(|holder| holder.get_location().id != table) => {
+                Error::invalid_input(format!(
+                    "table {name:?} was renamed during the query, and rights follow the name; run the query again"
+                ))
+            }
+            _ => error,
+        }
     }
 
     /// The table may have been dropped or renamed since it was cached.

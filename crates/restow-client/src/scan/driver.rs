@@ -154,6 +154,16 @@ impl ScanDriver {
     }
 
     pub async fn read_next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        match self.scan_until_batch().await {
+            Err(error) if error.kind == ErrorKind::PermissionDenied => {
+                let PageReader { client, view, .. } = &*self.reader;
+                Err(Box::pin(client.convert_scan_denial(view.get_snapshot().id, error)).await)
+            }
+            result => result,
+        }
+    }
+
+    async fn scan_until_batch(&mut self) -> Result<Option<RecordBatch>> {
         self.retry_deadline = self.reader.client.get_call_deadline();
         if !std::mem::replace(&mut self.is_started, true) {
             self.start_scan().await?;
