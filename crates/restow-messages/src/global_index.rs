@@ -225,7 +225,8 @@ impl Request for SampleContainers {
     const METHOD: &'static str = "index.sample_containers";
     const IS_READ_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Bulk;
-    type Response = ();
+    /// The number of containers before the first that failed. If that is the first of all, the call has its error.
+    type Response = usize;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.table, Right::Organizer)

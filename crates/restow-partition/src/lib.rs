@@ -5,6 +5,7 @@
 //! set of row ids, and a small unsorted tail.
 
 mod extraction;
+mod hung_writes;
 mod keys;
 mod layout;
 mod merge;
@@ -15,6 +16,7 @@ mod store;
 mod tail;
 
 pub use extraction::{RowExtractor, SourceBlock};
+pub use hung_writes::has_hung_write;
 pub use keys::{compute_keys, compute_region, compute_value_key};
 pub use layout::IndexLayout;
 pub use segment::{PartitionFingerprint, Segment, SegmentBlocks};

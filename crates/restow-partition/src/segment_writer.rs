@@ -15,6 +15,7 @@ use restow_types::{
     SegmentHeader, Statistics, Value, serialize,
 };
 
+use crate::hung_writes::track_write;
 use crate::merge::write_merged_segment;
 use crate::segment::encode_header;
 use crate::{IndexLayout, PartitionFingerprint, Segment};
@@ -129,6 +130,7 @@ impl SegmentWriter {
         let is_large = self.blocks.iter().map(|(_, it)| it.bytes.len()).sum::<usize>() >= MIN_FILE_BYTES
             || (self.layout.order.is_some() && self.decoded_bytes >= MIN_ORDERED_FILE_DECODED_BYTES);
         if self.file.is_none() && is_large {
+            let _write = track_write(0);
             std::fs::create_dir_all(&self.directory).map_err(|error| {
                 Error::unavailable(format!("cannot create {}: {error}", self.directory.display()))
             })?;
@@ -136,7 +138,10 @@ impl SegmentWriter {
             self.file = Some((path.clone(), ContainerFile::create(&path, Default::default())?));
         }
         let Some((_, file)) = &self.file else { return Ok(()) };
-        self.blocks.drain(..).try_for_each(|(id, block)| file.write_block(id, &block.bytes))
+        self.blocks.drain(..).try_for_each(|(id, block)| {
+            let _write = track_write(block.bytes.len() as u64);
+            file.write_block(id, &block.bytes)
+        })
     }
 
     /// The caller has added every row of the cell that has one of `row_ids`, and no other row.
@@ -165,6 +170,7 @@ impl SegmentWriter {
         let manifest = Arc::new(Manifest { hash, row_count, blocks, ..Manifest::default() });
         let header = SegmentHeader { row_ids, manifest, decoded_bytes: self.decoded_bytes };
         if let Some((_, file)) = &self.file {
+            let _write = track_write(header.manifest.blocks.iter().map(|it| it.fingerprint.length).sum());
             file.write_checkpoint(encode_header(self.partition, &header).into())?;
         }
         let (path, store): (_, Box<dyn BlockStore>) = match self.file.take() {

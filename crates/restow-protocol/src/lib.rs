@@ -28,7 +28,9 @@ pub use checksummed_file::{read_checksummed_file, write_checksummed_file};
 pub use cluster_file::{
     ClusterConfig, ClusterFile, NodeEntry, get_next_node_id, read_json_file, write_private_json_file,
 };
-pub use failover::{Attempt, Backoff, FailoverPolicy, Hedge, NodeLoad, NodeLoads, NodeOrder, RetryState};
+pub use failover::{
+    Attempt, Backoff, FailoverPolicy, Hedge, NodeLoad, NodeLoads, NodeOrder, ReplicaFailures, RetryState,
+};
 pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;
 pub use quorum_read::QuorumReader;

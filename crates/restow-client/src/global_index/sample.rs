@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
@@ -15,7 +15,8 @@ use restow_advisor::global::TableSample;
 use restow_protocol::messages::global_index::{ContainerSample, ROWS_PER_SAMPLE_POINT, SampleContainers};
 use restow_protocol::messages::query::ManifestReference;
 use restow_protocol::page_payload::decode_batches;
-use restow_types::{Column, ColumnId, Error, NodeId, Result};
+use restow_protocol::{Backoff, ReplicaFailures};
+use restow_types::{Column, ColumnId, Error, ErrorKind, NodeId, Result};
 
 use crate::{Client, TableSnapshot};
 
@@ -23,9 +24,14 @@ use crate::{Client, TableSnapshot};
 const POINT_COUNT: u64 = 4096;
 /// After this, a node's containers are sampled on their next replicas.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The delay before the replicas of a container are asked again, after each has failed.
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 
-/// Returns the containers that have a point, each with its replicas.
-fn list_samples(snapshot: &TableSnapshot) -> Vec<(ContainerSample, &[NodeId])> {
+/// A container's points, with its replicas.
+type PendingSample<'a> = (ContainerSample, &'a [NodeId]);
+
+/// Returns the containers that have a point.
+fn list_samples(snapshot: &TableSnapshot) -> Vec<PendingSample<'_>> {
     let stride = snapshot.get_row_count().div_ceil(POINT_COUNT).max(ROWS_PER_SAMPLE_POINT);
     let mut samples = Vec::new();
     let mut next_point = 0;
@@ -41,6 +47,23 @@ fn list_samples(snapshot: &TableSnapshot) -> Vec<(ContainerSample, &[NodeId])> {
     samples
 }
 
+fn assign_samples<'a>(
+    samples: &[PendingSample<'a>],
+    failures: &ReplicaFailures,
+) -> Result<BTreeMap<NodeId, Vec<PendingSample<'a>>>> {
+    let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (sample, replicas) in samples {
+        let container = sample.manifest.container;
+        let nodes =
+            (0..replicas.len()).map(|index| replicas[(container.0 as usize + index) % replicas.len()]);
+        groups
+            .entry(failures.choose_replica(container, nodes)?)
+            .or_default()
+            .push((sample.clone(), *replicas));
+    }
+    Ok(groups)
+}
+
 impl Client {
     pub(super) async fn sample_table(
         &self,
@@ -52,19 +75,23 @@ impl Client {
         let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow))));
         let mut pending = list_samples(snapshot);
         let mut batches = Vec::new();
-        let mut attempt = 0;
-        let mut last_error = None;
+        let mut failures = ReplicaFailures::default();
+        let mut backoff = RETRY_BACKOFF;
+        let deadline = self.get_call_deadline();
         while !pending.is_empty() {
-            let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
-            for (sample, replicas) in std::mem::take(&mut pending) {
-                if attempt == replicas.len() {
-                    return Err(
-                        last_error.unwrap_or_else(|| Error::unavailable("a container has no replica"))
-                    );
+            let groups = match assign_samples(&pending, &failures) {
+                Ok(groups) => groups,
+                Err(error) => {
+                    let delay = backoff.take_delay();
+                    let is_transient = matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Overloaded);
+                    if !is_transient || Instant::now() + delay >= deadline {
+                        return Err(error);
+                    }
+                    tokio::time::sleep(delay).await;
+                    failures = ReplicaFailures::default();
+                    continue;
                 }
-                let node = replicas[(sample.manifest.container.0 as usize + attempt) % replicas.len()];
-                groups.entry(node).or_default().push((sample, replicas));
-            }
+            };
             let calls = groups.iter().map(|(node, group)| {
                 let containers = group.iter().map(|(sample, _)| sample.clone()).collect();
                 let request = SampleContainers { table: snapshot.id, columns: columns.clone(), containers };
@@ -72,16 +99,21 @@ impl Client {
             });
             let results =
                 self.run_until_deadline(async { Ok(join_all(Vec::from_iter(calls)).await) }).await?;
-            for (result, group) in results.into_iter().zip(groups.into_values()) {
+            pending.clear();
+            for (result, (node, group)) in results.into_iter().zip(groups) {
+                let mut sampled_count = 0;
                 match result {
-                    Ok(rows) => batches.extend(rows),
-                    Err(error) => {
-                        last_error = Some(error);
-                        pending.extend(group);
+                    Ok((count, rows)) => {
+                        sampled_count = count;
+                        batches.extend(rows);
                     }
+                    Err(error) if error.kind == ErrorKind::InvalidInput => return Err(error),
+                    Err(error) => failures.record_failure(group[0].0.manifest.container, node, error),
                 }
+                pending.extend(group.into_iter().skip(sampled_count));
             }
-            attempt += 1;
+            // The container that has failed most stays first, so a table without replicas fails in a few rounds.
+            pending.sort_by_key(|(sample, _)| sample.manifest.container);
         }
         let rows = concat_batches(&schema, &batches)?;
         let rows = take_record_batch(&rows, &sort_to_indices(rows.column(0), None, None)?)?;
@@ -93,11 +125,11 @@ impl Client {
         node: NodeId,
         request: SampleContainers,
         schema: &SchemaRef,
-    ) -> Result<Vec<RecordBatch>> {
+    ) -> Result<(usize, Vec<RecordBatch>)> {
         self.get_pool().discover_nodes(&[node]).await;
         let call = self.get_pool().call_with_payload(node, &request, Bytes::new());
-        let ((), payload) =
+        let (sampled_count, payload) =
             tokio::time::timeout(SAMPLE_TIMEOUT, call).await.map_err(Error::unavailable)??;
-        decode_batches(schema, payload)
+        Ok((sampled_count, decode_batches(schema, payload)?))
     }
 }

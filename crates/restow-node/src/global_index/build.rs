@@ -13,6 +13,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
 use restow_partition::SegmentWriter;
+use restow_protocol::ReplicaFailures;
 use restow_protocol::messages::index_feed::{ExtractionCursor, MAX_ROW_SOURCES, RowSource};
 use restow_protocol::messages::index_shuffle::{ShuffleId, ShuffleRows, ShuffledRows};
 use restow_protocol::page_payload::decode_batches;
@@ -64,7 +65,7 @@ struct Build<'a> {
     copies: Vec<Arc<PartitionCopy>>,
     /// A request without sources.
     template: ShuffleRows,
-    failed_nodes: HashSet<NodeId>,
+    failures: ReplicaFailures,
     /// Only for a first build, which all nodes run at once.
     pacer: Option<CallPacer>,
 }
@@ -123,7 +124,7 @@ impl Fill {
         };
         let copies = ids[0].1.iter().map(|id| self.state.copies[id].clone()).collect();
         let pacer = shuffle.map(|_| self.follower.service.pacer);
-        let mut build = Build { fill: self, copies, template, failed_nodes: HashSet::new(), pacer };
+        let mut build = Build { fill: self, copies, template, failures: ReplicaFailures::default(), pacer };
         let mut rounds = divide_into_rounds(self.list_all_sources().await?).into_iter().peekable();
         while let Some(round) = rounds.next() {
             let next_sources = rounds.peek().into_iter().flatten();
@@ -191,7 +192,7 @@ impl Build<'_> {
                 }
                 Err(error) => {
                     tracing::warn!("cannot read table {} on node {node} for a build: {error}", request.table);
-                    self.failed_nodes.insert(node);
+                    self.failures.record_failure(request.sources[0].manifest.container, node, error);
                     requests.extend(self.assign_sources(request.sources, request.cursor)?);
                 }
             }
@@ -211,11 +212,7 @@ impl Build<'_> {
     ) -> Result<Vec<(NodeId, ShuffleRows)>> {
         let mut requests = BTreeMap::new();
         for source in sources {
-            let node = iter_source_nodes(&source).find(|node| !self.failed_nodes.contains(node));
-            let container = source.manifest.container;
-            let node = node.ok_or_else(|| {
-                Error::unavailable(format!("each replica of container {container} has failed"))
-            })?;
+            let node = self.failures.choose_replica(source.manifest.container, iter_source_nodes(&source))?;
             let create_request =
                 || ShuffleRows { cursor: std::mem::take(&mut cursor), ..self.template.clone() };
             requests.entry(node).or_insert_with(create_request).sources.push(source);

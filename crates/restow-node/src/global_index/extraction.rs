@@ -107,9 +107,10 @@ impl GlobalIndexService {
         let replica = self.containers.get_replica(ContainerKey { table, container: reference.container })?;
         let deadline = Instant::now() + MAX_LAG_WAIT;
         let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
-        workers
-            .run_job(move || extract_page(&request, page_bytes, &manifest, replica.as_ref(), encode_rows))
-            .await
+        self.run_read_job(workers, replica, move |replica| {
+            extract_page(&request, page_bytes, &manifest, replica, encode_rows)
+        })
+        .await
     }
 }
 

@@ -7,9 +7,11 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use restow_format::{BlockStore, DataBlockReader};
 use restow_partition::SourceBlock;
-use restow_protocol::messages::global_index::{MAX_SAMPLE_POINTS, ROWS_PER_SAMPLE_POINT, SampleContainers};
+use restow_protocol::messages::global_index::{
+    ContainerSample, MAX_SAMPLE_POINTS, ROWS_PER_SAMPLE_POINT, SampleContainers,
+};
 use restow_protocol::page_payload::encode_batches;
-use restow_types::{Column, ContainerId, ContainerKey, Error, Manifest, Result};
+use restow_types::{Column, ContainerId, ContainerKey, Error, ErrorKind, Manifest, Result, TableId};
 
 use super::GlobalIndexService;
 use super::extraction::MAX_LAG_WAIT;
@@ -17,7 +19,10 @@ use super::extraction::MAX_LAG_WAIT;
 const MAX_SAMPLE_BYTES: usize = 32 << 20;
 
 impl GlobalIndexService {
-    pub(super) async fn sample_containers(self: Arc<Self>, request: SampleContainers) -> Result<((), Bytes)> {
+    pub(super) async fn sample_containers(
+        self: Arc<Self>,
+        request: SampleContainers,
+    ) -> Result<(usize, Bytes)> {
         let SampleContainers { table, columns, containers } = request;
         let point_count: usize = containers.iter().map(|sample| sample.points.len().max(1)).sum();
         if point_count > MAX_SAMPLE_POINTS {
@@ -25,34 +30,45 @@ impl GlobalIndexService {
                 "the sample has {point_count} points; the limit is {MAX_SAMPLE_POINTS} per request"
             )));
         }
-        let mut versions = Vec::new();
+        let columns: Arc<[Column]> = columns.into();
         let deadline = Instant::now() + MAX_LAG_WAIT;
+        let mut batches = Vec::new();
+        let mut byte_count = 0;
+        let mut sampled_count = 0;
         for sample in containers {
-            let reference = sample.manifest;
-            let replica =
-                self.containers.get_replica(ContainerKey { table, container: reference.container })?;
-            versions.push((
-                replica.wait_for_manifest(reference.version, reference.hash, deadline).await?,
-                replica,
-                sample,
-            ));
-        }
-        let read_samples = move || {
-            let mut batches = Vec::new();
-            for (manifest, replica, sample) in versions {
-                let container = sample.manifest.container;
-                sample_container(
-                    container,
-                    &manifest,
-                    replica.as_ref(),
-                    &sample.points,
-                    &columns,
-                    &mut batches,
-                )?;
+            match self.sample_replica(table, sample, columns.clone(), byte_count, deadline).await {
+                Ok(rows) => {
+                    byte_count += rows.iter().map(RecordBatch::get_array_memory_size).sum::<usize>();
+                    batches.extend(rows);
+                    sampled_count += 1;
+                }
+                Err(error) if sampled_count == 0 || error.kind == ErrorKind::InvalidInput => {
+                    return Err(error);
+                }
+                Err(_) => break,
             }
-            Ok(((), encode_batches(&batches)?))
-        };
-        self.source_workers.run_job(read_samples).await
+        }
+        // Each thread of `source_workers` may be blocked in a read.
+        let encode_rows = move || Ok((sampled_count, encode_batches(&batches)?));
+        tokio::task::spawn_blocking(encode_rows).await.map_err(Error::internal)?
+    }
+
+    /// `byte_count` is the size of the request's earlier samples.
+    async fn sample_replica(
+        &self,
+        table: TableId,
+        ContainerSample { manifest: reference, points }: ContainerSample,
+        columns: Arc<[Column]>,
+        byte_count: usize,
+        deadline: Instant,
+    ) -> Result<Vec<RecordBatch>> {
+        let container = reference.container;
+        let replica = self.containers.get_replica(ContainerKey { table, container })?;
+        let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
+        self.run_read_job(&self.source_workers, replica, move |replica| {
+            sample_container(container, &manifest, replica, &points, &columns, byte_count)
+        })
+        .await
     }
 }
 
@@ -62,9 +78,9 @@ fn sample_container(
     store: &dyn BlockStore,
     points: &[u64],
     columns: &[Column],
-    batches: &mut Vec<RecordBatch>,
-) -> Result<()> {
-    let mut byte_count: usize = batches.iter().map(RecordBatch::get_array_memory_size).sum();
+    mut byte_count: usize,
+) -> Result<Vec<RecordBatch>> {
+    let mut batches = Vec::new();
     let mut block_rows = 0..0;
     for (block, data) in manifest.iter_data_blocks() {
         block_rows = block_rows.end..block_rows.end + data.statistics.row_count;
@@ -90,5 +106,5 @@ fn sample_container(
             batches.push(rows);
         }
     }
-    Ok(())
+    Ok(batches)
 }

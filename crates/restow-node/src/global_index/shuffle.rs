@@ -309,8 +309,13 @@ impl GlobalIndexService {
         let mut byte_count = 0;
         while let Some(source) = request.sources.get(response.finished_source_count)
             && (batches.is_empty() || (byte_count < request.max_bytes && Instant::now() < call.deadline))
-            && let Some(page) = call.read_page(source, response.cursor, batches.is_empty()).await?
         {
+            let page = match call.read_page(source, response.cursor, batches.is_empty()).await {
+                Ok(Some(page)) => page,
+                // The caller attributes an error to the first of its sources.
+                Err(error) if response.finished_source_count == 0 => return Err(error),
+                Ok(None) | Err(_) => break,
+            };
             byte_count += page.sum_bytes();
             batches.extend(page.batches);
             response.finished_source_count += usize::from(page.next_cursor.is_none());

@@ -3,6 +3,7 @@
 mod backoff;
 mod hedge;
 mod node_load;
+mod replica_failures;
 mod rounds;
 
 use std::time::{Duration, Instant};
@@ -16,6 +17,7 @@ use restow_types::{Error, NodeId, Result};
 pub use self::backoff::Backoff;
 pub use self::hedge::Hedge;
 pub use self::node_load::{NodeLoad, NodeLoads};
+pub use self::replica_failures::ReplicaFailures;
 pub use self::rounds::RetryState;
 use crate::{CallError, ConnectionPool, Request};
 

@@ -48,6 +48,8 @@ pub enum DiskFault {
     BadSector { inode: u64, offset: u64 },
     /// Like `Full`, but the Raft log can write into space that it has freed for that write.
     FullUntilFreed,
+    /// The writes of partitions' files block until the fault ends, and no others.
+    HungPartitionWrite,
 }
 
 impl DiskFault {
@@ -102,6 +104,12 @@ impl DiskFault {
         match Self::get_current() {
             Some(Self::UnreadableSegments) => Err(io::Error::from_raw_os_error(EIO)),
             _ => Self::check_read(file),
+        }
+    }
+
+    pub fn delay_partition_write() {
+        while Self::get_current() == Some(Self::HungPartitionWrite) {
+            std::thread::sleep(Duration::from_millis(20));
         }
     }
 

@@ -3,6 +3,7 @@
 mod builds;
 mod changes;
 mod command;
+mod disk_faults;
 mod failures;
 mod node_faults;
 mod relays;

@@ -46,6 +46,10 @@ impl Disk {
         self.read_monitor.has_hung_container_read.store(is_hung, Ordering::Relaxed);
     }
 
+    pub fn has_hung_container_read(&self) -> bool {
+        self.read_monitor.has_hung_container_read.load(Ordering::Relaxed)
+    }
+
     pub fn is_read_trial_hung(&self) -> bool {
         self.read_monitor.running_trials.find_older_than(READ_TIMEOUT).is_some()
     }
@@ -65,7 +69,8 @@ impl Disk {
                 Some(format!("the disk of node {name} has not completed a read for {:.1?}", time.elapsed()))
             }
             (None, Some(cause)) => Some(format!("the disk of node {name} fails reads: {cause}")),
-            (None, None) => (monitor.has_hung_container_read.load(Ordering::Relaxed))
+            (None, None) => self
+                .has_hung_container_read()
                 .then(|| format!("the disk of node {name} blocks a read of a container file")),
         }
     }
