@@ -27,7 +27,9 @@ def clusters(tmp_path):
 def run_during_swap(clusters, method, expected_code):
     cluster, reader = clusters
     with ThreadPoolExecutor(1) as executor, start_proxy(reader, [method]) as proxy:
-        result = executor.submit(proxy.run_command, "sql", "--format", "csv", QUERY, expected_code=expected_code)
+        result = executor.submit(
+            proxy.run_command, "sql", "--format", "csv", QUERY, expected_code=expected_code
+        )
         proxy.wait_for_request()
         cluster.run_query("ALTER TABLE live RENAME TO archive")
         cluster.run_query("ALTER TABLE staging RENAME TO live")
