@@ -452,6 +452,11 @@ FUNCTIONS = {
     "SELECT id FROM parcels ORDER BY ARRAY[big] NULLS FIRST": [(2,), (1,), (3,)],
 }
 TIMES = {
+    "SELECT to_char(v, 'DD HH24') FROM "
+    "(SELECT unnest(generate_series('2026-01-01 06:00', '2026-01-03 05:00', INTERVAL '1 day')) AS v) s": [
+        ("01 06",),
+        ("02 06",),
+    ],
     "SELECT DATE '2026-01-01' + INTERVAL '0.3 years' + INTERVAL '0.25 months', "
     "DATE '2026-01-01' + '1.3 years -0.25 months'::INTERVAL": [
         (datetime(2026, 5, 8, 12), datetime(2027, 4, 23, 12))
@@ -496,6 +501,19 @@ TIMES = {
     "SELECT within_polygon(-120.02, 5, 'POLYGON((170 0, 239.98 0, 239.98 10, 170 10, 170 0))')": [(True,)],
 }
 SYNTAX = {
+    "SELECT depot, 1 AS level, -5 AS k, sum(n) FROM parcels GROUP BY level, k, ROLLUP (depot) ORDER BY 1": [
+        (2, 1, -5, 3),
+        (3, 1, -5, 109),
+        (None, 1, -5, 112),
+    ],
+    "SELECT 2026 AS fiscal_year, count(*) FROM parcels GROUP BY fiscal_year": [(2026, 3)],
+    "SELECT count(*) FROM (SELECT DISTINCT ON (id) id / 10 AS id FROM parcels JOIN depot USING (id)) s": [
+        (1,)
+    ],
+    "SELECT DISTINCT ON (id) id FROM parcels JOIN depot USING (id) ORDER BY id DESC": [(3,), (2,), (1,)],
+    # As in DuckDB.
+    "SELECT DISTINCT id AS raw, -id AS id FROM parcels ORDER BY id + 0 LIMIT 1": [(1, -1)],
+    "SELECT id AS raw, -id AS id, count(*) FROM parcels GROUP BY ALL ORDER BY id + 0 LIMIT 1": [(1, -1, 1)],
     "SELECT count(*) FROM parcels WHERE id >= 0 /*! AND id < 2 */": [(3,)],
     "SELECT interval - 1, (INTERVAL -1 DAY)::TEXT FROM (SELECT 600 AS interval) s": [(599, "-1 days")],
     # As in DuckDB.
@@ -678,6 +696,21 @@ def test_a_timestamp_parameter_keeps_its_zone(client):
     query = "SELECT ? AT TIME ZONE 'Asia/Tokyo', ?, ?"
     expected = (datetime(2026, 7, 1, 19), instant, datetime(2026, 7, 1))
     assert fetch_rows(client, query, [instant, instant, datetime(2026, 7, 1)]) == [expected]
+
+
+@pytest.mark.parametrize("column_type", ["REAL", "DOUBLE"])
+def test_a_region_includes_its_boundary(client, column_type):
+    client.sql(f"""
+        CREATE TABLE grid_{column_type} AS SELECT (a * 0.1)::{column_type} lon, (b * 0.1)::{column_type} lat
+        FROM (SELECT unnest(range(100)) a), (SELECT unnest(range(500, 540)) b)""")
+    for condition, expected in {
+        "within_polygon(lon, lat, 'POLYGON((4.1 51.1, 5.3 51.1, 5.3 52.4, 4.1 52.4, 4.1 51.1))')": 13 * 14,
+        "within_polygon(lon, lat, 'POLYGON((4 51, 6 51, 6 53, 4 51))')": 21 * 22 // 2,
+        "within_radius(lon, lat, 4.1, 51.1, 0)": 1,
+    }.items():
+        for options in RUN_OPTIONS:
+            query = f"SELECT count(*) FROM grid_{column_type} WHERE {condition}"
+            assert fetch_rows(client, query, **options) == [(expected,)]
 
 
 def test_a_parameter_is_not_a_position(client):

@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 pub const EARTH_RADIUS_M: f64 = 6_371_008.8;
 /// Applies to a whole plan, and bounds the work per row.
 pub const MAX_VERTEX_COUNT: usize = 4096;
+/// Covers the rounding of the coordinates of a point on a slanted edge. It is about 0.1 micrometers.
+const EDGE_TOLERANCE_DEGREES: f64 = 1e-12;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Region {
@@ -118,7 +120,9 @@ fn is_in_rings(rings: &[Vec<Point>], point: Point) -> bool {
         }
         let side = (north.lon - south.lon) * (point.lat - south.lat)
             - (point.lon - south.lon) * (north.lat - south.lat);
-        if side == 0.0 && south.lon.min(north.lon) <= point.lon && point.lon <= south.lon.max(north.lon) {
+        let is_on_line =
+            side.abs() <= EDGE_TOLERANCE_DEGREES * ((north.lon - south.lon).abs() + (north.lat - south.lat));
+        if is_on_line && south.lon.min(north.lon) <= point.lon && point.lon <= south.lon.max(north.lon) {
             return true;
         }
         is_inside ^= side > 0.0 && point.lat < north.lat;

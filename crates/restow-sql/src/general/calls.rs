@@ -19,6 +19,7 @@ use super::functions::{
 use super::labels::resolve_default_precision;
 use super::number_origins::{FRACTION_CAST, Origin, Origins, create_named_cast, get_element_type};
 use super::text_operands::{Usage, convert_operands_beside_text};
+use crate::constant::has_zone;
 use crate::time_zone::has_transitions;
 
 /// DataFusion would compute these in 32 bits for a `REAL`.
@@ -253,6 +254,18 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
             return plan_err!(
                 "to_char has no patterns for an interval or a difference of timestamps; cast it to TEXT, or add it to a date"
             );
+        }
+        // DataFusion would read the text as a date.
+        ("generate_series" | "range", [start, end, DataType::Interval(_)])
+            if [start, end].iter().all(|it| **it == Date32 || it.is_string())
+                && arguments[..2].iter().zip(&types).any(|(bound, data_type)| {
+                    data_type.is_string() && get_text(bound).is_none_or(|text| text.contains(':'))
+                }) =>
+        {
+            let zone = arguments[..2].iter().filter_map(get_text).any(has_zone).then(|| "UTC".into());
+            for bound in &mut arguments[..2] {
+                *bound = cast(std::mem::take(bound), Timestamp(TimeUnit::Nanosecond, zone.clone()));
+            }
         }
         // DataFusion would end a whole step before the last date.
         ("range", [start, end, _])

@@ -144,7 +144,7 @@ impl Binder {
 
     fn bind_tree(&self, expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         let expanded = expr.transform_up(|expr| {
-            let expansion = expand_geography_call(&expr, |argument| self.evaluate_scalar(argument))?;
+            let expansion = expand_geography_call(&expr, schema, |argument| self.evaluate_scalar(argument))?;
             Ok(expansion.map_or(Transformed::no(expr), Transformed::yes))
         })?;
         expanded.data.transform_up(|expr| self.coerce_expression(expr, schema).map(Transformed::yes))

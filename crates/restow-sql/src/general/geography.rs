@@ -9,13 +9,15 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::DataType;
-use datafusion::common::{Result, ScalarValue, internal_err, plan_datafusion_err, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, internal_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, lit,
+    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    cast, lit,
 };
 use restow_scan::{EARTH_RADIUS_M, Point, Region};
 
+use super::functions::{WIDEN_REAL, call_function, widen_real};
 use super::polygon::parse_polygon;
 use super::wrap_error;
 
@@ -66,6 +68,7 @@ pub(super) fn find_region(call: &ScalarFunction) -> Option<&Region> {
 /// Returns `None` unless `expr` calls a geography function. `evaluate` returns the value of a constant.
 pub(super) fn expand_geography_call(
     expr: &Expr,
+    schema: &DFSchema,
     evaluate: impl Fn(&Expr) -> Option<ScalarValue>,
 ) -> Result<Option<Expr>> {
     let Expr::ScalarFunction(call) = expr else { return Ok(None) };
@@ -91,7 +94,7 @@ pub(super) fn expand_geography_call(
             lat: get_number(index + 1, -90.0, 90.0)?,
         })
     };
-    let region = match name {
+    let mut region = match name {
         "within_box" => {
             let corner = get_point(2)?;
             let east = get_number(4, -180.0, 180.0)?;
@@ -114,9 +117,27 @@ pub(super) fn expand_geography_call(
             Region::Polygon { rings }
         }
     };
+    // A `REAL` stands for the number that it was written as, and a constant is rounded to it as in a comparison.
+    let is_real = |coordinate: &Expr| coordinate.get_type(schema).is_ok_and(|it| it == DataType::Float32);
+    let are_real = [lon, lat].map(is_real);
+    let round_point = |point: &mut Point| {
+        for (value, _) in
+            [&mut point.lon, &mut point.lat].into_iter().zip(are_real).filter(|(_, is_real)| *is_real)
+        {
+            *value = widen_real(*value as f32);
+        }
+    };
+    match &mut region {
+        Region::Circle { center, .. } => round_point(center),
+        Region::Polygon { rings } => rings.iter_mut().flatten().for_each(round_point),
+    }
+    let convert_coordinate = |value: &Expr| match is_real(value) {
+        true => call_function(WIDEN_REAL, vec![value.clone()]),
+        false => cast(value.clone(), DataType::Float64),
+    };
     let ranges = Bounds::for_region(&region).create_predicate(lon, lat);
     let test = ScalarUDF::from(RegionTest { region, signature: Signature::any(2, Volatility::Immutable) });
-    Ok(Some(ranges.and(test.call([lon, lat].map(|value| cast(value.clone(), DataType::Float64)).to_vec()))))
+    Ok(Some(ranges.and(test.call([lon, lat].map(convert_coordinate).to_vec()))))
 }
 
 impl Bounds {

@@ -6,12 +6,13 @@ use datafusion::logical_expr::{Expr, Operator};
 
 use super::calls::DOUBLE_FUNCTIONS;
 use super::common_type::get_text;
-use super::functions::{FOLD_CASE, MATCH_REAL, ROUND_FLOAT};
+use super::functions::{FOLD_CASE, MATCH_REAL, ROUND_FLOAT, WIDEN_REAL};
 
-const INFALLIBLE_FUNCTIONS: [&str; 33] = [
+const INFALLIBLE_FUNCTIONS: [&str; 34] = [
     FOLD_CASE,
     MATCH_REAL,
     ROUND_FLOAT,
+    WIDEN_REAL,
     "ascii",
     "bit_length",
     "btrim",

@@ -28,7 +28,7 @@ use self::casts::cast_exactly;
 pub(super) use self::casts::{CAST, MAX_EXACT_DIGITS, cast_strictly, count_digits, replace_cast};
 pub(super) use self::numbers::{
     DECIMAL_DIVIDE, DECIMAL_REMAINDER, FORMAT_ROUNDED, MATCH_REAL, ROUND_FLOAT, TO_WIDE_INTEGER,
-    WIDE_INTEGER, WIDE_OPERATORS,
+    WIDE_INTEGER, WIDE_OPERATORS, WIDEN_REAL, widen_real,
 };
 pub(super) use self::patterns::{FOLD_CASE, LIKE_PATTERN, REPLACEMENT_PATTERN, TIME_PATTERN};
 pub(super) use self::time::{

@@ -7,7 +7,9 @@ use arrow::array::{
 };
 use arrow::compute::kernels::numeric::rem;
 use arrow::compute::{binary, cast, try_binary};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float64Type, Int64Type};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, Float32Type, Float64Type, Int64Type,
+};
 use arrow::error::ArrowError;
 use datafusion::common::Result;
 use datafusion::logical_expr::{Operator, ScalarUDF};
@@ -23,6 +25,8 @@ pub(in crate::general) const FORMAT_ROUNDED: &str = "FormatRounded";
 pub(in crate::general) const MATCH_REAL: &str = "MatchReal";
 /// Rounds a `DOUBLE` to a `BIGINT` number of decimal digits.
 pub(in crate::general) const ROUND_FLOAT: &str = "RoundFloat";
+/// Applies [`widen_real`].
+pub(in crate::general) const WIDEN_REAL: &str = "WidenReal";
 /// Converts an integer to [`WIDE_INTEGER`]. Unlike that of a cast, its result counts as an integer.
 pub(in crate::general) const TO_WIDE_INTEGER: &str = "ToWideInteger";
 /// A `DOUBLE` holds each power of ten up to this exponent.
@@ -48,6 +52,14 @@ pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
         }),
         define_function(FORMAT_ROUNDED, |_| Ok(DataType::Utf8), format_rounded),
         define_function(MATCH_REAL, get_first_type, match_reals),
+        define_function(
+            WIDEN_REAL,
+            |_| Ok(DataType::Float64),
+            |operands, _| {
+                let reals = cast(&operands[0], &DataType::Float32)?;
+                Ok(Arc::new(reals.as_primitive::<Float32Type>().unary::<_, Float64Type>(widen_real)))
+            },
+        ),
         define_function(ROUND_FLOAT, get_first_type, |operands, _| {
             let values = operands[0].as_primitive::<Float64Type>();
             let digits = operands[1].as_primitive::<Int64Type>();
@@ -96,6 +108,14 @@ fn format_rounded(operands: &[ArrayRef], data_type: &DataType) -> Result<ArrayRe
         }
     });
     Ok(Arc::new(texts.collect::<StringArray>()))
+}
+
+/// Returns the number with the fewest decimal places that identifies `value`, if it has at most 7, and otherwise `value`.
+pub(in crate::general) fn widen_real(value: f32) -> f64 {
+    let exact = f64::from(value);
+    let mut numbers =
+        [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7].into_iter().map(|factor| (exact * factor).round() / factor);
+    numbers.find(|number| *number as f32 == value).unwrap_or(exact)
 }
 
 fn match_reals(operands: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {

@@ -4,6 +4,25 @@
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
 
 use super::comparisons::can_repeat;
+use super::skip_parentheses;
+
+/// Replaces each key that is the alias of a constant by its position. The planner would read an integer's value as one.
+pub(super) fn resolve_constant_aliases(select: &mut Select, is_input: impl Fn(&str) -> bool) {
+    let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return };
+    for key in keys {
+        let Expr::Identifier(name) = key else { continue };
+        let items = select.projection.iter().map_while(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } => Some((skip_parentheses(expr), alias)),
+            _ => None,
+        });
+        if let Some((index, (Expr::Value(_) | Expr::UnaryOp { .. }, _))) =
+            items.enumerate().find(|(_, (_, alias))| alias.value == name.value)
+            && !is_input(&name.value)
+        {
+            *key = Expr::value(Value::Number((index + 1).to_string(), false));
+        }
+    }
+}
 
 /// Replaces each number in a grouping set by that item of the select list, which has an alias.
 pub(super) fn resolve_key_positions(select: &mut Select) {

@@ -37,7 +37,6 @@ pub(super) fn reject_negative_position(key: &Expr, clause: &str) -> Result<()> {
 pub(super) fn resolve_distinct_keys(select: &mut Select) -> Result<()> {
     let Some(Distinct::On(keys)) = &mut select.distinct else { return Ok(()) };
     for key in keys {
-        remove_parentheses(key);
         reject_negative_position(key, "DISTINCT ON")?;
         let Expr::Value(literal) = key else { continue };
         let Value::Number(digits, _) = &literal.value else { continue };
@@ -62,6 +61,7 @@ pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: 
     else {
         return;
     };
+    let has_distinct_keys = matches!(select.distinct, Some(Distinct::On(_)));
     let can_add_items = select.distinct.is_none() && !matches!(select.group_by, GroupByExpr::All(_));
     let items: Vec<_> = select.projection.iter().filter_map(get_aliased_expression).cloned().collect();
     let find_output = |name: &str| outputs.iter().position(|output| output == name);
@@ -86,13 +86,19 @@ pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: 
             Expr::CompoundIdentifier(_) | Expr::Subquery(_) => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         };
-        if !can_add_items || visit_expressions(&key.expr, needs_input).is_continue() {
+        if has_distinct_keys || visit_expressions(&key.expr, needs_input).is_continue() {
             continue;
         }
         let has_subquery = visit_expressions(&key.expr, |expr| match expr {
             Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => ControlFlow::Break(()),
             _ => ControlFlow::Continue(()),
         });
+        if !can_add_items {
+            if has_subquery.is_continue() {
+                name_selected_inputs(&mut key.expr, &items, outputs, &is_input);
+            }
+            continue;
+        }
         // A name in a subquery can be one of its own columns.
         if has_subquery.is_continue() {
             let _ = visit_expressions_mut(&mut key.expr, |expr| {
@@ -110,6 +116,27 @@ pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: 
         let exprs = outputs.iter().map(|name| SelectItem::UnnamedExpr(Expr::Identifier(quote_name(name))));
         query.pipe_operators.insert(0, PipeOperator::Select { exprs: exprs.collect() });
     }
+}
+
+/// Replaces each input column in `key` that an output of another value hides by the output that selects it, if any.
+fn name_selected_inputs(key: &mut Expr, items: &[Expr], outputs: &[String], is_input: impl Fn(&str) -> bool) {
+    let _ = visit_expressions_mut(key, |expr| {
+        if let Expr::Identifier(name) = expr
+            && is_input(&name.value)
+            && outputs.contains(&name.value)
+        {
+            let is_column = |item: &Expr| match skip_parentheses(item) {
+                Expr::Identifier(column) => column.value == name.value,
+                Expr::CompoundIdentifier(parts) => parts[parts.len() - 1].value == name.value,
+                _ => false,
+            };
+            let selecting = items.iter().zip(outputs).filter(|(item, _)| is_column(item));
+            if let Some((_, output)) = selecting.min_by_key(|(_, output)| **output != name.value) {
+                *name = quote_name(output);
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
 }
 
 fn get_aliased_expression(item: &SelectItem) -> Option<&Expr> {

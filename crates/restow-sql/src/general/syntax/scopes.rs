@@ -8,14 +8,15 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, SetQuantifier, TableAlias,
-    TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    Distinct, Expr, GroupByExpr, Ident, OrderByKind, Query, Select, SelectItem, SetExpr, SetQuantifier,
+    TableAlias, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
 use restow_types::{Error, Result};
 
-use super::grouping::resolve_key_positions;
+use super::grouping::{resolve_constant_aliases, resolve_key_positions};
 use super::order::{
-    check_set_operation_key, reject_negative_position, resolve_distinct_keys, select_sort_keys,
+    check_set_operation_key, reject_negative_position, remove_parentheses, resolve_distinct_keys,
+    select_sort_keys,
 };
 use super::quote_name;
 use super::row_markers::{add_markers, count_marker};
@@ -197,12 +198,22 @@ impl Resolver<'_> {
         let mut outputs = Scope::for_relation("", Some(names.clone().unwrap_or_default()));
         outputs.relations.clear();
         self.scopes.insert(self.scopes.len() - 1, outputs);
-        self.resolve_clause(&mut select.distinct)?;
+        if let Some(Distinct::On(keys)) = &mut select.distinct {
+            for key in keys {
+                remove_parentheses(key);
+                // As in `ORDER BY`, an output hides the key of a join.
+                if !matches!(key, Expr::Identifier(name) if names.iter().flatten().any(|output| *output == name.value))
+                {
+                    self.resolve_clause(key)?;
+                }
+            }
+        }
         resolve_distinct_keys(select)?;
         if let GroupByExpr::Expressions(keys, _) = &select.group_by {
             keys.iter().try_for_each(|key| reject_negative_position(key, "GROUP BY"))?;
         }
         self.resolve_clause(&mut select.group_by)?;
+        resolve_constant_aliases(select, |name| scope.columns.iter().any(|column| column.name == name));
         resolve_key_positions(select);
         self.resolve_clause(&mut select.having)?;
         self.resolve_clause(&mut select.named_window)?;
