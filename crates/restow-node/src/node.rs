@@ -31,7 +31,7 @@ pub struct Node {
     pub(crate) disk: Arc<Disk>,
     pub(crate) announcements: Announcements,
     pub(crate) table_log_positions: TableLogPositions,
-    /// How long each node took to answer this one's latest liveness probe, or zero if it did not answer.
+    /// How long each node took to answer this one's latest liveness probe, if it answered.
     pub(crate) probe_durations: RwLock<HashMap<NodeId, Duration>>,
     /// The tables of which this node holds a replica of the log or of a container.
     pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,

@@ -18,7 +18,7 @@ use crate::Node;
 const PROBE_TIMEOUT: Duration = Duration::from_millis(300);
 /// Enough to reconnect to a node that is back, without delaying every seal while a node is paused.
 const SUSPECTED_NODE_PROBE_TIMEOUT: Duration = Duration::from_millis(20);
-/// An answer counts toward a node's round-trip time for this long, which also bounds the timeout of its next probe.
+/// A late answer counts toward the usual duration of a probe for this long.
 const MAX_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -29,30 +29,42 @@ const MAX_SETTLING_TIME: Duration = Duration::from_secs(10);
 /// the logs gives up nothing, and lets the other two restart; see docs/guarantees.md.
 const EXIT_SETTLING_TIME: Duration = Duration::from_millis(300);
 
-/// Returns `None` if `peer` fails or is late. The timeout is at least twice the duration of its latest answer, late or
-/// not, because a leader with slow links would otherwise count every other node as dead.
-async fn probe_peer(node: &Arc<Node>, peer: NodeId) -> Option<NodeCondition> {
+/// Returns the median duration of the other nodes' latest answers, late or not. It is long if this node's own links
+/// are slow, and stays short if only a minority of the others are.
+fn compute_usual_probe_duration(node: &Node) -> Duration {
+    let durations = node.probe_durations.read();
+    let others = durations.iter().filter(|(peer, _)| **peer != node.id && !node.pool.is_removed(**peer));
+    let mut durations = Vec::from_iter(others.map(|(_, duration)| *duration));
+    durations.sort_unstable();
+    durations.get(durations.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+}
+
+/// Returns `None` if `peer` fails or is late. The timeout is at least twice `usual_duration`, because a leader with
+/// slow links would otherwise count every other node as dead.
+async fn probe_peer(node: &Arc<Node>, peer: NodeId, usual_duration: Duration) -> Option<NodeCondition> {
     let min_timeout = if node.pool.is_suspected(peer) { SUSPECTED_NODE_PROBE_TIMEOUT } else { PROBE_TIMEOUT };
-    let latest_duration = node.probe_durations.read().get(&peer).copied().unwrap_or_default();
     let node = Arc::clone(node);
     let call = tokio::spawn(async move {
         let start_time = Instant::now();
         let condition =
             timeout(MAX_PROBE_TIMEOUT, node.pool.call(peer, &ProbeNode)).await.ok().and_then(Result::ok);
-        let duration = if condition.is_some() { start_time.elapsed() } else { Duration::ZERO };
-        node.probe_durations.write().insert(peer, duration);
+        match condition {
+            Some(_) => node.probe_durations.write().insert(peer, start_time.elapsed()),
+            None => node.probe_durations.write().remove(&peer),
+        };
         condition
     });
-    timeout(min_timeout.max(2 * latest_duration), call).await.ok()?.ok()?
+    timeout(min_timeout.max(2 * usual_duration), call).await.ok()?.ok()?
 }
 
 /// Probes one of `nodes` every `spacing`. The result has no unsettled nodes, and every replica that lags now.
 ///
 /// A node whose disk has stalled counts as unavailable.
 pub async fn probe_nodes(own_node: &Arc<Node>, nodes: Vec<NodeId>, spacing: Duration) -> NodeHealth {
+    let usual_duration = compute_usual_probe_duration(own_node);
     let probe_node = async |(node, index): (NodeId, u32)| {
         sleep(spacing * index).await;
-        (node, probe_peer(own_node, node).await)
+        (node, probe_peer(own_node, node, usual_duration).await)
     };
     let mut health = NodeHealth::default();
     for (node, result) in join_all(nodes.into_iter().zip(0..).map(probe_node)).await {

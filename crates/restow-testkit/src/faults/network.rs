@@ -30,7 +30,7 @@ struct Conditions {
     held_callers: HashSet<(Endpoint, Endpoint)>,
     /// The connections between these endpoints are closed, as by a firewall that rejects packets.
     rejected_links: HashSet<(Endpoint, Endpoint)>,
-    /// The least time that a response takes to each of these callers.
+    /// The least time that a response of each of these nodes takes.
     response_delays: HashMap<Endpoint, Duration>,
     reset_count: u64,
     power_loss_counts: HashMap<Endpoint, u64>,
@@ -100,9 +100,10 @@ impl Network {
             .send_modify(|conditions| conditions.rejected_links.extend([(first, second), (second, first)]));
     }
 
-    /// Delays the responses on every connection that `caller` opens, by one to two times `delay`.
-    pub fn delay_responses(&self, caller: Endpoint, delay: Duration) {
-        self.conditions.send_modify(|conditions| _ = conditions.response_delays.insert(caller, delay));
+    /// Delays the responses on every connection to the node at `index`, by one to two times `delay`.
+    pub fn delay_responses(&self, index: usize, delay: Duration) {
+        self.conditions
+            .send_modify(|conditions| _ = conditions.response_delays.insert(Endpoint::Node(index), delay));
     }
 
     /// Closes every connection, and discards the bytes that are held back.
@@ -152,7 +153,7 @@ async fn forward_connection(
     let ((from_caller, to_caller), (from_target, to_target)) = (incoming.split(), outgoing.split());
     let requests = forward_bytes(from_caller, to_target, conditions.clone(), are_requests_open, None);
     let responses =
-        forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open, Some(caller));
+        forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open, Some(target));
     let has_ended = |conditions: &Conditions| {
         conditions.rejected_links.contains(&(caller, target))
             || conditions.reset_count != reset_count
@@ -180,13 +181,12 @@ async fn forward_bytes(
     mut writer: WriteHalf<'_>,
     mut conditions: watch::Receiver<Conditions>,
     is_open: impl Fn(&Conditions) -> bool,
-    receiving_caller: Option<Endpoint>,
+    responder: Option<Endpoint>,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     loop {
         let result = reader.read(&mut buffer).await;
-        let delay =
-            receiving_caller.and_then(|caller| conditions.borrow().response_delays.get(&caller).copied());
+        let delay = responder.and_then(|node| conditions.borrow().response_delays.get(&node).copied());
         if let Some(delay) = delay {
             tokio::time::sleep(delay).await;
         }

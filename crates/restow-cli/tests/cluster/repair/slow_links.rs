@@ -1,6 +1,6 @@
 //! A node or client with a long round trip still tells live nodes from dead ones, and finds joined ones.
 
-use restow_testkit::faults::{Endpoint, FaultCluster};
+use restow_testkit::faults::FaultCluster;
 
 use super::*;
 use crate::support::BINARY;
@@ -11,8 +11,7 @@ async fn a_directory_with_slow_links_counts_only_the_stopped_node_as_dead() {
         ClusterOptions { node_count: 5, repair_delay: SHORT_REPAIR_DELAY, ..ClusterOptions::default() };
     let mut cluster = FaultCluster::start(BINARY.as_ref(), options, &[]).await.unwrap();
     let client = cluster.processes.create_client();
-    (0..5)
-        .for_each(|index| cluster.network.delay_responses(Endpoint::Node(index), Duration::from_millis(310)));
+    (0..5).for_each(|index| cluster.network.delay_responses(index, Duration::from_millis(310)));
     // Longer than the repair delay, so that any false verdict precedes the true one.
     tokio::time::sleep(Duration::from_secs(2)).await;
     cluster.processes.kill_node(4);
@@ -28,10 +27,27 @@ async fn a_client_with_a_slow_link_learns_of_a_joined_node() {
     let mut cluster = FaultCluster::start(BINARY.as_ref(), ClusterOptions::default(), &[]).await.unwrap();
     let client = cluster.processes.create_client();
     cluster.add_node().await.unwrap();
-    cluster.network.delay_responses(Endpoint::Clients, Duration::from_millis(510));
+    cluster.processes.wait_until_ready().await.unwrap();
+    (0..4).for_each(|index| cluster.network.delay_responses(index, Duration::from_millis(510)));
     wait_until("the client knows the joined node", async || {
         client.get_pool().refresh_topology().await;
         client.get_pool().list_nodes().len() == 4
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_minority_of_the_nodes_counts_as_dead() {
+    let options =
+        ClusterOptions { node_count: 5, repair_delay: SHORT_REPAIR_DELAY, ..ClusterOptions::default() };
+    let cluster = FaultCluster::start(BINARY.as_ref(), options, &[]).await.unwrap();
+    let client = cluster.processes.create_client();
+    let leader = cluster.processes.find_leader(GroupId::Directory).await.unwrap_or_default();
+    let slow_indexes = [(leader + 1) % 5, (leader + 2) % 5];
+    slow_indexes.iter().for_each(|index| cluster.network.delay_responses(*index, Duration::from_millis(400)));
+    wait_until("the slow nodes count as dead", async || {
+        let nodes = client.describe_cluster().await.unwrap().nodes;
+        nodes.iter().enumerate().all(|(index, node)| node.is_dead == slow_indexes.contains(&index))
     })
     .await;
 }
