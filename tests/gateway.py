@@ -20,6 +20,7 @@ class Gateway:
     flight_url: str
     console_url: str
     process_id: int
+    cluster_file: Path
 
     def connect(self, token: str, **options: str) -> dbapi.Connection:
         options["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
@@ -34,7 +35,7 @@ def start_gateway(cluster: Cluster, *options) -> Iterator[Gateway]:
     command = [BINARY, "gateway", "--cluster", path, "--flight-port", "0", "--http-port", "0", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield Gateway(*(process.stdout.readline().split()[-1] for _ in range(2)), process.pid)
+            yield Gateway(*(process.stdout.readline().split()[-1] for _ in range(2)), process.pid, path)
         finally:
             process.terminate()
 

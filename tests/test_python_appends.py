@@ -352,3 +352,16 @@ def test_a_large_batch_keeps_its_rows_in_order(client, table_name):
     rows = pa.table({"n": numbers, "text": numbers.cast(pa.string()), "half": numbers.cast(pa.float64())})
     client.append(table_name, rows.slice(2), create=True)
     assert read_table(client, table_name).equals(rows.slice(2))
+
+
+def test_a_failed_append_does_not_block_its_id_under_another_routing_key(client, table_name):
+    def generate_failure():
+        yield pa.table({"n": [1]})
+        raise OSError("the source has failed")
+
+    client.sql(f"CREATE TABLE {table_name} (n BIGINT)")
+    with pytest.raises(OSError, match="the source has failed"):
+        client.append(table_name, generate_failure(), id="day", routing_key="first")
+    assert (
+        client.append(table_name, iter([pa.table({"n": [2]})]), id="day", routing_key="second").row_count == 1
+    )

@@ -254,3 +254,19 @@ def test_a_new_process_recognizes_a_chosen_id(cluster, client, proxy, table_name
         client.sql(f"DROP TABLE old_{table_name}")
     subprocess.run(cluster.build_command(*arguments), timeout=TIMEOUT_SECONDS)
     assert count_rows(client, table_name) == 0
+
+
+@pytest.mark.parametrize("change", ["CREATE OR REPLACE TABLE {} AS SELECT 3 AS a", "DROP TABLE {}"])
+def test_the_retry_of_a_replacement_does_not_undo_a_later_change(client, proxy, table_name, change):
+    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT 2 AS a"
+    with restow.connect(proxy.cluster_file, organize=False) as loader:
+        id = interrupt_commit(
+            client, proxy, table_name, "directory.publish_table", partial(loader.sql, statement)
+        )
+    client.sql(change.format(table_name))
+    with pytest.raises(restow.OutcomeUnknownError, match="use a new id"):
+        client.sql(statement, id=id)
+    if change.startswith("DROP"):
+        assert table_name not in client.list_tables()
+    else:
+        assert client.sql(f"SELECT a FROM {table_name}").to_arrow()[0].to_pylist() == [3]

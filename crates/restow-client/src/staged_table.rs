@@ -13,7 +13,10 @@ use restow_types::directory::create_duplicate_name_error;
 use restow_types::{Error, ErrorKind, Result, TableId, TableSchema};
 
 use crate::statement_commit::compute_digest;
-use crate::{Client, Receipt, StatementCommit, TableOptions, TableSnapshot, derive_table_schema};
+use crate::{
+    Client, Receipt, StatedTable, StatementCommit, TableOptions, TableSnapshot, create_dropped_retry_error,
+    derive_table_schema,
+};
 
 /// The directory discards a staged table by itself, so the request only frees its space sooner.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(1);
@@ -64,6 +67,7 @@ impl Client {
                     None => {}
                 }
             }
+            self.check_earlier_publication(name, commit).await?;
             let snapshot = self.wait_for_placement(table).await?;
             let mut upload = self.upload_statement_rows(name, &snapshot, batches, commit).await?;
             let receipt = upload.commit(Vec::new()).await.map_err(mark_unsubmitted)?;
@@ -87,6 +91,20 @@ impl Client {
             self.discard_staged_table(table).await;
         }
         result
+    }
+
+    /// Fails if the table that the id of `commit` names was published and has been dropped or replaced since.
+    async fn check_earlier_publication(&self, name: &str, commit: &StatementCommit) -> Result<()> {
+        let Some(table) = commit.stated_table else { return Ok(()) };
+        if !matches!(self.find_stated_table(name, table).await?, StatedTable::Dropped) {
+            return Ok(());
+        }
+        match self.call_directory(&RenewStagedTable { table }).await {
+            Ok(_) => Err(create_dropped_retry_error(name)),
+            // It was discarded without a publication.
+            Err(error) if error.kind == ErrorKind::InvalidInput => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Does not outlast the client's deadline.

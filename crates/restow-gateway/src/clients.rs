@@ -138,6 +138,7 @@ async fn verify_token(client: &Client) -> Result<(String, Permissions)> {
                 _ => {}
             }
         }
-        tokio::time::sleep(VERIFICATION_RETRY_DELAY).await;
+        // Every known node may have been replaced.
+        tokio::join!(pool.refresh_topology(), tokio::time::sleep(VERIFICATION_RETRY_DELAY));
     }
 }

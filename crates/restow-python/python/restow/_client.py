@@ -118,7 +118,7 @@ class Client:
             if not isinstance(data, str | os.PathLike):
                 if text_options is not None:
                     raise InvalidInputError("text_options applies only to a file; pass a path as data")
-                with track_input(append_keys) as tracker:
+                with track_input(append_keys, routing_key or "") as tracker:
                     streams = tracker.check_streams(export_streams(data, tracker.claim_input))
                     return Receipt(
                         id, *self._connection.append_streams(request, streams, tracker.sample, timeout)

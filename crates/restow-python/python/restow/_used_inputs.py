@@ -35,7 +35,7 @@ _lock = threading.Lock()
 # By the id of the iterator, with the keys of the failed append if the iterator was a source of its input.
 _used_iterators: dict[int, tuple[Reference, AppendKeys | None]] = {}
 # The first rows that the latest failed appends have taken from iterators, by table and id.
-_first_rows: dict[tuple[str, str | None], _native.SampleHashes] = {}
+_first_rows: dict[tuple[str, str, str], _native.SampleHashes] = {}
 
 
 def is_reader(value: object) -> bool:
@@ -74,9 +74,9 @@ class InputTracker:
     Appends can take consecutive parts of one source, so a source of an input counts only with one of `keys`.
     """
 
-    def __init__(self, keys: AppendKeys) -> None:
+    def __init__(self, keys: AppendKeys, routing_key: str) -> None:
         self.keys = keys
-        self.sample_keys = [key for key in keys if key[1] is not None]
+        self.sample_keys = [(table, id, routing_key) for table, id in keys if id is not None]
         self.sample = _native.InputSample(next(filter(None, map(_first_rows.get, self.sample_keys)), None))
         self.iterators: dict[int, tuple[Reference, AppendKeys | None]] = {}
 
@@ -110,9 +110,9 @@ class InputTracker:
 
 
 @contextmanager
-def track_input(keys: AppendKeys) -> Iterator[InputTracker]:
+def track_input(keys: AppendKeys, routing_key: str) -> Iterator[InputTracker]:
     """Remembers what the append has read if it fails."""
-    tracker = InputTracker(keys)
+    tracker = InputTracker(keys, routing_key)
     try:
         yield tracker
     except BaseException:
