@@ -215,10 +215,15 @@ impl Coordinator {
     pub(crate) async fn discard_abandoned_tables(&self) {
         let staged_timeout = get_staged_table_timeout(&self.node);
         self.renewal_times.lock().clear();
+        let mut round_time = Instant::now();
         while self.directory.wait_until(|state| !state.get_staged_tables().is_empty()).await.is_ok() {
             let mut tables = self.directory.read_applied(|state| state.get_staged_tables().clone());
             {
                 let mut times = self.renewal_times.lock();
+                // No renewal can have arrived while this process was paused.
+                if std::mem::replace(&mut round_time, Instant::now()).elapsed() > staged_timeout / 2 {
+                    times.clear();
+                }
                 times.retain(|table, _| tables.contains(table));
                 tables.retain(|table| {
                     times.entry(*table).or_insert_with(Instant::now).elapsed() > staged_timeout

@@ -169,3 +169,23 @@ async fn a_replaced_table_stays_readable_only_for_the_tokens_that_existed_then()
     fixture.cluster.restart_stopped_nodes().await.unwrap();
     wait_until("the later token is denied after a restart", is_denied).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pause_of_the_directory_discards_no_staged_table() {
+    let options = ClusterOptions { node_count: 1, ..ClusterOptions::default() };
+    let fixture =
+        Fixture::start_with(options, |config| config.settings.staged_table_timeout_seconds = 4).await;
+    let last_batch = async {
+        // The leader has seen the table by then.
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        fixture.cluster.pause_node(0).unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        fixture.cluster.resume_node(0).unwrap();
+        Ok(create_batch(0..4))
+    };
+    let batches = stream::iter([Ok(create_batch(0..3))]).chain(stream::once(last_batch));
+    let (schema, commit) = (create_batch(0..0).schema(), StatementCommit::new(None));
+    let options = TableOptions::default();
+    fixture.root.create_table_with_commit(TABLE, &schema, batches, options, true, &commit).await.unwrap();
+    assert_eq!(count_rows(&fixture.root, TABLE).await.unwrap(), 7);
+}
