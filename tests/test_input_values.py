@@ -130,6 +130,22 @@ def test_decimal_commas_beside_a_word_make_points_ambiguous(load_files, columns,
     assert rows == {"price": prices, "weight": [1234] * len(prices)}
 
 
+@pytest.mark.parametrize("columns", [None, "price TEXT, weight DOUBLE"])
+@pytest.mark.parametrize("price", ["1,5 €", "+1,5%", "-€1.234,50", "EUR 1,50", "R$ 1,50", "1,5\u00a0kg"])
+def test_a_decimal_comma_with_a_unit_makes_points_ambiguous(load_files, columns, price):
+    text = f"price\tweight\n{price}\t1.234\n"
+    assert "--decimal-mark" in load_files(text, columns=columns, expected_code=INVALID_INPUT)[1]
+    rows, _ = load_files(text, "--decimal-mark", "comma", columns=columns)
+    assert rows == {"price": [price], "weight": [1234]}
+
+
+@pytest.mark.parametrize("columns", [None, "note TEXT, weight DOUBLE"])
+def test_other_text_with_a_comma_does_not_make_points_ambiguous(load_files, columns):
+    notes = ["$1,234", "$1,234.50", "1,234 kg", "[1,2]", "1,2 Main Street", "rooms 1,2", "a,b", ",", "€,"]
+    text = "note\tweight\n" + "".join(f"{note}\t1.234\n" for note in notes)
+    assert load_files(text, columns=columns)[0] == {"note": notes, "weight": [1.234] * len(notes)}
+
+
 def test_addresses_do_not_make_points_ambiguous(load_files):
     assert load_files("host,seconds\n192.168.100.200,1.234\n10.0.0.1,2.500\n")[0]["seconds"] == [1.234, 2.5]
 
@@ -155,6 +171,13 @@ def test_a_real_column_does_not_round_a_whole_number_with_a_point(load_files):
     # The last has the shortest digits of a REAL.
     rows, _ = load_files("x\n16777216.0\n123456792.0\n0.1\n123456790.0\n", columns="x REAL")
     assert rows["x"] == [16777216, 123456792, numpy.float32(0.1), 123456792]
+
+
+def test_a_real_column_takes_its_shortest_digits_beyond_bigint(load_files):
+    rows, _ = load_files(f"x\n{10**20}\n{-(10**19)}\n", columns="x REAL")
+    assert rows["x"] == [numpy.float32(1e20), numpy.float32(-1e19)]
+    for value in [2**70 + 2**30, 123456790]:
+        load_files(f"x\n{value}\n", columns="x REAL", expected_code=INVALID_INPUT)
 
 
 def test_a_column_without_a_zone_does_not_mix_two_zones(load_files):
@@ -187,9 +210,28 @@ def test_a_header_with_a_hash_is_not_skipped_as_a_comment(load_files, text):
     assert all(len(values) == 2 for values in load_files(text, "--header-line", "1")[0].values())
 
 
+@pytest.mark.parametrize("header", ["# code, zip", "#code,zip"])
+def test_a_word_above_numbers_does_not_replace_a_header_with_a_hash(load_files, header):
+    text = f"{header}\nHAM,unknown\nBER,10115\nMUC,80331\n"
+    assert "--header-line" in load_files(text, expected_code=INVALID_INPUT)[1]
+    assert all(len(values) == 3 for values in load_files(text, "--header-line", "1")[0].values())
+
+
+@pytest.mark.parametrize("comment", ["# code, zip", "# rows: 2, source: post", "# by billing, do not edit"])
+def test_a_comment_as_wide_as_the_header_is_skipped(load_files, comment):
+    rows, _ = load_files(f"{comment}\ncode,zip\nBER,10115\nMUC,80331\n")
+    assert rows == {"code": ["BER", "MUC"], "zip": [10115, 80331]}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header has the form of a comment")
 def test_a_header_that_reads_as_a_sentence_is_not_skipped(load_files):
     load_files("# code, name of city\nHAM,Hamburg\nRTM,Rotterdam\n", expected_code=INVALID_INPUT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the header has the form of a comment")
+@pytest.mark.parametrize("text", ["# zip\nunknown\n10115\n80331\n", "# zip, n\nunknown,few\n10115,3\n"])
+def test_a_header_with_a_hash_above_words_and_numbers_is_not_skipped(load_files, text):
+    load_files(text, expected_code=INVALID_INPUT)
 
 
 def test_a_double_between_two_shortest_forms_stays_a_double(load_files):

@@ -297,6 +297,18 @@ def test_a_new_reader_around_a_used_source_is_rejected(client, table_name):
         client.append(table_name, pa.RecordBatchReader.from_batches(source.schema, source), create=True)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the sample shows no missing rows")
+@pytest.mark.parametrize(("period", "retry_type"), [(50, "int64"), (20_000, "int32")], ids=["repeat", "cast"])
+def test_a_retry_by_id_rejects_a_used_source_of_repeated_or_cast_rows(client, table_name, period, retry_type):
+    rows = pa.table({"n": [value % period for value in range(20_000)]})
+    source = iter(rows.to_batches(max_chunksize=1000))
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, pa.RecordBatchReader.from_batches(rows.schema, source), id="load")
+    reader = pa.RecordBatchReader.from_batches(rows.schema, source).cast(pa.schema({"n": retry_type}))
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(table_name, reader, id="load", create=True)
+
+
 def test_a_retry_with_the_stated_id_rejects_a_used_source(client, table_name):
     reader = pa.concat_tables(pa.table({"n": [value]}) for value in range(100)).to_reader()
     with pytest.raises(restow.InvalidInputError, match="does not exist") as failure:

@@ -135,12 +135,28 @@ fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bool> {
         && parts[1..].iter().all(|part| part.starts_with(' '))
         && !header.is_spaced
         && parts.iter().any(|part| part.trim_start_matches('#').split_whitespace().count() > 2);
-    let is_header_certain =
-        sample.match_count > 0 || sample.has_typed_column(sample.header_index, usize::MAX);
+    // Below a list of other names, a single word above numbers can be a value such as `unknown`.
+    let names: Vec<_> = parts.iter().map(|part| part.trim_start_matches('#').trim()).collect();
+    let has_other_names = names.len() > 1
+        && names.iter().all(|name| is_short_name(name))
+        && names.iter().zip(&header.fields).all(|(name, field)| !name.eq_ignore_ascii_case(field.trim()));
+    let typed_column_count = (0..header.fields.len())
+        .filter(|column| {
+            !header.fields[*column].is_empty() && sample.has_data_values(sample.header_index, *column)
+        })
+        .count();
+    let is_header_certain = sample.match_count > 0 || typed_column_count > usize::from(has_other_names);
     if is_sentence || is_header_certain || parts.len() != header.fields.len() {
         return Ok(true);
     }
     Err(create_ambiguity_error(line, header.line))
+}
+
+/// Returns whether `text` has one or two words, and is no label with a value.
+fn is_short_name(text: &str) -> bool {
+    matches!(text.split_whitespace().count(), 1 | 2)
+        && !text.contains([':', '='])
+        && !text.split_whitespace().any(|word| word.starts_with(|first: char| first.is_ascii_digit()))
 }
 
 fn create_ambiguity_error(title_line: u64, header_line: u64) -> Error {

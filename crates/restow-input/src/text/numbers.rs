@@ -6,6 +6,9 @@ use crate::DecimalMark;
 
 /// Separators of thousands, besides the point or comma that is not the decimal mark.
 const GROUP_SEPARATORS: [char; 5] = [' ', '\u{a0}', '\u{202f}', '\'', '\u{2019}'];
+const CURRENCY_SYMBOLS: [char; 8] = ['€', '$', '£', '¥', '₺', '₽', '₴', '₫'];
+/// The length of `km/h`. A longer word after a number is more often text.
+const MAX_UNIT_LENGTH: usize = 4;
 /// Every whole number of this many digits is a `DOUBLE`.
 const EXACT_FLOAT_DIGITS: usize = 15;
 
@@ -163,12 +166,30 @@ pub(super) fn find_decimal_mark(text: &str, is_point_usual: bool) -> Option<Deci
     }
 }
 
-/// Returns whether `text` is a number only under a decimal comma. It is fast for most other text.
+/// Returns whether `text`, apart from a unit, is a number only under a decimal comma. It is fast for most other text.
 pub(super) fn proves_decimal_comma(text: &str) -> bool {
     let bytes = text.as_bytes();
-    bytes.first().is_some_and(|first| !first.is_ascii_alphabetic())
-        && (bytes.contains(&b',') || matches!(bytes, [.., b'.', _, _, _, b'.', _, _, _]))
-        && find_decimal_mark(text, false) == Some(DecimalMark::Comma)
+    if !bytes.contains(&b',') && !matches!(bytes, [.., b'.', _, _, _, b'.', _, _, _]) {
+        return false;
+    }
+    let number = strip_unit(text);
+    number.starts_with(|first: char| !first.is_ascii_alphabetic())
+        && find_decimal_mark(number, false) == Some(DecimalMark::Comma)
+}
+
+/// Removes a sign or a currency before a number, and a currency, a percent sign or a short unit after it.
+fn strip_unit(text: &str) -> &str {
+    let text = match text.as_bytes() {
+        [b'A'..=b'Z', b'A'..=b'Z', b'A'..=b'Z', b' ', ..] => &text[4..],
+        [b'A'..=b'Z', b'$', ..] => &text[2..],
+        _ => text,
+    };
+    let text = text.trim_start_matches(['+', '-']).trim_start_matches(CURRENCY_SYMBOLS).trim_start();
+    let number = text.trim_end_matches(|last: char| !last.is_ascii_digit());
+    let unit = text[number.len()..].trim_start();
+    let is_unit_start =
+        |first: char| first.is_alphabetic() || CURRENCY_SYMBOLS.contains(&first) || "%‰°".contains(first);
+    if unit.starts_with(is_unit_start) && unit.chars().count() <= MAX_UNIT_LENGTH { number } else { text }
 }
 
 /// Parses NaN and the infinities.

@@ -353,13 +353,13 @@ impl ColumnProfile {
             self.numbers.iter_mut().for_each(|total| total.merge_summary(summary));
             return Some(classify_number(&number, text, origin));
         }
+        self.has_comma_proof = self.has_comma_proof || text.contains(',') && proves_decimal_comma(text);
         if text.as_bytes()[0].is_ascii_alphabetic() {
             return None;
         }
         self.decimal_mark = self.decimal_mark.or_else(|| find_decimal_mark(text, is_point_usual));
         self.has_point_proof =
             self.has_point_proof || find_decimal_mark(text, false) == Some(DecimalMark::Point);
-        self.has_comma_proof = self.has_comma_proof || text.contains(',') && proves_decimal_comma(text);
         let mut kind = None;
         for mark in MARKS {
             if let Some(number) = Number::parse(text, mark) {

@@ -184,7 +184,7 @@ impl ValueParser<'_> {
         let number = self.parse_number(text, origin)?;
         let value = number.text.parse::<T>().map_err(|_| ValueError::Malformed)?;
         let is_rounded_to_real = || {
-            // With a fraction of zeros, a whole number can also be the shortest digits of a `REAL`.
+            // With a fraction of zeros or beyond `BIGINT`, a whole number can be the shortest digits of a `REAL`.
             let has_shortest_digits = || {
                 let shortest = Number::parse_plain(format!("{:e}", value.into() as f32).into());
                 shortest.is_some_and(|it| it.iter_significant_digits().eq(number.iter_significant_digits()))
@@ -193,7 +193,7 @@ impl ValueParser<'_> {
                 && number.get_exponent().is_none()
                 && number.get_fraction_digits().bytes().all(|digit| digit == b'0')
                 && number.text.parse::<f64>().is_ok_and(|whole| whole != value.into())
-                && !(number.has_point() && has_shortest_digits())
+                && !(number.text.parse::<i64>().is_err() && has_shortest_digits())
         };
         let is_underflow = value.into() == 0.0 && number.iter_significant_digits().next().is_some();
         let is_exact = value.into().is_finite()
