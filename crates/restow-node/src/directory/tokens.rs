@@ -43,6 +43,7 @@ impl DirectoryService {
     async fn revoke_token(self: Arc<Self>, call: Authenticated<RevokeToken>) -> Result<(), HandlerError> {
         let RevokeToken { id, request_id } = call.request;
         self.propose_once(request_id, DirectoryCommand::ChangeTokens(TokenCommand::Revoke(id))).await?;
+        self.get_replica()?.read_applied(|state| state.get_tokens().check_revoked(id))?;
         tracing::info!(token = id.0, admin = &*call.caller.user, "revoked a token");
         Ok(())
     }

@@ -64,6 +64,10 @@ pub struct TokenDelta {
     revoked: Option<Vec<TokenId>>,
 }
 
+fn create_unknown_token_error(id: TokenId) -> Error {
+    Error::invalid_input(format!("no revocable token has id {id}; `restow token list` shows the ids"))
+}
+
 impl TokenList {
     pub fn apply(&mut self, command: TokenCommand) -> Result<()> {
         match command {
@@ -79,9 +83,7 @@ impl TokenList {
             }
             TokenCommand::Create(_) => {}
             TokenCommand::Revoke(id) if id == TokenId::ROOT || id.0 > self.version => {
-                return Err(Error::invalid_input(format!(
-                    "no revocable token has id {id}; `restow token list` shows the ids"
-                )));
+                return Err(create_unknown_token_error(id));
             }
             TokenCommand::Revoke(id) => {
                 if self.tokens.remove(&id).is_some() {
@@ -96,6 +98,12 @@ impl TokenList {
             }
         }
         Ok(())
+    }
+
+    /// Fails unless `id` is among the recent revocations. [`TokenCommand::Revoke`] also accepts a skipped version as `id`.
+    pub fn check_revoked(&self, id: TokenId) -> Result<()> {
+        let is_revoked = self.revocations.values().any(|revoked| *revoked == id);
+        is_revoked.then_some(()).ok_or_else(|| create_unknown_token_error(id))
     }
 
     /// Makes every copy, even one that is up to `count` versions ahead, read the whole list again.

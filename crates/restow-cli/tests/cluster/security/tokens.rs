@@ -231,3 +231,19 @@ async fn a_node_that_may_have_missed_a_rename_denies_no_reader_of_the_new_name()
     cluster.network.heal_partitions();
     wait_until("the node serves the new name", async || read_first_node().await.is_none()).await;
 }
+
+/// A restarted directory skips token ids, so most lower ids have never been issued.
+#[tokio::test]
+async fn revoking_an_id_that_was_never_issued_fails_after_a_restart() {
+    let mut cluster = start_cluster_with(ClusterOptions::default()).await;
+    cluster.kill_all_nodes();
+    cluster.restart_stopped_nodes().await.unwrap();
+    let root = cluster.create_client();
+    let id = root.create_token("ada", grant_on_table(Right::Reader)).await.unwrap().get_id();
+    let result = root.revoke_token(restow_types::TokenId(id.0 + 1)).await;
+    assert_eq!(get_error_kind(result), Some(ErrorKind::InvalidInput));
+    let result = root.revoke_token(restow_types::TokenId(id.0 / 10)).await;
+    assert_eq!(get_error_kind(result), Some(ErrorKind::InvalidInput));
+    root.revoke_token(id).await.unwrap();
+    root.revoke_token(id).await.unwrap();
+}
