@@ -67,6 +67,8 @@ pub(super) fn merge_inventories(inventories: &Inventories) -> ClusterInventory {
             cluster.tokens = copy.tokens.clone();
         }
     }
+    // The release may be an entry that old disks have lost, and the live replica that of a new container with the same id.
+    cluster.released_containers.retain(|key| !cluster.holders.contains_key(&GroupId::Container(*key)));
     cluster
 }
 

@@ -456,3 +456,71 @@ async fn a_recovery_keeps_a_table_that_has_taken_appends_since_its_drop_was_lost
     let result = cluster.create_client().get_table_snapshot(TABLE).await;
     assert!(result.is_ok(), "the recovery has repeated the drop");
 }
+
+/// The fifth node has a replica of the directory, so the directory is recovered too, and adopts that node's containers.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "rows of the lost history have returned")]
+async fn a_recovered_directory_adopts_no_container_of_a_lost_history() {
+    let (mut cluster, client, _) = start_with_container(5, Some(Duration::from_secs(3)), 20).await;
+    let others = [0, 1, 2, 3];
+    copy_disks(&cluster, &others);
+    append_batches(&client, 1000..1400).await;
+    // The directory now commits only with that node, which stores the commit index with each entry.
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index));
+    for name in ["first", "second"] {
+        client.create_table(name, get_schema(), TableOptions::default()).await.unwrap();
+    }
+    cluster.kill_all_nodes();
+    restart_from_copies(&mut cluster, &others);
+    let client = cluster.create_client();
+    wait_until("the table returns", async || client.get_table_snapshot(TABLE).await.is_ok()).await;
+    append_batches(&client, 10..20).await;
+    cluster.spawn_node(4).unwrap();
+    wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    wait_for_problem(&client, is_table_log, "cluster recover").await;
+    run_restow_json(&cluster, &RECOVER).await;
+    let snapshot = cluster.create_client().get_table_snapshot(TABLE).await.unwrap();
+    assert!(snapshot.get_row_count() <= 20, "rows of the lost history have returned");
+}
+
+/// The fifth node is paused, so it remembers the containers that have expired in the lost history.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_keeps_new_containers_whose_ids_have_expired_in_a_lost_history() {
+    let mut cluster = start_cluster_with(ClusterOptions {
+        node_count: 5,
+        repair_delay: Some(Duration::from_secs(3)),
+        version_retention: Some(Duration::from_secs(2)),
+        no_merge: true,
+        ..ClusterOptions::default()
+    })
+    .await;
+    let client = cluster.create_client();
+    create_table(&client, 20).await;
+    append_batches(&client, 0..10).await;
+    wait_for_full_groups(&cluster, &client, &[0, 1, 2, 3, 4]).await;
+    let others = [0, 1, 2, 3];
+    for index in others {
+        super::forced_recovery::wait_for_replicas(&cluster, &client, index).await;
+    }
+    copy_disks(&cluster, &others);
+    append_batches(&client, 1000..1150).await;
+    let statement = format!("ALTER TABLE {TABLE} SET (retention = '1s')");
+    assert_exit_code(&run_restow(&cluster, &["sql", &statement]).await, 0);
+    wait_until("the sealed containers are deleted", async || count_container_files(&cluster, 4) <= 1).await;
+    // The directory now commits only with the fifth node.
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index));
+    for name in ["first", "second"] {
+        client.create_table(name, get_schema(), TableOptions::default()).await.unwrap();
+    }
+    cluster.pause_node(4).unwrap();
+    others.into_iter().for_each(|index| cluster.kill_node(index));
+    restart_from_copies(&mut cluster, &others);
+    let client = cluster.create_client();
+    wait_until("the table returns", async || client.get_table_snapshot(TABLE).await.is_ok()).await;
+    append_batches(&client, 10..300).await;
+    cluster.resume_node(4).unwrap();
+    wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    wait_for_problem(&client, is_table_log, "cluster recover").await;
+    run_restow_json(&cluster, &RECOVER).await;
+    assert_values(&cluster, 0..300).await;
+}
