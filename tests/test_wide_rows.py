@@ -160,3 +160,27 @@ def test_a_list_that_is_too_long_for_in_is_searched(cluster, gateway):
     for condition, row_count in conditions.items():
         query = f"SELECT count(*) FROM numbers WHERE {condition}"
         assert fetch_rows(cluster, gateway, query) == [(row_count,)], condition
+
+
+@pytest.fixture(scope="module")
+def outliers(client):
+    texts = ["x" * 1_500_000 if index == 500 else "note" for index in range(20_000)]
+    client.append("outliers", pa.table({"id": range(20_000), "text": texts}), create=True)
+
+
+def count_batches(cluster, gateway, query):
+    with gateway.connect(get_root_token(cluster)) as connection, connection.cursor() as cursor:
+        cursor.execute(query)
+        return sum(1 for _ in cursor.fetch_record_batch())
+
+
+def test_one_wide_row_does_not_shorten_the_other_batches_of_a_sort(cluster, gateway, outliers):
+    query = "SELECT text, row_number() OVER (ORDER BY id * 7 % 1000, id) FROM outliers"
+    assert count_batches(cluster, gateway, query) < 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the widest build row sizes every batch")
+def test_one_wide_row_does_not_shorten_the_other_batches_of_a_join(cluster, gateway, outliers):
+    build_rows = "(SELECT * FROM outliers WHERE id < 1000)"
+    query = f"SELECT a.text, b.id FROM {build_rows} a JOIN outliers b ON a.id = b.id % 400"
+    assert count_batches(cluster, gateway, query) < 100

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
-use arrow::compute::take_record_batch;
+use arrow::compute::{concat_batches, take_record_batch};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::runtime::JoinSet;
 use datafusion::common::utils::memory::get_record_batch_memory_size;
@@ -181,6 +181,38 @@ impl Sorter {
             .with_reservation(
                 MemoryConsumer::new("the merge of a sort").register(self.context.memory_pool()),
             );
-        Ok(SortedRows { batches: builder.build()?, class })
+        let batches = builder.build()?;
+        Ok(SortedRows { batches: if class == 0 { batches } else { self.join_short_batches(batches) }, class })
+    }
+
+    /// A merge has the batch size of its widest class. This joins the consecutive batches whose rows are narrower.
+    fn join_short_batches(&self, input: SendableRecordBatchStream) -> SendableRecordBatchStream {
+        let max_bytes = self.get_batch_bytes();
+        let sized_batches = input.map_ok(|batch| {
+            let byte_count: usize = measure_rows(batch.columns(), batch.num_rows()).iter().sum();
+            (batch, byte_count)
+        });
+        let joined =
+            stream::try_unfold((sized_batches.fuse(), None), move |(mut input, mut next)| async move {
+                let (mut batches, mut row_count, mut byte_count) = (Vec::<RecordBatch>::new(), 0, 0);
+                loop {
+                    if next.is_none() {
+                        next = input.try_next().await?;
+                    }
+                    let Some((batch, bytes)) = next.take_if(|(batch, bytes)| {
+                        batches.is_empty()
+                            || (row_count + batch.num_rows() <= CLASS_BATCH_ROWS[0]
+                                && byte_count + *bytes <= max_bytes)
+                    }) else {
+                        break;
+                    };
+                    row_count += batch.num_rows();
+                    byte_count += bytes;
+                    batches.push(batch);
+                }
+                let Some(first) = batches.first() else { return Ok::<_, DataFusionError>(None) };
+                Ok(Some((concat_batches(first.schema_ref(), &batches)?, (input, next))))
+            });
+        create_stream(self.schema.clone(), joined)
     }
 }
