@@ -297,9 +297,11 @@ NUMBER_ORIGINS = {
     # In a struct too, an integer or a decimal beside a float is a DOUBLE.
     "SELECT {'a': n * 0.5} FROM operands UNION ALL SELECT {'a': 1e-30}": [({"a": 50},), ({"a": 1e-30},)],
     "SELECT {'a': n * 0.5} < {'a': 'NaN'::DOUBLE}, ARRAY[{'a': n * 0.5}, {'a': 0.3333333333333333}], "
-    "coalesce({'a': n + 16777117}, {'a': r}), {'a': n::DECIMAL(6, 2)} < {'a': 1e300} FROM operands": [
-        (True, [{"a": 50}, {"a": 1 / 3}], {"a": 16777217}, True)
+    "coalesce({'a': n + 16777117}, {'a': r}) FROM operands": [
+        (True, [{"a": 50}, {"a": 1 / 3}], {"a": 16777217})
     ],
+    "SELECT floor((CASE WHEN n > 0 THEN {'a': 19.99::DECIMAL(6, 2), 'b': r} ELSE {'a': 0.0, 'b': r} END)"
+    "['a'] * 100)::BIGINT FROM operands": [(1999,)],
     "SELECT coalesce({'a': d, 'b': r}, {'a': 0.5, 'b': r})['a'] FROM operands": [(LONG_AMOUNT,)],
     "SELECT map([1], [n * 0.5]) FROM operands UNION ALL SELECT map([1], [1e-30])": [
         ([(1, 50)],),
@@ -659,6 +661,30 @@ def test_text_is_not_rounded_to_a_truncated_decimal(client):
 def test_a_float_in_a_struct_is_not_rounded_beside_a_long_decimal(client):
     query = "SELECT (CASE WHEN n < 0 THEN {'a': d} ELSE {'a': 1e-30} END)['a'] FROM operands"
     assert fetch_rows(client, query) == [(1e-30,)]
+
+
+@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the float is cast to a decimal")
+def test_a_large_float_in_a_struct_is_compared_with_a_declared_decimal(client):
+    assert fetch_rows(client, "SELECT {'a': n::DECIMAL(6, 2)} < {'a': 1e300} FROM operands") == [(True,)]
+
+
+def test_a_column_named_positional_can_precede_a_join(client):
+    query = (
+        "WITH t AS (SELECT 1 AS positional) SELECT 1 FROM t a JOIN t b ON 1 = a.positional JOIN t c ON true"
+    )
+    assert fetch_rows(client, query) == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows are numbered below the conditions")
+def test_a_comma_join_beside_a_random_subquery_is_no_cross_product(cluster):
+    pick = "SELECT x.id FROM parcels x WHERE x.n = a.n ORDER BY random() LIMIT 1"
+    query = f"SELECT count(*) FROM parcels a, parcels c WHERE a.id = c.id AND c.id <> ({pick})"
+    assert "CrossJoin" not in cluster.explain_query(query)
+
+
+@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the text is cast to an integer")
+def test_a_row_with_a_random_value_is_compared_with_text(client):
+    assert fetch_rows(client, "SELECT (n, random(), 1) < ('999.5', 2, 1) FROM operands") == [(True,)]
 
 
 def test_a_number_is_not_inserted_as_a_date(client):

@@ -9,9 +9,9 @@ release was right, unless the decimal was declared. An integer beside a `REAL` w
 
 **Fix.** An integer or a decimal becomes a `DOUBLE` where another struct has a float in that field. The same holds for maps.
 
-**Not fixed.** A struct has one origin for all its fields, so a float in it may be a written fraction, beside which a long decimal must keep its
-digits. A float beside a declared decimal of over 15 digits is therefore still rounded to 15 decimal places. So is a longer fraction beside any
-declared decimal. `test_a_float_in_a_struct_is_not_rounded_beside_a_long_decimal` is expected to fail.
+**Not fixed.** A struct has one origin for all its fields, so a float in it may be a written fraction, beside which a declared decimal must keep
+its digits. A float beside a declared decimal is therefore still rounded to 15 decimal places. Making short decimals `DOUBLE`s there was undone:
+a model that had not written the code showed that 19.99 beside `0.0` then gave 1,998 cents. Two tests are expected to fail.
 
 **Test.** `NUMBER_ORIGINS` in `tests/test_sql_values.py`.
 

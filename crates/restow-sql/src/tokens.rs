@@ -48,6 +48,9 @@ fn correct_keywords(tokens: &mut [TokenWithSpan]) -> Result<(), ParserError> {
     let mut tokens = Vec::from_iter(tokens.filter(|token| !matches!(token, Token::Whitespace(_))));
     for index in 0..tokens.len() {
         let is_type = index > 0 && *tokens[index - 1] == Token::DoubleColon;
+        let is_name = index > 0
+            && (*tokens[index - 1] == Token::Period
+                || matches!(&*tokens[index - 1], Token::Word(word) if word.keyword == Keyword::AS));
         match &mut tokens[index..] {
             [
                 Token::Word(word),
@@ -62,6 +65,7 @@ fn correct_keywords(tokens: &mut [TokenWithSpan]) -> Result<(), ParserError> {
             }
             [Token::Word(word), Token::Word(next), ..]
                 if next.keyword == Keyword::JOIN
+                    && !is_name
                     && word.quote_style.is_none()
                     && word.value.eq_ignore_ascii_case("POSITIONAL") =>
             {

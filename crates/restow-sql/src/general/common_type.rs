@@ -18,10 +18,10 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
 use super::expression::convert_comparison_operator;
 use super::functions::{
-    COMPARE_VALUES, INTERVAL_LENGTH, MATCH_REAL, MAX_EXACT_DIGITS, TO_WIDE_INTEGER, WIDE_INTEGER,
-    call_function, count_digits, has_nanoseconds,
+    COMPARE_VALUES, INTERVAL_LENGTH, MATCH_REAL, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits,
+    has_nanoseconds,
 };
-use super::leaf_types::{TypeRule, contains_type, convert_leaves};
+use super::leaf_types::{contains_type, convert_leaves};
 use super::null_safe_joins::move_keys_to_filter;
 use super::number_origins::{
     DECLARED_CAST, INFERRED_CAST, Origin, Origins, create_named_cast, get_element_type, replace_element_type,
@@ -449,26 +449,17 @@ fn unify_elements(operands: &mut [Operand], is_exact: bool) {
 
 /// Turns the integers and decimals in the structs and maps of `operands` into `DOUBLE`s where another has a float.
 fn unify_fields(operands: &mut [Operand]) {
-    let has_declared = |is_match: fn(&DataType) -> bool| {
-        operands.iter().any(|it| it.origin > Origin::Inferred && contains_type(&it.data_type, is_match))
-    };
-    if !operands.iter().any(|operand| get_element_type(&operand.data_type).is_nested()) {
+    // A declared decimal stays one beside fractions. A struct has one origin, so any of its floats may be a fraction.
+    let has_declared_decimal = operands
+        .iter()
+        .any(|it| it.origin > Origin::Inferred && contains_type(&it.data_type, DataType::is_decimal));
+    if has_declared_decimal
+        || !operands.iter().any(|operand| get_element_type(&operand.data_type).is_nested())
+    {
         return;
     }
-    // A declared decimal stays one beside fractions. A struct has one origin, so the float may be one in any case.
-    let choose_type: TypeRule = match (
-        has_declared(DataType::is_decimal),
-        has_declared(DataType::is_floating),
-    ) {
-        (false, _) => choose_double_beside_float,
-        (true, false) => return,
-        (true, true) => |data_type, all_types| {
-            let is_long = |other: &&DataType| matches!(other, DataType::Decimal128(precision, _) if *precision > MAX_EXACT_DIGITS);
-            choose_double_beside_float(data_type, all_types).filter(|_| !all_types.iter().any(is_long))
-        },
-    };
     let types = Vec::from_iter(operands.iter().map(|operand| operand.data_type.clone()));
-    convert_leaves(operands.iter_mut().map(|operand| &mut *operand.expr), &types, choose_type);
+    convert_leaves(operands.iter_mut().map(|operand| &mut *operand.expr), &types, choose_double_beside_float);
 }
 
 fn choose_double_beside_float(data_type: &DataType, all_types: &[&DataType]) -> Option<DataType> {
