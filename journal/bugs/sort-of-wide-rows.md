@@ -12,4 +12,5 @@ memory that its threads had freed got such a sort cancelled.
 
 **Tests.** `test_a_small_gateway_spills_a_sort_of_wide_rows`, and `test_a_sort_of_wide_rows_spills_and_is_stable` for uneven widths.
 
-**Cost.** Not measured. A sort with many runs needs an extra pass, and disk space for it: under a spill limit of 512 MiB, one of 420 MB failed.
+**Cost.** Not measured. A sort with many runs needs an extra pass, and disk space for it: under a spill limit of 512 MiB, one of 420 MB failed,
+and so did the test's 384 MB in one of about 18 runs. The gateway's spill limit is therefore eight times a query's memory, and no longer four.

@@ -21,7 +21,8 @@ const MIN_MEMORY_LIMIT_BYTES: u64 = 256 << 20;
 const OPERATOR_SHARE_DIVISOR: u64 = 2;
 const DEFAULT_QUERY_SHARE_DIVISOR: u64 = 4;
 /// A query may spill this many times its memory limit, so that one runaway join does not fill the disk.
-const SPILL_LIMIT_FACTOR: u64 = 4;
+/// Half of that is for the copies that a merge in several passes writes before it deletes its inputs.
+const SPILL_LIMIT_FACTOR: u64 = 8;
 /// Queries are cancelled at this share of the limit, which leaves room for what they allocate until they stop.
 const CANCELLATION_PERCENT: u64 = 80;
 /// Past this share, the threads return their free memory, so that it does not get a query cancelled.
