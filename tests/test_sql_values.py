@@ -687,6 +687,22 @@ def test_a_row_with_a_random_value_is_compared_with_text(client):
     assert fetch_rows(client, "SELECT (n, random(), 1) < ('999.5', 2, 1) FROM operands") == [(True,)]
 
 
+@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the time zones are not unified")
+def test_a_subquery_of_two_time_zones_is_subtracted_from_an_instant(client, table_name):
+    zones = {"tokyo": "Asia/Tokyo", "utc": "UTC"}
+    columns = {name: pa.array([0], pa.timestamp("us", zone)) for name, zone in zones.items()}
+    client.append(table_name, pa.table(columns), create=True)
+    latest = f"(SELECT max(coalesce(tokyo, utc)) FROM {table_name})"
+    query = f"SELECT to_timestamp('2026-01-05', 'YYYY-MM-DD') - nullif({latest}, tokyo) FROM {table_name}"
+    assert fetch_rows(client, query) == [(None,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result keeps the operand's scale")
+def test_the_text_of_a_truncated_aggregate_has_the_requested_scale(client):
+    value = "trunc(CASE WHEN min(n) < 0 THEN 0.5 ELSE max(19.99::DECIMAL(6, 2)) END, 1)"
+    assert fetch_rows(client, f"SELECT x::TEXT FROM (SELECT {value} x FROM operands)") == [("19.9",)]
+
+
 def test_a_number_is_not_inserted_as_a_date(client):
     client.sql("CREATE TABLE deliveries (day DATE)")
     for source in ["VALUES (20260130)", "SELECT n FROM parcels"]:
