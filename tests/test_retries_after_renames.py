@@ -15,7 +15,7 @@ from adbc_driver_manager import Error
 from cluster import TIMEOUT_SECONDS, start_cluster, wait_until
 from gateway import get_root_token, start_gateway
 from reply_proxy import ReplyProxy
-from request_proxy import serve_proxy
+from request_proxy import serve_proxy, start_proxy
 
 ROWS = pa.table({"a": [2]})
 UNKNOWN_OUTCOME_CODE = 7
@@ -270,3 +270,14 @@ def test_the_retry_of_a_replacement_does_not_undo_a_later_change(client, proxy, 
         assert table_name not in client.list_tables()
     else:
         assert client.sql(f"SELECT a FROM {table_name}").to_arrow()[0].to_pylist() == [3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the id names the first attempt's table")
+def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, client, table_name):
+    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT 2 AS a"
+    with start_proxy(cluster, ["directory.publish_table"]) as request_proxy:
+        command = request_proxy.build_command("sql", statement, "--timeout", "5s")
+        id = re.search(r"--id (\w+)", subprocess.run(command, capture_output=True, text=True).stderr)[1]
+        client.sql(statement, id=id)
+    client.sql(f"CREATE OR REPLACE TABLE {table_name} AS SELECT 3 AS a")
+    cluster.run_command("sql", statement, "--id", id, expected_code=UNKNOWN_OUTCOME_CODE)

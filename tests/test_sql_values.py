@@ -703,6 +703,32 @@ def test_the_text_of_a_truncated_aggregate_has_the_requested_scale(client):
     assert fetch_rows(client, f"SELECT x::TEXT FROM (SELECT {value} x FROM operands)") == [("19.9",)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shortest digits move the point")
+def test_real_points_of_a_binary_grid_are_on_a_slanted_edge(client, table_name):
+    steps = [index / 128 for index in range(257)]
+    starts = {"lon": 140, "lat": 10}
+    columns = {
+        name: pa.array([start + step for step in steps], pa.float32()) for name, start in starts.items()
+    }
+    client.append(table_name, pa.table(columns), create=True)
+    condition = "within_polygon(lon, lat, 'POLYGON((140 10, 142 10, 142 12, 140 10))')"
+    assert fetch_rows(client, f"SELECT count(*) FROM {table_name} WHERE {condition}") == [(len(steps),)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes the selected input")
+def test_an_ambiguous_name_in_a_sort_expression_is_rejected(client):
+    join = "parcels a JOIN parcels b ON a.id = b.id + 1"
+    with pytest.raises(restow.InvalidInputError, match="mbiguous"):
+        fetch_rows(client, f"SELECT sum(a.n) AS n, b.n AS previous FROM {join} GROUP BY ALL ORDER BY abs(n)")
+
+
+@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the bounds become nanoseconds")
+def test_a_series_between_texts_takes_distant_dates(client):
+    series = "generate_series(first_day, last_day, INTERVAL '1 day')"
+    bounds = "(VALUES ('1600-01-01', '1600-01-03')) v (first_day, last_day)"
+    assert fetch_rows(client, f"SELECT cardinality({series}) FROM {bounds}") == [(3,)]
+
+
 def test_a_number_is_not_inserted_as_a_date(client):
     client.sql("CREATE TABLE deliveries (day DATE)")
     for source in ["VALUES (20260130)", "SELECT n FROM parcels"]:
