@@ -272,12 +272,23 @@ def test_the_retry_of_a_replacement_does_not_undo_a_later_change(client, proxy, 
         assert client.sql(f"SELECT a FROM {table_name}").to_arrow()[0].to_pylist() == [3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the id names the first attempt's table")
-def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, client, table_name):
-    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT 2 AS a"
+@pytest.mark.parametrize("change", ["replacement", "new source", "rename"])
+def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, client, table_name, change):
+    client.sql(f"CREATE TABLE source_{table_name} AS SELECT 2 AS a")
+    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT * FROM source_{table_name}"
     with start_proxy(cluster, ["directory.publish_table"]) as request_proxy:
-        command = request_proxy.build_command("sql", statement, "--timeout", "5s")
-        id = re.search(r"--id (\w+)", subprocess.run(command, capture_output=True, text=True).stderr)[1]
+        timeout_seconds = 1
+        while not request_proxy.has_request.is_set():
+            command = request_proxy.build_command("sql", statement, "--timeout", f"{timeout_seconds}s")
+            message = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS).stderr
+            timeout_seconds *= 2
+        id = re.search(r"--id (\w+)", message)[1]
         client.sql(statement, id=id)
+    if change == "rename":
+        client.sql(f"ALTER TABLE {table_name} RENAME TO old_{table_name}")
+    elif change == "new source":
+        client.sql(f"ALTER TABLE source_{table_name} ADD COLUMN b BIGINT")
     client.sql(f"CREATE OR REPLACE TABLE {table_name} AS SELECT 3 AS a")
-    cluster.run_command("sql", statement, "--id", id, expected_code=UNKNOWN_OUTCOME_CODE)
+    expected_code = 0 if change == "rename" else UNKNOWN_OUTCOME_CODE
+    cluster.run_command("sql", statement, "--id", id, expected_code=expected_code)
+    assert cluster.fetch_column(f"SELECT a FROM {table_name}") == [3]

@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt};
 use restow_protocol::messages::directory::{
-    CreateTable, DiscardTable, FindTable, PublishTable, RenewStagedTable,
+    CreateTable, DiscardTable, FindPublishedTable, FindTable, PublishTable, RenewStagedTable,
 };
 use restow_types::directory::create_duplicate_name_error;
 use restow_types::{Error, ErrorKind, Result, TableId, TableSchema};
@@ -67,7 +67,6 @@ impl Client {
                     None => {}
                 }
             }
-            self.check_earlier_publication(name, commit).await?;
             let snapshot = self.wait_for_placement(table).await?;
             let mut upload = self.upload_statement_rows(name, &snapshot, batches, commit).await?;
             let receipt = upload.commit(Vec::new()).await.map_err(mark_unsubmitted)?;
@@ -91,20 +90,6 @@ impl Client {
             self.discard_staged_table(table).await;
         }
         result
-    }
-
-    /// Fails if the table that the id of `commit` names was published and has been dropped or replaced since.
-    async fn check_earlier_publication(&self, name: &str, commit: &StatementCommit) -> Result<()> {
-        let Some(table) = commit.stated_table else { return Ok(()) };
-        if !matches!(self.find_stated_table(name, table).await?, StatedTable::Dropped) {
-            return Ok(());
-        }
-        match self.call_directory(&RenewStagedTable { table }).await {
-            Ok(_) => Err(create_dropped_retry_error(name)),
-            // It was discarded without a publication.
-            Err(error) if error.kind == ErrorKind::InvalidInput => Ok(()),
-            Err(error) => Err(error),
-        }
     }
 
     /// Does not outlast the client's deadline.
@@ -135,14 +120,30 @@ impl Client {
         ))
     }
 
-    /// Waits for a pending replacement, during which a cached `name` still gives the old table.
+    /// Waits for a pending replacement, during which a cached `name` still gives the old table. Fails if an
+    /// attempt with a stated random id has published a table that has been dropped or replaced since.
     async fn find_settled_append(
         &self,
         name: &str,
         commit: &StatementCommit,
     ) -> Result<Option<(Arc<TableSnapshot>, Option<Receipt>)>> {
         self.call_directory(&FindTable { name: name.to_owned() }).await?;
-        self.find_earlier_append(name, commit).await
+        let earlier = self.find_earlier_append(name, commit).await?;
+        if commit.stated_table.is_none() || matches!(earlier, Some((_, Some(_)))) {
+            return Ok(earlier);
+        }
+        // Each attempt can stage its own table, so the published one need not be the one that the id names.
+        let request =
+            FindPublishedTable { name: name.to_owned(), commit_digest: compute_commit_digest(name, commit) };
+        let Some(table) = self.call_directory(&request).await? else { return Ok(earlier) };
+        match self.find_stated_table(name, table).await? {
+            StatedTable::Dropped => Err(create_dropped_retry_error(name)),
+            StatedTable::Renamed(snapshot) => {
+                let receipt = self.find_append(&snapshot, &commit.options, commit.get_statement_digest());
+                Ok(receipt.await?.map(|receipt| (snapshot, Some(receipt))).or(earlier))
+            }
+            StatedTable::Unchanged => Ok(earlier),
+        }
     }
 
     /// Returns a staged table without rows. No other staged table of an earlier attempt can be published afterwards.
@@ -154,7 +155,8 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<TableId> {
         let identity = (&commit.options.id, commit.options.get_routing_key(), commit.get_statement_digest());
-        let creation_id = compute_digest(&(name, &schema, options, identity));
+        let creation_id = (u128::from(compute_commit_digest(name, commit)) << u64::BITS)
+            | (compute_digest(&(name, &schema, options, identity)) >> u64::BITS);
         loop {
             let request = CreateTable {
                 name: name.to_owned(),
@@ -192,6 +194,11 @@ impl Client {
             tokio::time::sleep(interval).await;
         }
     }
+}
+
+/// Returns the upper half of each attempt's `creation_id`. It excludes the columns, which a query need not repeat.
+fn compute_commit_digest(name: &str, commit: &StatementCommit) -> u64 {
+    compute_digest(&(name.to_ascii_lowercase(), &commit.options.id)) as u64
 }
 
 /// No reader sees a staged table, so every outcome before its publication is a failure.

@@ -119,6 +119,25 @@ impl Request for PublishTable {
     }
 }
 
+/// Finds the latest published table whose `creation_id` has `commit_digest` as its upper half, even if it has been
+/// renamed or dropped since.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindPublishedTable {
+    /// The name that it was published under.
+    pub name: String,
+    pub commit_digest: u64,
+}
+
+impl Request for FindPublishedTable {
+    const METHOD: &'static str = "directory.find_published_table";
+    const IS_READ_ONLY: bool = true;
+    type Response = Option<TableId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::TableName(&self.name, Right::Admin)
+    }
+}
+
 /// Keeps a staged table from being discarded. Returns the time until the next renewal is due.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RenewStagedTable {

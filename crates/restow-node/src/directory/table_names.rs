@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use restow_protocol::messages::directory::{
-    DiscardTable, DropNamedTable, PublishTable, RenameTable, RenewStagedTable,
+    DiscardTable, DropNamedTable, FindPublishedTable, PublishTable, RenameTable, RenewStagedTable,
 };
 use restow_protocol::messages::table::{DropTable, InvalidateName, ReadTableHeader};
 use restow_protocol::messages::token::{ReadAccess, ReadPeerAccess};
@@ -38,6 +38,7 @@ impl DirectoryService {
         router.register(self, Self::rename_table);
         router.register(self, Self::drop_table);
         router.register(self, Self::publish_table);
+        router.register(self, Self::find_published_table);
         router.register(self, Self::renew_staged_table);
         router.register(self, Self::discard_table);
     }
@@ -88,6 +89,13 @@ impl DirectoryService {
         let PublishTable { table, name, replaces, request_id } = request;
         let command = NameCommand::PublishTable { table, name, replaces };
         self.change_name(request_id, command, NameChange::Replace { successor: table }).await
+    }
+
+    async fn find_published_table(
+        self: Arc<Self>,
+        FindPublishedTable { name, commit_digest }: FindPublishedTable,
+    ) -> Result<Option<TableId>, HandlerError> {
+        self.read_settled_name(&name, |state| state.find_published_table(commit_digest)).await
     }
 
     async fn renew_staged_table(

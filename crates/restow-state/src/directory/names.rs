@@ -80,6 +80,16 @@ impl DirectoryState {
         }
     }
 
+    /// Finds the latest table, even a dropped one, that has had a name and whose `request_id` has `commit_digest` as
+    /// its upper half.
+    pub fn find_published_table(&self, commit_digest: u64) -> Option<TableId> {
+        let entries = self.tables.get_entries().iter();
+        let mut attempts = entries.filter(|entry| (entry.request_id >> u64::BITS) as u64 == commit_digest);
+        let published =
+            attempts.rfind(|entry| !entry.name.is_empty() && !self.names.staged_tables.contains(&entry.id));
+        published.map(|entry| entry.id)
+    }
+
     pub(super) fn apply_name_command(&mut self, command: NameCommand) -> Result<()> {
         match command {
             NameCommand::BeginRename { table, name, new_name, change_id } => {

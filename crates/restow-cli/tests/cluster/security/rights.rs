@@ -145,6 +145,8 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Table(Admin); table::AlterTable, table::RestoreTable, directory::RenewStagedTable, directory::DiscardTable);
     let publication = directory::PublishTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(&callers, Level::Table(Admin), &publication).await;
+    let lookup = directory::FindPublishedTable { name: TABLE.to_owned(), commit_digest: 0 };
+    check_request(&callers, Level::Table(Admin), &lookup).await;
     let rename = directory::RenameTable {
         name: TABLE.to_owned(),
         new_name: TABLE.to_owned(),
