@@ -298,15 +298,73 @@ def test_a_new_reader_around_a_used_source_is_rejected(client, table_name):
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the sample shows no missing rows")
-@pytest.mark.parametrize(("period", "retry_type"), [(50, "int64"), (20_000, "int32")], ids=["repeat", "cast"])
-def test_a_retry_by_id_rejects_a_used_source_of_repeated_or_cast_rows(client, table_name, period, retry_type):
-    rows = pa.table({"n": [value % period for value in range(20_000)]})
+def test_a_retry_by_id_rejects_a_used_source_of_repeated_rows(client, table_name):
+    rows = pa.table({"n": [value % 50 for value in range(20_000)]})
     source = iter(rows.to_batches(max_chunksize=1000))
     with pytest.raises(restow.InvalidInputError, match="does not exist"):
         client.append(table_name, pa.RecordBatchReader.from_batches(rows.schema, source), id="load")
-    reader = pa.RecordBatchReader.from_batches(rows.schema, source).cast(pa.schema({"n": retry_type}))
+    reader = pa.RecordBatchReader.from_batches(rows.schema, source)
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, reader, id="load", create=True)
+
+
+@pytest.mark.parametrize(
+    ("first_type", "retry_name", "retry_type"),
+    [
+        ("int64", "n", "int32"),
+        ("int64", "m", "int64"),
+        ("int64", "m", "string"),
+        ("int64", "n", pa.decimal128(30, 2)),
+        ("float64", "n", "float32"),
+        ("string", "n", "int64"),
+        ("string", "n", pa.dictionary(pa.int32(), pa.string())),
+        (pa.string_view(), "n", "string"),
+        ("timestamp[s]", "n", "timestamp[us]"),
+    ],
+    ids=str,
+)
+@pytest.mark.parametrize("has_constant", [False, True])
+def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
+    client, table_name, first_type, retry_name, retry_type, has_constant
+):
+    def append_batches(batches, name, data_type, **options):
+        def convert_batch(batch):
+            constant = {"kind": ["a"] * len(batch)} if has_constant else {}
+            return pa.record_batch({name: batch[0].cast(data_type)} | constant)
+
+        reader = pa.RecordBatchReader.from_batches(
+            convert_batch(all_batches[0]).schema, map(convert_batch, batches)
+        )
+        return client.append(table_name, reader, id="load", **options)
+
+    numbers = pa.array([n / 7 for n in range(20_000)] if first_type == "float64" else range(20_000))
+    if first_type == pa.string_view():
+        numbers = numbers.cast("string")
+    all_batches = pa.table({"n": numbers.cast(first_type)}).to_batches(max_chunksize=1000)
+    source = iter(all_batches)
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        append_batches(source, "n", first_type)
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        append_batches(source, retry_name, retry_type, create=True)
+    assert append_batches(all_batches, retry_name, retry_type, create=True).row_count == 20_000
+
+
+@pytest.mark.parametrize(
+    ("first", "corrected"),
+    [
+        ({"n": [1.5, 2.5, 3.5]}, {"n": [2, 3, 4]}),
+        ({"n": ["1,000", "2,000"]}, {"n": [1000, 2000]}),
+        ({"n": [1.0, 2.0]}, {"n": ["1", "2"]}),
+        ({"n": [1, 2]}, {"n": pa.array([1000, 2000], "timestamp[ms]")}),
+        ({"n": pa.array([0, 1], "timestamp[s]")}, {"n": pa.array([7, 8], pa.timestamp("s", "UTC"))}),
+        ({"id": [1, 2], "cents": [150, 250]}, {"id": [1, 2], "price": [1.5, 2.5]}),
+    ],
+)
+def test_a_retry_by_id_may_correct_values_with_their_type(client, table_name, first, corrected):
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, iter([pa.table(first)]), id="load")
+    rows = pa.table(corrected)
+    assert client.append(table_name, iter([rows]), id="load", create=True).row_count == len(rows)
 
 
 def test_a_retry_with_the_stated_id_rejects_a_used_source(client, table_name):

@@ -19,8 +19,8 @@ The attributes of the caller's own class count as sources too.
 
 An Arrow reader does not expose its source, so a retry by id is checked by its rows. A failed append that has read an iterator leaves the hashes
 of its first 256 rows, and the retry must have half of them before it commits. Comparing the first batches was rejected, because a query
-without an order gives other rows each time; requiring all rows would reject a corrected value. Only columns whose name and type are unchanged
-count. The check passes if later rows of the source equal the first ones.
+without an order gives other rows each time; requiring all rows would reject a corrected value. Columns with
+[another name or type](used-source-with-other-types.md) came later. The check passes if later rows of the source equal the first ones.
 
 **No fix without an id.** The reader keeps its source in C++, where neither `gc` nor a frame shows it. Without an id, the remainder of a source
 then has the same objects and rows as a new append of those rows, which must be stored.

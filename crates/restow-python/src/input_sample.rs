@@ -3,7 +3,7 @@
 //! The rows may come anywhere in the retry, since a query without an order can return them in another. Up to half of
 //! them may be missing, since the caller may have corrected some.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
@@ -13,13 +13,22 @@ use arrow::row::{RowConverter, SortField};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
 
+use crate::sample_cast::{cast_sample, copy_sample};
+
 /// Also the number of rows that a search hashes at a time.
 const SAMPLE_ROW_COUNT: usize = 256;
 
-/// The hash of each sampled value, by column.
 #[derive(Clone)]
 #[pyclass(frozen, from_py_object, module = "restow._native")]
-pub struct SampleHashes(Arc<Vec<(FieldRef, Vec<u64>)>>);
+pub struct SampleHashes(Arc<Vec<SampleColumn>>);
+
+struct SampleColumn {
+    field: FieldRef,
+    /// The hash of each sampled value.
+    hashes: Vec<u64>,
+    /// For a retry with another type. It is `None` if the values are too large.
+    values: Option<ArrayRef>,
+}
 
 /// The first rows of one append, and its search for those of an earlier attempt.
 #[pyclass(frozen, module = "restow._native")]
@@ -40,7 +49,13 @@ impl InputSample {
     fn hash_first_rows(&self) -> Option<SampleHashes> {
         let rows = self.first_rows.lock().take()?;
         let columns = rows.schema_ref().fields().iter().zip(rows.columns());
-        let columns = columns.filter_map(|(field, column)| Some((field.clone(), hash_values(column)?)));
+        let columns = columns.filter_map(|(field, column)| {
+            Some(SampleColumn {
+                field: field.clone(),
+                hashes: hash_values(column)?,
+                values: copy_sample(column),
+            })
+        });
         Some(SampleHashes(Arc::new(columns.collect())))
     }
 
@@ -80,9 +95,7 @@ impl RowSearch {
     /// Returns the number of rows that must still be found after `rows`, or `None` if no column can be compared.
     fn count_missing_rows(&mut self, rows: &RecordBatch) -> Option<usize> {
         let target = self.target.get_or_insert_with(|| {
-            let shared_columns =
-                self.earlier.0.iter().filter(|(field, _)| find_column(rows, field).is_some());
-            let (fields, columns): (_, Vec<_>) = shared_columns.cloned().unzip();
+            let (fields, columns) = select_columns(&self.earlier.0, rows);
             let row_hashes = hash_rows(&columns);
             let mut row_counts = HashMap::new();
             row_hashes.iter().for_each(|hash| *row_counts.entry(*hash).or_default() += 1);
@@ -97,6 +110,49 @@ impl RowSearch {
         }
         Some(target.missing_count)
     }
+}
+
+/// Returns the fields of `rows` to compare, and the hashes of the earlier values in each field's type.
+///
+/// A new name or type can come with corrected values, so such a column counts only if the unchanged ones do not
+/// distinguish the rows.
+fn select_columns(earlier: &[SampleColumn], rows: &RecordBatch) -> (Vec<FieldRef>, Vec<Vec<u64>>) {
+    let unchanged = earlier.iter().filter(|column| find_column(rows, &column.field).is_some());
+    let (fields, columns): (_, Vec<_>) = unchanged.map(|it| (it.field.clone(), it.hashes.clone())).unzip();
+    let row_hashes = hash_rows(&columns);
+    if 2 * HashSet::<_>::from_iter(&row_hashes).len() > row_hashes.len().max(2) {
+        return (fields, columns);
+    }
+    let convert_column = |(column, field): (&SampleColumn, &FieldRef)| {
+        let hashes = match column.field.data_type() == field.data_type() {
+            true => column.hashes.clone(),
+            false => hash_values(&cast_sample(column.values.as_ref()?, field.data_type())?)?,
+        };
+        Some((field.clone(), hashes))
+    };
+    pair_columns(earlier, rows).into_iter().filter_map(convert_column).unzip()
+}
+
+/// Pairs columns by name, and the remaining ones by position if both attempts have as many.
+fn pair_columns<'a>(
+    earlier: &'a [SampleColumn],
+    rows: &'a RecordBatch,
+) -> Vec<(&'a SampleColumn, &'a FieldRef)> {
+    let fields = rows.schema_ref().fields();
+    let mut pairs = Vec::new();
+    let mut unpaired_columns = Vec::new();
+    for column in earlier {
+        match fields.find(column.field.name()) {
+            Some((_, field)) => pairs.push((column, field)),
+            None => unpaired_columns.push(column),
+        }
+    }
+    let is_new = |field: &&FieldRef| earlier.iter().all(|column| column.field.name() != field.name());
+    let new_fields = Vec::from_iter(fields.iter().filter(is_new));
+    if new_fields.len() == unpaired_columns.len() {
+        pairs.extend(unpaired_columns.into_iter().zip(new_fields));
+    }
+    pairs
 }
 
 fn find_column<'a>(rows: &'a RecordBatch, field: &FieldRef) -> Option<&'a ArrayRef> {

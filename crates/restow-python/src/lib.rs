@@ -18,6 +18,7 @@ mod parameters;
 mod query;
 mod reorganize;
 mod runtime;
+mod sample_cast;
 
 #[global_allocator]
 static ALLOCATOR: restow_allocator::Allocator = restow_allocator::Allocator;
