@@ -6,6 +6,7 @@ use restow_types::{Error, Result, TableSchema};
 
 use super::chunks::Position;
 use super::columns::find_table_column;
+use super::comments::{find_last_comment, is_comment};
 use super::sample::{DELIMITERS, Sample};
 use super::titles::check_titles;
 use crate::TextOptions;
@@ -116,50 +117,7 @@ impl Header {
     }
 }
 
-/// Returns the number and the text of the last of the lines with `#` that the file starts with.
-fn find_last_comment(text: &str, first_line: u64) -> Option<(u64, &str)> {
-    let lines = text.split('\n').flat_map(|line| line.strip_suffix('\r').unwrap_or(line).split('\r'));
-    let lines = (1..).zip(lines).skip(first_line as usize - 1).filter(|(_, line)| !line.trim().is_empty());
-    lines.take_while(|(_, line)| line.starts_with('#')).last()
-}
-
-/// Returns false if `comment` is a header such as `#id,name`. `sample` has the rows after it.
-fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bool> {
-    let Some(header) = sample.get_header().filter(|header| header.find_data_value().is_none()) else {
-        return Ok(false);
-    };
-    let parts: Vec<_> = comment.split(char::from(sample.delimiter)).collect();
-    // NumPy starts a header with `# ` too. A sentence is longer than names, and is not spaced like the rows.
-    let is_sentence = comment.starts_with("# ")
-        && parts.len() > 1
-        && parts[1..].iter().all(|part| part.starts_with(' '))
-        && !header.is_spaced
-        && parts.iter().any(|part| part.trim_start_matches('#').split_whitespace().count() > 2);
-    // Below a list of other names, a single word above numbers can be a value such as `unknown`.
-    let names: Vec<_> = parts.iter().map(|part| part.trim_start_matches('#').trim()).collect();
-    let has_other_names = names.len() > 1
-        && names.iter().all(|name| is_short_name(name))
-        && names.iter().zip(&header.fields).all(|(name, field)| !name.eq_ignore_ascii_case(field.trim()));
-    let typed_column_count = (0..header.fields.len())
-        .filter(|column| {
-            !header.fields[*column].is_empty() && sample.has_data_values(sample.header_index, *column)
-        })
-        .count();
-    let is_header_certain = sample.match_count > 0 || typed_column_count > usize::from(has_other_names);
-    if is_sentence || is_header_certain || parts.len() != header.fields.len() {
-        return Ok(true);
-    }
-    Err(create_ambiguity_error(line, header.line))
-}
-
-/// Returns whether `text` has one or two words, and is no label with a value.
-fn is_short_name(text: &str) -> bool {
-    matches!(text.split_whitespace().count(), 1 | 2)
-        && !text.contains([':', '='])
-        && !text.split_whitespace().any(|word| word.starts_with(|first: char| first.is_ascii_digit()))
-}
-
-fn create_ambiguity_error(title_line: u64, header_line: u64) -> Error {
+pub(super) fn create_ambiguity_error(title_line: u64, header_line: u64) -> Error {
     Error::invalid_input(format!(
         "line {title_line}: this line or line {header_line} may be the header; pass --header-line {header_line} if \
          line {title_line} is a title, or else --header-line {title_line}, and give each row as many fields as the header"

@@ -5,6 +5,7 @@
 
 mod chunks;
 mod columns;
+mod comments;
 mod dates;
 mod delimited;
 mod header;
