@@ -67,6 +67,22 @@ def test_the_prompt_runs_cancels_and_remembers_statements(cluster, tmp_path):
         terminal.enter_input("\x1b[A\r", "| ; | 42 |")
 
 
+def test_the_prompt_runs_each_of_the_lines_that_arrive_at_once(cluster, tmp_path):
+    with Terminal(cluster.build_command("sql"), tmp_path) as terminal:
+        # They exceed the editor's buffer of 1,024 bytes.
+        lines = "".join(f"SELECT {number} + 1000 AS n /* {'x' * 80} */;\r" for number in range(20))
+        terminal.enter_input(lines, *(f"| {number + 1000} |" for number in range(20)))
+
+
+def test_a_cancellation_discards_the_lines_after_its_statement(cluster, table_name, tmp_path):
+    with Terminal(cluster.build_command("sql"), tmp_path) as terminal:
+        terminal.enter_input(f"{ENDLESS_QUERY};\rCREATE TABLE {table_name} (a INT);\r", "scanned")
+        terminal.send_keys("\x03")
+        terminal.wait_for_text("cancelled")
+        terminal.enter_input("SELECT 6 * 7 AS n;\r", "| 42 |")
+    assert table_name not in cluster.fetch_column("SHOW TABLES")
+
+
 def test_progress_is_not_drawn_without_a_terminal(cluster):
     process = cluster.run_command("sql", ENDLESS_QUERY, "--timeout", "1s", expected_code=6)
     assert process.stderr.startswith(b"error") and process.stderr.count(b"\n") == 1

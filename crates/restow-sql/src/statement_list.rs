@@ -1,51 +1,52 @@
 //! Splits text into statements by the tokens that the parser would see.
 
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
-use crate::tokens::tokenize_statement;
-
-enum Prefix {
-    /// It has only spaces and comments, apart from a last semicolon.
-    Empty {
-        is_terminated: bool,
-    },
-    Statement,
-    Incomplete,
-}
-
-fn classify_prefix(text: &str) -> Prefix {
-    match tokenize_statement(text) {
-        Ok(tokens) => {
-            let mut tokens =
-                tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
-            match (tokens.next_back(), tokens.next()) {
-                (None, _) => Prefix::Empty { is_terminated: false },
-                (Some(Token::SemiColon), None) => Prefix::Empty { is_terminated: true },
-                (Some(Token::SemiColon), Some(_)) => Prefix::Statement,
-                _ => Prefix::Incomplete,
-            }
-        }
-        // The tokenizer's errors have no kind.
-        Err(error) if ["Unterminated", "EOF"].iter().any(|word| error.to_string().contains(word)) => {
-            Prefix::Incomplete
-        }
-        // Running it reports the error.
-        Err(_) if text.ends_with(';') => Prefix::Statement,
-        Err(_) => Prefix::Incomplete,
-    }
-}
+use crate::bounded_dialect::parse_within_limits;
 
 /// Splits at the semicolons outside quotes and comments. Returns `None` if the last statement lacks one.
 pub fn split_statements(text: &str) -> Option<Vec<&str>> {
+    // A carriage return ends a comment too. The replacement keeps every offset.
+    let lines = text.replace('\r', "\n");
+    let mut tokens = Vec::new();
+    let result = parse_within_limits(text.len(), |dialect| {
+        Tokenizer::new(dialect, &lines).tokenize_with_location_into_buf(&mut tokens)
+    });
+    let mut semicolons = locate_semicolons(&lines);
     let mut statements = Vec::new();
     let mut start = 0;
-    for (end, _) in text.match_indices(';') {
-        match classify_prefix(&text[start..=end]) {
-            Prefix::Statement => statements.push(&text[start..end]),
-            Prefix::Empty { is_terminated: true } => {}
-            _ => continue,
+    let mut is_empty = true;
+    for token in tokens {
+        match token.token {
+            Token::Whitespace(_) => {}
+            Token::SemiColon => {
+                let location = (token.span.start.line, token.span.start.column);
+                let (_, end) = semicolons.find(|(other, _)| *other == location)?;
+                statements.extend((!is_empty).then(|| &text[start..end]));
+                start = end + 1;
+                is_empty = true;
+            }
+            _ => is_empty = false,
         }
-        start = end + 1;
     }
-    matches!(classify_prefix(&text[start..]), Prefix::Empty { .. }).then_some(statements)
+    match result {
+        Ok(Ok(())) => is_empty.then_some(statements),
+        // The tokenizer's errors have no kind.
+        Ok(Err(error)) if ["Unterminated", "EOF"].iter().any(|word| error.message.contains(word)) => None,
+        // The rest is one statement, and running it reports the error.
+        _ => {
+            statements.push(text[start..].trim_end().strip_suffix(';')?);
+            Some(statements)
+        }
+    }
+}
+
+/// Yields the line and column of each semicolon, as the tokenizer counts them, with its byte offset.
+fn locate_semicolons(text: &str) -> impl Iterator<Item = ((u64, u64), usize)> {
+    let mut next_location = (1, 1);
+    text.char_indices().filter_map(move |(offset, character)| {
+        let location @ (line, column) = next_location;
+        next_location = if character == '\n' { (line + 1, 1) } else { (line, column + 1) };
+        (character == ';').then_some((location, offset))
+    })
 }

@@ -23,10 +23,20 @@ const HELP: &str = "End a statement with a semicolon. SHOW TABLES; lists the tab
 /// Makes Enter continue the input until its last statement is terminated.
 struct StatementValidator;
 
+enum Outcome {
+    Success,
+    Failure,
+    Interruption,
+}
+
 pub async fn run_prompt(client: &Client, arguments: Arc<Arguments>) -> Result<()> {
     let config = Config::builder().max_history_size(MAX_HISTORY_ENTRIES).map_err(Error::internal)?.build();
-    let mut editor = Editor::<_, FileHistory>::with_config(config).map_err(Error::internal)?;
-    editor.set_helper(Some(StatementValidator));
+    let create_editor = |history| {
+        let mut editor = Editor::with_history(config.clone(), history).map_err(Error::internal)?;
+        editor.set_helper(Some(StatementValidator));
+        Ok::<_, Error>(editor)
+    };
+    let mut editor = create_editor(FileHistory::with_config(&config))?;
     // The prompt works without a history file.
     let history_path = prepare_history_path();
     let _ = history_path.as_ref().map(|path| editor.load_history(path));
@@ -46,35 +56,51 @@ pub async fn run_prompt(client: &Client, arguments: Arc<Arguments>) -> Result<()
         let _ = editor.add_history_entry(input.as_str());
         let _ = history_path.as_ref().map(|path| editor.append_history(path));
         for statement in split_statements(&input).unwrap_or_default() {
-            if !run_interruptibly(client, &arguments, statement).await {
-                break;
+            match run_interruptibly(client, &arguments, statement).await {
+                Outcome::Success => continue,
+                Outcome::Failure => {}
+                // Ctrl-C discards the terminal's pending input, but not the lines that the editor has read ahead.
+                Outcome::Interruption => editor = create_editor(std::mem::take(editor.history_mut()))?,
             }
+            break;
         }
     }
 }
 
-/// Prints the outcome, and returns whether the statement succeeded.
-async fn run_interruptibly(client: &Client, arguments: &Arc<Arguments>, statement: &str) -> bool {
+/// Prints the outcome too.
+async fn run_interruptibly(client: &Client, arguments: &Arc<Arguments>, statement: &str) -> Outcome {
     let started_at = Instant::now();
     let client =
         arguments.client.timeout.map_or_else(|| client.clone(), |timeout| client.with_timeout(timeout));
     let commit = StatementCommit::new(None);
-    let outcome = tokio::select! {
+    let print_error = |error: Error| print_diagnostic(format_args!("error ({:?}): {error}", error.kind));
+    let result = tokio::select! {
         biased;
-        _ = tokio::signal::ctrl_c() => (!commit.try_cancel()).then(|| {
-            Err(add_retry_hint(Error::outcome_unknown("cancelled after the commit had begun"), &commit))
-        }),
+        _ = tokio::signal::ctrl_c() => None,
         result = execute_statement(&client, arguments, statement.to_owned(), &commit) => Some(result),
     };
-    match &outcome {
+    match result {
         Some(Ok(row_count)) => {
-            let unit = if *row_count == 1 { "row" } else { "rows" };
-            print_diagnostic(format_args!("{row_count} {unit} in {:.1?}", started_at.elapsed()))
+            let unit = if row_count == 1 { "row" } else { "rows" };
+            print_diagnostic(format_args!("{row_count} {unit} in {:.1?}", started_at.elapsed()));
+            Outcome::Success
         }
-        Some(Err(error)) => print_diagnostic(format_args!("error ({:?}): {error}", error.kind)),
-        None => print_diagnostic("cancelled"),
+        Some(Err(error)) => {
+            print_error(error);
+            Outcome::Failure
+        }
+        None if commit.try_cancel() => {
+            print_diagnostic("cancelled");
+            Outcome::Interruption
+        }
+        None => {
+            print_error(add_retry_hint(
+                Error::outcome_unknown("cancelled after the commit had begun"),
+                &commit,
+            ));
+            Outcome::Interruption
+        }
     }
-    matches!(outcome, Some(Ok(_)))
 }
 
 fn prepare_history_path() -> Option<PathBuf> {
@@ -133,5 +159,25 @@ mod tests {
         ] {
             assert_eq!(split_statements(incomplete), None, "{incomplete}");
         }
+    }
+
+    #[test]
+    fn line_breaks_and_invalid_tokens_keep_the_bounds_of_statements() {
+        let statements = split_statements("SELECT 'é\r\n;';\r\n-- ;\rSELECT '\u{1F600}';;\tSELECT 3;");
+        assert_eq!(statements.unwrap(), ["SELECT 'é\r\n;'", "\r\n-- ;\rSELECT '\u{1F600}'", "\tSELECT 3"]);
+        let invalid = r"SELECT U&'\zzzz'; DROP TABLE t";
+        assert_eq!(split_statements(&format!("SELECT 1;{invalid}; ")).unwrap(), ["SELECT 1", invalid]);
+        assert_eq!(split_statements(invalid), None);
+    }
+
+    /// A pass for each semicolon would read 500 GB.
+    #[test]
+    fn a_million_quoted_semicolons_are_read_in_one_pass() {
+        let statement = format!("SELECT '{}'", ";".repeat(1_000_000));
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            sender.send(split_statements(&format!("{statement};")) == Some(vec![statement.as_str()]))
+        });
+        assert_eq!(receiver.recv_timeout(std::time::Duration::from_secs(120)), Ok(true));
     }
 }
