@@ -14,7 +14,8 @@ METHODS = {
     encode_method_id(method): method
     for path in (REPOSITORY / "crates/restow-messages/src").rglob("*.rs")
     for method in re.findall(
-        r'METHOD: &\'static str = "((?:container|table|directory|token)\.\w+)"', path.read_text()
+        r'METHOD: &\'static str = "((?:container|table|directory|token|workload|index)\.\w+)"',
+        path.read_text(),
     )
 }
 

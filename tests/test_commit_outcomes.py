@@ -38,6 +38,15 @@ UNKNOWN_OUTCOME_CODE = 7
 TABLE_NUMBERS = itertools.count()
 BOX = (0, 0, 9, 9)
 TOKEN_IDS = {}
+LAYOUT_VERSIONS = {}
+UNORDERED_ROWS = pa.table({"a": [number * 7919 % 70_000 for number in range(70_000)]})
+UNORDERED_STATE = {"a": sorted([1, *range(70_000)])}
+# A few queries then justify a change for `organize`, but not for a node's own organizer.
+RECURRENCE = 1e9
+NODE_COMMANDS = {
+    "drain": ["cluster", "drain", "node4", "--no-wait"],
+    "undrain": ["cluster", "undrain", "node4"],
+}
 
 
 @dataclass
@@ -86,6 +95,52 @@ def add_token(cluster, client, table):
     TOKEN_IDS[table] = read_json(cluster, "token", "create", table)["id"]
 
 
+def count_partition_splits(cluster, table):
+    changes = read_json(cluster, "history", table)["global_index_changes"]
+    return sum(change["counts"].get("split", 0) for change in changes)
+
+
+def count_organizer_commits(cluster, table):
+    """Returns 0 or 1, because a further pass may find a further change."""
+    commits = read_json(cluster, "history", table)["commits"]
+    return int(any(commit["description"].startswith("organize: ") for commit in commits))
+
+
+def count_layout_changes(cluster, table):
+    return int(read_json(cluster, "inspect", table)["version"] > LAYOUT_VERSIONS[table])
+
+
+def add_global_index(cluster, client, table):
+    client.append(table, pa.table({"a": range(2, 100)}))
+    cluster.run_command("global-index", "create", table, "--key", "a")
+
+
+def add_workload(cluster, client, table):
+    client.append(table, UNORDERED_ROWS)
+    # The lookups outweigh the full scans of `read_state`.
+    for key in range(1000, 60_000, 5000):
+        client.sql(f"SELECT a FROM {table} WHERE a = {key}").to_arrow()
+
+
+def add_layout(cluster, client, table):
+    add_workload(cluster, client, table)
+    assert client.organize(table, recurrence=RECURRENCE).items
+    LAYOUT_VERSIONS[table] = read_json(cluster, "inspect", table)["version"]
+
+
+def is_drained(cluster):
+    return read_json(cluster, "cluster", "nodes")["nodes"][-1]["state"] != "active"
+
+
+def create_node_change(drains):
+    def restore_state(cluster, *_):
+        cluster.run_command(*NODE_COMMANDS["undrain" if drains else "drain"])
+
+    return Operation(
+        None, "{t}", INITIAL_STATE, False, lambda cluster, _: is_drained(cluster) == drains, restore_state
+    )
+
+
 def create_reorganization(expected_state, prepare=None):
     return Operation(None, "{t}", expected_state, True, count_reorganizations, prepare)
 
@@ -123,10 +178,18 @@ OPERATIONS = {
     ),
     "global index": Operation(None, "{t}", INITIAL_STATE, False, count_global_indexes),
     "token": Operation(None, "{t}", INITIAL_STATE, False, count_tokens),
+    "split global index": Operation(
+        None, "{t}", {"a": [1, *range(2, 100)]}, False, count_partition_splits, add_global_index
+    ),
+    "organize": Operation(None, "{t}", UNORDERED_STATE, False, count_organizer_commits, add_workload),
+    "forget": Operation(None, "{t}", UNORDERED_STATE, False, count_layout_changes, add_layout),
+    "drain": create_node_change(True),
+    "undrain": create_node_change(False),
 }
 STATEMENTS = [name for name, operation in OPERATIONS.items() if operation.statement]
 REORGANIZATIONS = ["recluster", "split", "absorb", "merge", "index", "drop index"]
 ADMINISTRATION = ["restore", "global index", "drop global index", "token", "revoke"]
+ADMINISTRATION += ["split global index", "organize", "forget"]
 
 
 @dataclass
@@ -173,6 +236,10 @@ def check_trial(cluster, client, name, run_faulty, run_retry):
     if outcome.kind == "failure":
         assert read_state(client, checked_table) == initial_state
         assert count_changes() == initial_count
+    if name == "organize" and outcome.kind != "success":
+        # It leaves the blocks to the first attempt until that attempt's reservation expires.
+        wait_until(lambda: run_retry(tables, None).kind == "success" and count_changes())
+    elif outcome.kind == "failure":
         if name in REORGANIZATIONS:
             # The failed attempt's reservation gives a conflict until it expires.
             wait_until(lambda: run_retry(tables, None).kind == "success")
@@ -244,9 +311,7 @@ def check_each_request(cluster, client, name, fault, run_operation, thread_count
     assert ("success" if fault == "lost reply" else "unknown") in kinds
 
 
-@pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
-@pytest.mark.parametrize("name", [*STATEMENTS, "append", "import", *REORGANIZATIONS, *ADMINISTRATION])
-def test_command(cluster, client, name, fault):
+def check_command(cluster, client, name, fault, thread_count):
     def run_command(target, tables, id, timeout, cancellations):
         backup = cluster.directory / "backup"
         arguments = {
@@ -263,9 +328,14 @@ def test_command(cluster, client, name, fault):
             "drop global index": ["global-index", "drop", tables["t"], "0"],
             "token": ["token", "create", tables["t"]],
             "revoke": ["token", "revoke", TOKEN_IDS.get(tables["t"])],
+            "split global index": ["global-index", "split", tables["t"], "1"],
+            "organize": ["organize", tables["t"], "--recurrence", RECURRENCE],
+            "forget": ["organize", tables["t"], "--forget"],
+            "drain": [*NODE_COMMANDS["drain"]],
+            "undrain": [*NODE_COMMANDS["undrain"]],
         }.get(name) or ["sql", OPERATIONS[name].statement.format(**tables)]
         # A killed command states nothing, so its caller needs an id of its own.
-        if fault == "cancellation" and name not in ADMINISTRATION:
+        if fault == "cancellation" and name not in [*ADMINISTRATION, *NODE_COMMANDS]:
             id = "chosen"
         arguments += ["--id", id] if id else []
         arguments += ["--timeout", f"{timeout}s"] if timeout else []
@@ -277,14 +347,31 @@ def test_command(cluster, client, name, fault):
         if process.returncode < 0:
             return Outcome("unknown", id)
         if process.returncode == UNKNOWN_OUTCOME_CODE:
+            assert "--id" not in message or arguments[0] != "organize"
             return Outcome("unknown", *re.findall(r"--id (\w+)", message))
         return Outcome("failure" if process.returncode else "success")
 
-    check_each_request(cluster, client, name, fault, run_command, 32 if name == "restore" else 12)
+    check_each_request(cluster, client, name, fault, run_command, thread_count)
 
 
 @pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
-@pytest.mark.parametrize("name", [*STATEMENTS, "append", *REORGANIZATIONS])
+@pytest.mark.parametrize("name", [*STATEMENTS, "append", "import", *REORGANIZATIONS, *ADMINISTRATION])
+def test_command(cluster, client, name, fault):
+    check_command(cluster, client, name, fault, 32 if name == "restore" else 12)
+
+
+@pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
+def test_node_command(tmp_path, fault):
+    with (
+        start_cluster(tmp_path, node_count=4) as cluster,
+        restow.connect(cluster.cluster_file, organize=False) as client,
+    ):
+        for name in NODE_COMMANDS:
+            check_command(cluster, client, name, fault, 1)
+
+
+@pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
+@pytest.mark.parametrize("name", [*STATEMENTS, "append", *REORGANIZATIONS, "organize"])
 def test_python(cluster, client, name, fault):
     is_armed = threading.Event()
 
@@ -302,6 +389,8 @@ def test_python(cluster, client, name, fault):
                 try:
                     if name == "append":
                         faulty_client.append(tables["t"], ROWS, id=id)
+                    elif name == "organize":
+                        faulty_client.organize(tables["t"], recurrence=RECURRENCE)
                     elif name in REORGANIZATIONS:
                         options = {
                             "recluster": {"by": ["a"]},
@@ -319,6 +408,10 @@ def test_python(cluster, client, name, fault):
                     result.to_arrow()
                 return Outcome("success")
             except (restow.RestowError, KeyboardInterrupt) as error:
+                if name == "organize":
+                    # It takes no id, since a further pass only does what remains.
+                    is_unknown = isinstance(error, restow.OutcomeUnknownError | KeyboardInterrupt)
+                    return Outcome("unknown" if is_unknown else "failure")
                 ids = re.findall(r"id='(\w+)'", " ".join(getattr(error, "__notes__", [])))
                 assert isinstance(error, KeyboardInterrupt) or bool(ids) == isinstance(
                     error, restow.OutcomeUnknownError
@@ -553,6 +646,31 @@ def test_a_failure_after_the_change_of_a_node_is_no_certain_failure(cluster):
             command = proxy.build_command("cluster", "undrain", node, "--timeout", f"{timeout_seconds}s")
             process = subprocess.run(command, timeout=TIMEOUT_SECONDS)
             timeout_seconds *= 2
+    assert process.returncode == UNKNOWN_OUTCOME_CODE
+
+
+@pytest.mark.parametrize("method", ["table.change_global_indexes", "workload.list"])
+def test_organize_reports_no_certain_failure_after_a_change_of_a_global_index(cluster, client, method):
+    with serve_proxy(cluster, ReplyProxy(cluster)) as proxy:
+        timeout_seconds = SHORT_TIMEOUT_SECONDS
+        while True:
+            table = f"unfinished_{next(TABLE_NUMBERS)}"
+            client.append(table, ROWS, create=True)
+            # This leaves the activation to `organize`, unless a node's organizer is faster.
+            proxy.set_trigger("table.change_global_indexes", 0)
+            with subprocess.Popen(
+                proxy.build_command("global-index", "create", table, "--key", "a")
+            ) as creation:
+                proxy.wait_for_request()
+                wait_until(partial(count_global_indexes, cluster, table))
+                creation.kill()
+            proxy.set_trigger(method, 0)
+            command = proxy.build_command("organize", table, "--timeout", f"{timeout_seconds}s")
+            process = subprocess.run(command, timeout=TIMEOUT_SECONDS)
+            if proxy.has_request.is_set() and proxy.request_counts["table.change_global_indexes"]:
+                break
+            timeout_seconds += 1
+            assert timeout_seconds < TIMEOUT_SECONDS
     assert process.returncode == UNKNOWN_OUTCOME_CODE
 
 

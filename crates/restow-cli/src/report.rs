@@ -36,6 +36,7 @@ pub struct Item {
 pub struct Report {
     id: String,
     is_id_random: bool,
+    has_id_option: bool,
     is_json: bool,
     version: TableVersion,
     items: Vec<Item>,
@@ -49,6 +50,7 @@ impl Report {
     pub fn new(id: Option<String>, is_json: bool) -> Self {
         Self {
             is_id_random: id.is_none(),
+            has_id_option: true,
             id: id.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>())),
             is_json,
             version: TableVersion(0),
@@ -56,6 +58,11 @@ impl Report {
             other_commit: None,
             json_fields: Vec::new(),
         }
+    }
+
+    /// For a command whose next run does only what remains.
+    pub fn create_without_id_option(is_json: bool) -> Self {
+        Self { has_id_option: false, ..Self::new(None, is_json) }
     }
 
     /// Makes a random id name `table`, so that a retry notices a rename.
@@ -102,7 +109,14 @@ impl Report {
         for other in errors.iter().filter(|other| Some(*other) != error) {
             print_diagnostic(format_args!("error ({:?}): {other}", other.kind));
         }
+        let has_committed = self.other_commit.is_some() || self.items.iter().any(|item| item.outcome.is_ok());
         match error {
+            Some(error) if !self.has_id_option && needs_retry_hint(error) => {
+                Err(Error::outcome_unknown(format!("{error}; run the command again")))
+            }
+            Some(error) if !self.has_id_option && has_committed => {
+                Err(Error::new(error.kind, format_args!("{error}; other changes have committed")))
+            }
             Some(error) if needs_retry_hint(error) => {
                 Err(Error::outcome_unknown(format!("{error}; run the command again with --id {}", self.id)))
             }

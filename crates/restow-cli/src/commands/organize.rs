@@ -2,7 +2,7 @@
 
 use restow_client::{Client, OrganizeOptions, OrganizeReport, OrganizeStep};
 use restow_local_cluster::run_until_signal;
-use restow_types::{ErrorKind, Result};
+use restow_types::{Error, ErrorKind, Result};
 use serde_json::{Value, json};
 
 use super::global_index::describe_change;
@@ -57,7 +57,7 @@ impl Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> Result<()> {
-    let mut report = Report::new(None, arguments.json);
+    let mut report = Report::create_without_id_option(arguments.json);
     let mut advice = Vec::new();
     let result = organize_table(&arguments, &mut report, &mut advice).await;
     report.add_json_field("advice", advice.into());
@@ -71,13 +71,15 @@ async fn organize_table(arguments: &Arguments, report: &mut Report, advice: &mut
     let client = arguments.client.connect().await?;
     if arguments.forget {
         client.discard_layout(&arguments.table).await?;
+        let snapshot = client.get_table_snapshot(&arguments.table).await;
+        let snapshot = snapshot
+            .map_err(|error| Error::outcome_unknown(format!("{error}; the layout has been discarded")))?;
+        report.set_base_version(snapshot.version);
+        return Ok(());
     }
     report.set_base_version(client.get_table_snapshot(&arguments.table).await?.version);
     if arguments.watch {
         return watch_table(&client, arguments, report).await;
-    }
-    if arguments.forget {
-        return Ok(());
     }
     let OrganizeReport { steps, global_index_changes, has_pending_index_builds, .. } =
         client.organize(&arguments.table, &arguments.create_options()).await?;

@@ -28,6 +28,8 @@ pub(crate) struct IndexReviewer {
     balancer: Balancer,
     /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many.
     rejected_classes: HashMap<Vec<ColumnId>, f64>,
+    /// The submitted changes that have not certainly failed.
+    submission_count: u64,
 }
 
 /// The changes that one review committed.
@@ -40,7 +42,18 @@ pub(crate) struct IndexReview {
 
 impl IndexReviewer {
     pub fn new(client: Client, table: TableId, options: AdvisorOptions) -> Self {
-        Self { client, table, options, balancer: Default::default(), rejected_classes: Default::default() }
+        Self {
+            client,
+            table,
+            options,
+            balancer: Default::default(),
+            rejected_classes: Default::default(),
+            submission_count: 0,
+        }
+    }
+
+    pub fn may_have_committed(&self) -> bool {
+        self.submission_count > 0
     }
 
     /// Reviews until nothing is left to change or to build, or for [`MAX_BUILD_WAIT`]. Returns the changes, and whether
@@ -100,8 +113,12 @@ impl IndexReviewer {
         changes.truncate(MAX_GLOBAL_INDEX_CHANGES);
         let mut version = snapshot.version;
         if !changes.is_empty() {
-            version =
-                self.client.change_global_indexes(self.table, snapshot.version, changes.clone()).await?;
+            self.submission_count += 1;
+            let result =
+                self.client.change_global_indexes(self.table, snapshot.version, changes.clone()).await;
+            version = result.inspect_err(|error| {
+                self.submission_count -= u64::from(error.kind != ErrorKind::OutcomeUnknown)
+            })?;
         }
         self.client.limit_learned_indexes(&snapshot, max_share).await?;
         let reports = reports.values().flatten().filter(|report| report.has_space);

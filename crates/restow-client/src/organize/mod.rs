@@ -166,14 +166,22 @@ impl Client {
     pub async fn organize(&self, table: &str, options: &OrganizeOptions) -> Result<OrganizeReport> {
         let reviewer = Reviewer::new(self.clone(), options.clone())?;
         let snapshot = self.get_table_snapshot(table).await?;
-        let mut global_index_changes = Vec::new();
-        let mut has_pending_index_builds = false;
-        if !options.is_dry_run {
-            let mut index_reviewer = IndexReviewer::new(self.clone(), snapshot.id, options.advisor.clone());
-            (global_index_changes, has_pending_index_builds) =
-                self.run_until_deadline(index_reviewer.review_until_built()).await?;
-        }
-        let containers = self.list_container_loads(&snapshot).await?.into_iter().map(|load| load.container);
+        let mut index_reviewer = IndexReviewer::new(self.clone(), snapshot.id, options.advisor.clone());
+        let review_indexes = async {
+            let review = match options.is_dry_run {
+                true => Default::default(),
+                false => self.run_until_deadline(index_reviewer.review_until_built()).await?,
+            };
+            Ok::<_, Error>((review, self.list_container_loads(&snapshot).await?))
+        };
+        let ((global_index_changes, has_pending_index_builds), loads) = match review_indexes.await {
+            // Every other kind would say that nothing was committed.
+            Err(error) if index_reviewer.may_have_committed() => {
+                return Err(Error::outcome_unknown(format!("{error}; a global index may have changed")));
+            }
+            result => result?,
+        };
+        let containers = loads.into_iter().map(|load| load.container);
         // The newest containers are usually the busiest, so they get the index space and set the learned layout.
         let reviews = stream::iter(Vec::from_iter(containers.rev()))
             .map(|container| reviewer.review_container(snapshot.id, container, true));
