@@ -159,7 +159,10 @@ def test_ingest_modes(cluster, connection, sample_rows, table_name):
     assert run_query(connection, f"SELECT * FROM {table_name} ORDER BY id") == ROWS.slice(1)
 
 
-def test_an_ingest_with_an_id_commits_once_and_compression_is_rejected(cluster, gateway, table_name):
+@pytest.mark.parametrize(("id", "commit_count"), [(b"retried", 1), (b"", 2)])
+def test_an_ingest_with_an_id_commits_once_and_compression_is_rejected(
+    cluster, gateway, table_name, id, commit_count
+):
     """ADBC sends no ingest option, so this test encodes the command in Protocol Buffers itself."""
 
     def send_rows(compression):
@@ -171,7 +174,7 @@ def test_an_ingest_with_an_id_commits_once_and_compression_is_rejected(cluster, 
             writer.write_table(ROWS)
             writer.close()
 
-    option = encode_field(b"\x0a", b"id") + encode_field(b"\x12", b"retried")
+    option = encode_field(b"\x0a", b"id") + encode_field(b"\x12", id)
     ingest = encode_field(b"\x12", table_name.encode()) + encode_field(b"\xc2\x3e", option)
     type_url = b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementIngest"
     command = encode_field(b"\x0a", type_url) + encode_field(b"\x12", ingest)
@@ -180,7 +183,7 @@ def test_an_ingest_with_an_id_commits_once_and_compression_is_rejected(cluster, 
         send_rows("zstd")
     send_rows(None)
     send_rows(None)
-    assert cluster.fetch_column(f"SELECT count(*) FROM {table_name}") == [2 * len(ROWS)]
+    assert cluster.fetch_column(f"SELECT count(*) FROM {table_name}") == [(1 + commit_count) * len(ROWS)]
 
 
 def test_an_ingest_with_an_idempotency_key_commits_once(cluster, gateway, table_name):
