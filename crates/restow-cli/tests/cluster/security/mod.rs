@@ -57,7 +57,8 @@ fn grant_on_table(right: Right) -> Permissions {
 }
 
 impl Fixture {
-    /// Starts three nodes with the edited configuration, and creates two tables of 100 rows.
+    /// Restarts three nodes with the edited configuration. They have two tables of 100 rows, of which `TABLE` was
+    /// created before the restart, since only a new cluster's first table is sure to get id 0.
     async fn start(edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
         Self::start_with(ClusterOptions::default(), edit_config).await
     }
@@ -65,7 +66,9 @@ impl Fixture {
     async fn start_with(options: ClusterOptions, edit_config: impl FnOnce(&mut ClusterConfig)) -> Self {
         let directory = TempDir::new().unwrap();
         let options = ClusterOptions { directory: Some(directory.path().into()), no_merge: true, ..options };
-        drop(ProcessCluster::create(crate::support::BINARY, options.clone()).unwrap());
+        let cluster = start_cluster_with(options.clone()).await;
+        cluster.create_client().create_table(TABLE, get_schema(), TableOptions::default()).await.unwrap();
+        drop(cluster);
         let path = directory.path().join("nodes.json");
         let mut config = ClusterConfig::read(&path).unwrap();
         edit_config(&mut config);
@@ -73,8 +76,8 @@ impl Fixture {
 
         let mut cluster = start_cluster_with(options).await;
         let root = cluster.create_client();
+        root.create_table(OTHER_TABLE, get_schema(), TableOptions::default()).await.unwrap();
         for table in [TABLE, OTHER_TABLE] {
-            root.create_table(table, get_schema(), TableOptions::default()).await.unwrap();
             append_rows(&root, table, "first", 0..100).await.unwrap();
         }
         cluster.wait_until_ready().await.unwrap();

@@ -1,6 +1,6 @@
 use restow_protocol::messages::{
-    container, directory, global_index, index_feed, index_shuffle, node, placement, query, recovery, table,
-    token, workload,
+    container, directory, global_index, index_feed, index_shuffle, index_verification, node, placement,
+    query, recovery, table, token, workload,
 };
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
@@ -14,6 +14,8 @@ use crate::support::wait_until;
 enum Level {
     AnyToken,
     Table(Right),
+    /// A right on the name of the table with id 0, which does not extend to that id.
+    TableName(Right),
     Upload,
     ClusterAdmin,
     Node,
@@ -26,6 +28,9 @@ impl Level {
         match (self, required) {
             (_, Self::AnyToken) => true,
             (Self::ClusterAdmin, _) => required != Self::Node,
+            (Self::Table(held) | Self::TableName(held), Self::TableName(right)) => {
+                Self::Table(held).satisfies(Self::Table(right))
+            }
             (Self::Table(held), Self::Upload) => held != Reader,
             (Self::Table(Admin), Self::Table(_)) | (Self::Table(_), Self::Table(Reader)) => true,
             (Self::Table(Writer), Self::Table(Appender | Organizer)) => true,
@@ -78,6 +83,32 @@ async fn each_request_needs_exactly_its_right() {
             .map(|right| (Level::Table(right), Permissions::for_all_tables(right))),
     );
     let mut callers = vec![(Level::ClusterAdmin, fixture.root.clone())];
+    callers.extend(create_callers(&fixture, grants).await);
+    check_every_request(&callers).await;
+}
+
+#[tokio::test]
+async fn no_request_reaches_a_dropped_table_with_a_token_for_its_successor_of_the_same_name() {
+    let fixture = Fixture::start(|_| {}).await;
+    assert_eq!(fixture.root.get_table_snapshot(TABLE).await.unwrap().id, TableId(0));
+    fixture.root.drop_table(TABLE).await.unwrap();
+    fixture.root.create_table(TABLE, get_schema(), TableOptions::default()).await.unwrap();
+    let mut grants = vec![(Level::AnyToken, Permissions::default().with_table(OTHER_TABLE, Right::Admin))];
+    grants.extend(Right::ALL.map(|right| (Level::TableName(right), grant_on_table(right))));
+    let callers = create_callers(&fixture, grants).await;
+    let request: query::ReadManifest = create_zeroed_request();
+    wait_until("node 1 knows the drop", async || {
+        let result = callers.last().unwrap().1.get_pool().call(NodeId(1), &request).await;
+        get_error_kind(result.map_err(Into::into)) == Some(ErrorKind::PermissionDenied)
+    })
+    .await;
+    check_every_request(&callers).await;
+    let successor = fixture.cluster.create_client().get_table_snapshot(TABLE).await;
+    assert_ne!(successor.ok().map(|snapshot| snapshot.id), Some(TableId(0)));
+}
+
+async fn create_callers(fixture: &Fixture, grants: Vec<(Level, Permissions)>) -> Vec<(Level, Client)> {
+    let mut callers = Vec::new();
     for (level, permissions) in grants {
         let client = fixture.create_user("ada", permissions).await;
         wait_until("node 1 knows the token", async || {
@@ -86,24 +117,33 @@ async fn each_request_needs_exactly_its_right() {
         .await;
         callers.push((level, client));
     }
+    callers
+}
+
+/// Sends each kind of request from each caller, for the table with id 0 or for the name `TABLE`.
+async fn check_every_request(callers: &[(Level, Client)]) {
+    use Right::{Admin, Appender, Organizer, Reader};
 
     macro_rules! check_requests {
         ($expected:expr; $($request:ty),+) => {
-            $(check_request(&callers, $expected, &create_zeroed_request::<$request>()).await;)+
+            $(check_request(callers, $expected, &create_zeroed_request::<$request>()).await;)+
         };
     }
     check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables, directory::CountRequests,
-        token::DescribeCaller, placement::GetTopology, placement::GetPlacement, placement::DescribeCluster);
+        token::DescribeCaller, placement::GetTopology, placement::GetPlacement, placement::DescribeCluster,
+        node::CheckLinks, node::ProbePeer, node::TestDisk);
     check_requests!(Level::Table(Reader);
         query::ReadManifest, query::ReadBlockRanges, query::ListHeldContainers,
         table::ReadTable, table::ReadTableCut, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
+        table::ReadTableReplica,
         container::ReadHistory, container::GetReplicaStatus, container::ReportCorruption,
         table::RelayTableRead, global_index::RelayStaleOutline, global_index::ScanPartitions, global_index::ReadIndexReport);
     let output = ScanOutput::Rows { projection: Vec::new(), top_k: None };
     let plan = ScanPlan { columns: Vec::new(), filter: None, output, use_pruning: true };
     let scan: query::ScanPage = decode_with_zero_padding(&serialize(&(TableId(0), plan)));
-    check_request(&callers, Level::Table(Reader), &scan).await;
-    check_request(&callers, Level::Table(Reader), &directory::FindTable { name: "SALES".to_owned() }).await;
+    check_request(callers, Level::Table(Reader), &scan).await;
+    check_request(callers, Level::TableName(Reader), &directory::FindTable { name: "SALES".to_owned() })
+        .await;
     check_requests!(Level::Table(Appender); container::FindCommitIds, container::FindAppend, container::DeferSeal, table::CheckOpenContainer);
     check_requests!(Level::Upload;
         container::WriteBlock, container::CommitUpload, container::CommitAppend, container::RenewUpload, container::AbortUpload,
@@ -111,18 +151,19 @@ async fn each_request_needs_exactly_its_right() {
     check_requests!(Level::Table(Organizer);
         container::VerifyReplica, table::VerifyLogs, workload::ClaimReview, workload::ListWorkloads, workload::ReadWorkload,
         workload::RenewReview, workload::FinishReview, workload::SetTableLayout,
-        global_index::ChangeGlobalIndexes, global_index::ClaimOrganizerLease, global_index::SampleContainers, global_index::SamplePartition);
+        global_index::ChangeGlobalIndexes, global_index::ClaimOrganizerLease, global_index::SampleContainers, global_index::SamplePartition,
+        index_verification::DigestContainerCells, index_verification::DigestPartitionCopy);
     let report = global_index::ReadIndexReport { lists_classes: true, ..create_zeroed_request() };
-    check_request(&callers, Level::Table(Organizer), &report).await;
+    check_request(callers, Level::Table(Organizer), &report).await;
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
-    check_request(&callers, Level::Table(Appender), &append).await;
+    check_request(callers, Level::Table(Appender), &append).await;
     let purpose = container::UploadPurpose::Reorganization {
         request_digest: 0,
         base_version: Default::default(),
         reserved_blocks: Vec::new(),
     };
-    check_request(&callers, Level::Table(Organizer), &container::OpenUpload { purpose, ..append }).await;
+    check_request(callers, Level::Table(Organizer), &container::OpenUpload { purpose, ..append }).await;
     check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken, table::ReadContainerEntry,
         placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery, placement::Resynchronize,
         recovery::ExchangeNodes, recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
@@ -136,25 +177,26 @@ async fn each_request_needs_exactly_its_right() {
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,
         directory::AnnounceChange, directory::SetContainerWeights, token::ReadAccess, token::ReadPeerAccess, token::ReadTokenVersion,
         directory::ReleaseContainer, container::CheckDisk, container::FindGarbage, index_feed::ReadOutline,
+        index_feed::ReadReplicaOutline,
         index_feed::ListRowSources, index_feed::ReadFeed, index_feed::ExtractRows, index_feed::ListSegments, index_shuffle::ShuffleRows, index_feed::ReadSegmentBlock,
         global_index::ReadStaleOutline, table::InvalidateName, table::DropTable, container::FenceAppends, container::CheckVoter, directory::CanPlaceContainer, directory::ListContainers,
         table::ReadTableHeader, table::UpdateWitness, table::SetReplicas, table::RewindContainer,
         placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);
     let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };
-    check_request(&callers, Level::Table(Admin), &creation).await;
+    check_request(callers, Level::TableName(Admin), &creation).await;
     check_requests!(Level::Table(Admin); table::AlterTable, table::RestoreTable, directory::RenewStagedTable, directory::DiscardTable);
     let publication = directory::PublishTable { name: TABLE.to_owned(), ..create_zeroed_request() };
-    check_request(&callers, Level::Table(Admin), &publication).await;
+    check_request(callers, Level::TableName(Admin), &publication).await;
     let lookup = directory::FindPublishedTable { name: TABLE.to_owned(), commit_digest: 0 };
-    check_request(&callers, Level::Table(Admin), &lookup).await;
+    check_request(callers, Level::TableName(Admin), &lookup).await;
     let rename = directory::RenameTable {
         name: TABLE.to_owned(),
         new_name: TABLE.to_owned(),
         ..create_zeroed_request()
     };
-    check_request(&callers, Level::Table(Admin), &rename).await;
+    check_request(callers, Level::TableName(Admin), &rename).await;
     let drop = directory::DropNamedTable { name: TABLE.to_owned(), ..create_zeroed_request() };
-    check_request(&callers, Level::Table(Admin), &drop).await;
+    check_request(callers, Level::TableName(Admin), &drop).await;
 }
 
 #[tokio::test]

@@ -120,6 +120,20 @@ async fn the_staged_table_of_a_dead_client_is_deleted_and_that_of_a_slow_one_is_
         Fixture::start_with(options, |config| config.settings.staged_table_timeout_seconds = 4).await;
     let directory = fixture.cluster.get_data_directory(0).join("replicas");
     let has_table = async |id: u32| directory.join(format!("table-{id}-log.json")).exists();
+    // A restarted directory need not number its tables from 2.
+    let wait_for_new_table = async |known_ids: &[u32]| {
+        let mut new_id = None;
+        wait_until("a table is staged", async || {
+            let parse_id = |name: &str| name.strip_prefix("table-")?.strip_suffix("-log.json")?.parse().ok();
+            let entries = std::fs::read_dir(&directory).unwrap().flatten();
+            let mut ids = entries.filter_map(|entry| parse_id(entry.file_name().to_str()?));
+            new_id = ids.find(|id| !known_ids.contains(id));
+            new_id.is_some()
+        })
+        .await;
+        new_id.unwrap()
+    };
+    let other_id = fixture.root.get_table_snapshot(OTHER_TABLE).await.unwrap().id.0;
     let schema = create_batch(0..0).schema();
     let replace_table = async |name: &str, last_batch: futures::future::BoxFuture<'static, _>| {
         let batches = stream::iter([Ok(create_batch(0..3))]).chain(stream::once(last_batch));
@@ -132,12 +146,12 @@ async fn the_staged_table_of_a_dead_client_is_deleted_and_that_of_a_slow_one_is_
     let (sender, receiver) = tokio::sync::oneshot::channel();
     let slow_replacement = replace_table(TABLE, Box::pin(async { Ok(receiver.await.unwrap()) }));
     let abandon_replacement = async {
-        wait_until("the first table is staged", async || has_table(2).await).await;
-        tokio::select! {
+        let known_ids = [0, other_id, wait_for_new_table(&[0, other_id]).await];
+        let second_id = tokio::select! {
             _ = replace_table(OTHER_TABLE, Box::pin(std::future::pending())) => unreachable!(),
-            () = wait_until("the second table is staged", async || has_table(3).await) => {}
-        }
-        wait_until("the second table is deleted", async || !has_table(3).await).await;
+            id = wait_for_new_table(&known_ids) => id,
+        };
+        wait_until("the second table is deleted", async || !has_table(second_id).await).await;
         assert_eq!(count_rows(&fixture.root, TABLE).await.unwrap(), 100);
         sender.send(create_batch(0..4)).unwrap();
     };

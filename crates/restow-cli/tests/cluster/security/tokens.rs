@@ -62,14 +62,27 @@ async fn an_analyst_reads_and_organizes_until_the_token_is_revoked() {
 
 #[tokio::test]
 async fn an_id_is_rejected_until_it_is_issued() {
-    let fixture = Fixture::start(|_| {}).await;
-    for id in 1..=3 {
-        let unissued = fixture.connect_with_token(Token::generate().with_id(restow_types::TokenId(id)));
-        assert_eq!(get_error_kind(unissued.list_tables().await), Some(ErrorKind::PermissionDenied));
-        let token = fixture.root.create_token("ada", grant_on_table(Right::Reader)).await.unwrap();
-        assert_eq!(token.get_id().0, id);
-        assert_eq!(fixture.connect_with_token(token).list_tables().await.unwrap(), [TABLE]);
+    async fn check_next_ids(cluster: &ProcessCluster, first_id: u64) {
+        let connect =
+            |token| Client::new(ClusterFile::read(&cluster.get_cluster_file()).unwrap().with_token(token));
+        let root = cluster.create_client();
+        for id in first_id..first_id + 3 {
+            let unissued = connect(Token::generate().with_id(restow_types::TokenId(id)));
+            assert_eq!(get_error_kind(unissued.list_tables().await), Some(ErrorKind::PermissionDenied));
+            let token = root.create_token("ada", grant_on_table(Right::Reader)).await.unwrap();
+            assert_eq!(token.get_id().0, id);
+            assert_eq!(connect(token).list_tables().await.unwrap(), [TABLE]);
+        }
     }
+    let new_cluster = start_cluster_with(ClusterOptions::default()).await;
+    new_cluster.create_client().create_table(TABLE, get_schema(), TableOptions::default()).await.unwrap();
+    check_next_ids(&new_cluster, 1).await;
+    drop(new_cluster);
+
+    // A restarted directory can skip ids before its first token.
+    let fixture = Fixture::start(|_| {}).await;
+    let token = fixture.root.create_token("ada", grant_on_table(Right::Reader)).await.unwrap();
+    check_next_ids(&fixture.cluster, token.get_id().0 + 1).await;
 }
 
 #[tokio::test]
@@ -90,7 +103,7 @@ async fn a_restarted_node_decides_alone_while_the_directory_is_unreachable() {
     wait_until("node 1 serves the reader", async || reader.get_replica_status(key, NodeId(1)).await.is_ok())
         .await;
     let forged = Token::generate().with_id(valid.get_id());
-    let future = valid.with_id(restow_types::TokenId(100));
+    let future = valid.with_id(restow_types::TokenId(valid.get_id().0 + 100));
     for (token, expected) in [
         (revoked, ErrorKind::PermissionDenied),
         (forged, ErrorKind::PermissionDenied),
