@@ -20,5 +20,6 @@ the files after 2 s in one run. In the two others that took over 5 s and over 15
 
 **Test.** `a_table_is_dropped_although_another_program_has_filled_most_disks` was an expected failure. Its fault rejected every write of the
 log, which no fix can survive. It now accepts a write into space that the log has just freed, and the test also waits for the files' deletion.
+At first the fault accepted any repeated write, so the test did not depend on the freeing. It now counts the blocks that the file system has released.
 
 **Cost.** 8 MiB and one file descriptor on each node.

@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -31,16 +32,25 @@ impl LogReserve {
         byte_count: usize,
         mut operation: impl FnMut() -> io::Result<T>,
     ) -> io::Result<T> {
-        let mut result = DiskFault::check_allocation().and_then(|()| operation());
+        let byte_count = byte_count as u64;
+        let mut result = DiskFault::check_allocation(byte_count, 0).and_then(|()| operation());
         if result.is_ok() && self.byte_count < RESERVE_BYTES {
             self.refill_if_due(directory);
         }
-        while result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull)
-            && self.release_bytes(MIN_RELEASE_BYTES.max(byte_count as u64))
-        {
-            result = operation();
+        let mut freed_bytes = 0;
+        while result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::StorageFull) {
+            let allocated_bytes = self.measure_allocated_bytes();
+            if !self.release_bytes(MIN_RELEASE_BYTES.max(byte_count)) {
+                break;
+            }
+            freed_bytes += allocated_bytes.saturating_sub(self.measure_allocated_bytes());
+            result = DiskFault::check_allocation(byte_count, freed_bytes).and_then(|()| operation());
         }
         result
+    }
+
+    fn measure_allocated_bytes(&self) -> u64 {
+        self.file.as_ref().and_then(|file| file.metadata().ok()).map_or(0, |metadata| metadata.blocks() * 512)
     }
 
     /// Returns whether it has freed any.

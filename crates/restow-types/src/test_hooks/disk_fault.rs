@@ -123,13 +123,14 @@ impl DiskFault {
     }
 
     pub fn check_write() -> io::Result<()> {
-        Self::check_allocation().and_then(|()| Self::check_device_write())
+        Self::check_allocation(1, 0).and_then(|()| Self::check_device_write())
     }
 
-    /// The part of [`Self::check_write`] that freed space avoids.
-    pub fn check_allocation() -> io::Result<()> {
+    /// The part of [`Self::check_write`] that freed space avoids. The file system has released `freed_bytes` for this
+    /// write of `byte_count` bytes.
+    pub fn check_allocation(byte_count: u64, freed_bytes: u64) -> io::Result<()> {
         match Self::get_current() {
-            Some(Self::FullUntilFreed) => {
+            Some(Self::FullUntilFreed) if freed_bytes < byte_count => {
                 Err(io::Error::new(io::ErrorKind::StorageFull, "injected full disk"))
             }
             _ => Ok(()),

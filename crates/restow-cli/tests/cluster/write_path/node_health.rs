@@ -455,6 +455,8 @@ async fn a_table_is_dropped_although_another_program_has_filled_most_disks() {
     let options = ClusterOptions { enable_disk_faults: true, version_retention, ..ClusterOptions::default() };
     let fixture = Fixture::start_with(options, TableOptions::default()).await;
     fixture.append_rows("id", 0..1000).await;
+    wait_until("each node has the file", async || (0..3).all(|index| fixture.get_file_path(index).exists()))
+        .await;
     for index in 0..2 {
         fixture.cluster.set_disk_fault(index, Some(DiskFault::FullUntilFreed)).unwrap();
     }
