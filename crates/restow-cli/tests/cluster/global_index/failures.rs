@@ -98,6 +98,37 @@ async fn a_restart_keeps_intact_files_and_replaces_old_corrupt_and_empty_ones() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn no_query_fails_beside_organizers_after_a_restart_with_corrupt_copies_and_a_dead_node() {
+    let mut fixture = Fixture::start_with_organized_index(ROW_COUNT).await;
+    wait_until("an organizer has added second copies", async || {
+        fixture.list_partitions().await.iter().all(|partition| partition.nodes.len() > 1)
+    })
+    .await;
+    fixture.assert_copies_are_exact().await;
+    let holder = fixture.list_partitions().await[1].nodes[0].0 as usize - 1;
+    fixture.cluster.kill_all_nodes();
+    corrupt_files(&fixture, holder);
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    check_indexed_query(&fixture.client, SECOND_PARTITION).await;
+
+    fixture.cluster.kill_node((holder + 1) % 4);
+    fixture.append_ids(ROW_COUNT..ROW_COUNT + KEY_COUNT).await;
+    let options = SqlOptions::default();
+    for answer in join_all((0..30).map(|_| run_query(&fixture.client, LOOKUP, &options))).await {
+        assert_eq!(answer.unwrap().rows.len() as i64, ROW_COUNT / KEY_COUNT + 1);
+    }
+    fixture.cluster.restart_stopped_nodes().await.unwrap();
+    check_indexed_query(&fixture.client, RANGE).await;
+    // A verification reports the corrupt copies that no query has read, and has them built again.
+    wait_until("every copy is exact", async || {
+        let snapshot = fixture.get_snapshot().await;
+        let copies = fixture.client.verify_global_index(&snapshot, &snapshot.global_indexes.indexes[0]).await;
+        copies.unwrap().iter().all(|copy| matches!(copy.result, Ok(Some(_))))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn another_copy_answers_for_a_node_that_is_paused_dead_or_emptied() {
     let mut fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
     fixture.create_table(4000).await;
@@ -215,13 +246,12 @@ async fn queries_bypass_a_node_that_only_clients_reach() {
             let client = fixture.client.with_timeout(super::node_faults::QUERY_TIMEOUT);
             assert_eq!(run_query(&client, statement, &SqlOptions::default()).await.unwrap().rows.len(), 6);
         }
-        wait_until("a query ends before the isolated node's version read times out", async || {
+        // Each later one must end before the isolated node's version read would time out.
+        wait_until("a query takes the expected path", async || {
             let client = fixture.client.with_timeout(Duration::from_secs(4));
-            let answer = run_query(&client, statement, &SqlOptions::default()).await;
-            answer.is_ok_and(|answer| {
-                assert_eq!(answer.rows.len(), 6);
-                answer.summary.partitions_scanned == expected_partition_count
-            })
+            let answer = run_query(&client, statement, &SqlOptions::default()).await.unwrap();
+            assert_eq!(answer.rows.len(), 6);
+            answer.summary.partitions_scanned == expected_partition_count
         })
         .await;
     }

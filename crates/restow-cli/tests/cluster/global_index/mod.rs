@@ -128,12 +128,23 @@ impl Fixture {
     /// The table has the ids `0..row_count` in three containers, and partition `i` is on the node at index `i`.
     async fn start_with_index(row_count: i64) -> Self {
         let fixture = Self::start_with_fixed_layout(ClusterOptions::default()).await;
-        fixture.create_table(row_count as u64 * 2 / 5).await;
-        for part in 0..5 {
-            fixture.append_ids(row_count * part / 5..row_count * (part + 1) / 5).await;
-        }
-        fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+        fixture.create_indexed_table(row_count).await;
         fixture
+    }
+
+    /// Like [`Self::start_with_index`], but the nodes' organizers run, and add and move copies.
+    async fn start_with_organized_index(row_count: i64) -> Self {
+        let fixture = Self::start(ClusterOptions::default()).await;
+        fixture.create_indexed_table(row_count).await;
+        fixture
+    }
+
+    async fn create_indexed_table(&self, row_count: i64) {
+        self.create_table(row_count as u64 * 2 / 5).await;
+        for part in 0..5 {
+            self.append_ids(row_count * part / 5..row_count * (part + 1) / 5).await;
+        }
+        self.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
     }
 
     async fn create_table(&self, container_rows: u64) {

@@ -34,7 +34,15 @@ async fn each_old_version_gets_its_own_rows_from_segments_that_hold_later_ones()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_that_reads_no_version_notices_every_change_of_the_schema_and_the_table() {
-    let fixture = Fixture::start_with_index(5000).await;
+    check_schema_changes(Fixture::start_with_index(5000).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_notices_every_change_of_the_schema_and_the_table_beside_organizers() {
+    check_schema_changes(Fixture::start_with_organized_index(5000).await).await;
+}
+
+async fn check_schema_changes(fixture: Fixture) {
     let statements = [
         LOOKUP,
         "SELECT * FROM events WHERE key = 260 LIMIT 0",
@@ -83,7 +91,15 @@ async fn a_client_that_reads_no_version_notices_every_change_of_the_schema_and_t
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_container_that_expires_is_in_all_of_a_querys_partitions_or_in_none() {
-    let fixture = Fixture::start_with_index(5000).await;
+    check_expiry(Fixture::start_with_index(5000).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_expires_from_all_partitions_at_once_beside_organizers() {
+    check_expiry(Fixture::start_with_organized_index(5000).await).await;
+}
+
+async fn check_expiry(fixture: Fixture) {
     fixture.run_statement("ALTER TABLE events SET (retention = '1s')").await;
     let statement = "SELECT id / 1000 AS part, count(*) FROM events WHERE key >= 0 GROUP BY part";
     let append_rows = async {
@@ -240,7 +256,15 @@ async fn rows_that_a_forced_recovery_withdraws_leave_the_partitions_before_their
 
 #[tokio::test(flavor = "multi_thread")]
 async fn cached_routes_follow_a_rename_and_a_replacement() {
-    let fixture = Fixture::start_with_index(10_000).await;
+    check_rename_and_replacement(Fixture::start_with_index(10_000).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_routes_follow_a_rename_and_a_replacement_beside_organizers() {
+    check_rename_and_replacement(Fixture::start_with_organized_index(10_000).await).await;
+}
+
+async fn check_rename_and_replacement(fixture: Fixture) {
     let reader = fixture.cluster.create_client();
     let renamed_lookup = LOOKUP.replace(TABLE, "archive");
     assert_eq!(check_indexed_query(&reader, LOOKUP).await.rows.len(), 10);
