@@ -513,7 +513,8 @@ def test_adbc_reports_no_error_after_a_commit(cluster, client, table_name, fault
         def is_rejected():
             try:
                 connection.adbc_get_table_types()
-            except Error:
+            # The rejection is an OSError if it begins between the call's two requests.
+            except (Error, OSError):
                 return True
 
         wait_until(is_rejected)
