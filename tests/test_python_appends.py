@@ -308,6 +308,20 @@ def test_a_retry_by_id_rejects_a_used_source_of_repeated_rows(client, table_name
         client.append(table_name, reader, id="load", create=True)
 
 
+def fail_append(client, table_name, batch):
+    """Makes an append with the id `load` fail after it has read `batch`, and leaves no table."""
+
+    def generate_batches():
+        yield batch
+        raise RuntimeError("the producer has failed")
+
+    # Only an existing table keeps the append from failing before it reads the batch.
+    client.append(table_name, batch, create=True)
+    with pytest.raises(RuntimeError, match="producer"):
+        client.append(table_name, generate_batches(), id="load")
+    client.sql(f"DROP TABLE {table_name}")
+
+
 @pytest.mark.parametrize(
     ("first_type", "retry_name", "retry_type"),
     [
@@ -327,26 +341,25 @@ def test_a_retry_by_id_rejects_a_used_source_of_repeated_rows(client, table_name
 def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
     client, table_name, first_type, retry_name, retry_type, has_constant
 ):
-    def append_batches(batches, name, data_type, **options):
-        def convert_batch(batch):
-            constant = {"kind": ["a"] * len(batch)} if has_constant else {}
-            return pa.record_batch({name: batch[0].cast(data_type)} | constant)
+    def convert_batch(batch, name=retry_name, data_type=retry_type):
+        constant = {"kind": ["a"] * len(batch)} if has_constant else {}
+        return pa.record_batch({name: batch[0].cast(data_type)} | constant)
 
+    def append_batches(batches):
         reader = pa.RecordBatchReader.from_batches(
             convert_batch(all_batches[0]).schema, map(convert_batch, batches)
         )
-        return client.append(table_name, reader, id="load", **options)
+        return client.append(table_name, reader, id="load", create=True)
 
     numbers = pa.array([n / 7 for n in range(20_000)] if first_type == "float64" else range(20_000))
     if first_type == pa.string_view():
         numbers = numbers.cast("string")
     all_batches = pa.table({"n": numbers.cast(first_type)}).to_batches(max_chunksize=1000)
     source = iter(all_batches)
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
-        append_batches(source, "n", first_type)
+    fail_append(client, table_name, convert_batch(next(source), "n", first_type))
     with pytest.raises(restow.InvalidInputError, match="has already read"):
-        append_batches(source, retry_name, retry_type, create=True)
-    assert append_batches(all_batches, retry_name, retry_type, create=True).row_count == 20_000
+        append_batches(source)
+    assert append_batches(all_batches).row_count == 20_000
 
 
 @pytest.mark.parametrize(
@@ -361,8 +374,7 @@ def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
     ],
 )
 def test_a_retry_by_id_may_correct_values_with_their_type(client, table_name, first, corrected):
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
-        client.append(table_name, iter([pa.table(first)]), id="load")
+    fail_append(client, table_name, pa.record_batch(first))
     rows = pa.table(corrected)
     assert client.append(table_name, iter([rows]), id="load", create=True).row_count == len(rows)
 
