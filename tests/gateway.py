@@ -53,6 +53,11 @@ def revoke_token(cluster: Cluster, token: str) -> None:
     cluster.run_command("token", "revoke", token.split("_")[1])
 
 
+def encode_field(tag, value):
+    assert len(value) < 128
+    return tag + bytes([len(value)]) + value
+
+
 def send_request(gateway, token, path, method="GET"):
     request = urllib.request.Request(gateway.console_url + path, method=method)
     request.add_header("Authorization", f"Bearer {token}")
@@ -76,9 +81,13 @@ def run_query(gateway, token, query, **options):
         return str(error)
 
 
-def count_running_threads(gateway):
+def count_caller_threads(gateway, state=""):
     paths = Path(f"/proc/{gateway.process_id}/task").glob("*/stat")
-    return sum("(caller) R" in path.read_text() for path in paths)
+    return sum(f"(caller) {state}" in path.read_text() for path in paths)
+
+
+def count_running_threads(gateway):
+    return count_caller_threads(gateway, "R")
 
 
 def read_peak_bytes(gateway):

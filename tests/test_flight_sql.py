@@ -15,7 +15,7 @@ import pytest
 from adbc_driver_flightsql import dbapi
 from adbc_driver_manager import AdbcStatusCode, Error
 from cluster import INVALID_INPUT, REPOSITORY, wait_until
-from gateway import create_token, get_root_token, revoke_token, start_gateway
+from gateway import create_token, encode_field, get_root_token, revoke_token, start_gateway
 from pyarrow import flight
 
 PROGRAM_OPTIONS = ["--program", f"is_warm={REPOSITORY / 'examples/programs/is_warm.wat'}"]
@@ -44,11 +44,6 @@ def run_query(connection, query, parameters=None):
 def ingest_rows(connection, table_name, rows, mode):
     with connection.cursor() as cursor:
         return cursor.adbc_ingest(table_name, rows, mode=mode)
-
-
-def encode_field(tag, value):
-    assert len(value) < 128
-    return tag + bytes([len(value)]) + value
 
 
 def get_status_code(function, *arguments):

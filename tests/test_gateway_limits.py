@@ -2,6 +2,7 @@
 
 import http.client
 import itertools
+import os
 import re
 import time
 import urllib.parse
@@ -13,8 +14,10 @@ from adbc_driver_manager import Error
 from cluster import INVALID_INPUT, TIMEOUT_SECONDS, wait_until
 from console import get_text, sign_in, start_proxy
 from gateway import (
+    count_caller_threads,
     count_running_threads,
     create_token,
+    encode_field,
     get_root_token,
     list_queries,
     read_peak_bytes,
@@ -23,6 +26,7 @@ from gateway import (
     send_request,
     start_gateway,
 )
+from pyarrow import flight
 from selenium.webdriver import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
@@ -240,6 +244,24 @@ def test_many_ingests_stay_within_the_memory_limit(cluster, small_gateway, table
         outcomes = executor.map(lambda rows: ingest_rows(small_gateway, token, table_name, rows), tables)
         assert set(outcomes) == {12 * len(batch)}
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
+
+
+def test_concurrent_first_calls_of_a_token_share_its_threads_and_limits(cluster, small_gateway, table_name):
+    cluster.run_command("sql", f"CREATE TABLE {table_name} (n BIGINT)")
+    token, schema = get_root_token(cluster), pa.schema({"n": pa.int64()})
+    options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {token}".encode())])
+    type_url = encode_field(b"\x0a", b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementIngest")
+    command = type_url + encode_field(b"\x12", encode_field(b"\x12", table_name.encode()))
+    descriptor = flight.FlightDescriptor.for_command(command)
+    with flight.connect(small_gateway.flight_url) as client:
+        writers = [client.do_put(descriptor, schema, options)[0] for _ in range(16)]
+        wait_until(lambda: len(list_queries(small_gateway, token)) == len(writers))
+        thread_count = count_caller_threads(small_gateway)
+        for writer in writers:
+            writer.done_writing()
+        for writer in writers:
+            writer.close()
+    assert thread_count <= len(os.sched_getaffinity(0))
 
 
 @pytest.mark.parametrize(

@@ -80,16 +80,13 @@ impl ClientCache {
             // An invalid token starts no thread.
             let client = Client::with_options(cluster.clone(), ClientOptions::without_organizing());
             let (user, permissions) = verify_token(&client).await?;
-            let caller = Arc::new(Caller::new(
-                cluster,
-                self.options.clone(),
-                user,
-                permissions,
-                self.max_ingest_count,
-            )?);
-            let entry = CacheEntry { caller: caller.clone(), verified_at: Mutex::new(Instant::now()) };
-            self.entries.insert(key, Arc::new(entry));
-            Ok(caller)
+            let create_entry = async {
+                let caller =
+                    Caller::new(cluster, self.options.clone(), user, permissions, self.max_ingest_count)?;
+                Ok(Arc::new(CacheEntry { caller: Arc::new(caller), verified_at: Mutex::new(Instant::now()) }))
+            };
+            // Concurrent first calls must share one caller, which holds the token's limits.
+            self.entries.get_or_insert_async(&key, create_entry).await.map(|entry| entry.caller.clone())
         };
         tokio::time::timeout(VERIFICATION_TIMEOUT, verify).await.map_err(|_| {
             Error::unavailable(format!(
