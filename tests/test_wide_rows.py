@@ -179,8 +179,27 @@ def test_one_wide_row_does_not_shorten_the_other_batches_of_a_sort(cluster, gate
     assert count_batches(cluster, gateway, query) < 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the widest build row sizes every batch")
 def test_one_wide_row_does_not_shorten_the_other_batches_of_a_join(cluster, gateway, outliers):
     build_rows = "(SELECT * FROM outliers WHERE id < 1000)"
     query = f"SELECT a.text, b.id FROM {build_rows} a JOIN outliers b ON a.id = b.id % 400"
     assert count_batches(cluster, gateway, query) < 100
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "{} a JOIN outliers b ON a.id = b.id % 1000",
+        "{} a LEFT JOIN outliers b ON a.id = b.id % 400",
+        "{} a JOIN outliers b ON a.id + b.id < 200",
+    ],
+)
+def test_a_join_that_reads_one_wide_row_returns_long_batches(cluster, gateway, outliers, source):
+    query = "SELECT a.text, b.id FROM " + source.format("(SELECT * FROM outliers WHERE id < 1000)")
+    assert count_batches(cluster, gateway, query) < 300
+
+
+def test_a_sort_of_uniform_wide_rows_returns_long_batches(cluster, client, gateway, table_name):
+    texts = [f"{index:0300}" for index in range(40_000)]
+    client.append(table_name, pa.table({"id": range(len(texts)), "text": texts}), create=True)
+    query = f"SELECT text, row_number() OVER (ORDER BY id % 4, id) FROM {table_name}"
+    assert count_batches(cluster, gateway, query) < 50

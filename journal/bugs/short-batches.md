@@ -8,8 +8,21 @@ before in a release build.
 
 **Cause.** A sort's merge and a join take the batch size of their widest rows.
 
-**Fix.** The merge joins consecutive short batches up to the limit in bytes. That copies their rows once more.
+**Fix.** A sort and a join concatenate consecutive short batches up to a limit in bytes. For a sort's final output that limit is 16 times
+that of its sorted runs, unless it has several partitions. A hash join also records the hashes of the keys of its wide build rows, and only
+the probe rows with such a hash get short batches. A collision costs time, and no answer depends on the hashes.
 
-**Open.** Joins are unchanged, and the running total was not examined. No fix has been tried for either.
+| Debug builds on a loaded machine, one run each | Before | After |
+|---|---|---|
+| A regular expression in a hash join's condition, with the long value | 7.3 s | 0.8 s, and 0.25 s without the value |
+| The running total in a gateway of 1 GiB | 6.3 to 8.2 s | 2.0 s, and 2.4 s with 8 GiB |
 
-**Tests.** `test_one_wide_row_does_not_shorten_the_other_batches_of_a_sort`. Its counterpart for a join is expected to fail.
+**Cost.** Short batches are copied once more, and a join with a wide build row hashes its probe keys twice. A window over the table with the long
+value still takes 2.5 s, against 0.4 to 0.7 s without it.
+
+**Open.** In a join without an equality every probe row meets the wide row, so its own condition still runs on short batches. So does that of a
+hash join that must keep the order of its probe side, from the first match of a wide row on. Both follow from the code and were not timed. No
+result shows these batches, so there is no test.
+
+**Tests.** `test_one_wide_row_does_not_shorten_the_other_batches_of_a_sort`, its counterpart for a join, and the two tests of long batches in
+`tests/test_wide_rows.py`.

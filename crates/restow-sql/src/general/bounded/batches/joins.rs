@@ -2,10 +2,9 @@
 //!
 //! The batch size of a partition is fixed when it starts, before any row is known. So each partition runs as one
 //! partition for each class of rows, all with the same build side. A batch of the probe side goes to the class of its
-//! widest row plus the widest row of the build side.
+//! widest row plus the widest row of the build side that it can meet.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, Waker, ready};
 
 use arrow::array::RecordBatch;
@@ -17,9 +16,10 @@ use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
 use datafusion::physical_plan::joins::{
     AsOfJoinExec, CrossJoinExec, HashJoinExec, NestedLoopJoinExec, PartitionMode,
 };
-use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
+use futures::{StreamExt, stream};
+use parking_lot::{Mutex, RwLock};
 
+use super::build_widths::BuildWidths;
 use super::row_sizes::measure_widest_row;
 use super::streams::{StreamExec, create_stream, limit_rows};
 use super::{BoundedExec, CLASS_BATCH_ROWS, Plan, create_class_context, select_class};
@@ -34,13 +34,15 @@ pub(super) struct SharedJoin {
     join: Plan,
     probe_input: Arc<StreamExec>,
     /// It is final before the join reads its probe side.
-    max_build_row_bytes: Arc<AtomicUsize>,
+    build_widths: Arc<RwLock<BuildWidths>>,
 }
 
 /// Distributes the probe side of one partition to the classes. Only the current class reads it.
 struct Dispatcher {
     /// `None` after its end.
     input: Option<SendableRecordBatchStream>,
+    /// The parts of the latest batch that have no class yet, each with the size of the widest build row that it can meet.
+    parts: Vec<(RecordBatch, usize)>,
     /// The rows that the current class has not taken yet.
     remainder: Option<RecordBatch>,
     current_class: usize,
@@ -48,7 +50,7 @@ struct Dispatcher {
     has_ended: [bool; CLASS_COUNT],
     /// Whether the output must keep the order of the input. A class then ends before the next one starts.
     is_ordered: bool,
-    max_build_row_bytes: Arc<AtomicUsize>,
+    build_widths: Arc<RwLock<BuildWidths>>,
     batch_bytes: usize,
 }
 
@@ -72,25 +74,26 @@ pub(super) fn execute_join(
     let is_partitioned = |join: &HashJoinExec| *join.partition_mode() == PartitionMode::Partitioned;
     let mut first_partition = 0;
     let shared = if operator.downcast_ref().is_some_and(is_partitioned) {
-        SharedJoin::new(operator, build_index, partition, 1, &context)?
+        SharedJoin::new(operator, build_index, partition, 1, &context, batch_bytes)?
     } else {
         first_partition = partition * CLASS_COUNT;
         let partition_count = operator.output_partitioning().partition_count();
         match &mut *node.shared_join.lock() {
             Some(shared) => shared.clone(),
-            slot => {
-                slot.insert(SharedJoin::new(operator, build_index, 0, partition_count, &context)?).clone()
-            }
+            slot => slot
+                .insert(SharedJoin::new(operator, build_index, 0, partition_count, &context, batch_bytes)?)
+                .clone(),
         }
     };
     let dispatcher = Arc::new(Mutex::new(Dispatcher {
         input: Some(operator.children()[1 - build_index].execute(partition, context.clone())?),
+        parts: Vec::new(),
         remainder: None,
         current_class: 0,
         wakers: Default::default(),
         has_ended: Default::default(),
         is_ordered: operator.output_ordering().is_some(),
-        max_build_row_bytes: shared.max_build_row_bytes.clone(),
+        build_widths: shared.build_widths.clone(),
         batch_bytes,
     }));
     let probe_schema = operator.children()[1 - build_index].schema();
@@ -128,17 +131,18 @@ impl SharedJoin {
         build_partition: usize,
         probe_partition_count: usize,
         context: &Arc<TaskContext>,
+        batch_bytes: usize,
     ) -> Result<Arc<Self>> {
         let inputs = operator.children();
         let create_leaf = |input: &Plan, partition_count| {
             let partitioning = Partitioning::UnknownPartitioning(partition_count);
             StreamExec::new(Arc::new(input.properties().as_ref().clone().with_partitioning(partitioning)))
         };
-        let max_build_row_bytes = Arc::new(AtomicUsize::new(0));
-        let max_bytes = max_build_row_bytes.clone();
+        let build_widths = Arc::new(RwLock::new(BuildWidths::new(operator, batch_bytes)));
+        let widths = build_widths.clone();
         let batches = inputs[build_index]
             .execute(build_partition, context.clone())?
-            .inspect_ok(move |batch| _ = max_bytes.fetch_max(measure_widest_row(batch), Ordering::Relaxed));
+            .map(move |batch| batch.and_then(|batch| widths.write().record_batch(&batch).map(|()| batch)));
         let build_input = create_leaf(inputs[build_index], 1);
         build_input.set_stream(0, create_stream(inputs[build_index].schema(), batches));
         let probe_input = create_leaf(inputs[1 - build_index], probe_partition_count * CLASS_COUNT);
@@ -151,7 +155,7 @@ impl SharedJoin {
             }
             None => replace_children_if_necessary(operator.clone(), leaves)?,
         };
-        Ok(Arc::new(Self { join, probe_input, max_build_row_bytes }))
+        Ok(Arc::new(Self { join, probe_input, build_widths }))
     }
 }
 
@@ -168,10 +172,17 @@ impl Dispatcher {
                     .then(|| batch.slice(row_count, batch.num_rows() - row_count));
                 return Poll::Ready(Some(Ok(batch.slice(0, row_count))));
             }
+            if let Some((batch, build_row_bytes)) = self.parts.pop() {
+                self.assign_batch(batch, build_row_bytes)?;
+                continue;
+            }
             match ready!(input.poll_next_unpin(task)?) {
-                Some(batch) => self.assign_batch(batch)?,
+                Some(batch) => self.parts = self.build_widths.read().split_batch(batch, self.is_ordered)?,
                 None => {
                     self.input = None;
+                    // The unmatched rows of the build side follow, and can be of any width.
+                    let row_bytes = self.build_widths.read().get_max_row_bytes();
+                    self.current_class = self.current_class.max(select_class(row_bytes, self.batch_bytes));
                     self.wake_classes();
                 }
             }
@@ -189,8 +200,8 @@ impl Dispatcher {
         Poll::Ready(None)
     }
 
-    fn assign_batch(&mut self, batch: RecordBatch) -> Result<()> {
-        let row_bytes = self.max_build_row_bytes.load(Ordering::Relaxed) + measure_widest_row(&batch);
+    fn assign_batch(&mut self, batch: RecordBatch, build_row_bytes: usize) -> Result<()> {
+        let row_bytes = build_row_bytes + measure_widest_row(&batch);
         if row_bytes > self.batch_bytes {
             reserve_memory("one row of a join", row_bytes)?;
         }

@@ -4,6 +4,7 @@
 //! an `unnest` or a grouping set can also copy one value to all those rows.
 
 mod aggregates;
+mod build_widths;
 mod joins;
 mod projections;
 mod row_sizes;
@@ -50,6 +51,8 @@ type Plan = Arc<dyn ExecutionPlan>;
 const CLASS_BATCH_ROWS: [usize; 6] = [BATCH_ROWS, 1024, 128, 16, 4, 1];
 /// The current batches of an operator's partitions take this share of the query's memory together.
 const BATCH_SHARE_DIVISOR: usize = 8;
+/// A join and a sort concatenate their short output batches up to this share of a batch's limit.
+const OUTPUT_SHARE_DIVISOR: usize = 8;
 const MAX_BATCH_BYTES: usize = 64 << 20;
 
 /// Runs `operator` with bounded batches, and takes its position in the plan and in `EXPLAIN`.
@@ -160,12 +163,14 @@ impl ExecutionPlan for BoundedExec {
         let operator = &self.operator;
         let share_bytes = get_limit_bytes(&context) / BATCH_SHARE_DIVISOR;
         let batch_bytes = MAX_BATCH_BYTES.min(share_bytes / operator.output_partitioning().partition_count());
+        let output_bytes = batch_bytes / OUTPUT_SHARE_DIVISOR;
         if let Some(build_index) = joins::find_build_index(operator) {
-            joins::execute_join(self, build_index, partition, context, batch_bytes)
+            let batches = joins::execute_join(self, build_index, partition, context, batch_bytes)?;
+            Ok(coalesce_batches(batches, output_bytes))
         } else if let Some(sort) = operator.downcast_ref::<SortExec>() {
-            sorts::execute_sort(sort, partition, context)
+            sorts::execute_sort(sort, partition, context, output_bytes)
         } else if let Some(merge) = operator.downcast_ref::<SortPreservingMergeExec>() {
-            sorts::execute_merge(merge, context)
+            sorts::execute_merge(merge, context, output_bytes)
         } else if let Some(unnest) = operator.downcast_ref::<UnnestExec>() {
             let input = unnest.input().execute(partition, context.clone())?;
             let input = unnest::slice_input(unnest, input, batch_bytes);

@@ -53,15 +53,18 @@ pub(super) fn execute_sort(
     sort: &SortExec,
     partition: usize,
     context: Arc<TaskContext>,
+    output_bytes: usize,
 ) -> Result<SendableRecordBatchStream> {
     let input = sort.input().execute(partition, context.clone())?;
     let sorter = Sorter { schema: sort.schema(), keys: sort.expr().clone(), context };
-    Ok(create_stream(sort.schema(), sorter.sort_rows(input).map_ok(|rows| rows.batches).try_flatten_stream()))
+    let batches = sorter.sort_rows(input).map_ok(move |rows| rows.join_short_batches(output_bytes).batches);
+    Ok(create_stream(sort.schema(), batches.try_flatten_stream()))
 }
 
 pub(super) fn execute_merge(
     merge: &SortPreservingMergeExec,
     context: Arc<TaskContext>,
+    output_bytes: usize,
 ) -> Result<SendableRecordBatchStream> {
     let input = merge.input().downcast_ref::<BoundedExec>();
     let Some(sort) = input.and_then(|input| input.operator.downcast_ref::<SortExec>()) else {
@@ -82,7 +85,7 @@ pub(super) fn execute_merge(
             let rows = result.map_err(|error| DataFusionError::ExecutionJoin(error.into()))??;
             parts.push(SortedRows { batches: spawn_buffered(rows.batches, 1), ..rows });
         }
-        Ok(sorter.merge_rows(parts)?.batches)
+        Ok(sorter.merge_rows(parts)?.join_short_batches(output_bytes).batches)
     };
     Ok(create_stream(merge.schema(), merge_partitions.try_flatten_stream()))
 }
@@ -181,14 +184,18 @@ impl Sorter {
             .with_reservation(
                 MemoryConsumer::new("the merge of a sort").register(self.context.memory_pool()),
             );
-        let batches = builder.build()?;
-        Ok(SortedRows { batches: if class == 0 { batches } else { self.join_short_batches(batches) }, class })
+        Ok(SortedRows { batches: builder.build()?, class }.join_short_batches(self.get_batch_bytes()))
     }
+}
 
-    /// A merge has the batch size of its widest class. This joins the consecutive batches whose rows are narrower.
-    fn join_short_batches(&self, input: SendableRecordBatchStream) -> SendableRecordBatchStream {
-        let max_bytes = self.get_batch_bytes();
-        let sized_batches = input.map_ok(|batch| {
+impl SortedRows {
+    /// The batches have the size of the widest class. This joins consecutive ones up to `max_bytes`.
+    fn join_short_batches(self, max_bytes: usize) -> Self {
+        if self.class == 0 {
+            return self;
+        }
+        let schema = self.batches.schema();
+        let sized_batches = self.batches.map_ok(|batch| {
             let byte_count: usize = measure_rows(batch.columns(), batch.num_rows()).iter().sum();
             (batch, byte_count)
         });
@@ -213,6 +220,6 @@ impl Sorter {
                 let Some(first) = batches.first() else { return Ok::<_, DataFusionError>(None) };
                 Ok(Some((concat_batches(first.schema_ref(), &batches)?, (input, next))))
             });
-        create_stream(self.schema.clone(), joined)
+        Self { batches: create_stream(schema, joined), class: self.class }
     }
 }
