@@ -675,14 +675,12 @@ def test_a_column_named_positional_can_precede_a_join(client):
     assert fetch_rows(client, query) == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rows are numbered below the conditions")
 def test_a_comma_join_beside_a_random_subquery_is_no_cross_product(cluster):
     pick = "SELECT x.id FROM parcels x WHERE x.n = a.n ORDER BY random() LIMIT 1"
     query = f"SELECT count(*) FROM parcels a, parcels c WHERE a.id = c.id AND c.id <> ({pick})"
     assert "CrossJoin" not in cluster.explain_query(query)
 
 
-@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the text is cast to an integer")
 def test_a_row_with_a_random_value_is_compared_with_text(client):
     assert fetch_rows(client, "SELECT (n, random(), 1) < ('999.5', 2, 1) FROM operands") == [(True,)]
 

@@ -12,5 +12,4 @@ release.
 
 **Test.** `RANDOM_DRAWS` in `tests/test_sql_values.py`.
 
-**Cost.** Such a subquery does its work for each outer row. The outer rows are numbered before the filter that contains it, or that is above its
-lateral join, so that filter prunes nothing. Speed was not measured.
+**Cost.** Such a subquery does its work for each outer row. At first, [no condition reduced those rows](random-subquery-blocks-filters.md).

@@ -1,12 +1,9 @@
-# A random subquery keeps conditions from its outer rows
+# Limits that do not reach the outer rows of a random subquery
 
-**Open.** Found by a model that had not written the code, testing [the fix](correlated-random-was-shared.md) that caused it. That fix stays, since
-the old bug gave wrong answers. No further fix has been tried.
+**Open.** These remain after [the fix](random-subquery-blocks-filters.md). None gives a wrong answer.
 
 | Symptom | Cause | Expected failure |
 |---|---|---|
-| On 100,000 rows, `LATERAL (... ORDER BY random() LIMIT 1)` with `WHERE id = 5`, a `LIMIT` or a comma join went from 0.1 s to over 15 s. | `number_rows` puts `row_number()` below the conditions, which cannot pass a window. | `test_a_comma_join_beside_a_random_subquery_is_no_cross_product` |
-| `(n, random(), 1) < ('9.5', 2, 1)` is rejected, and so is a row with `random()` before `IN` in the condition of an outer join. | The comparison casts the text in place of binding it, and the `IN` becomes a subquery. | `test_a_row_with_a_random_value_is_compared_with_text` |
-
-The same model found that a column named `positional` before `JOIN` was rejected. A word after `.` or `AS` is now a name
-(`test_a_column_named_positional_can_precede_a_join`).
+| With `ORDER BY -id LIMIT 3`, or a condition on a computed output, the subquery runs for every outer row. | Only plain columns pass a projection. A copy of an expression could bind its constants differently. | `test_a_limit_applies_before_the_outer_rows_are_numbered` |
+| So it does with a `LIMIT` after an inner `LATERAL` join. | An outer row may have no match, so the number of rows needed is unknown. | The same |
+| A row with `random()` before `IN` is rejected in the condition of an outer join, if it names both sides. | The `IN` becomes a subquery, so that it draws once. | `test_a_random_row_of_both_sides_is_searched_in_an_outer_join` |

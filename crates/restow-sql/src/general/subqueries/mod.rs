@@ -6,6 +6,7 @@
 mod correlation;
 mod domain;
 mod expressions;
+mod reduction;
 mod references;
 
 use std::sync::Arc;
@@ -46,23 +47,17 @@ pub(super) fn rewrite_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         );
     }
     let mut rewriter = Rewriter::default();
+    let is_random = calls_random(&plan);
+    let rewrite_node =
+        |node| rewriter.rewrite_node(if is_random { reduction::reduce_outer_rows(node)? } else { node });
     // From the root down, so that a node names no outer column by the time it is rewritten.
-    Ok(plan.transform_down_with_subqueries(|node| rewriter.rewrite_node(node))?.data)
+    Ok(plan.transform_down_with_subqueries(rewrite_node)?.data)
 }
 
 impl Rewriter {
     /// A correlated subquery that calls `random()` runs for each outer row, so its domain includes the row's number.
     fn rewrite_node(&mut self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-        let draws_for_each_row =
-            |subquery: &LogicalPlan| calls_random(subquery) && !list_outer_columns(subquery).is_empty();
-        let mut needs_numbers = matches!(&plan, LogicalPlan::Join(join) if is_lateral(&join.right) && draws_for_each_row(&join.right));
-        plan.apply_expressions(|expr| {
-            needs_numbers |= contains_node(expr, |node| {
-                get_subquery(node).is_some_and(|it| draws_for_each_row(&it.subquery))
-            });
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        if !needs_numbers {
+        if !needs_row_numbers(&plan) {
             return self.join_subqueries(plan);
         }
         let columns = list_columns(plan.schema());
@@ -208,6 +203,20 @@ impl Rewriter {
         }
         Ok(plan.clone())
     }
+}
+
+/// Returns whether the root of `plan` has a correlated or lateral subquery that calls `random()`.
+fn needs_row_numbers(plan: &LogicalPlan) -> bool {
+    let draws_for_each_row =
+        |subquery: &LogicalPlan| calls_random(subquery) && !list_outer_columns(subquery).is_empty();
+    let mut needs_numbers =
+        matches!(plan, LogicalPlan::Join(join) if is_lateral(&join.right) && draws_for_each_row(&join.right));
+    let _ = plan.apply_expressions(|expr| {
+        needs_numbers |=
+            contains_node(expr, |node| get_subquery(node).is_some_and(|it| draws_for_each_row(&it.subquery)));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    needs_numbers
 }
 
 fn reject_subquery<T>(description: &str) -> Result<T> {

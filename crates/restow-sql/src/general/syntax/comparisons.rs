@@ -170,12 +170,15 @@ fn compare_rows(pairs: &[(&Expr, &Expr)], operator: &BinaryOperator) -> Option<E
     if let [(left, right), others @ ..] = pairs
         && pairs.iter().rev().skip(1).any(|(left, right)| calls_random(left) || calls_random(right))
     {
-        let is_less = strict_operator == Lt;
-        return Some(compare_once(
-            left,
-            right,
-            [create_boolean(is_less), compare_rows(others, operator)?, create_boolean(!is_less)],
-        ));
+        let tie_result = compare_rows(others, operator)?;
+        if calls_random(left) || calls_random(right) {
+            let is_less = strict_operator == Lt;
+            let results = [create_boolean(is_less), tie_result, create_boolean(!is_less)];
+            return Some(compare_once(left, right, results));
+        }
+        let compare_first = |operator| create_operation((*left).clone(), operator, (*right).clone());
+        let tie_test = create_operation(compare_first(Eq), And, tie_result);
+        return Some(create_operation(compare_first(strict_operator), Or, tie_test));
     }
     // The first field that differs decides.
     let compare_at = |index: usize| {
