@@ -1,5 +1,7 @@
 """Joins, sorts, `unnest` and groupings of wide rows in a small gateway, and searches of long lists."""
 
+from pathlib import Path
+
 import duckdb
 import pyarrow as pa
 import pytest
@@ -196,6 +198,25 @@ def test_one_wide_row_does_not_shorten_the_other_batches_of_a_join(cluster, gate
 def test_a_join_that_reads_one_wide_row_returns_long_batches(cluster, gateway, outliers, source):
     query = "SELECT a.text, b.id FROM " + source.format("(SELECT * FROM outliers WHERE id < 1000)")
     assert count_batches(cluster, gateway, query) < 300
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pattern is compiled for each short batch")
+def test_one_wide_row_does_not_slow_the_condition_of_a_nested_loop_join(cluster, gateway, outliers):
+    def read_cpu_ticks():
+        return sum(map(int, Path(f"/proc/{gateway.process_id}/stat").read_text().split()[13:15]))
+
+    def measure_join(first_id):
+        start_ticks = read_cpu_ticks()
+        query = (
+            f"SELECT a.id FROM (SELECT * FROM outliers WHERE id BETWEEN {first_id} AND {first_id + 3}) a "
+            "JOIN (SELECT * FROM outliers WHERE id BETWEEN 1000 AND 3000) b "
+            r"ON a.text < b.text OR b.text ~ '\w{4} \d+9$' AND a.id < b.id"
+        )
+        fetch_rows(cluster, gateway, query)
+        return read_cpu_ticks() - start_ticks
+
+    narrow_ticks = min(measure_join(400) for _ in range(3))
+    assert measure_join(500) < 4 * narrow_ticks + 10
 
 
 def test_a_sort_of_uniform_wide_rows_returns_long_batches(cluster, client, gateway, table_name):

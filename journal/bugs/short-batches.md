@@ -20,9 +20,9 @@ the probe rows with such a hash get short batches. A collision costs time, and n
 **Cost.** Short batches are copied once more, and a join with a wide build row hashes its probe keys twice. A window over the table with the long
 value still takes 2.5 s, against 0.4 to 0.7 s without it.
 
-**Open.** In a join without an equality every probe row meets the wide row, so its own condition still runs on short batches. So does that of a
-hash join that must keep the order of its probe side, from the first match of a wide row on. Both follow from the code and were not timed. No
-result shows these batches, so there is no test.
+**Open.** In a join without an equality every probe row meets the wide row, so its own condition still runs on short batches. A regular expression
+there took 1.3 s of CPU time in place of under 0.1 s, and `test_one_wide_row_does_not_slow_the_condition_of_a_nested_loop_join` is expected to fail.
+By the code, the same holds for a hash join that must keep the order of its probe side, from the first match of a wide row on.
 
 **Tests.** `test_one_wide_row_does_not_shorten_the_other_batches_of_a_sort`, its counterpart for a join, and the two tests of long batches in
 `tests/test_wide_rows.py`.
