@@ -45,6 +45,11 @@ def value_tables(client):
             "d": pa.array([LONG_AMOUNT], pa.decimal128(20, 2)),
             "distant": pa.array([2_000_000_000], pa.date32()),
         },
+        "validities": {
+            "id": [1, 2, 3, 4],
+            "ns": pa.array([0, 2**63 - 1, 1, None], pa.timestamp("ns")),
+            "us": pa.array([datetime(1970, 1, 1), datetime(9999, 12, 31), datetime(1500, 1, 1), None]),
+        },
         "number_texts": {"id": [1, 2, 3], "s": ["1.26", "12.449", None]},
         "draws": {"id": range(2000), "bucket": [index % 40 for index in range(2000)]},
     }
@@ -58,6 +63,15 @@ def fetch_rows(client, query, parameters=None, **options):
 
 
 PLANS = {
+    # Two outputs of one expression are two keys.
+    **{
+        f"SELECT n AS x, (o.n) AS y, count(*) FROM operands o GROUP BY {keys} ORDER BY x, y": [
+            (100, 100, 1),
+            (100, None, 1),
+            (None, None, 1),
+        ]
+        for keys in ["ROLLUP (1, 2)", "ROLLUP (x, y)", "GROUPING SETS ((n, 2), (1), ())"]
+    },
     # The branches of a union are matched by position, whatever their names.
     **{
         f"SELECT * FROM (SELECT id AS a, n AS b FROM parcels WHERE id = 1 UNION ALL {branch} "
@@ -307,6 +321,21 @@ NUMBER_ORIGINS = {
         ([(1, 50)],),
         ([(1, 1e-30)],),
     ],
+    "SELECT coalesce({'a': price, 'b': price}, {'a': sqrt(n), 'b': 0.5}) FROM parcels WHERE id = 2": [
+        ({"a": 19.99, "b": Decimal("19.99")},)
+    ],
+    "SELECT coalesce({'a': d}, v)['a'] FROM operands, (VALUES ({'a': 0.5})) fractions (v)": [(LONG_AMOUNT,)],
+    "SELECT map([1], [d]) FROM operands UNION ALL SELECT map([1], [0.5])": [
+        ([(1, LONG_AMOUNT)],),
+        ([(1, 0.5)],),
+    ],
+    "SELECT x::TEXT, 'x' || max(x) OVER (), (x * 0.25)::TEXT FROM (SELECT trunc(price, 1) x "
+    "FROM parcels WHERE id = 2)": [("19.9", "x19.9", "4.9750")],
+    "SELECT x::TEXT FROM (SELECT trunc(price) x "
+    "FROM parcels WHERE id = 2 UNION ALL SELECT n * 0.25 FROM operands)": [
+        ("19.00",),
+        ("25.00",),
+    ],
     "SELECT median(trunc(price)) FROM parcels WHERE id < 3": [(Decimal("10.5"),)],
     # A fraction from a subquery is rounded beside a constant REAL, as in DuckDB.
     "SELECT (SELECT 0.1) < 0.1::REAL, (SELECT 0.1) IN (0.1::REAL, 3), "
@@ -454,6 +483,29 @@ FUNCTIONS = {
     "SELECT id FROM parcels ORDER BY ARRAY[big] NULLS FIRST": [(2,), (1,), (3,)],
 }
 TIMES = {
+    "SELECT generate_series(TIMESTAMP '9999-12-30', TIMESTAMP '9999-12-31', INTERVAL '1 day'), "
+    "range('1600-01-02 06:00', '1599-12-31 06:00', INTERVAL '-1 day'), "
+    "cardinality(range(at::TIMESTAMP(6), at::TIMESTAMP(6) + INTERVAL '1 microsecond', "
+    "INTERVAL '300 nanoseconds')) "
+    "FROM parcels WHERE id = 1": [
+        (
+            [datetime(9999, 12, 30), datetime(9999, 12, 31)],
+            [datetime(1600, 1, 2, 6), datetime(1600, 1, 1, 6)],
+            4,
+        )
+    ],
+    # The clocks skip 02:30 on March 29.
+    "SELECT cardinality(generate_series(TIMESTAMP '2026-03-27 02:30' AT TIME ZONE 'Europe/Berlin', "
+    "TIMESTAMPTZ '2026-03-31 12:00', INTERVAL '1 day'))": [(5,)],
+    "SELECT ns < us, ns = us, ns >= us::DATE, ns IS DISTINCT FROM us, ns IN (us, NULL) "
+    "FROM validities ORDER BY id": [
+        (False, True, True, False, True),
+        (True, False, False, True, None),
+        (False, False, True, True, None),
+        (None, None, None, False, None),
+    ],
+    "SELECT a.id, b.id FROM validities a JOIN validities b ON a.ns = b.us": [(1, 1)],
+    "SELECT id FROM validities WHERE ns IN (SELECT us FROM validities)": [(1,)],
     "SELECT to_char(v, 'DD HH24') FROM "
     "(SELECT unnest(generate_series('2026-01-01 06:00', '2026-01-03 05:00', INTERVAL '1 day')) AS v) s": [
         ("01 06",),
@@ -527,6 +579,9 @@ SYNTAX = {
     "SELECT ROW(big, 1) > ROW(5, 1), ((big, 1)) = ((big, 1)), (1, big) BETWEEN (1, 1) AND (2, 1) "
     "FROM parcels WHERE id = 3": [(None, None, None)],
     "SELECT count(*) FROM (SELECT * FROM draws) s WHERE id = 1e-400": [(0,)],
+    # A field is not the column of its name.
+    "SELECT DISTINCT x.n AS field, -n AS n FROM (SELECT n, {'n': -id} x "
+    "FROM parcels) ORDER BY n + 0 LIMIT 1": [(-1, -100)],
 }
 # The operands that cannot fail run first.
 GUARDS = {
@@ -549,6 +604,14 @@ ERRORS = {
             "lag(s, 1, 0.5::DECIMAL(3, 1)) OVER (ORDER BY id)",
             "s = 1::DECIMAL(38, 1)",
             "s FROM number_texts EXCEPT SELECT 1.3::DECIMAL(3, 1)",
+        ]
+    },
+    **{
+        f"SELECT v FROM (SELECT {declared} v FROM operands "
+        f"UNION ALL SELECT {floats} FROM operands)": "would round it"
+        for declared, floats in [
+            ("{'a': d, 'b': r}", "{'a': 1 / sqrt(9), 'b': r}"),
+            ("map([1], [{'a': d, 'b': r}])", "map([1], [{'a': 1e-30, 'b': r}])"),
         ]
     },
     "CREATE TABLE rounded_sums AS SELECT 4503599627370497 * 1.0 + 0.9": "4503599627370497.9",
@@ -632,6 +695,7 @@ def test_an_inserted_value_does_not_depend_on_other_rows(client, column_type, li
         ("(v INT)", "SELECT 2.5e0", [2]),
         ("(v TEXT)", "SELECT 1.50 UNION SELECT 2.25 ORDER BY 1", ["1.50", "2.25"]),
         ("(v TEXT)", "SELECT trunc(3.14159, 2)", ["3.14"]),
+        ("(v TEXT)", "SELECT trunc(price, 1) FROM parcels WHERE id = 2", ["19.9"]),
         ("AS SELECT max(coalesce(s, 0.0) * 2) AS v FROM number_texts", "VALUES (0.25)", [24.898, 0.25]),
         ("AS SELECT n AS v FROM operands INTERSECT SELECT 100.0", "VALUES (0.25)", [100, 0.25]),
     ],
@@ -657,13 +721,11 @@ def test_text_is_not_rounded_to_a_truncated_decimal(client):
     assert fetch_rows(client, query) == [(True,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the float is cast to a decimal")
 def test_a_float_in_a_struct_is_not_rounded_beside_a_long_decimal(client):
     query = "SELECT (CASE WHEN n < 0 THEN {'a': d} ELSE {'a': 1e-30} END)['a'] FROM operands"
     assert fetch_rows(client, query) == [(1e-30,)]
 
 
-@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the float is cast to a decimal")
 def test_a_large_float_in_a_struct_is_compared_with_a_declared_decimal(client):
     assert fetch_rows(client, "SELECT {'a': n::DECIMAL(6, 2)} < {'a': 1e300} FROM operands") == [(True,)]
 
@@ -685,7 +747,6 @@ def test_a_row_with_a_random_value_is_compared_with_text(client):
     assert fetch_rows(client, "SELECT (n, random(), 1) < ('999.5', 2, 1) FROM operands") == [(True,)]
 
 
-@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the time zones are not unified")
 def test_a_subquery_of_two_time_zones_is_subtracted_from_an_instant(client, table_name):
     zones = {"tokyo": "Asia/Tokyo", "utc": "UTC"}
     columns = {name: pa.array([0], pa.timestamp("us", zone)) for name, zone in zones.items()}
@@ -695,13 +756,11 @@ def test_a_subquery_of_two_time_zones_is_subtracted_from_an_instant(client, tabl
     assert fetch_rows(client, query) == [(None,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result keeps the operand's scale")
 def test_the_text_of_a_truncated_aggregate_has_the_requested_scale(client):
     value = "trunc(CASE WHEN min(n) < 0 THEN 0.5 ELSE max(19.99::DECIMAL(6, 2)) END, 1)"
     assert fetch_rows(client, f"SELECT x::TEXT FROM (SELECT {value} x FROM operands)") == [("19.9",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the shortest digits move the point")
 def test_real_points_of_a_binary_grid_are_on_a_slanted_edge(client, table_name):
     steps = [index / 128 for index in range(257)]
     starts = {"lon": 140, "lat": 10}
@@ -713,14 +772,12 @@ def test_real_points_of_a_binary_grid_are_on_a_slanted_edge(client, table_name):
     assert fetch_rows(client, f"SELECT count(*) FROM {table_name} WHERE {condition}") == [(len(steps),)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it takes the selected input")
 def test_an_ambiguous_name_in_a_sort_expression_is_rejected(client):
     join = "parcels a JOIN parcels b ON a.id = b.id + 1"
     with pytest.raises(restow.InvalidInputError, match="mbiguous"):
         fetch_rows(client, f"SELECT sum(a.n) AS n, b.n AS previous FROM {join} GROUP BY ALL ORDER BY abs(n)")
 
 
-@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="the bounds become nanoseconds")
 def test_a_series_between_texts_takes_distant_dates(client):
     series = "generate_series(first_day, last_day, INTERVAL '1 day')"
     bounds = "(VALUES ('1600-01-01', '1600-01-03')) v (first_day, last_day)"
@@ -777,6 +834,20 @@ def test_a_region_includes_its_boundary(client, column_type):
         for options in RUN_OPTIONS:
             query = f"SELECT count(*) FROM grid_{column_type} WHERE {condition}"
             assert fetch_rows(client, query, **options) == [(expected,)]
+
+
+def test_a_real_point_one_step_outside_an_edge_is_excluded(client):
+    points = f"(VALUES (1, 141, 11), (2, 141 - {2**-16}, 11), (3, 141, 11 + {2**-16})) v (id, lon, lat)"
+    condition = "within_polygon(lon::REAL, lat::REAL, 'POLYGON((140 10, 142 10, 142 12, 140 10))')"
+    assert fetch_rows(client, f"SELECT id FROM {points} WHERE {condition}") == [(1,)]
+
+
+@pytest.mark.parametrize(("west", "east"), [(182, 188), (-178, -172)])
+def test_a_hole_is_subtracted_in_either_form_of_its_longitudes(client, west, east):
+    rings = f"(170 0, 190 0, 190 10, 170 10), ({west} 2, {east} 2, {east} 8, {west} 8)"
+    points = "(VALUES (175), (-179), (-178), (-175), (-171), (-169)) v (lon)"
+    query = f"SELECT lon FROM {points} WHERE within_polygon(lon, 5, 'POLYGON({rings})')"
+    assert fetch_rows(client, query) == [(175,), (-179,), (-178,), (-171,)]
 
 
 def test_a_parameter_is_not_a_position(client):

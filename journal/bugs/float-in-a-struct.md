@@ -9,10 +9,13 @@ release was right, unless the decimal was declared. An integer beside a `REAL` w
 
 **Fix.** An integer or a decimal becomes a `DOUBLE` where another struct has a float in that field. The same holds for maps.
 
-**Not fixed.** A struct has one origin for all its fields, so a float in it may be a written fraction, beside which a declared decimal must keep
-its digits. A float beside a declared decimal is therefore still rounded to 15 decimal places. Making short decimals `DOUBLE`s there was undone:
-a model that had not written the code showed that 19.99 beside `0.0` then gave 1,998 cents. Two tests are expected to fail.
+A declared decimal must keep its digits beside a written fraction. It becomes a `DOUBLE` only beside a float that is known to be none: a `REAL`, or an
+argument of the struct's constructor. Any other struct has one origin for all its fields, so its float
+is cast to the decimal, and that cast fails if it would round.
 
-**Test.** `NUMBER_ORIGINS` in `tests/test_sql_values.py`.
+**Failed attempt.** Making all short decimals `DOUBLE`s was undone: a model that had not written the code showed that 19.99 beside `0.0` then gave
+1,998 cents. Trusting the origin of a struct with one float made a fraction from `VALUES` a `DOUBLE`, which cost a long decimal its digits.
 
-**Cost.** Speed was not measured.
+**Test.** `NUMBER_ORIGINS`, `ERRORS` and `test_a_float_in_a_struct_is_not_rounded_beside_a_long_decimal` in `tests/test_sql_values.py`.
+
+**Cost.** Some unions of structs or maps, which were rounded, are rejected. Speed was not measured.

@@ -135,6 +135,10 @@ NARROWER_KINDS = {
 }
 
 COMPARISON = "{=|<>|<|<=|>|>=}"
+# A difference in nanoseconds spans at most 292 years.
+NEAR_INSTANT = (
+    "least(greatest({instant}, TIMESTAMPTZ '1900-01-01 00:00:00'), TIMESTAMPTZ '2100-01-01 00:00:00')"
+)
 DATE_FIELDS = "{year|quarter|month|week|day|dow|doy|isodow}"
 TRUNCATION_FIELDS = "{year|quarter|month|week|day|hour|minute|second|milliseconds}"
 
@@ -275,6 +279,11 @@ TEMPLATES = {
             "extract(epoch FROM {0} - {1})",
             "DOUBLE PRECISION",
         ),
+        cast_result(
+            f"extract(epoch FROM {{@nanoseconds}} - {NEAR_INSTANT})",
+            f"extract(epoch FROM {{0}} - {NEAR_INSTANT.format(instant='{1}')})",
+            "DOUBLE PRECISION",
+        ),
     ],
     "real": ["(- {real})", "abs({real})", "CAST({@decimal} AS REAL)", "coalesce({@real}, 0.1)"],
     # Their last bits differ between engines, so they appear only in a result.
@@ -374,8 +383,9 @@ TEMPLATES = {
         "({decimal} {|NOT }BETWEEN {#fraction} AND {#fraction})",
         f"({{timestamp}} {COMPARISON} {{#time_text}})",
         f"({{@instant}} {COMPARISON} {{#time_text}})",
-        # A computed instant can be outside the range of nanoseconds.
-        f"({{!instant}} {COMPARISON} {{nanoseconds}})",
+        f"({{@instant}} {COMPARISON} {{nanoseconds}})",
+        f"({{nanoseconds}} {COMPARISON} {{@timestamp}})",
+        f"({NEAR_INSTANT} {COMPARISON} {{nanoseconds}})",
         f"({{interval}} {COMPARISON} {{#interval}})",
         f"(extract(year FROM {{@timestamp}}) {COMPARISON} 2026)",
         f"(floor({{@double}}) {COMPARISON} {{#int}})",

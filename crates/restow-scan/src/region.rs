@@ -20,8 +20,9 @@ pub enum Region {
     /// The points whose great-circle distance from `center` is at most `radius_m`.
     Circle { center: Point, radius_m: f64 },
     /// The points on a ring or inside an odd number of rings. Edges are straight in longitude and latitude, and a
-    /// ring crosses the antimeridian by continuing past 180 or -180.
-    Polygon { rings: Vec<Vec<Point>> },
+    /// ring crosses the antimeridian by continuing past 180 or -180. `are_real` states whether the longitudes and the
+    /// latitudes are `REAL`s. Such a point is on a ring if any point that rounds to it is.
+    Polygon { rings: Vec<Vec<Point>>, are_real: [bool; 2] },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -30,11 +31,23 @@ pub struct Point {
     pub lat: f64,
 }
 
+/// The points whose coordinates round to those of one point.
+struct RoundingBox {
+    min: Point,
+    max: Point,
+}
+
+/// A ring, or its copy at longitudes that differ by 360 degrees.
+struct RingCopy {
+    vertices: Vec<Point>,
+    longitudes: RangeInclusive<f64>,
+}
+
 impl Region {
     pub fn get_vertex_count(&self) -> usize {
         match self {
             Self::Circle { .. } => 0,
-            Self::Polygon { rings } => rings.iter().map(|ring| ring.len().max(1)).sum(),
+            Self::Polygon { rings, .. } => rings.iter().map(|ring| ring.len().max(1)).sum(),
         }
     }
 
@@ -58,35 +71,31 @@ impl Region {
                     along + center_scale * compute_parallel_scale(point.lat) * across <= limit
                 })
             }
-            Self::Polygon { rings } => {
-                let range = find_longitude_range(rings);
-                let shifts = [(*range.end() >= 180.0, -360.0), (*range.start() <= -180.0, 360.0)];
-                let shifted: Vec<_> = shifts
-                    .iter()
-                    .filter(|(wraps, _)| *wraps)
-                    .map(|(_, shift)| shift_rings(rings, *shift))
-                    .collect();
-                let copies: Vec<_> =
-                    shifted.iter().chain([rings]).map(|rings| (find_longitude_range(rings), rings)).collect();
-                BooleanBuffer::collect_bool(lon.len(), |row| {
-                    let point = get_point(row);
-                    copies
-                        .iter()
-                        .any(|(range, rings)| range.contains(&point.lon) && is_in_rings(rings, point))
-                })
+            Self::Polygon { rings, are_real } => {
+                let rings = Vec::from_iter(rings.iter().map(|ring| list_ring_copies(ring)));
+                BooleanBuffer::collect_bool(lon.len(), |row| is_in_rings(&rings, get_point(row), *are_real))
             }
         };
         Ok(BooleanArray::new(verdicts, NullBuffer::union(lon.nulls(), lat.nulls())))
     }
 }
 
-fn find_longitude_range(rings: &[Vec<Point>]) -> RangeInclusive<f64> {
-    let longitudes = || rings.iter().flatten().map(|vertex| vertex.lon);
-    longitudes().fold(f64::INFINITY, f64::min)..=longitudes().fold(f64::NEG_INFINITY, f64::max)
+fn list_ring_copies(ring: &[Point]) -> Vec<RingCopy> {
+    let create_copy = |vertices: Vec<Point>| {
+        let longitudes = || vertices.iter().map(|vertex| vertex.lon);
+        let longitudes =
+            longitudes().fold(f64::INFINITY, f64::min)..=longitudes().fold(f64::NEG_INFINITY, f64::max);
+        RingCopy { vertices, longitudes }
+    };
+    let original = create_copy(ring.to_vec());
+    let shifts =
+        [(*original.longitudes.end() >= 180.0, -360.0), (*original.longitudes.start() <= -180.0, 360.0)];
+    let shifts = shifts.into_iter().filter(|(wraps, _)| *wraps);
+    shifts.map(|(_, shift)| create_copy(shift_ring(ring, shift))).chain([original]).collect()
 }
 
 /// Adds `shift` to each longitude as it was written. The sum of the floats 239.98 and -360 is not the float -120.02.
-fn shift_rings(rings: &[Vec<Point>], shift: f64) -> Vec<Vec<Point>> {
+fn shift_ring(ring: &[Point], shift: f64) -> Vec<Point> {
     // A longitude with at most this many decimal places is identified by its float.
     const UNITS_PER_DEGREE: f64 = 1e12;
     let shift_vertex = |&Point { lon, lat }: &Point| {
@@ -97,7 +106,7 @@ fn shift_rings(rings: &[Vec<Point>], shift: f64) -> Vec<Vec<Point>> {
             lat,
         }
     };
-    rings.iter().map(|ring| ring.iter().map(shift_vertex).collect()).collect()
+    ring.iter().map(shift_vertex).collect()
 }
 
 fn compute_haversine(angle: f64) -> f64 {
@@ -110,24 +119,64 @@ fn compute_parallel_scale(lat: f64) -> f64 {
     libm::sin((90.0 - lat.abs()).to_radians())
 }
 
-/// Counts the edges that cross the ray from `point` to the east.
-fn is_in_rings(rings: &[Vec<Point>], point: Point) -> bool {
+/// Counts the edges of each ring that cross the ray from `point` to the east.
+fn is_in_rings(rings: &[Vec<RingCopy>], point: Point, are_real: [bool; 2]) -> bool {
+    let bounds = RoundingBox::new(point, are_real);
+    let overlaps_box = |copy: &&RingCopy| {
+        *copy.longitudes.start() <= bounds.max.lon && bounds.min.lon <= *copy.longitudes.end()
+    };
     let mut is_inside = false;
-    for edge in rings.iter().flat_map(|ring| ring.windows(2)) {
-        let (south, north) = if edge[0].lat <= edge[1].lat { (edge[0], edge[1]) } else { (edge[1], edge[0]) };
-        if point.lat < south.lat || point.lat > north.lat {
-            continue;
+    for copies in rings {
+        let mut is_in_ring = false;
+        for copy in copies.iter().filter(overlaps_box) {
+            let mut is_in_copy = false;
+            for edge in copy.vertices.windows(2) {
+                let (south, north) =
+                    if edge[0].lat <= edge[1].lat { (edge[0], edge[1]) } else { (edge[1], edge[0]) };
+                if bounds.max.lat < south.lat || bounds.min.lat > north.lat {
+                    continue;
+                }
+                if bounds.touches_edge(south, north) {
+                    return true;
+                }
+                is_in_copy ^=
+                    (south.lat..north.lat).contains(&point.lat) && compute_side(south, north, point) > 0.0;
+            }
+            is_in_ring |= is_in_copy;
         }
-        let side = (north.lon - south.lon) * (point.lat - south.lat)
-            - (point.lon - south.lon) * (north.lat - south.lat);
-        let is_on_line =
-            side.abs() <= EDGE_TOLERANCE_DEGREES * ((north.lon - south.lon).abs() + (north.lat - south.lat));
-        if is_on_line && south.lon.min(north.lon) <= point.lon && point.lon <= south.lon.max(north.lon) {
-            return true;
-        }
-        is_inside ^= side > 0.0 && point.lat < north.lat;
+        is_inside ^= is_in_ring;
     }
     is_inside
+}
+
+/// The result is positive if `point` is west of the line through `south` and `north`.
+fn compute_side(south: Point, north: Point, point: Point) -> f64 {
+    (north.lon - south.lon) * (point.lat - south.lat) - (point.lon - south.lon) * (north.lat - south.lat)
+}
+
+impl RoundingBox {
+    fn new(point: Point, [is_lon_real, is_lat_real]: [bool; 2]) -> Self {
+        let find_corner = |get_neighbor: fn(f32) -> f32| {
+            let find_bound = |value: f64, is_real: bool| match is_real {
+                true => (value + f64::from(get_neighbor(value as f32))) / 2.0,
+                false => value,
+            };
+            Point { lon: find_bound(point.lon, is_lon_real), lat: find_bound(point.lat, is_lat_real) }
+        };
+        Self { min: find_corner(f32::next_down), max: find_corner(f32::next_up) }
+    }
+
+    /// The latitudes of the edge overlap those of the box.
+    fn touches_edge(&self, south: Point, north: Point) -> bool {
+        if self.max.lon < south.lon.min(north.lon) || self.min.lon > south.lon.max(north.lon) {
+            return false;
+        }
+        let (west_lat, east_lat) =
+            if south.lon < north.lon { (self.max.lat, self.min.lat) } else { (self.min.lat, self.max.lat) };
+        let tolerance = EDGE_TOLERANCE_DEGREES * ((north.lon - south.lon).abs() + (north.lat - south.lat));
+        compute_side(south, north, Point { lon: self.min.lon, lat: west_lat }) >= -tolerance
+            && compute_side(south, north, Point { lon: self.max.lon, lat: east_lat }) <= tolerance
+    }
 }
 
 impl fmt::Display for Region {

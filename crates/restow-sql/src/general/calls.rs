@@ -10,7 +10,7 @@ use datafusion::logical_expr::{
 };
 
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
-use super::common_type::{get_text, is_instant, unify_alternatives};
+use super::common_type::{get_text, get_text_unit, is_instant, unify_alternatives};
 use super::functions::{
     BIN_TIME, FOLD_CASE, FORMAT_TIME, FROM_LOCAL_TIME, INTERVAL_SECONDS, PARSE_TIME, REPLACEMENT_PATTERN,
     ROUND_FLOAT, TIME_PATTERN, TO_INTERVAL, TO_LOCAL_TIME, TO_WIDE_INTEGER, TRUNCATE_TIME, WIDE_INTEGER,
@@ -264,8 +264,15 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
         {
             let zone = arguments[..2].iter().filter_map(get_text).any(has_zone).then(|| "UTC".into());
             for bound in &mut arguments[..2] {
-                *bound = cast(std::mem::take(bound), Timestamp(TimeUnit::Nanosecond, zone.clone()));
+                let unit = get_text_unit(bound).max(get_step_unit(&call.args[2]));
+                *bound = cast(std::mem::take(bound), Timestamp(unit, zone.clone()));
             }
+        }
+        ("generate_series" | "range", [Timestamp(_, zone), Timestamp(..), _])
+            if get_step_unit(&arguments[2]) == TimeUnit::Nanosecond =>
+        {
+            arguments[0] =
+                convert_type(arguments[0].clone(), &Timestamp(TimeUnit::Nanosecond, zone.clone()), schema)
         }
         // DataFusion would end a whole step before the last date.
         ("range", [start, end, _])
@@ -332,6 +339,15 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
         _ => return Ok(None),
     }
     Ok(Some(call.func.call(arguments)))
+}
+
+fn get_step_unit(step: &Expr) -> TimeUnit {
+    match step.as_literal() {
+        Some(ScalarValue::IntervalMonthDayNano(Some(step))) if step.nanoseconds % 1000 != 0 => {
+            TimeUnit::Nanosecond
+        }
+        _ => TimeUnit::Microsecond,
+    }
 }
 
 /// DataFusion's `trunc` keeps the scale of a decimal, unlike its `round`. Returns `None` for any other call.

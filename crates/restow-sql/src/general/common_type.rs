@@ -3,25 +3,27 @@
 //! DataFusion would convert floats to decimals, which fails on NaN, integers to `REAL`, which rounds, and dates
 //! and text to nanoseconds, which end in the year 2262. A fraction such as `0.5` takes the type of the others.
 
+use std::ops::Deref;
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalUnit, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, IntervalUnit, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::type_coercion::binary::type_union_resolution;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Union, Values, cast,
+    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator, Projection, Union,
+    Values, cast, try_cast,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::arithmetic::{MAX_INTEGER_SCALE, convert_type};
 use super::expression::convert_comparison_operator;
 use super::functions::{
-    COMPARE_VALUES, INTERVAL_LENGTH, MATCH_REAL, TO_WIDE_INTEGER, WIDE_INTEGER, call_function, count_digits,
-    has_nanoseconds,
+    COMPARE_VALUES, EPOCH_NANOSECONDS, INTERVAL_LENGTH, MATCH_REAL, TO_WIDE_INTEGER, WIDE_INTEGER,
+    call_function, count_digits, has_nanoseconds,
 };
-use super::leaf_types::{contains_type, convert_leaves};
+use super::leaf_types::{contains_type, convert_leaves_beside, replace_leaf_types};
 use super::null_safe_joins::move_keys_to_filter;
 use super::number_origins::{
     DECLARED_CAST, INFERRED_CAST, Origin, Origins, create_named_cast, get_element_type, replace_element_type,
@@ -44,6 +46,8 @@ struct Operand<'a> {
     expr: &'a mut Expr,
     data_type: DataType,
     origin: Origin,
+    /// For a struct or a map, `data_type` with `Null` in place of each `DOUBLE` that may be a fraction.
+    type_without_fractions: Option<DataType>,
 }
 
 impl<'a> Operand<'a> {
@@ -53,8 +57,31 @@ impl<'a> Operand<'a> {
             DataType::Float64 | DataType::Map(..) | DataType::Struct(_) => origins.find_origin(expr, schema),
             _ => Origin::for_type(&data_type),
         };
-        Ok(Self { expr, data_type, origin })
+        let has_fields = get_element_type(&data_type).is_nested();
+        let type_without_fractions =
+            has_fields.then(|| remove_fractions(expr, schema, origins)).transpose()?;
+        Ok(Self { expr, data_type, origin, type_without_fractions })
     }
+}
+
+/// Returns the type of `expr` with `Null` in place of each `DOUBLE` that may be a fraction.
+fn remove_fractions(expr: &Expr, schema: &DFSchema, origins: &Origins) -> Result<DataType> {
+    let data_type = expr.get_type(schema)?;
+    if let (Expr::ScalarFunction(call), DataType::Struct(fields)) = (expr, &data_type)
+        && matches!(call.name(), "named_struct" | "struct")
+    {
+        let step = if call.name() == "struct" { 1 } else { 2 };
+        let values = call.args.iter().skip(step - 1).step_by(step);
+        let convert_field = |(field, value): (&FieldRef, _)| {
+            Ok(Field::new(field.name(), remove_fractions(value, schema, origins)?, true))
+        };
+        return Ok(DataType::Struct(fields.iter().zip(values).map(convert_field).collect::<Result<_>>()?));
+    }
+    // Any other struct has one origin for all its fields.
+    if !get_element_type(&data_type).is_nested() && origins.find_origin(expr, schema) > Origin::Inferred {
+        return Ok(data_type);
+    }
+    Ok(replace_leaf_types(&data_type, &[], |leaf, _| (*leaf == DataType::Float64).then_some(DataType::Null)))
 }
 
 /// Gives the branches of a set operation or a recursive query their common types.
@@ -193,7 +220,7 @@ pub(super) fn convert_text_literals(
     }
 }
 
-fn get_text_unit(text: &Expr) -> TimeUnit {
+pub(super) fn get_text_unit(text: &Expr) -> TimeUnit {
     if get_text(text).is_some_and(has_nanoseconds) { TimeUnit::Nanosecond } else { TimeUnit::Microsecond }
 }
 
@@ -223,6 +250,9 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
             operands.iter_mut().for_each(|operand| {
                 **operand = call_function(INTERVAL_LENGTH, vec![std::mem::take(operand)])
             });
+        }
+        if may_overflow_nanoseconds(&operands, schema) {
+            operands.iter_mut().for_each(|operand| **operand = count_nanoseconds(std::mem::take(operand)));
         }
         convert_operands_beside_text(&mut operands, schema, origins, Usage::Comparison);
         let operands = operands.into_iter().map(|expr| Operand::new(expr, schema, origins));
@@ -282,6 +312,25 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
             Ok(())
         }
         Expr::ScalarFunction(call) if call.name() == "nvl2" => unify(call.args.iter_mut().skip(1).collect()),
+        // The first operand of `AND` leaves the column of nanoseconds bare, so that a join can skip its data.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
+            if left.try_as_col().and(right.try_as_col()).is_some()
+                && may_overflow_nanoseconds(&[&**left, &**right], schema) =>
+        {
+            let types = [left.get_type(schema)?, right.get_type(schema)?];
+            let data_type = &types[usize::from(is_in_nanoseconds(&types[1]))];
+            let [left_key, right_key] =
+                [(&left, &types[0]), (&right, &types[1])].map(|(column, own_type)| {
+                    if own_type == data_type {
+                        Expr::clone(column)
+                    } else {
+                        try_cast(Expr::clone(column), data_type.clone())
+                    }
+                });
+            let is_equal = count_nanoseconds(*left.clone()).eq(count_nanoseconds(*right.clone()));
+            *expr = left_key.eq(right_key).and(is_equal);
+            Ok(())
+        }
         Expr::BinaryExpr(binary)
             if matches!(binary.op, Operator::IsDistinctFrom | Operator::IsNotDistinctFrom)
                 || convert_comparison_operator(binary.op).is_some() =>
@@ -304,6 +353,26 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
         }
         _ => Ok(()),
     }
+}
+
+/// Returns whether a comparison would convert a column to nanoseconds, which fails outside the years 1677 to 2262.
+fn may_overflow_nanoseconds(operands: &[impl Deref<Target = Expr>], schema: &DFSchema) -> bool {
+    let types = operands
+        .iter()
+        .map(|operand| operand.get_type(schema).ok().filter(|it| is_instant(it) || it.is_null()));
+    let Some(types) = types.collect::<Option<Vec<_>>>() else { return false };
+    types.iter().any(is_in_nanoseconds)
+        && operands.iter().zip(&types).any(|(operand, data_type)| {
+            is_instant(data_type) && !is_in_nanoseconds(data_type) && operand.any_column_refs()
+        })
+}
+
+fn is_in_nanoseconds(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
+}
+
+fn count_nanoseconds(instant: Expr) -> Expr {
+    call_function(EPOCH_NANOSECONDS, vec![instant])
 }
 
 /// Prepares a comparison of literals with a `DOUBLE` that is a `REAL` only in some rows. Rounding both sides to `REAL`
@@ -449,17 +518,20 @@ fn unify_elements(operands: &mut [Operand], is_exact: bool) {
 
 /// Turns the integers and decimals in the structs and maps of `operands` into `DOUBLE`s where another has a float.
 fn unify_fields(operands: &mut [Operand]) {
-    // A declared decimal stays one beside fractions. A struct has one origin, so any of its floats may be a fraction.
+    if operands.iter().all(|operand| operand.type_without_fractions.is_none()) {
+        return;
+    }
+    // A declared decimal stays one beside fractions. The cast of any other float that is left fails if it would round.
     let has_declared_decimal = operands
         .iter()
         .any(|it| it.origin > Origin::Inferred && contains_type(&it.data_type, DataType::is_decimal));
-    if has_declared_decimal
-        || !operands.iter().any(|operand| get_element_type(&operand.data_type).is_nested())
-    {
-        return;
-    }
     let types = Vec::from_iter(operands.iter().map(|operand| operand.data_type.clone()));
-    convert_leaves(operands.iter_mut().map(|operand| &mut *operand.expr), &types, choose_double_beside_float);
+    let other_types = match has_declared_decimal {
+        true => operands.iter().filter_map(|operand| operand.type_without_fractions.clone()).collect(),
+        false => types.clone(),
+    };
+    let exprs = operands.iter_mut().map(|operand| &mut *operand.expr);
+    convert_leaves_beside(exprs, &types, &other_types, choose_double_beside_float);
 }
 
 fn choose_double_beside_float(data_type: &DataType, all_types: &[&DataType]) -> Option<DataType> {

@@ -172,7 +172,7 @@ impl Binder {
             let test = tests.into_iter().reduce(Expr::or).unwrap_or_default();
             return Ok(if *negated { !test } else { test });
         }
-        let expr = self.fold_scale(expr);
+        let expr = self.fold_step(self.fold_scale(expr));
         let expr = correct_call(&expr, schema, &self.origins.borrow())?.unwrap_or(expr);
         let mut expr = self.bind_expression(&expr, schema).unwrap_or(expr);
         unify_expression(&mut expr, schema, &self.origins.borrow())?;
@@ -193,6 +193,18 @@ impl Binder {
             && let Ok(value @ ScalarValue::Int64(Some(_))) = value.cast_to(&DataType::Int64)
         {
             *scale = lit(value);
+        }
+        expr
+    }
+
+    /// Evaluates the step of a series, on which the unit of its timestamps depends.
+    fn fold_step(&self, mut expr: Expr) -> Expr {
+        if let Expr::ScalarFunction(call) = &mut expr
+            && matches!(call.name(), "generate_series" | "range")
+            && let [_, _, step] = &mut call.args[..]
+            && let Some(value @ ScalarValue::IntervalMonthDayNano(_)) = self.evaluate_scalar(step)
+        {
+            *step = lit(value);
         }
         expr
     }

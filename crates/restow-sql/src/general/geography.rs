@@ -94,7 +94,9 @@ pub(super) fn expand_geography_call(
             lat: get_number(index + 1, -90.0, 90.0)?,
         })
     };
-    let mut region = match name {
+    let is_real = |coordinate: &Expr| coordinate.get_type(schema).is_ok_and(|it| it == DataType::Float32);
+    let are_real = [lon, lat].map(is_real);
+    let region = match name {
         "within_box" => {
             let corner = get_point(2)?;
             let east = get_number(4, -180.0, 180.0)?;
@@ -103,7 +105,13 @@ pub(super) fn expand_geography_call(
             return Ok(Some(bounds.create_predicate(lon, lat)));
         }
         "within_radius" => {
-            Region::Circle { center: get_point(2)?, radius_m: get_number(4, 0.0, f64::INFINITY)? }
+            // A `REAL` stands for the number that it was written as, and the center is rounded to it as in a comparison.
+            let round_coordinate =
+                |value: f64, is_real: bool| if is_real { widen_real(value as f32) } else { value };
+            let Point { lon, lat } = get_point(2)?;
+            let center =
+                Point { lon: round_coordinate(lon, are_real[0]), lat: round_coordinate(lat, are_real[1]) };
+            Region::Circle { center, radius_m: get_number(4, 0.0, f64::INFINITY)? }
         }
         _ => {
             let value = evaluate(&call.args[2]);
@@ -114,30 +122,17 @@ pub(super) fn expand_geography_call(
             let rings = text
                 .and_then(parse_polygon)
                 .map_err(|cause| plan_datafusion_err!("{name}: wkt is invalid: {cause}"))?;
-            Region::Polygon { rings }
+            Region::Polygon { rings, are_real }
         }
     };
-    // A `REAL` stands for the number that it was written as, and a constant is rounded to it as in a comparison.
-    let is_real = |coordinate: &Expr| coordinate.get_type(schema).is_ok_and(|it| it == DataType::Float32);
-    let are_real = [lon, lat].map(is_real);
-    let round_point = |point: &mut Point| {
-        for (value, _) in
-            [&mut point.lon, &mut point.lat].into_iter().zip(are_real).filter(|(_, is_real)| *is_real)
-        {
-            *value = widen_real(*value as f32);
-        }
-    };
-    match &mut region {
-        Region::Circle { center, .. } => round_point(center),
-        Region::Polygon { rings } => rings.iter_mut().flatten().for_each(round_point),
-    }
-    let convert_coordinate = |value: &Expr| match is_real(value) {
+    let convert_coordinate = |value: &Expr| match is_real(value) && matches!(region, Region::Circle { .. }) {
         true => call_function(WIDEN_REAL, vec![value.clone()]),
         false => cast(value.clone(), DataType::Float64),
     };
+    let coordinates = [lon, lat].map(convert_coordinate).to_vec();
     let ranges = Bounds::for_region(&region).create_predicate(lon, lat);
     let test = ScalarUDF::from(RegionTest { region, signature: Signature::any(2, Volatility::Immutable) });
-    Ok(Some(ranges.and(test.call([lon, lat].map(convert_coordinate).to_vec()))))
+    Ok(Some(ranges.and(test.call(coordinates))))
 }
 
 impl Bounds {
@@ -154,7 +149,7 @@ impl Bounds {
                 let north = center.lat + angle.to_degrees();
                 Self { west: center.lon - half_width, south, east: center.lon + half_width, north }
             }
-            Region::Polygon { rings } => {
+            Region::Polygon { rings, .. } => {
                 let empty = Self { west: f64::MAX, south: f64::MAX, east: f64::MIN, north: f64::MIN };
                 rings.iter().flatten().fold(empty, |bounds, vertex| Self {
                     west: bounds.west.min(vertex.lon),

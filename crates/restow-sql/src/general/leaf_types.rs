@@ -17,8 +17,18 @@ pub(super) fn convert_leaves<'a>(
     types: &[DataType],
     choose_type: TypeRule,
 ) {
+    convert_leaves_beside(operands, types, types, choose_type);
+}
+
+/// Like [`convert_leaves`], and passes the leaves of `other_types` to `choose_type` as those of all operands.
+pub(super) fn convert_leaves_beside<'a>(
+    operands: impl Iterator<Item = &'a mut Expr>,
+    types: &[DataType],
+    other_types: &[DataType],
+    choose_type: TypeRule,
+) {
     let mut distinct_types = Vec::new();
-    types.iter().for_each(|data_type| _ = find_or_append(&mut distinct_types, &data_type));
+    other_types.iter().for_each(|data_type| _ = find_or_append(&mut distinct_types, &data_type));
     for (operand, data_type) in operands.zip(types) {
         let target = replace_leaf_types(data_type, &distinct_types, choose_type);
         if target != *data_type {
@@ -27,7 +37,11 @@ pub(super) fn convert_leaves<'a>(
     }
 }
 
-fn replace_leaf_types(data_type: &DataType, all_types: &[&DataType], choose_type: TypeRule) -> DataType {
+pub(super) fn replace_leaf_types(
+    data_type: &DataType,
+    all_types: &[&DataType],
+    choose_type: TypeRule,
+) -> DataType {
     let element_types = Vec::from_iter(all_types.iter().map(|other| get_element_type(other)));
     let replace_field_type = |field: &FieldRef, all_types: &[&DataType]| {
         let data_type = replace_leaf_types(field.data_type(), all_types, choose_type);

@@ -77,6 +77,8 @@ pub(super) enum Origin {
     Approximate,
     /// A `REAL`, or a `DOUBLE` that is either a `REAL` or a written number.
     Real,
+    /// A declared decimal in which `trunc` has left at most `scale` decimal places. Only the outputs of nodes have it.
+    Truncated { scale: i8 },
     /// A decimal or a `DOUBLE` from a table or a cast, or a `DOUBLE` that was computed.
     Declared,
 }
@@ -157,8 +159,20 @@ impl Origin {
                 scale.max(other_scale),
                 is_padded || is_other_padded,
             ),
+            (
+                Self::Truncated { .. },
+                Self::Fraction { .. } | Self::Inferred | Self::Approximate | Self::Real,
+            )
+            | (
+                Self::Fraction { .. } | Self::Inferred | Self::Approximate | Self::Real,
+                Self::Truncated { .. },
+            ) => Self::Declared,
             _ => self.max(other),
         }
+    }
+
+    fn remove_truncation(self) -> Self {
+        if matches!(self, Self::Truncated { .. }) { Self::Declared } else { self }
     }
 
     pub fn is_padded(self) -> bool {
@@ -229,7 +243,7 @@ impl Origins {
         let origins = self.list_outputs(first_term);
         let columns = first_term.schema().fields().iter().zip(origins.iter());
         let convert_origin = |data_type: &DataType, origin: Origin| {
-            if data_type.is_decimal() { origin } else { Origin::for_type(data_type) }
+            if data_type.is_decimal() { origin.remove_truncation() } else { Origin::for_type(data_type) }
         };
         columns.map(|(field, origin)| convert_origin(field.data_type(), *origin)).collect()
     }
@@ -238,7 +252,7 @@ impl Origins {
         let scope = self.for_inputs(&plan.inputs());
         let find_origins = |exprs: Vec<&Expr>| {
             let schema = merge_schema(&plan.inputs());
-            Vec::from_iter(exprs.into_iter().map(|expr| scope.find_origin(expr, &schema)))
+            Vec::from_iter(exprs.into_iter().map(|expr| scope.find_output_origin(expr, &schema)))
         };
         let combine_rows = |left: Vec<Origin>, right: Vec<Origin>| {
             Vec::from_iter(left.into_iter().zip(right).map(|(left, right)| left.combine(right)))
@@ -313,10 +327,63 @@ impl Origins {
             let scale = cast(call.args.get(1).cloned().unwrap_or(lit(0)), DataType::Int64);
             return Some(call_function(FORMAT_ROUNDED, vec![expr.clone(), scale]));
         }
+        if data_type.is_decimal()
+            && let Origin::Truncated { scale } = self.find_output_origin(expr, schema)
+        {
+            return Some(call_function(FORMAT_ROUNDED, vec![expr.clone(), lit(i64::from(scale))]));
+        }
         let data_type = Some(data_type).filter(|data_type| *data_type == DataType::Float64)?;
         let origin = Some(self.find_origin(expr, schema))
             .filter(|it| it.is_padded() || expr.as_literal().is_some())?;
         origin.convert_fraction(expr, &data_type, i8::MAX)
+    }
+
+    /// Like [`Self::find_origin`], and can return [`Origin::Truncated`].
+    fn find_output_origin(&self, expr: &Expr, schema: &DFSchema) -> Origin {
+        match self.find_origin(expr, schema) {
+            Origin::Declared
+                if let Some(scale) = self.find_truncated_scale(expr, schema)
+                    && let Ok(DataType::Decimal128(_, type_scale)) = expr.get_type(schema) =>
+            {
+                Origin::Truncated { scale: scale.min(type_scale) }
+            }
+            origin => origin,
+        }
+    }
+
+    /// Returns the most decimal places of `expr`, if its values come only from `trunc`, integers and literals.
+    fn find_truncated_scale(&self, expr: &Expr, schema: &DFSchema) -> Option<i8> {
+        let get_scale = |origin: Origin| match origin {
+            Origin::NoNumber | Origin::Integer => Some(0),
+            Origin::Truncated { scale } => Some(scale),
+            _ => None,
+        };
+        let name = get_function_name(expr);
+        match expr {
+            Expr::Column(_) if !expr.get_type(schema).is_ok_and(is_numeric_or_null) => return None,
+            Expr::Column(column) => return get_scale(self.find_column(column)?),
+            Expr::ScalarSubquery(node) if expr.get_type(schema).is_ok_and(is_numeric_or_null) => {
+                return get_scale(*self.list_outputs(&node.subquery).first()?);
+            }
+            Expr::Literal(ScalarValue::Decimal128(_, _, scale), _) => return Some(*scale),
+            Expr::Literal(ScalarValue::Null | ScalarValue::Int64(_), _) => return Some(0),
+            Expr::ScalarFunction(call) if name == "trunc" && expr.get_type(schema).ok()?.is_decimal() => {
+                return match call.args.get(1).map(Expr::as_literal) {
+                    None => Some(0),
+                    Some(Some(ScalarValue::Int64(Some(scale)))) => (*scale).max(0).try_into().ok(),
+                    _ => None,
+                };
+            }
+            Expr::Cast(node) if node.field.name().is_empty() => {}
+            Expr::Alias(_) | Expr::Case(_) | Expr::Negative(_) => {}
+            _ if name == "sum"
+                || UNIFYING_FUNCTIONS.contains(&name)
+                || SELECTING_FUNCTIONS.contains(&name) => {}
+            _ => return None,
+        }
+        let mut scales =
+            list_value_operands(expr).into_iter().map(|it| self.find_truncated_scale(it, schema));
+        scales.try_fold(0, |max_scale, scale| Some(scale?.max(max_scale)))
     }
 
     /// `expr` has its final type.
@@ -329,10 +396,14 @@ impl Origins {
         let name = get_function_name(expr);
         match expr {
             Expr::Literal(value, _) => return Origin::for_literal(value),
-            Expr::Column(column) if let Some(origin) = self.find_column(column) => return origin,
+            Expr::Column(column) if let Some(origin) = self.find_column(column) => {
+                return origin.remove_truncation();
+            }
             Expr::Alias(_) | Expr::Negative(_) => return combine_operands(),
             Expr::Cast(node) if node.field.name() == INFERRED_CAST => return Origin::Inferred,
-            Expr::ScalarSubquery(node) if let [origin] = *self.list_outputs(&node.subquery) => return origin,
+            Expr::ScalarSubquery(node) if let [origin] = *self.list_outputs(&node.subquery) => {
+                return origin.remove_truncation();
+            }
             // Computing the type at each level of a long chain would take quadratic time.
             Expr::BinaryExpr(binary) if binary.op.is_numerical_operators() => {
                 if let origin @ (Origin::Integer | Origin::Inferred | Origin::Declared) = combine_operands() {

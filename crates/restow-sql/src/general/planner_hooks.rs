@@ -65,6 +65,21 @@ impl TypePlanner for PlannerHooks {
     }
 }
 
+/// A scalar subquery gets its final zone before the expression around it does.
+fn may_differ_in_zone(operands: [&Expr; 2], schema: &DFSchema) -> bool {
+    let [
+        Ok(DataType::Timestamp(left_unit, Some(left_zone))),
+        Ok(DataType::Timestamp(right_unit, Some(right_zone))),
+    ] = operands.map(|operand| operand.get_type(schema))
+    else {
+        return false;
+    };
+    let has_subquery =
+        |operand: &Expr| operand.exists(|node| Ok(matches!(node, Expr::ScalarSubquery(_)))).unwrap_or(false);
+    let keeps_coarse_unit = left_unit == right_unit && left_unit < TimeUnit::Microsecond;
+    left_zone != right_zone || !keeps_coarse_unit && operands.into_iter().any(has_subquery)
+}
+
 /// DataFusion's own planners of structs and maps bypass the functions of the session, which bound their types.
 impl ExprPlanner for PlannerHooks {
     fn plan_struct_literal(&self, arguments: Vec<Expr>, is_named: bool) -> Result<PlannerResult<Vec<Expr>>> {
@@ -109,13 +124,7 @@ impl ExprPlanner for PlannerHooks {
                     && matches!(expr.left.get_type(schema), Ok(DataType::Date32))
                 {
                     expr.left = cast(expr.left, DataType::Timestamp(TimeUnit::Microsecond, None));
-                } else if expr.op == Minus
-                    && let [
-                        Ok(DataType::Timestamp(_, Some(left_zone))),
-                        Ok(DataType::Timestamp(_, Some(right_zone))),
-                    ] = [&expr.left, &expr.right].map(|operand| operand.get_type(schema))
-                    && left_zone != right_zone
-                {
+                } else if expr.op == Minus && may_differ_in_zone([&expr.left, &expr.right], schema) {
                     // The planner rejects two zones if the units differ too.
                     for operand in [&mut expr.left, &mut expr.right] {
                         let data_type = DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into()));

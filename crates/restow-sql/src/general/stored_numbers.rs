@@ -26,6 +26,11 @@ impl GeneralPlan {
     pub fn execute_for_columns(&self, targets: &[Column]) -> Result<(SchemaRef, BatchStream)> {
         self.execute_with_types(|index, field, origin| {
             let target = targets[index].column_type.to_arrow();
+            if let (Origin::Truncated { scale }, &DataType::Decimal128(precision, _)) =
+                (origin, field.data_type())
+            {
+                return target.is_string().then_some(DataType::Decimal128(precision, scale));
+            }
             let needs_decimal = target.is_integer() || target.is_string() && origin.is_padded();
             origin.get_decimal_type().filter(|_| needs_decimal && *field.data_type() == DataType::Float64)
         })
@@ -63,12 +68,16 @@ fn convert_column(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
         return Ok(values.clone());
     }
     let converted = cast_values(values, field.data_type())?;
-    let Some(decimals) = values.as_primitive_opt::<Decimal128Type>() else { return Ok(converted) };
+    let (Some(decimals), Some(floats)) =
+        (values.as_primitive_opt::<Decimal128Type>(), converted.as_primitive_opt::<Float64Type>())
+    else {
+        return Ok(converted);
+    };
     let unit = 10i128.pow(decimals.scale().max(0) as u32);
     let is_changed = |(digits, float): (Option<i128>, &f64)| {
         digits.is_some_and(|digits| float.abs() >= MIN_SPARSE_MAGNITUDE && *float as i128 != digits / unit)
     };
-    match decimals.iter().zip(converted.as_primitive::<Float64Type>().values()).position(is_changed) {
+    match decimals.iter().zip(floats.values()).position(is_changed) {
         Some(row) => Err(Error::invalid_input(format!(
             "column {:?} would be a DOUBLE, which changes the value {}; cast it to DECIMAL(38, {}) or to DOUBLE",
             field.name(),

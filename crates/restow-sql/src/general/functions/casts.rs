@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, Float32Array, Float64Array, Int64Array,
-    IntervalMonthDayNanoArray, StringArray, UInt64Array, make_array,
+    IntervalMonthDayNanoArray, MapArray, StringArray, StructArray, UInt64Array, make_array,
 };
 use arrow::compute::{CastOptions, cast, cast_with_options, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float32Type, Float64Type, TimeUnit};
@@ -22,13 +22,13 @@ use super::time::{convert_to_intervals, get_counts, set_time_type};
 use super::time_conversions::{convert_seconds, convert_to_local_times};
 use super::{WIDE_INTEGER, call_function, define_function};
 use crate::constant::{Constant, parse_interval, remove_time_of_day, scale_number};
-use crate::general::number_origins::DECLARED_CAST;
+use crate::general::number_origins::{DECLARED_CAST, get_element_type};
 use crate::time_zone::has_transitions;
 
 /// `Cast(value, null)` and `TryCast(value, null)` convert to the type of the null.
 pub(in crate::general) const CAST: &str = "Cast";
 const TRY_CAST: &str = "TryCast";
-/// Like [`CAST`], and fails in place of rounding text to a decimal. It is for a cast that the statement has not written.
+/// Like [`CAST`], and fails in place of rounding text or a float field to a decimal. It is for a cast that the statement has not written.
 const EXACT_CAST: &str = "ExactCast";
 /// A `DOUBLE` holds every integer of this many digits, so Arrow's division by a power of ten rounds only once.
 pub(in crate::general) const MAX_EXACT_DIGITS: u8 = 15;
@@ -52,6 +52,12 @@ pub(in crate::general) fn replace_cast(expr: &Expr, schema: &DFSchema) -> Result
     let source = operand.get_type(schema)?;
     reject_number_as_date(&source, target)?;
     let is_implicit = matches!(expr, Expr::Cast(node) if node.field.name() != DECLARED_CAST);
+    if is_implicit && get_element_type(&source).is_nested() && rounds_floats(&source, target) {
+        return Ok(Some(call_function(
+            EXACT_CAST,
+            vec![*operand.clone(), lit(ScalarValue::try_new_null(target)?)],
+        )));
+    }
     if is_exact_in_arrow(&source, target) || !arrow::compute::can_cast_types(&source, target) {
         return Ok(None);
     }
@@ -68,6 +74,19 @@ fn parses_decimals(source: &DataType, target: &DataType) -> bool {
         (DataType::Dictionary(_, value_type), _) => parses_decimals(value_type, target),
         (_, DataType::Dictionary(_, value_type)) => parses_decimals(source, value_type),
         _ => source.is_string() && target.is_decimal(),
+    }
+}
+
+/// Returns whether the cast converts a float to a decimal, also as an element, a field or a part of a map's entry.
+fn rounds_floats(source: &DataType, target: &DataType) -> bool {
+    match (source, target) {
+        _ if let Some(pairs) = pair_children(source, target) => pairs
+            .into_iter()
+            .any(|(child, target)| target.is_some_and(|target| rounds_floats(child.data_type(), target))),
+        (DataType::Map(entries, _), DataType::Map(target, _)) => {
+            rounds_floats(entries.data_type(), target.data_type())
+        }
+        _ => source.is_floating() && target.is_decimal(),
     }
 }
 
@@ -89,6 +108,38 @@ pub(super) fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayR
                 ),
                 None => Ok(decimals),
             }
+        }
+        DataType::Decimal128(..) if array.data_type().is_floating() => {
+            let decimals = convert_values(array, target)?;
+            let floats = cast(array, &DataType::Float64)?;
+            let restored = cast(&convert_values(&decimals, array.data_type())?, &DataType::Float64)?;
+            let mut pairs =
+                floats.as_primitive::<Float64Type>().iter().zip(restored.as_primitive::<Float64Type>());
+            match pairs.find_map(|(float, restored)| float.filter(|_| float != restored)) {
+                Some(float) => exec_err!(
+                    "the float {float:?} in a struct or a map is read as a {target}, which would round it or overflow; \
+                     cast the decimal field beside it to DOUBLE"
+                ),
+                None => Ok(decimals),
+            }
+        }
+        DataType::Map(entries, is_sorted)
+            if let DataType::Struct(fields) = entries.data_type()
+                && rounds_floats(array.data_type(), target) =>
+        {
+            let maps = compact_children(array)?;
+            let maps = maps.as_map();
+            let columns = maps.entries().columns().iter().zip(fields);
+            let columns = columns.map(|(column, field)| cast_exactly(column, field.data_type()));
+            let values = StructArray::try_new(fields.clone(), columns.collect::<Result<_>>()?, None)?;
+            let nulls = maps.nulls().cloned();
+            Ok(Arc::new(MapArray::try_new(
+                entries.clone(),
+                maps.offsets().clone(),
+                values,
+                nulls,
+                *is_sorted,
+            )?))
         }
         _ => cast_strictly(array, target),
     }
@@ -153,10 +204,7 @@ fn convert_children(
     convert: fn(&ArrayRef, &DataType) -> Result<ArrayRef>,
 ) -> Result<Option<ArrayRef>> {
     let Some(pairs) = pair_children(array.data_type(), target) else { return Ok(None) };
-    // The children of a slice or of a null can have values that are no part of the array.
-    let indices: UInt64Array =
-        (0..array.len()).map(|row| array.is_valid(row).then_some(row as u64)).collect();
-    let data = take(array, &indices, None)?.to_data();
+    let data = compact_children(array)?.to_data();
     let mut fields = Vec::new();
     let mut children = Vec::new();
     for ((field, target), child) in pairs.into_iter().zip(data.child_data()) {
@@ -172,6 +220,13 @@ fn convert_children(
     };
     let converted = make_array(data.into_builder().data_type(data_type).child_data(children).build()?);
     Ok(Some(ColumnarValue::Array(converted).cast_to(target, None)?.into_array(array.len())?))
+}
+
+/// The children of a slice or of a null can have values that are no part of the array.
+fn compact_children(array: &ArrayRef) -> Result<ArrayRef> {
+    let indices: UInt64Array =
+        (0..array.len()).map(|row| array.is_valid(row).then_some(row as u64)).collect();
+    Ok(take(array, &indices, None)?)
 }
 
 /// Returns the numbers of digits before and after the decimal point.

@@ -11,10 +11,12 @@ use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF};
 use regex::Regex;
 
 use super::distant_dates::extract_field;
+use super::series::generate_timestamps;
 use super::time::convert_to_intervals;
 use super::{Kernel, apply_kernel};
 use crate::constant::NANOSECONDS_PER_DAY;
 use crate::general::bounded::matches::{count_matches, locate_matches, replace_matches};
+use crate::general::number_origins::get_element_type;
 use crate::general::row_encoding::{encode_rows, is_encodable_nested_type};
 use crate::general::session::SESSION;
 
@@ -41,6 +43,7 @@ pub(super) const CORRECTED_FUNCTIONS: [&str; 18] = [
 
 pub(super) fn invoke_corrected(function: &ScalarUDF, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
     let result_type = call.return_type().clone();
+    let is_timestamp_series = || matches!(get_element_type(&result_type), DataType::Timestamp(..));
     let kernel: Kernel = match function.name() {
         "array_remove" | "array_remove_all" if result_type.is_nested() => {
             return remove_elements(function, call);
@@ -52,6 +55,10 @@ pub(super) fn invoke_corrected(function: &ScalarUDF, mut call: ScalarFunctionArg
             check_date_steps(&call.args[2].to_array(1)?)?;
             return function.invoke_with_args(call);
         }
+        "generate_series" if is_timestamp_series() => {
+            |arguments, target| generate_timestamps(arguments, target, true)
+        }
+        "range" if is_timestamp_series() => |arguments, target| generate_timestamps(arguments, target, false),
         "greatest" if is_encodable_nested_type(&result_type) => |values, _| select_extremes(values, true),
         "least" if is_encodable_nested_type(&result_type) => |values, _| select_extremes(values, false),
         "log" => compute_logarithms,

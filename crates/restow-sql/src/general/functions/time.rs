@@ -24,6 +24,8 @@ use crate::time_zone::{find_local_offset, get_offset};
 pub(in crate::general) const ADD_INTERVAL: &str = "AddInterval";
 /// `date_bin(width, timestamp[, origin])` for a width without months. The origin is in nanoseconds.
 pub(in crate::general) const BIN_TIME: &str = "BinTime";
+/// The nanoseconds from the Unix epoch to a date or a timestamp, as a decimal, which holds them for every year.
+pub(in crate::general) const EPOCH_NANOSECONDS: &str = "EpochNanoseconds";
 /// The nanoseconds in an interval or a duration. A month counts as 30 days.
 pub(in crate::general) const INTERVAL_LENGTH: &str = "IntervalLength";
 /// `extract(epoch FROM interval)`, in which a year has 365.25 days.
@@ -44,10 +46,11 @@ pub(in crate::general) struct Calendar {
     zone: Option<Tz>,
 }
 
-pub(super) fn create_functions() -> [Arc<ScalarUDF>; 7] {
+pub(super) fn create_functions() -> [Arc<ScalarUDF>; 8] {
     [
         define_function(ADD_INTERVAL, get_first_type, add_intervals),
         define_function(BIN_TIME, |types| Ok(types[1].clone()), bin_times),
+        define_function(EPOCH_NANOSECONDS, |_| Ok(WIDE_INTEGER), count_epoch_nanoseconds),
         define_function(INTERVAL_LENGTH, |_| Ok(WIDE_INTEGER), measure_intervals),
         define_function(
             TO_INTERVAL,
@@ -312,6 +315,15 @@ fn scale_intervals(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
     Ok(Arc::new(
         rows.map(|row| row.map(scale_interval).transpose()).collect::<Result<IntervalMonthDayNanoArray>>()?,
     ))
+}
+
+fn count_epoch_nanoseconds(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+    let unit_ns = match arguments[0].data_type() {
+        DataType::Timestamp(unit, _) => get_nanoseconds_per_unit(*unit).into(),
+        _ => DAY,
+    };
+    let instants: Decimal128Array = get_counts(&arguments[0])?.unary(|count| i128::from(count) * unit_ns);
+    Ok(Arc::new(instants.with_data_type(WIDE_INTEGER)))
 }
 
 fn measure_intervals(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, new_empty_array};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{DataType, Field, FieldRef};
 use datafusion::common::Result;
 use datafusion::logical_expr::preimage::PreimageResult;
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -12,6 +12,7 @@ use datafusion::logical_expr::{
 };
 
 use super::corrections::{CORRECTED_FUNCTIONS, invoke_corrected};
+use super::series::get_series_type;
 use super::text::count_characters;
 
 /// `regexp_like` becomes a `LIKE` that loses backslashes, and `log(x, x)` becomes 1 even for a negative `x`.
@@ -49,7 +50,11 @@ impl ScalarUDFImpl for Wrapper {
     }
 
     fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
-        self.0.return_field_from_args(call)
+        let types = Vec::from_iter(call.arg_fields.iter().map(|field| field.data_type().clone()));
+        match get_series_type(&types).filter(|_| matches!(self.name(), "generate_series" | "range")) {
+            Some(data_type) => Ok(Field::new(self.name(), data_type, true).into()),
+            None => self.0.return_field_from_args(call),
+        }
     }
 
     /// A comparison of a year becomes a range of the column, which lets a scan skip data.

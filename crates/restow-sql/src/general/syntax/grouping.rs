@@ -1,10 +1,13 @@
 //! Writes `ROLLUP` and `CUBE` as `GROUPING SETS`, the only form in which DataFusion accepts a repeated key or a
 //! list of keys in parentheses.
 
+use std::collections::{BTreeSet, HashSet};
+
 use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
 
 use super::comparisons::can_repeat;
-use super::skip_parentheses;
+use super::scope_columns::Scope;
+use super::{add_label, skip_parentheses};
 
 /// Replaces each key that is the alias of a constant by its position. The planner would read an integer's value as one.
 pub(super) fn resolve_constant_aliases(select: &mut Select, is_input: impl Fn(&str) -> bool) {
@@ -20,6 +23,44 @@ pub(super) fn resolve_constant_aliases(select: &mut Select, is_input: impl Fn(&s
             && !is_input(&name.value)
         {
             *key = Expr::value(Value::Number((index + 1).to_string(), false));
+        }
+    }
+}
+
+/// Labels each output that is a key of grouping sets and equals an earlier such output. The planner would merge the keys.
+pub(super) fn label_equal_keys(select: &mut Select, scope: &Scope) {
+    let GroupByExpr::Expressions(items, _) = &select.group_by else { return };
+    if !items.iter().any(|item| matches!(item, Expr::GroupingSets(_))) {
+        return;
+    }
+    let outputs = Vec::from_iter(select.projection.iter().map_while(|item| match item {
+        SelectItem::ExprWithAlias { expr, alias } => {
+            Some((scope.normalize_expression(expr), alias.value.clone()))
+        }
+        _ => None,
+    }));
+    let keys: HashSet<&Expr> = HashSet::from_iter(items.iter().flat_map(|item| match item {
+        Expr::GroupingSets(sets) => sets.iter().flatten().collect(),
+        key => vec![key],
+    }));
+    let find_output = |key: &Expr| match key {
+        Expr::Value(literal) if let Value::Number(digits, _) = &literal.value => {
+            digits.parse::<usize>().ok()?.checked_sub(1).filter(|index| *index < outputs.len())
+        }
+        Expr::Identifier(name) if !scope.has_column(&name.value) => {
+            outputs.iter().position(|(_, alias)| *alias == name.value)
+        }
+        _ => {
+            let key = scope.normalize_expression(key);
+            outputs.iter().position(|(expr, _)| *expr == key)
+        }
+    };
+    let mut key_expressions = HashSet::new();
+    for index in BTreeSet::from_iter(keys.into_iter().filter_map(find_output)) {
+        if !key_expressions.insert(&outputs[index].0)
+            && let SelectItem::ExprWithAlias { expr, .. } = &mut select.projection[index]
+        {
+            add_label(expr, format!("output {index}"));
         }
     }
 }

@@ -67,6 +67,7 @@ fn list_value_operands(expr: &mut ast::Expr) -> Vec<&mut ast::Expr> {
         Expr::Case { conditions, else_result, .. } => {
             conditions.iter_mut().map(|branch| &mut branch.result).chain(else_result.as_deref_mut()).collect()
         }
+        Expr::Dictionary(fields) => fields.iter_mut().map(|field| &mut *field.value).collect(),
         Expr::Array(array) => array.elem.iter_mut().collect(),
         Expr::Cast { expr, data_type, .. } if *data_type != NUMBER_TYPE => vec![expr],
         Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) => {

@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use restow_types::{Error, Result};
 
+use super::scope_columns::Scope;
 use super::{quote_name, skip_parentheses};
 
 /// Parentheses do not change what a position or a name refers to.
@@ -55,11 +56,11 @@ pub(super) fn resolve_distinct_keys(select: &mut Select) -> Result<()> {
 }
 
 /// `outputs` are the names of the select list, whose items all have an alias.
-pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: impl Fn(&str) -> bool) {
+pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], scope: &Scope) -> Result<()> {
     let (SetExpr::Select(select), Some(OrderByKind::Expressions(keys))) =
         (&mut *query.body, query.order_by.as_mut().map(|order| &mut order.kind))
     else {
-        return;
+        return Ok(());
     };
     let has_distinct_keys = matches!(select.distinct, Some(Distinct::On(_)));
     let can_add_items = select.distinct.is_none() && !matches!(select.group_by, GroupByExpr::All(_));
@@ -78,7 +79,7 @@ pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: 
             continue;
         }
         let find_alias = |expr: &Expr| match expr {
-            Expr::Identifier(name) if !is_input(&name.value) => find_output(&name.value),
+            Expr::Identifier(name) if !scope.has_column(&name.value) => find_output(&name.value),
             _ => None,
         };
         let needs_input = |expr: &Expr| match expr {
@@ -95,7 +96,7 @@ pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: 
         });
         if !can_add_items {
             if has_subquery.is_continue() {
-                name_selected_inputs(&mut key.expr, &items, outputs, &is_input);
+                name_selected_inputs(&mut key.expr, &items, outputs, scope)?;
             }
             continue;
         }
@@ -116,27 +117,35 @@ pub(super) fn select_sort_keys(query: &mut Query, outputs: &[String], is_input: 
         let exprs = outputs.iter().map(|name| SelectItem::UnnamedExpr(Expr::Identifier(quote_name(name))));
         query.pipe_operators.insert(0, PipeOperator::Select { exprs: exprs.collect() });
     }
+    Ok(())
 }
 
 /// Replaces each input column in `key` that an output of another value hides by the output that selects it, if any.
-fn name_selected_inputs(key: &mut Expr, items: &[Expr], outputs: &[String], is_input: impl Fn(&str) -> bool) {
-    let _ = visit_expressions_mut(key, |expr| {
-        if let Expr::Identifier(name) = expr
-            && is_input(&name.value)
-            && outputs.contains(&name.value)
-        {
-            let is_column = |item: &Expr| match skip_parentheses(item) {
-                Expr::Identifier(column) => column.value == name.value,
-                Expr::CompoundIdentifier(parts) => parts[parts.len() - 1].value == name.value,
-                _ => false,
-            };
-            let selecting = items.iter().zip(outputs).filter(|(item, _)| is_column(item));
-            if let Some((_, output)) = selecting.min_by_key(|(_, output)| **output != name.value) {
-                *name = quote_name(output);
-            }
+fn name_selected_inputs(key: &mut Expr, items: &[Expr], outputs: &[String], scope: &Scope) -> Result<()> {
+    let flow = visit_expressions_mut(key, |expr| {
+        let Expr::Identifier(name) = expr else { return ControlFlow::Continue(()) };
+        if !outputs.contains(&name.value) {
+            return ControlFlow::Continue(());
         }
-        ControlFlow::<()>::Continue(())
+        let columns = Vec::from_iter(scope.columns.iter().filter(|column| column.name == name.value));
+        let is_column = |item: &Expr| {
+            let item = scope.normalize_expression(item);
+            columns.iter().any(|column| column.to_expression() == item)
+        };
+        let selecting = items.iter().zip(outputs).filter(|(item, _)| is_column(item));
+        match selecting.min_by_key(|(_, output)| **output != name.value) {
+            Some((_, output)) if *output != name.value && columns.len() > 1 => {
+                return ControlFlow::Break(Error::invalid_input(format!(
+                    "the name {name} in an expression of ORDER BY is ambiguous, since several tables have that column; \
+                     qualify it, or give the output another name"
+                )));
+            }
+            Some((_, output)) => *name = quote_name(output),
+            None => {}
+        }
+        ControlFlow::Continue(())
     });
+    flow.break_value().map_or(Ok(()), Err)
 }
 
 fn get_aliased_expression(item: &SelectItem) -> Option<&Expr> {

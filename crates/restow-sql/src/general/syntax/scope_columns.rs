@@ -1,12 +1,14 @@
 //! The columns that a `FROM` clause offers, and how a join merges those of its sides.
 
+use std::ops::ControlFlow;
+
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, ExcludeSelectItem, Expr, Join, JoinConstraint, JoinOperator, PipeOperator, SelectItem,
-    SelectItemQualifiedWildcardKind, Value, WildcardAdditionalOptions,
+    SelectItemQualifiedWildcardKind, Value, WildcardAdditionalOptions, visit_expressions_mut,
 };
 use restow_types::{Error, ROW_ID_COLUMN_NAME, Result};
 
-use super::{connect_operands, create_call, create_operation, quote_name};
+use super::{connect_operands, create_call, create_operation, quote_name, take_expression};
 use crate::parse::get_table_name;
 
 /// The column names of a relation, or `None` if only DataFusion's planner can tell them.
@@ -68,6 +70,29 @@ impl Scope {
     pub(super) fn find_column(&self, name: &str) -> Option<&Column> {
         let mut matches = self.columns.iter().filter(|column| column.name == name);
         matches.next().filter(|_| matches.next().is_none())
+    }
+
+    pub(super) fn has_column(&self, name: &str) -> bool {
+        self.columns.iter().any(|column| column.name == name)
+    }
+
+    /// Returns `expr` with qualified columns and without parentheses, for a comparison with another such result.
+    pub(super) fn normalize_expression(&self, expr: &Expr) -> Expr {
+        let mut expr = expr.clone();
+        let _ = visit_expressions_mut(&mut expr, |expr| {
+            match expr {
+                Expr::Nested(inner) => *expr = take_expression(inner),
+                Expr::Identifier(name) if let Some(column) = self.find_column(&name.value) => {
+                    *expr = column.to_expression()
+                }
+                Expr::CompoundIdentifier(parts) => {
+                    parts.iter_mut().for_each(|part| *part = quote_name(&part.value))
+                }
+                _ => {}
+            }
+            ControlFlow::<()>::Continue(())
+        });
+        expr
     }
 
     /// Removes the column `name` from `*`, and returns it.

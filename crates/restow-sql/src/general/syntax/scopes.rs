@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use restow_types::{Error, Result};
 
-use super::grouping::{resolve_constant_aliases, resolve_key_positions};
+use super::grouping::{label_equal_keys, resolve_constant_aliases, resolve_key_positions};
 use super::order::{
     check_set_operation_key, reject_negative_position, remove_parentheses, resolve_distinct_keys,
     select_sort_keys,
@@ -113,7 +113,7 @@ impl Resolver<'_> {
         }
         let has_pipe = !query.pipe_operators.is_empty();
         if let (Some(names), Some(scope)) = (&names, self.scopes.last()) {
-            select_sort_keys(query, names, |name| scope.columns.iter().any(|column| column.name == name));
+            select_sort_keys(query, names, scope)?;
         }
         self.scopes.truncate(scope_count);
         self.scopes.push(Scope { is_incomplete: true, ..Scope::default() });
@@ -214,6 +214,7 @@ impl Resolver<'_> {
         }
         self.resolve_clause(&mut select.group_by)?;
         resolve_constant_aliases(select, |name| scope.columns.iter().any(|column| column.name == name));
+        label_equal_keys(select, &scope);
         resolve_key_positions(select);
         self.resolve_clause(&mut select.having)?;
         self.resolve_clause(&mut select.named_window)?;
