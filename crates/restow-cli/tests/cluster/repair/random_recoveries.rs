@@ -10,9 +10,11 @@ use super::*;
 
 const NODE_COUNT: usize = 8;
 const MAX_LOST_NODE_COUNT: usize = 3;
+const DEFAULT_SEEDS: [u64; 4] = [0, 1, 2, 5];
 const SEED_COUNT: u64 = 3;
 
-async fn run_seed(seed: u64) {
+/// Returns each condition that the test must cover, and whether this seed has it.
+async fn run_seed(seed: u64) -> [(&'static str, bool); 7] {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let joined_count = if random.random() { 3 } else { 0 };
     let options = ClusterOptions { node_count: NODE_COUNT - joined_count, ..ClusterOptions::default() };
@@ -36,14 +38,17 @@ async fn run_seed(seed: u64) {
     );
 
     scenario.stop_nodes(stale_nodes).await;
-    if random.random_ratio(1, 3) {
+    let is_restored = random.random_ratio(1, 3);
+    if is_restored {
         scenario.restore_table().await;
     }
     scenario.append_batches(random.random_range(0..6)).await;
-    if random.random() {
+    let has_schema_change = random.random();
+    if has_schema_change {
         scenario.add_extra_column().await;
     }
     scenario.append_batches(random.random_range(0..6)).await;
+    let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
     scenario.destroy_disks(emptied_nodes, lost_nodes).await;
     println!("seed {seed}: lost {} rows", scenario.recover_cluster().await);
 
@@ -60,11 +65,24 @@ async fn run_seed(seed: u64) {
     scenario.restore_table().await;
     scenario.assert_all_batches().await;
     println!("seed {seed}: passed");
+    [
+        ("a stale node", !stale_nodes.is_empty()),
+        ("an emptied node", !emptied_nodes.is_empty()),
+        ("a lost node", !lost_nodes.is_empty()),
+        ("a sealed container", snapshot.containers.iter().any(|entry| entry.publication.is_sealed)),
+        ("a schema change", has_schema_change),
+        ("a restored table", is_restored),
+        ("a grown cluster", joined_count > 0),
+    ]
 }
 
 /// `RESTOW_FIRST_SEED` selects other seeds.
 #[tokio::test(flavor = "multi_thread")]
 async fn random_recoveries_keep_every_surviving_row() {
-    let first_seed = std::env::var("RESTOW_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap());
-    join_all((first_seed..first_seed + SEED_COUNT).map(run_seed)).await;
+    let first_seed = std::env::var("RESTOW_FIRST_SEED").ok().map(|seed| seed.parse::<u64>().unwrap());
+    let seeds = first_seed.map_or(DEFAULT_SEEDS.to_vec(), |seed| (seed..seed + SEED_COUNT).collect());
+    let conditions = join_all(seeds.into_iter().map(run_seed)).await.concat();
+    for (name, _) in conditions.iter().filter(|_| first_seed.is_none()) {
+        assert!(conditions.contains(&(name, true)), "no default seed has {name}");
+    }
 }
