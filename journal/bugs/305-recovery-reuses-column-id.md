@@ -35,4 +35,4 @@ The operator renames the column.
 Not with today's formats. Only the table's log stores a name: blocks and container logs have ids and types, and the directory has the first
 schema. The name is lost only with every copy of that entry, apart from caches in memory, which may be stale. Keeping it would take a copy of
 each schema change outside the log, committed with it. A rename could still be lost, and a wrong name is worse than one that is plainly
-made up. No value is lost.
+made up. No value is lost. `an_added_column_keeps_its_name_when_every_disk_of_the_log_is_lost` is expected to fail.

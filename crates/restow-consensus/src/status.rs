@@ -37,7 +37,7 @@ impl Membership {
     }
 
     /// Returns the sets of which a decision needs a majority.
-    pub(crate) fn get_voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
+    pub fn get_voter_sets(&self) -> impl Iterator<Item = &BTreeSet<NodeId>> {
         [&self.voters, &self.outgoing_voters].into_iter().filter(|voters| !voters.is_empty())
     }
 
@@ -141,6 +141,9 @@ pub struct GroupStatus {
     /// The applied membership.
     pub membership: Membership,
     pub non_voting_reason: Option<NonVotingReason>,
+    /// Whether the replica may vote, or could until [`NonVotingReason::Diverged`] stopped it. Its log then has every
+    /// entry that it has acknowledged.
+    pub has_passed_gate: bool,
     /// Why the replica accepts no writes: a failed write to the log store, or a state that cannot be restored.
     pub failure: Option<String>,
     /// Whether the replica hears its leader and has still not stored what was committed 5 seconds ago.

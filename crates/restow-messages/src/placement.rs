@@ -211,6 +211,8 @@ pub struct ForceRecovery {
     /// The nodes whose inventories the recovered group takes over.
     pub live_nodes: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
+    /// The directory adopts no container of these tables from this id on, since those are of a lost history.
+    pub container_id_limits: std::collections::BTreeMap<restow_types::TableId, restow_types::ContainerId>,
 }
 
 impl Request for ForceRecovery {

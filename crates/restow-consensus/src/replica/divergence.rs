@@ -31,7 +31,7 @@ impl<M: StateMachine> Replica<M> {
         self.abandon_proposals("the group has lost acknowledged commits");
         self.blocked_appends.clear();
         self.snapshots.incoming = None;
-        self.gate = Some(Gate::for_divergence(self.is_corrupt(), &mut self.random));
+        self.gate = Some(Gate::for_divergence(self.is_corrupt(), self.gate.is_none(), &mut self.random));
         self.get_other_members().into_iter().for_each(|peer| self.send_request(peer, Body::Diverged));
     }
 
@@ -53,7 +53,12 @@ impl<M: StateMachine> Replica<M> {
             return true;
         }
         tracing::error!(group = %self.group_id, "the log of node {source} lacks the committed entry at {commit}");
-        self.report_divergence(self.raft.term);
+        // Without a witness, a later epoch comes from a forced recovery, which `source` has yet to follow.
+        self.report_divergence(if self.witness.is_none() {
+            self.raft.term.min(term)
+        } else {
+            self.raft.term
+        });
         false
     }
 

@@ -36,6 +36,8 @@ pub struct Gate {
     observation: Observation,
     /// Whether the group has lost acknowledged entries; see `divergence`.
     pub is_diverged: bool,
+    /// Whether the replica was voting when it learned of that.
+    pub was_voting: bool,
     /// The ticks since the gate's creation or its last progress.
     pub stalled_ticks: u32,
 }
@@ -60,13 +62,14 @@ impl Gate {
             witness_min_log_position: None,
             observation: Observation::Unneeded,
             is_diverged: false,
+            was_voting: false,
             stalled_ticks: 0,
         }
     }
 
     /// Returns a gate that never opens.
-    pub fn for_divergence(is_corrupt: bool, random: &mut ChaCha8Rng) -> Self {
-        Self { is_probing: false, is_diverged: true, ..Self::new(is_corrupt, random) }
+    pub fn for_divergence(is_corrupt: bool, was_voting: bool, random: &mut ChaCha8Rng) -> Self {
+        Self { is_probing: false, is_diverged: true, was_voting, ..Self::new(is_corrupt, random) }
     }
 }
 

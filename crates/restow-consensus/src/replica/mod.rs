@@ -175,6 +175,7 @@ impl<M: StateMachine> Replica<M> {
             is_ready_leader: self.is_ready_leader(),
             membership: self.membership.clone(),
             non_voting_reason: self.get_non_voting_reason(),
+            has_passed_gate: self.gate.as_ref().is_none_or(|gate| gate.was_voting),
             failure: self.get_failure().cloned(),
             is_lagging: self.slowness.is_lagging,
         }

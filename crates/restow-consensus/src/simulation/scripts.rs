@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use restow_types::{GroupId, NodeId, TableId};
 
 use super::ChecksumWorkload;
@@ -272,6 +274,33 @@ fn a_dead_voter_that_returns_with_lost_commits_keeps_them_and_stops_the_group_un
         (0..100).for_each(|_| script.tick_among(&nodes));
         assert!(script.statuses.values().all(|status| status.non_voting_reason.is_none()));
         assert_eq!(script.read_state(4), script.read_state(leader));
+    }
+}
+
+/// The node with the lost commits can copy from a peer that has yet to follow the recovery.
+#[test]
+fn lost_commits_do_not_stop_a_group_again_after_its_forced_recovery() {
+    let nodes = [0, 1, 2, 3, 4];
+    for seed in 0..100 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let (mut script, _) = restart_four_old_disks(false);
+        let (leader, _) = script.elect_among(&nodes[..4]);
+        script.messages.clear();
+        (0..100).for_each(|_| script.tick_among(&nodes));
+        script.submit(leader, 100, Request::PreviewForcedRecovery);
+        let expected_last = script.outcomes[&100].as_ref().unwrap().position;
+        script.submit(leader, 101, Request::ForceRecovery { expected_last, command: "recover".into() });
+        for _ in 0..100 {
+            nodes.iter().for_each(|node| script.run_on(*node, MultiRaft::tick));
+            for _ in 0..script.messages.len() {
+                let message = script.messages.remove(random.random_range(0..script.messages.len()));
+                if random.random_ratio(2, 3) {
+                    script.deliver(vec![message]);
+                }
+            }
+        }
+        (0..200).for_each(|_| script.tick_among(&nodes));
+        assert!(script.statuses.values().all(|status| status.non_voting_reason.is_none()), "seed {seed}");
     }
 }
 

@@ -71,7 +71,12 @@ async fn commit_and_publish(
         Err(Rejection::Sealed) => return Ok(CommitUploadResponse::Sealed),
         Err(rejection) => return Err(leadership.confirm_conflict(rejection.into()).await.into()),
     };
-    Ok(CommitUploadResponse::Committed(leadership.publish_receipt(receipt).await?))
+    let commit = leadership.publish_receipt(receipt).await?;
+    if name_version.is_some() {
+        let replica = &leadership.replica;
+        replica.shared.node.table_log_positions.record_append(replica.key.table);
+    }
+    Ok(CommitUploadResponse::Committed(commit))
 }
 
 impl Leadership {

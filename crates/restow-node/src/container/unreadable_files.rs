@@ -77,10 +77,7 @@ impl ContainerService {
         }
         if self.may_have_file(key).await {
             let path = self.get_file_path(key);
-            tracing::error!(
-                "{} is of a lost container whose id is in use again; renaming it",
-                path.display()
-            );
+            tracing::error!("{} is of a container that its table has lost; renaming it", path.display());
             run_blocking(move || rename_file(&path, "lost")).await?;
         }
         Ok(())

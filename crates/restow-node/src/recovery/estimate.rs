@@ -11,11 +11,11 @@ use futures::{StreamExt, stream};
 use restow_protocol::TableHandle;
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::messages::recovery::{
-    AppliedContainer, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, NodeInventory, StoredReplica,
+    AppliedContainer, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, StoredReplica,
 };
 use restow_state::directory::Placement;
 use restow_state::table::{ContainerPosition, TableSnapshot};
-use restow_types::{ContainerKey, Error, GroupId, NodeId, TableId};
+use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, TableId};
 
 use super::inventory::Inventories;
 use super::plan::Plan;
@@ -39,11 +39,11 @@ pub(super) struct LossEstimate {
 /// The state of the cluster in one round.
 pub(super) struct Survey<'a> {
     node: &'a Node,
-    plan: &'a Plan,
-    placements: &'a BTreeMap<GroupId, Placement>,
-    replicas: BTreeMap<GroupId, Vec<(NodeId, &'a StoredReplica)>>,
+    pub plan: &'a Plan,
+    pub placements: &'a BTreeMap<GroupId, Placement>,
+    pub replicas: BTreeMap<GroupId, Vec<(NodeId, &'a StoredReplica)>>,
     table_names: BTreeMap<TableId, &'a str>,
-    inventories: &'a Inventories,
+    pub inventories: &'a Inventories,
 }
 
 impl<'a> Survey<'a> {
@@ -115,7 +115,7 @@ impl<'a> Survey<'a> {
         (planned.or(best.map(|(node, _)| *node)), best.and_then(|(_, replica)| replica.applied))
     }
 
-    fn describe_group(&self, group: GroupId) -> GroupLoss {
+    pub fn describe_group(&self, group: GroupId) -> GroupLoss {
         let (source, applied) = self.find_source(group);
         // A missing block can hold any of the rows.
         let applied = applied.filter(|applied| !applied.has_missing_blocks);
@@ -129,27 +129,14 @@ impl<'a> Survey<'a> {
             max_lost_row_count: applied.is_some_and(|applied| applied.is_sealed).then_some(0),
             lost_blocks: Vec::new(),
             dropping_nodes: Vec::new(),
+            needs_drop_confirmation: false,
+            has_lost_history: !group.is_container() && self.is_diverged(group),
+            excluded_containers: Vec::new(),
         }
     }
 
-    /// Describes the tables that the directory's recovery drops although most of their log's replicas do not know that.
-    /// Such a table may have taken appends since the directory lost its drop.
-    fn list_repeated_drops(&self) -> Vec<GroupLoss> {
-        let describe_drop = |(&group, placement): (&GroupId, &Placement)| {
-            let GroupId::Table(table) = group else { return None };
-            let knows_drop = |inventory: &NodeInventory| {
-                inventory.directory_copy.as_ref().is_some_and(|copy| copy.dropped_tables.contains(&table))
-            };
-            let nodes = self.inventories.iter().filter(|(_, it)| knows_drop(it)).map(|(node, _)| *node);
-            let dropping_nodes = Vec::from_iter(nodes);
-            (!dropping_nodes.is_empty() && self.get_replicas(group).len() > placement.replicas.len() / 2)
-                .then(|| GroupLoss { dropping_nodes, ..self.describe_group(group) })
-        };
-        self.placements.iter().filter_map(describe_drop).collect()
-    }
-
     /// Returns `None` if the log is unavailable, and `Some(None)` if the table has been dropped.
-    async fn read_table(&self, table: TableId) -> Option<Option<Arc<TableSnapshot>>> {
+    pub async fn read_table(&self, table: TableId) -> Option<Option<Arc<TableSnapshot>>> {
         let replicas = self.placements.get(&GroupId::Table(table))?.list_holders();
         let location = TableLocation { id: table, name: self.get_table_name(table), replicas };
         let handle = TableHandle::new(self.node.pool.clone(), location);
@@ -198,9 +185,26 @@ impl LossEstimate {
             let loss = self.groups.entry(*group).or_insert_with(|| survey.describe_group(*group));
             loss.source = Some(plan.source);
         }
-        if survey.plan.groups.contains_key(&GroupId::Directory) {
-            self.groups.extend(survey.list_repeated_drops().into_iter().map(|loss| (loss.group, loss)));
+        self.add_lost_histories(survey);
+    }
+
+    fn add_lost_histories(&mut self, survey: &Survey<'_>) {
+        for loss in self.groups.values_mut().filter(|loss| !loss.group.is_container()) {
+            loss.has_lost_history |= survey.is_diverged(loss.group);
         }
+        for (table, limit) in survey.find_container_id_limits() {
+            let get_group = |container| GroupId::Container(ContainerKey { table, container });
+            let groups = survey.placements.range(get_group(limit)..=get_group(ContainerId::MAX));
+            let containers = Vec::from_iter(groups.filter_map(|(group, _)| match group {
+                GroupId::Container(key) => Some(key.container),
+                _ => None,
+            }));
+            containers.iter().for_each(|container| _ = self.groups.remove(&get_group(*container)));
+            let group = GroupId::Table(table);
+            self.groups.entry(group).or_insert_with(|| survey.describe_group(group)).excluded_containers =
+                containers;
+        }
+        self.groups.extend(survey.list_repeated_drops().into_iter().map(|loss| (loss.group, loss)));
     }
 
     /// Adds the data blocks that no replica has intact, in the containers where a read has failed. Returns why a

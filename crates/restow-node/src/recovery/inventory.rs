@@ -7,7 +7,7 @@ use restow_protocol::messages::directory::ListContainers;
 use restow_protocol::messages::recovery::{NodeInventory, ReadInventory};
 use restow_state::directory::{Assignment, ClusterInventory, InitialReplica, Placement};
 use restow_state::table::TableInventory;
-use restow_types::{Error, GroupId, NodeId, Result, TableId};
+use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result, TableId};
 
 use crate::Node;
 
@@ -72,8 +72,19 @@ pub(super) fn merge_inventories(inventories: &Inventories) -> ClusterInventory {
     cluster
 }
 
-pub async fn collect_cluster_inventory(node: &Node, live_nodes: &[NodeId]) -> Result<ClusterInventory> {
-    Ok(merge_inventories(&read_inventories(node, live_nodes, None).await?))
+/// Leaves out the containers of each table in `container_id_limits` from that id on.
+pub async fn collect_cluster_inventory(
+    node: &Node,
+    live_nodes: &[NodeId],
+    container_id_limits: &BTreeMap<TableId, ContainerId>,
+) -> Result<ClusterInventory> {
+    let mut cluster = merge_inventories(&read_inventories(node, live_nodes, None).await?);
+    let is_kept =
+        |key: &ContainerKey| container_id_limits.get(&key.table).is_none_or(|limit| key.container < *limit);
+    cluster.placements.retain(|group, _| !matches!(group, GroupId::Container(key) if !is_kept(key)));
+    cluster.holders.retain(|group, _| cluster.placements.contains_key(group));
+    cluster.released_containers.retain(is_kept);
+    Ok(cluster)
 }
 
 /// The directory must be available. It has every container that has a replica, even after its own recovery, unless it

@@ -5,6 +5,7 @@
 
 mod estimate;
 mod inventory;
+mod lost_history;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,9 +67,11 @@ impl RecoveryService {
     async fn recover_cluster(self: Arc<Self>, request: RecoverCluster) -> Result<RecoveryReport> {
         let task = tokio::spawn(async move {
             let _guard = self.lock.lock().await;
-            let RecoverCluster { scope, live_nodes, lost_nodes } = &request;
+            let RecoverCluster { scope, live_nodes, lost_nodes, confirmed_drops } = &request;
             self.node.pool.discover_nodes(live_nodes).await;
-            Recovery { node: &self.node, scope: *scope, live_nodes, lost_nodes }.run_rounds().await
+            Recovery { node: &self.node, scope: *scope, live_nodes, lost_nodes, confirmed_drops }
+                .run_rounds()
+                .await
         });
         task.await.map_err(Error::internal)?
     }
@@ -79,6 +82,7 @@ struct Recovery<'a> {
     scope: RecoveryScope,
     live_nodes: &'a [NodeId],
     lost_nodes: &'a [NodeId],
+    confirmed_drops: &'a [String],
 }
 
 #[derive(Default)]
@@ -159,6 +163,7 @@ impl Recovery<'_> {
             return Ok(outcome);
         }
         if directory_plan.is_some() {
+            self.check_repeated_drops(&survey)?;
             let group = GroupId::Directory;
             self.run_steps(&mut outcome, [(group, self.force_group(&plan, &survey, group))]).await;
             return Ok(outcome);
@@ -186,6 +191,7 @@ impl Recovery<'_> {
         if outcome.changed_groups.is_empty() && self.scope == RecoveryScope::Cluster {
             outcome.is_provisional = plan.is_provisional;
             self.reconcile_tables(&mut outcome, &plan, &placements).await;
+            outcome.failures.extend(self.remove_lost_replicas(&survey).await.err());
             let waiting_groups = plan.waiting_groups.iter().filter(|group| placements.contains_key(group));
             let describe_wait =
                 |group| Error::unavailable(format!("{group} still waits for its other replicas"));
@@ -242,6 +248,7 @@ impl Recovery<'_> {
             other_survivors: plan.other_survivors.clone(),
             live_nodes: self.live_nodes.to_vec(),
             lost_nodes: self.lost_nodes.to_vec(),
+            container_id_limits: survey.find_container_id_limits(),
         };
         self.node.pool.call(plan.source, &request).await?;
         if group == GroupId::Directory {

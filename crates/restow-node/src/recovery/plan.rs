@@ -15,6 +15,8 @@ pub(super) struct GroupPlan {
     pub source: NodeId,
     pub replica: SurvivingReplica,
     pub other_survivors: Vec<NodeId>,
+    /// The term of each survivor's last entry.
+    pub last_terms: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Default)]
@@ -26,7 +28,7 @@ pub(super) struct Plan {
     pub waiting_groups: Vec<GroupId>,
     /// The replicas that are not open, and may have commits that the survivors lack.
     pub unexamined_replicas: Vec<(GroupId, NodeId, Error)>,
-    unregistered_node: Option<NodeId>,
+    pub unregistered_node: Option<NodeId>,
 }
 
 impl Recovery<'_> {
@@ -64,9 +66,10 @@ impl Recovery<'_> {
                 plan.is_provisional = true;
                 plan.waiting_groups.extend((!is_stalled).then_some(group));
             }
+            let last_terms = survivors.iter().map(|(node, it)| (*node, it.last_position.term)).collect();
             if let Some((source, replica)) = survivors.pop().filter(|_| is_stalled) {
                 let other_survivors = survivors.into_iter().map(|(node, _)| node).collect();
-                plan.groups.insert(group, GroupPlan { source, replica, other_survivors });
+                plan.groups.insert(group, GroupPlan { source, replica, other_survivors, last_terms });
             }
         }
         Ok(plan)

@@ -1,6 +1,6 @@
 //! The operator's recovery of a group that has lost a majority, or its only copies of a published commit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -135,6 +135,11 @@ impl ReplicaManager {
                 }
                 _ => None,
             };
+            let table_log = match group {
+                GroupId::Table(table) => self.table_logs.describe_applied_log(table),
+                _ => None,
+            };
+            let is_diverged = reason == Some(&NonVotingReason::Diverged);
             let is_intact = match reason {
                 None => status.is_some(),
                 Some(NonVotingReason::CatchingUp { .. } | NonVotingReason::Diverged) => false,
@@ -151,9 +156,32 @@ impl ReplicaManager {
                 is_sole_voter,
                 is_unreadable,
                 applied,
+                table_log,
+                is_diverged,
             });
         }
-        Ok(NodeInventory { replicas, directory_copy: request.table.is_none().then(|| self.copy_directory()) })
+        Ok(NodeInventory {
+            replicas,
+            directory_copy: request.table.is_none().then(|| self.copy_directory()),
+            unconfirmed_commits: self.node.table_log_positions.unconfirmed_commits.list_commits(),
+            append_positions: self.node.table_log_positions.get_append_positions(),
+        })
+    }
+
+    /// See [`DirectoryCopy::container_counts`].
+    fn count_directory_containers(&self) -> BTreeMap<TableId, u32> {
+        let Ok(replica) = self.directory.get_replica() else { return BTreeMap::new() };
+        replica.read_applied(|state| {
+            let count_containers = |table| {
+                let placed_ids = state.iter_container_placements(table).map(|(key, _)| key.container);
+                placed_ids.chain(state.iter_released_containers(table)).max().map_or(0, |id| id.0 + 1)
+            };
+            let tables = state.iter_placements().filter(|(group, _)| !group.is_container());
+            tables
+                .filter_map(|(group, _)| group.get_table())
+                .map(|table| (table, count_containers(table)))
+                .collect()
+        })
     }
 
     fn copy_directory(&self) -> DirectoryCopy {
@@ -171,6 +199,7 @@ impl ReplicaManager {
                 .fold(self.authenticator.count_consecutive_table_ids(), u32::max),
             dropped_tables,
             released_containers: self.released_containers.lock().iter().copied().collect(),
+            container_counts: self.count_directory_containers(),
             topology: self.node.pool.subscribe_to_topology().borrow().clone(),
             renames: access.renames.unwrap_or_default(),
             token_version: versions.token_version,
@@ -258,8 +287,14 @@ impl ReplicaManager {
     }
 
     pub(super) async fn force_recovery(self: Arc<Self>, request: ForceRecovery) -> Result<()> {
-        let ForceRecovery { group, expected_last_position, other_survivors, live_nodes, lost_nodes } =
-            request;
+        let ForceRecovery {
+            group,
+            expected_last_position,
+            other_survivors,
+            live_nodes,
+            lost_nodes,
+            container_id_limits,
+        } = request;
         let replica = self.get_open_replica(group)?;
         let _guard = replica.membership_lock.lock().await;
         // Checked before the table log changes, and again by the recovery itself.
@@ -272,7 +307,8 @@ impl ReplicaManager {
         let survivors: Vec<_> = [self.node.id].into_iter().chain(other_survivors).collect();
         let command = match group {
             GroupId::Directory => {
-                let inventory = collect_cluster_inventory(&self.node, &live_nodes).await?;
+                let inventory =
+                    collect_cluster_inventory(&self.node, &live_nodes, &container_id_limits).await?;
                 let inventory =
                     Box::new(ClusterInventory { survivors: survivors.clone(), lost_nodes, ..inventory });
                 serialize_record(&DirectoryCommand::Recover(directory::RecoveryCommand::AdoptInventory(

@@ -6,7 +6,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use restow_protocol::messages::placement::GetPlacement;
-use restow_state::directory::Assignment;
+use restow_protocol::messages::recovery::RemoveLostReplica;
+use restow_state::directory::{Assignment, Placement};
 use restow_types::{Error, GroupId, Result};
 use tokio::sync::watch;
 
@@ -66,6 +67,17 @@ impl ReplicaManager {
         }
         self.assign_replica(assignment, None);
         false
+    }
+
+    pub(super) async fn remove_lost_replica(self: Arc<Self>, request: RemoveLostReplica) -> Result<()> {
+        let group = GroupId::Container(request.key);
+        // A released container that this node has yet to learn of still serves earlier versions.
+        let has_leader = self.get_open_replica(group).is_ok_and(|it| it.group.get_status().leader.is_some());
+        if let Some(slot) = self.replicas.lock().get(&group).filter(|_| !has_leader) {
+            // A placement without replicas supersedes any other.
+            slot.assignment.send_modify(|assignment| assignment.placement = Placement::new(Vec::new()));
+        }
+        Ok(())
     }
 
     /// Removes the replica if `assignment` is of another container. Its file stays for the operator.

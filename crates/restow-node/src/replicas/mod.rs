@@ -134,6 +134,7 @@ impl ReplicaManager {
         router.register(self, Self::read_inventory);
         router.register(self, Self::force_recovery);
         router.register(self, Self::resynchronize);
+        router.register(self, Self::remove_lost_replica);
     }
 
     pub fn is_registered(&self) -> bool {

@@ -35,6 +35,8 @@ const OBSERVER_TIMEOUT: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct TableLogPositions {
     positions: Mutex<BTreeMap<(TableId, Lineage), LogPosition>>,
+    /// For each table, the greatest position when this run of the node last acknowledged an append to it.
+    append_positions: Mutex<BTreeMap<TableId, LogPosition>>,
     has_change: Notify,
     pub unconfirmed_commits: UnconfirmedCommits,
 }
@@ -66,6 +68,7 @@ impl TableLogPositions {
             observations.record_in_memory(request.position);
             if request.is_dropped {
                 observations.positions.lock().retain(|(table, _), _| *table != request.position.table);
+                observations.append_positions.lock().remove(&request.position.table);
             }
             observations.has_change.notify_one();
             Result::<()>::Ok(())
@@ -88,6 +91,17 @@ impl TableLogPositions {
             self.unconfirmed_commits.add_commit(earlier.into());
         }
         *known = position.max(*known);
+    }
+
+    /// Called once a client's append to `table` has been published.
+    pub fn record_append(&self, table: TableId) {
+        let lineages = (table, Lineage(0))..=(table, Lineage(u64::MAX));
+        let position = self.positions.lock().range(lineages).map(|(_, position)| *position).max();
+        self.append_positions.lock().extend(position.map(|position| (table, position)));
+    }
+
+    pub fn get_append_positions(&self) -> BTreeMap<TableId, LogPosition> {
+        self.append_positions.lock().clone()
     }
 
     /// Returns the latest commit of each lineage, and the unconfirmed ones.

@@ -7,8 +7,8 @@ use std::time::Instant;
 use futures::{StreamExt, stream};
 use restow_protocol::messages::directory::{DirectoryContainers, ListContainers, ReleaseContainer};
 use restow_protocol::messages::recovery::{
-    ConfirmTable, ContainerStateReport, FindRecordedAppends, FollowSeal, ReadContainerState, ReadIdArchive,
-    ReconcileTable, SalvageContainer,
+    AppliedTableLog, ConfirmTable, ContainerStateReport, FindRecordedAppends, FollowSeal, ReadContainerState,
+    ReadIdArchive, ReconcileTable, SalvageContainer,
 };
 use restow_protocol::{HandlerError, Request};
 use restow_state::container::{AppendRecord, CommitId};
@@ -17,7 +17,7 @@ use restow_state::table::{
     ContainerEntry, RECOVERED_COLUMN_PREFIX, RecoveryCommand, RecoveryStep, TableCommand, TableSnapshot,
     TableState, WitnessUpdate,
 };
-use restow_types::{ContainerId, ContainerKey, ContainerVersion, Error, GroupId, Lineage, Result};
+use restow_types::{ContainerId, ContainerKey, ContainerVersion, Error, GroupId, Lineage, Result, TableId};
 
 use super::segment_tasks::SegmentedLog;
 use super::{RETRY_DELAY, TableLogService};
@@ -59,6 +59,21 @@ pub(super) async fn confirm_earlier_restore(replica: Arc<SegmentedLog>, entry: T
 }
 
 impl TableLogService {
+    /// Returns `None` unless this node has an open replica of the log.
+    pub fn describe_applied_log(&self, table: TableId) -> Option<AppliedTableLog> {
+        let log = self.get_log(table).ok()?;
+        let status = log.get_group().get_status();
+        let (container_count, is_dropped) =
+            log.read_applied(|state| (state.get_container_count(), state.is_dropped()));
+        Some(AppliedTableLog {
+            position: log.get_applied_position(),
+            container_count,
+            is_dropped,
+            voter_sets: status.membership.get_voter_sets().cloned().collect(),
+            has_passed_gate: status.has_passed_gate,
+        })
+    }
+
     pub(super) async fn reconcile_table(
         self: Arc<Self>,
         ReconcileTable { table }: ReconcileTable,

@@ -9,7 +9,7 @@ use restow_protocol::messages::table::ReadTableReplica;
 use restow_testkit::copy_directory;
 
 use super::*;
-use crate::support::{assert_exit_code, run_restow};
+use crate::support::{assert_exit_code, assert_failure, run_restow};
 use crate::values::get_schema;
 
 const RECOVER: [&str; 3] = ["cluster", "recover", "--accept-data-loss"];
@@ -449,18 +449,32 @@ async fn the_estimate_names_a_table_whose_lost_drop_the_recovery_would_repeat() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the recovery has repeated the drop")]
 async fn a_recovery_keeps_a_table_that_has_taken_appends_since_its_drop_was_lost() {
-    let cluster = lose_drop_and_append().await;
-    run_restow_json(&cluster, &RECOVER).await;
-    let result = cluster.create_client().get_table_snapshot(TABLE).await;
-    assert!(result.is_ok(), "the recovery has repeated the drop");
+    let mut cluster = lose_drop_and_append().await;
+    let name = cluster.get_nodes()[4].name.clone();
+    for extra_arguments in [&[][..], &["--drop-table", "other"]] {
+        let output = run_restow(&cluster, &[&RECOVER[..], extra_arguments].concat()).await;
+        assert_failure(&output, 2, &format!("nodes [{name:?}] know of a drop of tables [{TABLE:?}]"));
+    }
+
+    cluster.kill_node(4);
+    run_restow_json(&cluster, &[&RECOVER[..], &["--lost", &name]].concat()).await;
+    assert_values(&cluster, 0..20).await;
 }
 
-/// The fifth node has a replica of the directory, so the directory is recovered too, and adopts that node's containers.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "rows of the lost history have returned")]
-async fn a_recovered_directory_adopts_no_container_of_a_lost_history() {
+async fn a_recovery_repeats_a_lost_drop_that_the_operator_confirms() {
+    let cluster = lose_drop_and_append().await;
+    run_restow_json(&cluster, &[&RECOVER[..], &["--drop-table", TABLE]].concat()).await;
+    let client = cluster.create_client();
+    create_table(&client, 1000).await;
+    append_batches(&client, 100..110).await;
+    assert_values(&cluster, 100..110).await;
+}
+
+/// Four old disks lose the values `1000..1400`, and the table takes `new_values`. The fifth node returns. It has a replica
+/// of the directory, so the directory needs a recovery too.
+async fn lose_containers_and_append(new_values: Range<i64>) -> ProcessCluster {
     let (mut cluster, client, _) = start_with_container(5, Some(Duration::from_secs(3)), 20).await;
     let others = [0, 1, 2, 3];
     copy_disks(&cluster, &others);
@@ -474,11 +488,56 @@ async fn a_recovered_directory_adopts_no_container_of_a_lost_history() {
     restart_from_copies(&mut cluster, &others);
     let client = cluster.create_client();
     wait_until("the table returns", async || client.get_table_snapshot(TABLE).await.is_ok()).await;
-    append_batches(&client, 10..20).await;
+    append_batches(&client, new_values).await;
+    client.wait_for_placement(client.get_table_snapshot(TABLE).await.unwrap().id).await.unwrap();
     cluster.spawn_node(4).unwrap();
     wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
     wait_for_problem(&client, is_table_log, "cluster recover").await;
+    cluster
+}
+
+/// Returns what `report` says about the table's log.
+fn get_log_loss(report: &serde_json::Value) -> &str {
+    let mut losses = report["groups"].as_array().unwrap().iter().filter(|group| group["table"] == TABLE);
+    losses.next().unwrap()["loss"].as_str().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovered_directory_adopts_no_container_of_a_lost_history() {
+    let mut cluster = lose_containers_and_append(10..20).await;
+    let estimate = run_restow_json(&cluster, &["cluster", "recover"]).await;
+    let report = run_restow_json(&cluster, &RECOVER).await;
+    assert_values(&cluster, 0..20).await;
+    for report in [estimate, report] {
+        assert!(get_log_loss(&report).contains("of that history stay LOST"), "{report}");
+    }
+
+    append_batches(&cluster.create_client(), 20..100).await;
+    assert_values(&cluster, 0..100).await;
+    cluster.wait_until_ready().await.unwrap();
+    let paths = restow_testkit::list_files(&cluster.get_data_directory(4).join("containers"));
+    let lost_paths = paths.iter().filter(|path| path.to_string_lossy().contains(".restow.lost-"));
+    assert!(lost_paths.count() > 1, "the files of the lost containers are deleted: {paths:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_without_later_appends_gets_the_containers_of_its_lost_history_back() {
+    let cluster = lose_containers_and_append(10..10).await;
+    let estimate = run_restow_json(&cluster, &["cluster", "recover"]).await;
+    assert!(get_log_loss(&estimate).contains("those appends may RETURN"), "{estimate}");
     run_restow_json(&cluster, &RECOVER).await;
+    assert!(cluster.create_client().get_table_snapshot(TABLE).await.unwrap().get_row_count() > 20);
+}
+
+/// Two of the four nodes that have continued are lost, so the others may be stale, and every container must be adopted.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "rows of the lost history have returned")]
+async fn a_lost_history_stays_lost_without_a_quorum_of_the_later_one() {
+    let mut cluster = lose_containers_and_append(10..20).await;
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index));
+    let lost = format!("--lost={},{}", cluster.get_nodes()[0].name, cluster.get_nodes()[1].name);
+    let report = run_restow_json(&cluster, &[&RECOVER[..], &[&lost]].concat()).await;
+    assert!(get_log_loss(&report).contains("those appends may RETURN"), "{report}");
     let snapshot = cluster.create_client().get_table_snapshot(TABLE).await.unwrap();
     assert!(snapshot.get_row_count() <= 20, "rows of the lost history have returned");
 }

@@ -197,6 +197,20 @@ async fn a_lost_column_returns_under_another_name_and_a_new_one_is_null() {
     assert_eq!(scenario.run_sql(&query).await, ["true"]);
 }
 
+/// Only the table's log stores the name of an added column.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the column has lost its name")]
+async fn an_added_column_keeps_its_name_when_every_disk_of_the_log_is_lost() {
+    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    scenario.add_extra_column().await;
+    scenario.append_batches(8).await;
+    let log_nodes = scenario.list_log_holders().await;
+    scenario.destroy_disks(&log_nodes, &[]).await;
+    scenario.run_recovery(true).await;
+    let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
+    assert_eq!(snapshot.schema.columns[1].name, "extra", "the column has lost its name");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn retries_add_no_rows_to_the_sealed_containers_that_a_table_log_has_lost() {
     let mut scenario = Scenario::start_with_nodes(8, 0).await;

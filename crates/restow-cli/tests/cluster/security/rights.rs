@@ -169,7 +169,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         recovery::ExchangeNodes, recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
     check_requests!(Level::Node; recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
         recovery::ConfirmTable, recovery::ReconcileTable, recovery::ReadContainerState, recovery::ReadIdArchive,
-        recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ConfirmCommit,
+        recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ConfirmCommit, recovery::RemoveLostReplica,
         recovery::FindRecordedAppends, recovery::FindForkBase, recovery::FindLostBlocks, recovery::FollowSeal);
     check_requests!(Level::Node;
         container::PushBlock, container::FetchBlock, table::FindAppends, table::ImportAppends,
