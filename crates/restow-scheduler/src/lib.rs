@@ -10,6 +10,7 @@ mod fair_queue;
 mod load_config;
 mod pool;
 mod priority;
+mod starvation;
 
 pub use caller_thread::{leave_caller_thread, poll_on_caller_thread};
 pub use continuation::{is_continuing_job, start_continuable};
@@ -19,3 +20,4 @@ pub use load_config::{
 };
 pub use pool::{Backlog, JobOptions, WorkerPool};
 pub use priority::{Priority, get_core_count, read_thread_cpu_time, shorten_time_slice};
+pub use starvation::StarvationProbe;

@@ -21,7 +21,6 @@ use super::budget::{JobBudget, ThreadPermit};
 use super::watch::POLL_INTERVAL;
 use super::{DESCRIPTION_PREFIX, OrganizeOptions, OrganizeStep};
 use crate::global_index::limit_container_share;
-use crate::reorganize::REWRITE_THREADS;
 use crate::{Client, ContainerOutcome, ContainerSnapshot, ReorganizationRequest, TableSnapshot};
 
 /// A change can follow the removal of an index, or one of fewer blocks.
@@ -169,7 +168,8 @@ impl Reviewer {
         let job_base = base.clone();
         let cache = self.cache.clone();
         let thread_count = permit.get_thread_count();
-        let advise = REWRITE_THREADS
+        let advise = client
+            .choose_planning_threads()
             .run_job(move || advisor.advise(&job_base.get_view(), space, &cache, thread_count));
         let create_step = |explanation, is_recommended| OrganizeStep {
             container,

@@ -1,6 +1,7 @@
 //! The block-level API: read the blocks of one container version, write new ones, and commit.
 
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use restow_format::EncodedBlock;
 use restow_rewrite::{BlockSink, ContainerView};
@@ -12,7 +13,7 @@ use super::cancellable_store::CancellableStore;
 use crate::{Client, OpenOutcome, Receipt, RemoteBlockStore, ReorganizationRequest, TableSnapshot, Upload};
 
 /// Rewrites yield to this process's appends and queries, and to nodes on the same machine. Callers bound their number.
-pub(crate) static REWRITE_THREADS: LazyLock<WorkerPool> =
+static REWRITE_THREADS: LazyLock<WorkerPool> =
     LazyLock::new(|| WorkerPool::new("rewrite", Priority::Low, 512));
 /// For the rewrites beyond half of the cores. Nice values add up: ten threads of the pool above weigh as much as an
 /// append's.
@@ -22,6 +23,11 @@ static SURPLUS_REWRITE_THREADS: LazyLock<WorkerPool> =
 /// normal priority, so a short rewrite would time out in every attempt.
 static DEADLINE_REWRITE_THREADS: LazyLock<WorkerPool> =
     LazyLock::new(|| WorkerPool::new("timed rewrite", Priority::BelowNormal, 512));
+/// For rewrites that start at most `NEAR_DEADLINE` before their deadline. On a saturated host, the pool above needs 15 s
+/// for 0.5 s of CPU time, and a thread cannot raise its priority once it is late.
+static URGENT_REWRITE_THREADS: LazyLock<WorkerPool> =
+    LazyLock::new(|| WorkerPool::new("urgent rewrite", Priority::Normal, 512));
+const NEAR_DEADLINE: Duration = Duration::from_secs(60);
 
 /// One version of one container. It stays readable for the version retention period after it is replaced.
 #[derive(Clone)]
@@ -107,9 +113,15 @@ impl Client {
         ContainerOutcome { container: base.id, bytes_written, result }
     }
 
+    /// Planning counts toward the deadline too.
+    pub(crate) fn choose_planning_threads(&self) -> &'static WorkerPool {
+        if self.get_deadline().is_some() { self.choose_rewrite_threads() } else { &REWRITE_THREADS }
+    }
+
     pub(super) fn choose_rewrite_threads(&self) -> &'static WorkerPool {
-        if self.get_deadline().is_some() {
-            &DEADLINE_REWRITE_THREADS
+        if let Some(deadline) = self.get_deadline() {
+            let is_near = deadline <= Instant::now() + NEAR_DEADLINE;
+            if is_near { &URGENT_REWRITE_THREADS } else { &DEADLINE_REWRITE_THREADS }
         } else if REWRITE_THREADS.get_backlog(&Default::default()).jobs.total < get_core_count().div_ceil(2) {
             &REWRITE_THREADS
         } else {

@@ -18,7 +18,6 @@ use restow_rewrite::{Plan, Reorganization, RewriteOptions, plan_reorganization};
 use restow_types::{ContainerId, ContainerVersion, ContentHash, Error, ErrorKind, Result, TableVersion};
 
 pub use backup::{BackupSummary, get_container_path};
-pub(crate) use container::REWRITE_THREADS;
 pub use container::{ContainerOutcome, ContainerSnapshot};
 pub use operations::Operation;
 pub use output_directory::OutputDirectory;
@@ -228,7 +227,7 @@ impl Client {
     ) -> Result<(ContainerSnapshot, Option<Plan>)> {
         let base = self.open_container(&task.snapshot, container, base_version).await?;
         let task = task.clone();
-        REWRITE_THREADS
+        self.choose_planning_threads()
             .run_job(move || {
                 let filter = |block: &_| task.selection.may_match_block(container, block);
                 let plan = plan_reorganization(&base.get_view(), &task.reorganization, &filter)?;

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use restow_protocol::messages::container::TransferClass;
-use restow_scheduler::{LoadConfig, Priority, WorkerPool, get_core_count};
+use restow_scheduler::{LoadConfig, Priority, StarvationProbe, WorkerPool, get_core_count};
 use restow_types::Result;
 use tokio::sync::Semaphore;
 
@@ -15,6 +15,8 @@ const MAX_INLINE_HASH_BYTES: usize = 384 << 10;
 /// A verification of this many uploaded bytes takes about half a second of one core.
 const MAX_SHORT_VERIFICATION_BYTES: u64 = 16 << 20;
 const SHORT_VERIFICATION_THREAD_COUNT: usize = 2;
+/// One thread of normal priority weighs as much as about this many of low priority.
+const LOW_THREADS_PER_NORMAL_THREAD: usize = 9;
 
 /// Appends and reorganizations share no queue, so verifying a reorganization never delays an append (I5).
 pub(super) struct Workers {
@@ -22,6 +24,9 @@ pub(super) struct Workers {
     background: WorkerPool,
     /// On a busy host, a client would wait nine times as long for `background`, and time out.
     short_verifications: WorkerPool,
+    /// Runs one long verification at a time while `background` is starved.
+    long_verifications: WorkerPool,
+    background_probe: StarvationProbe,
     /// Runs the merges that have fallen behind, at the priority of the appends that cause them.
     urgent_merges: WorkerPool,
     /// Hashes the blocks of reorganizations. A merge waits for it on a thread of `background`.
@@ -46,6 +51,8 @@ impl Workers {
                 Priority::Normal,
                 SHORT_VERIFICATION_THREAD_COUNT,
             ),
+            long_verifications: WorkerPool::new("long verification", Priority::Normal, 1),
+            background_probe: StarvationProbe::new(Priority::Low),
             urgent_merges: WorkerPool::new("merge", Priority::Normal, 1),
             reorganizations: WorkerPool::new("block hash", Priority::Low, get_core_count()),
             repairs: WorkerPool::new("repair", Priority::Background, get_core_count().div_ceil(4).max(2)),
@@ -97,8 +104,17 @@ impl Workers {
         verify: impl FnOnce(usize) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let short_count = self.short_verifications.get_backlog(&Default::default()).jobs.total;
-        if byte_count <= MAX_SHORT_VERIFICATION_BYTES && short_count < SHORT_VERIFICATION_THREAD_COUNT {
+        let is_short = byte_count <= MAX_SHORT_VERIFICATION_BYTES;
+        if is_short
+            && (short_count < SHORT_VERIFICATION_THREAD_COUNT
+                || self.background_probe.detect_starvation().await)
+        {
             return self.short_verifications.run_job(move || verify(1)).await;
+        }
+        if !is_short && self.background_probe.detect_starvation().await {
+            // They take the share of the cores that all threads of `background` would, however few blocks there are.
+            let thread_count = self.background.get_max_thread_count().div_ceil(LOW_THREADS_PER_NORMAL_THREAD);
+            return self.long_verifications.run_job(move || verify(thread_count)).await;
         }
         let thread_count = self.choose_verification_thread_count();
         self.run_in_background(move || verify(thread_count)).await

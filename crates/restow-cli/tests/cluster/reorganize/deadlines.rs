@@ -62,3 +62,18 @@ async fn a_rewrite_with_a_deadline_has_a_higher_priority_than_one_without() {
     }
     assert!(nice_values[0] < nice_values[1] || nice_values == [19, 19], "{nice_values:?}");
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewrite_with_a_near_deadline_runs_at_normal_priority() {
+    let fixture = Fixture::start(1, 1000).await;
+    let base = fixture.open_first_container("t").await;
+    let (sender, receiver) = oneshot::channel();
+    let report_nice_value = move |_: &ContainerView, _: &mut dyn BlockSink| {
+        _ = sender.send(rustix::process::getpriority_process(None).unwrap());
+        Err(Error::internal("expected by the test"))
+    };
+    let client = fixture.client.with_timeout(Duration::from_secs(60));
+    client.rewrite_container(&base, create_request(&base), Vec::new(), report_nice_value).await;
+    assert_eq!(receiver.await.unwrap(), rustix::process::getpriority_process(None).unwrap());
+}

@@ -6,3 +6,5 @@ mod fixture;
 mod herd;
 mod hostile_client;
 mod node_merges;
+#[cfg(target_os = "linux")]
+mod starvation;
