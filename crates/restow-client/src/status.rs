@@ -35,7 +35,7 @@ pub struct NodeReport {
     pub is_removed: bool,
     /// The error says why the node did not answer.
     pub status: Result<NodeStatus>,
-    /// The cut links from this node to others, and from this client to it. Only [`Client::check_health`] fills it.
+    /// The cut links from this node to others, and from this client to it. [`Client::get_status`] leaves it empty.
     pub link_problems: Vec<String>,
 }
 
@@ -65,6 +65,17 @@ pub struct DiskSummary {
 }
 
 impl NodeReport {
+    /// Gives a problem to each node that answers this client, but that the directory counts as dead.
+    pub fn add_liveness_problems(reports: &mut [Self], cluster: &ClusterDescription) {
+        for report in reports.iter_mut().filter(|report| report.status.is_ok()) {
+            if cluster.nodes.iter().any(|entry| entry.info.id == report.node.id && entry.is_dead) {
+                let problem =
+                    "the directory counts it as dead, since it answers its leader late or not at all";
+                report.link_problems.push(problem.to_owned());
+            }
+        }
+    }
+
     /// Gives a problem to each replica of a group that can grow on the working nodes, and has yet to.
     pub fn add_missing_replicas(reports: &mut [Self], cluster: &ClusterDescription) {
         let is_usable = |report: &&Self| {

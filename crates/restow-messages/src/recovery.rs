@@ -270,7 +270,7 @@ pub struct ContainerStateReport {
     pub publication: Publication,
     /// The leader's applied position, in its own term.
     pub position: LogPosition,
-    /// The container knows that this version has been published.
+    /// This version has been published, or is so old that the ids of its appends may have been reused.
     pub min_version: ContainerVersion,
     pub appends: Vec<AppendRecord>,
     /// The blocks with the ids of earlier appends after the request's `published_version`.

@@ -10,12 +10,13 @@ use restow_format::get_array_value;
 use restow_partition::{compute_keys, compute_region, compute_value_key};
 use restow_types::table::{GlobalIndexChange, PartitionTreeNode};
 use restow_types::{
-    ColumnId, FanOutClass, GlobalIndexDefinition, GlobalIndexes, KdTreeLayout, KeyAxis, KeyRegion,
-    MAX_KD_TREE_COLUMNS, NodeId, PartitionSample, QueryShape, RangeTest, Result, Value, WeightedPredicate,
+    ColumnId, FanOutClass, GlobalIndexDefinition, GlobalIndexes, KdTreeLayout, KeyAxis, KeyCell, KeyRegion,
+    MAX_KD_TREE_COLUMNS, NodeId, PartitionSample, QueryShape, RangeTest, Result, SplitPoint, Value,
+    WeightedPredicate,
 };
 
 use super::CALL_SECONDS;
-use super::tree::CellTree;
+use super::tree::{CellTree, choose_median_split, restrict_sample};
 
 /// The CPU time of copying a row into an index and ordering it, and that of returning one from it.
 const BUILD_SECONDS_PER_ROW: f64 = 200e-9;
@@ -161,6 +162,17 @@ pub fn place_index(design: IndexDesign, nodes: &[NodeId]) -> GlobalIndexChange {
 
 fn count_partitions(row_count: u64, node_count: usize) -> usize {
     (node_count * PARTITIONS_PER_NODE).min((row_count / MIN_PARTITION_ROWS) as usize).max(2)
+}
+
+/// Returns a split of `cell` into halves with about equal numbers of the rows of a sample of the whole table.
+pub fn choose_table_sample_split(
+    axes: &[KeyAxis],
+    cell: &KeyCell,
+    sample: &TableSample,
+) -> Result<Option<SplitPoint>> {
+    let sample = create_key_sample(axes, sample, Vec::new())?;
+    let sample = (0..axes.len()).fold(sample, |sample, axis| restrict_sample(&sample, cell, axis));
+    Ok(choose_median_split(cell, &sample))
 }
 
 fn create_key_sample(

@@ -14,7 +14,10 @@ mod simulation;
 mod tree;
 
 pub use balance::{BalancePlan, Balancer, ClusterReport, MIN_COPY_COUNT};
-pub use design::{IndexDesign, TableSample, can_serve_query, choose_classes, design_index, place_index};
+pub use design::{
+    IndexDesign, TableSample, can_serve_query, choose_classes, choose_table_sample_split, design_index,
+    place_index,
+};
 pub use fan_out::{FanOutPage, FanOutSummary, MIN_INDEXED_FAN_OUT};
 pub use load::PartitionLoad;
 pub use tree::{choose_isolating_split, choose_median_split};

@@ -45,7 +45,7 @@ impl CellTree {
     }
 }
 
-fn restrict_sample(sample: &PartitionSample, half: &KeyCell, axis: usize) -> PartitionSample {
+pub(super) fn restrict_sample(sample: &PartitionSample, half: &KeyCell, axis: usize) -> PartitionSample {
     let select_keys = |keys: &Vec<i64>| {
         let rows = keys.iter().zip(&sample.keys[axis]).filter(|(_, key)| half.0[axis].contains_key(**key));
         rows.map(|(key, _)| *key).collect()

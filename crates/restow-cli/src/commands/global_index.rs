@@ -2,7 +2,8 @@
 
 use restow_client::{Client, GlobalIndexChange, TableSnapshot};
 use restow_types::{
-    ColumnId, Error, GlobalIndexDefinition, GlobalIndexId, KeyAxis, PartitionId, Result, TableVersion,
+    ColumnId, Error, ErrorKind, GlobalIndexDefinition, GlobalIndexId, KeyAxis, PartitionId, Result,
+    TableVersion,
 };
 use serde_json::{Value, json};
 
@@ -144,7 +145,13 @@ async fn plan_split(
     let found = snapshot.global_indexes.iter_partitions().find(|(_, partition)| partition.id == id);
     let create_conflict = || Error::conflict(format!("partition {id} has been split, merged or dropped"));
     let (index, partition) = found.ok_or_else(create_conflict)?;
-    let point = client.choose_partition_split(snapshot.id, partition, false).await;
+    let point = match client.choose_partition_split(snapshot.id, partition, false).await {
+        // The only copy can be down, or still empty after a restart.
+        Ok(None) | Err(Error { kind: ErrorKind::Unavailable, .. }) => {
+            client.choose_split_from_containers(snapshot, &index.definition, partition).await
+        }
+        result => result,
+    };
     // Its nodes delete a partition that another client has split meanwhile.
     let latest = client.refresh_table_snapshot(snapshot.id).await?;
     latest.global_indexes.iter_partitions().find(|(_, it)| it.id == id).ok_or_else(create_conflict)?;

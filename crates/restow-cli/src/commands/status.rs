@@ -29,6 +29,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let (mut reports, directory) = tokio::join!(client.check_health(), read_directory(&client));
     let tables = directory.map(|(tables, cluster)| {
         NodeReport::add_missing_replicas(&mut reports, &cluster);
+        NodeReport::add_liveness_problems(&mut reports, &cluster);
         tables
     });
     let mut nodes: Vec<_> =

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use restow_advisor::global::{
-    ClusterReport, IndexDesign, choose_isolating_split, choose_median_split, place_index,
+    ClusterReport, IndexDesign, choose_isolating_split, choose_median_split, choose_table_sample_split,
+    place_index,
 };
 use restow_protocol::FailoverPolicy;
 use restow_protocol::messages::global_index::{ChangeGlobalIndexes, ReadIndexReport, SamplePartition};
@@ -82,6 +83,18 @@ impl Client {
         let ((sample, _), _) = self.run_until_deadline(call).await?;
         let choose_split = if isolates_queries { choose_isolating_split } else { choose_median_split };
         Ok(choose_split(&partition.cell, &sample))
+    }
+
+    /// Like [`Self::choose_partition_split`] into halves, but it reads the containers instead of a copy.
+    pub async fn choose_split_from_containers(
+        &self,
+        snapshot: &TableSnapshot,
+        definition: &GlobalIndexDefinition,
+        partition: &Partition,
+    ) -> Result<Option<SplitPoint>> {
+        let columns = Vec::from_iter(definition.axes.iter().map(|axis| axis.column));
+        let sample = self.sample_table(snapshot, &columns).await?;
+        choose_table_sample_split(&definition.axes, &partition.cell, &sample)
     }
 
     pub async fn describe_global_indexes(&self, snapshot: &TableSnapshot) -> Vec<GlobalIndexStatus> {

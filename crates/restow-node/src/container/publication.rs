@@ -88,7 +88,7 @@ impl Leadership {
     /// Waits until the commit is published. Every retry of the commit gets the same table version.
     ///
     /// `InvalidInput` means that the table was dropped without it, and `Conflict` that the container expired without it.
-    /// Every other error is `OutcomeUnknown`.
+    /// An append then gets `VersionExpired`, and goes to the successor. Every other error is `OutcomeUnknown`.
     pub async fn publish_receipt(&self, receipt: CommitReceipt) -> Result<PublishedCommit> {
         let report_unknown_outcome = |error: Error| {
             error
@@ -124,7 +124,12 @@ impl Leadership {
                 Ok(PublishedCommit { receipt, table_version: found.table_version })
             }
             None if is_dropped => Err(create_uncommitted_error(&table)),
-            None if is_expired => Err(Error::conflict(format!("{expiry}, and nothing was committed"))),
+            None if is_expired => {
+                let error = Error::conflict(format!("{expiry}, and nothing was committed"));
+                let state = self.replica.storage.state.read();
+                let is_append = state.iter_append_records(None).any(|append| append.receipt == receipt);
+                Err(if is_append { error.with_kind(ErrorKind::VersionExpired) } else { error })
+            }
             _ => Err(report_unknown_outcome(Error::unavailable(format!(
                 "the table log has another history of {key}"
             )))),

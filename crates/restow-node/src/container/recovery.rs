@@ -50,7 +50,7 @@ pub(super) async fn handle_read_container_state(
             appends: appends.collect(),
             publication,
             position,
-            min_version: state.get_first_recent_version(),
+            min_version: state.get_min_seal_version(replica.shared.node.config.version_retention),
             id_archives: id_archives.map(|archive| archive.id).collect(),
             lost_columns: BTreeMap::new(),
         };

@@ -1,15 +1,32 @@
 //! Follows a seal that the table log made without the container's replicas (invariant I6).
 
+use std::time::Duration;
+
 use restow_types::{ContainerVersion, ContentHash, Result, Statistics};
 
 use crate::table::Publication;
 
-use super::{ContainerState, Rejection};
+use super::{COMMIT_ID_RETENTION_MS, ContainerState, Rejection};
 
 impl ContainerState {
     /// Returns the version up to which the state has been collected or archived, which has thus been published.
     pub fn get_first_recent_version(&self) -> ContainerVersion {
         self.first_recent_version
+    }
+
+    /// Returns the version up to which an append's id in a later container does not prove an early seal.
+    ///
+    /// An id may be reused once it has expired, which a long `version_retention` lets happen before its version is
+    /// collected. Half of the id's lifetime allows for this container's clock, which lags after changes of leader.
+    pub fn get_min_seal_version(&self, version_retention: Duration) -> ContainerVersion {
+        let max_age_ms = COMMIT_ID_RETENTION_MS / 2;
+        let has_long_retention = version_retention > Duration::from_millis(max_age_ms);
+        let old_records = self.commit_records.by_id.values().filter(|record| {
+            has_long_retention
+                && record.receipt.container == self.definition.id
+                && record.clock_ms + max_age_ms < self.clock_ms
+        });
+        old_records.map(|record| record.receipt.version).fold(self.first_recent_version, Ord::max)
     }
 
     /// Returns whether the state includes the published `version`, which has `manifest_hash`.

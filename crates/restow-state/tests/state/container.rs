@@ -183,6 +183,18 @@ fn commit_ids_expire_only_after_the_retention_period() {
     assert!(!state.has_commit_ids());
 }
 
+#[test]
+fn an_append_whose_id_may_have_been_reused_is_below_every_inferred_seal() {
+    const HOUR_MS: u64 = 3_600_000;
+    let mut state = create_container(100);
+    apply_commit(&mut state, create_append(0, 1)).unwrap();
+    apply_commit(&mut state, Commit { clock_ms: 20 * HOUR_MS, ..create_append(1, 1) }).unwrap();
+    let get_version = |hours| state.get_min_seal_version(std::time::Duration::from_millis(hours * HOUR_MS));
+    assert_eq!(get_version(48), ContainerVersion(1));
+    // Had it been published, a short retention would have collected its version.
+    assert_eq!(get_version(1), ContainerVersion(0));
+}
+
 /// A recovery through the witness can lose the entry of the later term, and continue from a log that has the commit.
 #[test]
 fn a_block_is_not_garbage_while_another_log_can_still_commit_it() {

@@ -223,3 +223,15 @@ async fn no_query_fails_while_organizers_move_copies_off_a_paused_isolated_or_em
     fixture.cluster.restart_stopped_nodes().await.unwrap();
     fixture.assert_copies_are_exact().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_command_splits_a_partition_whose_only_copy_is_down() {
+    let mut fixture = start_with_disk_faults(30_000).await;
+    let index = find_node_without_replica(&fixture).await;
+    fixture.create_index(place_all_partitions_on(index)).await;
+    let partitions = fixture.list_partitions().await;
+    fixture.cluster.kill_node(index);
+    let arguments = ["global-index", "split", TABLE, &partitions[0].id.to_string()];
+    assert_eq!(run_restow_json(&fixture.cluster, &arguments).await["partition_count"], partitions.len() + 1);
+    check_query(&fixture.client, LOOKUP).await;
+}

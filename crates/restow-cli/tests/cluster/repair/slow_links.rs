@@ -51,3 +51,17 @@ async fn a_slow_minority_of_the_nodes_counts_as_dead() {
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_names_a_running_node_that_counts_as_dead() {
+    let options =
+        ClusterOptions { node_count: 5, repair_delay: SHORT_REPAIR_DELAY, ..ClusterOptions::default() };
+    let cluster = FaultCluster::start(BINARY.as_ref(), options, &[]).await.unwrap();
+    let slow_index = (cluster.processes.find_leader(GroupId::Directory).await.unwrap_or_default() + 1) % 5;
+    cluster.network.delay_responses(slow_index, Duration::from_millis(350));
+    wait_until("the status reports the slow node", async || {
+        let status = run_restow_json(&cluster.processes, &["status"]).await;
+        status["is_healthy"] == false && status["nodes"][slow_index].to_string().contains("counts it as dead")
+    })
+    .await;
+}

@@ -2,12 +2,13 @@
 //! log available.
 
 use restow_client::{ErrorKind, ReorganizationRequest};
+use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
 use restow_rewrite::{Plan, Reorganization, RewriteOptions, plan_reorganization};
 use restow_testkit::faults::{DiskSwitch, Endpoint, FaultCluster};
 use restow_types::{DiskFault, IndexDefinition};
 
 use super::*;
-use crate::support::{BINARY, run_restow_json};
+use crate::support::{BINARY, assert_exit_code, run_restow, run_restow_json};
 use crate::values::{self, append_values, assert_values};
 
 fn get_cluster_options() -> ClusterOptions {
@@ -210,4 +211,29 @@ async fn no_container_is_sealed_while_its_successor_would_have_no_better_nodes()
     }
     assert_eq!(append_values(&client, 10..20).await.unwrap_err().kind, ErrorKind::Overloaded);
     assert_eq!(client.get_table_snapshot(values::TABLE).await.unwrap().containers.count_entries(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_append_continues_after_its_container_was_sealed_early_and_has_expired() {
+    let mut cluster = start_cluster_with(get_cluster_options()).await;
+    let (client, key, [_, followers @ ..]) = create_table(&mut cluster).await;
+    let snapshot = client.get_table_snapshot(values::TABLE).await.unwrap();
+    let mut upload = client.open_append(&snapshot, "20..30", "20..30").await.unwrap();
+    let mut writer =
+        BlockStreamWriter::new(StoredColumn::list_from_schema(&snapshot.schema), StreamOptions::default());
+    writer.write_batch(values::create_batch(20..30).columns()).unwrap();
+    upload.write_block(writer.flush_blocks().unwrap().remove(0), Vec::new()).await.unwrap();
+    wait_until("the block is staged", async || upload.get_bytes_written() > 0).await;
+
+    followers.iter().for_each(|index| cluster.pause_node(*index).unwrap());
+    append_values(&cluster.create_client(), 10..20).await.unwrap();
+    let statement = format!("ALTER TABLE {} SET (retention = '1s')", values::TABLE);
+    assert_exit_code(&run_restow(&cluster, &["sql", &statement]).await, 0);
+    wait_until("the first container has expired", async || {
+        client.get_table_snapshot(values::TABLE).await.unwrap().get_container(key.container).is_none()
+    })
+    .await;
+    followers.iter().for_each(|index| cluster.resume_node(*index).unwrap());
+    assert!(upload.commit(Vec::new()).await.unwrap().container > key.container);
+    assert_values(&cluster, 10..30).await;
 }
