@@ -5,6 +5,7 @@ import subprocess
 
 import pyarrow as pa
 import pytest
+import restow
 from cluster import INVALID_INPUT, TIMEOUT_SECONDS
 
 
@@ -95,6 +96,46 @@ def test_a_piped_retry_after_a_column_rename_gets_the_first_receipt(
     cluster.run_command("sql", f"ALTER TABLE {table_name} RENAME COLUMN old_name TO new_name")
     assert append_text(name) == version
     assert cluster.fetch_column(f"SELECT new_name FROM {table_name}") == [1]
+
+
+SWAP = ["RENAME COLUMN lat TO swapped", "RENAME COLUMN lon TO lat", "RENAME COLUMN swapped TO lon"]
+
+
+@pytest.mark.parametrize("earlier_changes", [[], SWAP], ids=["unchanged", "swapped"])
+@pytest.mark.parametrize(
+    "changes",
+    [[], SWAP, ["RENAME COLUMN weight TO old_weight", "ADD COLUMN weight DOUBLE"], ["ADD COLUMN note TEXT"]],
+    ids=["none", "swap", "reuse", "ignored"],
+)
+def test_a_retry_keeps_the_meaning_of_its_column_names(
+    cluster, client, table_name, tmp_path, earlier_changes, changes
+):
+    def append_inputs(weight):
+        rows = pa.table({"lat": [53.5], "lon": [10.5], "weight": [weight]})
+        (tmp_path / "rows.csv").write_text(f"lat,lon,weight,note\n53.5,10.5,{weight},a\n")
+        (tmp_path / "rows.jsonl").write_text(json.dumps(rows.to_pylist()[0] | {"note": "a"}) + "\n")
+        options = {"text_options": restow.TextOptions(ignore_unknown_columns=True)}
+        return [
+            client.append(table_name, rows, id="rows").version,
+            client.append(table_name, tmp_path / "rows.csv", id="csv", **options).version,
+            client.append(table_name, tmp_path / "rows.jsonl", id="json", **options).version,
+        ]
+
+    def alter_table(changes):
+        for change in changes:
+            client.sql(f"ALTER TABLE {table_name} {change}")
+
+    client.sql(f"CREATE TABLE {table_name} (lat DOUBLE, lon DOUBLE)")
+    alter_table(["ADD COLUMN weight BIGINT", *earlier_changes])
+    versions = append_inputs(7)
+    alter_table(changes)
+    assert append_inputs(7) == versions
+    with pytest.raises(restow.InvalidInputError, match="different contents"):
+        append_inputs(8)
+    # A new id has the current names.
+    client.append(table_name, pa.table({"lat": [1.5], "lon": [2.5]}), id="next")
+    expected = [1.5, *[10.5 if changes == SWAP else 53.5] * 3]
+    assert cluster.fetch_column(f"SELECT lat FROM {table_name} ORDER BY lat") == expected
 
 
 def test_a_retry_beside_a_slow_run_stores_no_file_twice(cluster, table_name, tmp_path):

@@ -8,8 +8,8 @@
 the id.
 
 **Fix.** If the id has committed, the input may match the schemas up to that commit (`ReadSchemas`). The modes `create`
-and `replace` use a staged table with an id, like `CREATE TABLE ... AS`, which also makes `create` atomic. A retry whose
-old names all exist again on other columns, as after a swap, is still rejected.
+and `replace` use a staged table with an id, like `CREATE TABLE ... AS`, which also makes `create` atomic. Old names
+that exist again on other columns were [fixed later](retry-after-reused-column-name.md).
 
 **Test.** `test_a_retry_after_a_column_rename_gets_the_first_receipt` in `tests/test_append_retries.py`, which replaces
 a test that required the rejection, and `test_a_retried_creation_by_an_ingest_commits_once` in

@@ -64,7 +64,8 @@ impl Client {
         self.run_until_deadline(async { task.await.map_err(Error::internal)? }).await
     }
 
-    /// If the append has committed, returns the schemas of that time whose names differ from today's, newest first.
+    /// If the append has committed, returns the schema of its commit, and then those before it that had other names than
+    /// today's. Returns nothing if that is only today's schema.
     pub(super) async fn list_earlier_schemas(
         &self,
         table: &TableSnapshot,
@@ -74,12 +75,12 @@ impl Client {
             return Ok(Vec::new());
         }
         let Some(receipt) = self.find_append(table, options, None).await? else { return Ok(Vec::new()) };
-        let mut schemas = self.read_schemas(table.id, receipt.version).await?;
-        schemas.retain(|schema| {
-            schema.columns.len() <= table.schema.columns.len()
-                && !table.schema.columns.starts_with(&schema.columns)
-        });
-        Ok(schemas)
+        let schemas = self.read_schemas(table.id, receipt.version).await?.into_iter();
+        let schemas = schemas.filter(|schema| schema.columns.len() <= table.schema.columns.len()).enumerate();
+        let schemas = schemas
+            .filter(|(index, schema)| *index == 0 || !table.schema.columns.starts_with(&schema.columns));
+        let schemas = Vec::from_iter(schemas.map(|(_, schema)| schema));
+        Ok(if matches!(&schemas[..], [schema] if *schema == table.schema) { Vec::new() } else { schemas })
     }
 
     /// Returns the schema of `version`, and then the few before it.

@@ -16,7 +16,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
 use restow_format::{EncodedBlock, StoredColumn};
-use restow_types::{Error, ErrorKind, Result, TableLayout, TableVersion};
+use restow_types::{Error, ErrorKind, Result, TableLayout, TableSchema, TableVersion};
 
 pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
@@ -124,6 +124,7 @@ impl Client {
             snapshot,
             options,
             initial_column_count: None,
+            earlier_schemas: None,
             batches: batches.fuse().boxed(),
             remainder: None,
             mapping: None,
@@ -202,6 +203,8 @@ struct AppendInput<'a> {
     options: &'a AppendOptions,
     /// The number of columns that the table was created with, once it has been read.
     initial_column_count: Option<usize>,
+    /// The result of [`Client::list_earlier_schemas`], once it has been read.
+    earlier_schemas: Option<Vec<Arc<TableSchema>>>,
     batches: BoxStream<'a, Result<RecordBatch>>,
     /// The rows of the current batch that have not been converted.
     remainder: Option<RecordBatch>,
@@ -250,16 +253,22 @@ impl<'a> AppendInput<'a> {
         if let Some((_, mapping)) = self.mapping.as_ref().filter(|(schema, _)| *schema == input) {
             return Ok(mapping.clone());
         }
-        let mapping = match self.map_current_columns(&input).await {
-            Err(error) if error.kind == ErrorKind::InvalidInput => {
-                let schemas = self.client.list_earlier_schemas(self.snapshot, self.options).await?;
-                let mut mapping =
-                    schemas.iter().find_map(|schema| map_columns(schema, &input).ok()).ok_or(error)?;
-                mapping.resize(self.snapshot.schema.columns.len(), None);
-                mapping
-            }
-            result => result?,
+        if self.earlier_schemas.is_none() {
+            self.earlier_schemas = Some(self.client.list_earlier_schemas(self.snapshot, self.options).await?);
+        }
+        let schemas = self.earlier_schemas.clone().unwrap_or_default();
+        let mut earlier_mappings = schemas.iter().map(|schema| map_columns(schema, &input).ok());
+        // A name may belong to another column by now, so a retry prefers the names of its commit.
+        let mut mapping = match earlier_mappings.next().flatten() {
+            Some(mapping) => mapping,
+            None => match self.map_current_columns(&input).await {
+                Err(error) if error.kind == ErrorKind::InvalidInput => {
+                    earlier_mappings.flatten().next().ok_or(error)?
+                }
+                result => result?,
+            },
         };
+        mapping.resize(self.snapshot.schema.columns.len(), None);
         Ok(self.mapping.insert((input, Arc::new(mapping))).1.clone())
     }
 
