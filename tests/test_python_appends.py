@@ -62,6 +62,41 @@ def test_only_a_named_pandas_index_is_a_column(client, table_name):
     assert read_table(client, table_name).to_pydict() == {"n": [5, 7, 8, 1], "label": list("acdb")}
 
 
+@pytest.mark.parametrize(
+    "index",
+    [
+        pandas.date_range("2026-01-01", periods=2),
+        pandas.Index(["a", "b"]),
+        pandas.Index([0.5, 1.5]),
+        pandas.MultiIndex.from_tuples([(0, "a"), (1, "b")]),
+    ],
+    ids=["timestamps", "text", "floats", "levels"],
+)
+def test_an_unnamed_pandas_index_of_data_is_rejected(client, table_name, index):
+    frame = pandas.DataFrame({"n": [4, 5]}, index=index)
+    with pytest.raises(restow.InvalidInputError, match="unnamed index"):
+        client.append(table_name, frame, create=True)
+    assert table_name not in client.list_tables()
+    client.append(table_name, frame.assign(key=index.get_level_values(-1)), create=True)
+    client.append(table_name, frame.assign(key=index.get_level_values(-1)).iloc[:0])
+    assert read_table(client, table_name).shape == (2, 2)
+
+
+@pytest.mark.parametrize(
+    "index",
+    [
+        pandas.Index([3, 1], dtype=object),
+        pandas.Index([3, 1], dtype="Int64"),
+        pandas.Index([3, 1], dtype="int64[pyarrow]"),
+        pandas.MultiIndex.from_tuples([(0, 0), (1, 0)]),
+    ],
+    ids=["object", "nullable", "arrow", "levels"],
+)
+def test_an_unnamed_pandas_index_of_integers_is_left_out(client, table_name, index):
+    client.append(table_name, pandas.DataFrame({"n": [4, 5]}, index=index), create=True)
+    assert read_table(client, table_name).to_pydict() == {"n": [4, 5]}
+
+
 def test_a_text_file_reads_as_on_the_command_line(cluster, client, table_name, tmp_path):
     path = tmp_path / "rows.csv"
     path.write_text("Monthly report\nday;amount;code\n03/04/2026;1,5;N/A\n05/06/2026;2,5;x\n")

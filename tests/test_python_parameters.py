@@ -93,3 +93,11 @@ def test_parameters_bind_outside_the_filter(client, select_ids):
 def test_invalid_parameters_are_rejected(select_ids, parameters, message):
     with pytest.raises(restow.InvalidInputError, match=message):
         select_ids("id = ?", parameters)
+
+
+@pytest.mark.parametrize("convert", [pandas.Series.copy, pandas.Series.tolist, pandas.Series.unique])
+def test_a_missing_text_in_a_list_matches_no_other_text(client, table_name, convert):
+    client.append(table_name, pa.table({"zip": ["01067", "1067", "1067.0"]}), create=True)
+    values = convert(pandas.Series(["01067", float("nan")]))
+    rows = client.sql(f"SELECT zip FROM {table_name} WHERE zip IN (?)", [values]).to_arrow()
+    assert rows[0].to_pylist() == ["01067"]

@@ -10,8 +10,9 @@ from restow.errors import InvalidInputError
 
 
 def convert_pandas_frame(frame: Any) -> pa.Table:
-    # An unnamed index, as left by a filter, holds row numbers and not data.
     has_named_index = any(name is not None for name in frame.index.names)
+    if not has_named_index:
+        check_unnamed_index(frame)
     try:
         table = pa.Table.from_pandas(frame, preserve_index=has_named_index)
     except (pa.ArrowException, ValueError) as error:
@@ -22,6 +23,18 @@ def convert_pandas_frame(frame: Any) -> pa.Table:
     for name, source, column in zip(table.column_names, sources, table.columns, strict=True):
         check_pandas_column(name, source, column)
     return table
+
+
+def check_unnamed_index(frame: Any) -> None:
+    """Only row numbers, as left by a filter, and a copy of a column may be left out."""
+    for level in map(frame.index.get_level_values, range(frame.index.nlevels)):
+        if len(level) == 0 or level.inferred_type == "integer":
+            continue
+        if not any(level.array.equals(column.array) for _, column in frame.items()):
+            raise InvalidInputError(
+                f"the DataFrame has an unnamed index of the type {level.dtype}, which would be lost; "
+                "store it with rename_axis('name'), or discard it with reset_index(drop=True)"
+            )
 
 
 def convert_pandas_series(series: Any) -> pa.ChunkedArray:

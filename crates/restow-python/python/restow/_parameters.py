@@ -49,8 +49,15 @@ def convert_value(value: Any, number: int, is_list_item: bool = False) -> object
             f"parameter {number} is a {type(value).__name__}; for IN (?), pass one of its columns"
         )
     if hasattr(value, "__len__") and not isinstance(value, Mapping) and not is_list_item:
-        return ("list", [convert_value(item, number, True) for item in value])
+        return ("list", replace_missing_texts([convert_value(item, number, True) for item in value]))
     raise create_type_error(value, number)
+
+
+def replace_missing_texts(items: list[object]) -> list[object]:
+    """pandas marks missing text with NaN, which would make the comparison one of floats."""
+    if not any(isinstance(item, str | bytes) for item in items):
+        return items
+    return [None if isinstance(item, float) and item != item else item for item in items]
 
 
 def convert_numpy_scalar(value: Any, number: int, is_list_item: bool) -> object:
