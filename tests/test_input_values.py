@@ -173,6 +173,14 @@ def test_a_real_column_does_not_round_a_whole_number_with_a_point(load_files):
     assert rows["x"] == [16777216, 123456792, numpy.float32(0.1), 123456792]
 
 
+def test_a_real_column_rounds_only_a_fraction(load_files):
+    for value in ["123456789.12", "-16777217.5"]:
+        load_files(f"x\n{value}\n", columns="x REAL", expected_code=INVALID_INPUT)
+    values = ["123456792.25", "0.999999999", "16777215.75", "1.23456789e8"]
+    rows, _ = load_files("x\n" + "\n".join(values) + "\n", columns="x REAL")
+    assert rows["x"] == list(map(numpy.float32, values))
+
+
 def test_a_real_column_takes_its_shortest_digits_beyond_bigint(load_files):
     rows, _ = load_files(f"x\n{10**20}\n{-(10**19)}\n", columns="x REAL")
     assert rows["x"] == [numpy.float32(1e20), numpy.float32(-1e19)]
@@ -275,6 +283,27 @@ def test_an_ordinary_comment_is_skipped(load_files, comment, rows):
 )
 def test_a_header_with_the_form_of_an_ordinary_comment_is_not_skipped(load_files, text):
     load_files(text, expected_code=INVALID_INPUT)
+
+
+@pytest.mark.parametrize("delimiter", [";", "\t", "|"])
+def test_a_header_with_a_hash_decides_the_delimiter(load_files, delimiter):
+    text = "#;Driver;Depot\n1;Doe, Jane;Bonn\n2;Roe, Eva;Ulm\n".replace(";", delimiter)
+    assert load_files(text)[0] == {"#": [1, 2], "Driver": ["Doe, Jane", "Roe, Eva"], "Depot": ["Bonn", "Ulm"]}
+
+
+@pytest.mark.parametrize("columns", [None, "day DATE"])
+@pytest.mark.parametrize(
+    ("text", "options", "expected"),
+    [
+        ("26-Jan-15", ["--date-order", "ymd"], "2026-01-15"),
+        ("26-Jan-15", ["--date-order", "mdy"], "2015-01-26"),
+        ("26-Jan-15", [], "2015-01-26"),
+        ("26-Jan-2015", ["--date-order", "ymd"], "2015-01-26"),
+    ],
+)
+def test_the_date_order_applies_to_a_month_name(load_files, columns, text, options, expected):
+    rows, _ = load_files(f"day\n{text}\n", *options, columns=columns)
+    assert rows == {"day": [datetime.date.fromisoformat(expected)]}
 
 
 def test_a_double_between_two_shortest_forms_stays_a_double(load_files):

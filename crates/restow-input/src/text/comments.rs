@@ -28,6 +28,12 @@ pub(super) fn find_last_comment(text: &str, first_line: u64) -> Option<(u64, &st
     lines.take_while(|(_, line)| line.starts_with('#')).last()
 }
 
+/// Returns whether the delimiter of `sample` splits `comment` into as many fields as each row, and into several.
+pub(super) fn fits_rows(comment: &str, sample: &Sample) -> bool {
+    let width = comment.split(char::from(sample.delimiter)).count();
+    width > 1 && !sample.rows.is_empty() && sample.rows.iter().all(|row| row.fields.len() == width)
+}
+
 /// Returns false if `comment` is a header such as `#id,name`, and fails if it or the next row may be the header.
 /// `sample` has the rows after it.
 pub(super) fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bool> {

@@ -16,6 +16,11 @@ pub(super) struct Timestamp {
 
 enum DateFields {
     Known(NaiveDate),
+    /// A month's name between two numbers of two digits, as in `31-Jan-26`. The day is first unless the order says not.
+    NamedMonth {
+        day_first: NaiveDate,
+        year_first: Option<NaiveDate>,
+    },
     /// Three numbers in the order written, of which the first has at most two digits.
     Unordered {
         numbers: [u32; 3],
@@ -54,7 +59,8 @@ impl Timestamp {
     /// Returns `None` if there is no such date.
     pub fn resolve_date(&self, order: DateOrder) -> Option<NaiveDateTime> {
         let date = match self.date {
-            DateFields::Known(date) => date,
+            DateFields::NamedMonth { year_first, .. } if order == DateOrder::YearFirst => year_first?,
+            DateFields::Known(date) | DateFields::NamedMonth { day_first: date, .. } => date,
             DateFields::Unordered { numbers: [first, second, third], has_short_year, .. } => {
                 let (year, month, day) = match order {
                     DateOrder::DayFirst => (third, second, first),
@@ -129,12 +135,16 @@ impl Scanner<'_> {
         Some(month.number_from_month())
     }
 
-    /// Reads the year that ends `31 Jan 2026` or `Jan 31, 2026`.
-    fn finish_named_date(&mut self, month: u32, day: u32) -> Option<DateFields> {
+    /// Reads the year that ends `31 Jan 2026` or `Jan 31, 2026`. With `may_be_year`, `day` may be a year instead.
+    fn finish_named_date(&mut self, month: u32, day: u32, may_be_year: bool) -> Option<DateFields> {
         self.skip_byte(b",");
         self.skip_byte(b" -/")?;
         let (year, length) = self.read_number(4).filter(|(_, length)| matches!(length, 2 | 4))?;
-        create_date(year, length == 2, month, day).map(DateFields::Known)
+        let day_first = create_date(year, length == 2, month, day)?;
+        Some(match may_be_year && length == 2 {
+            true => DateFields::NamedMonth { day_first, year_first: create_date(day, true, month, year) },
+            false => DateFields::Known(day_first),
+        })
     }
 
     fn read_date(&mut self) -> Option<DateFields> {
@@ -142,12 +152,12 @@ impl Scanner<'_> {
             let month = self.read_month_name()?;
             self.skip_byte(b" -")?;
             let (day, _) = self.read_number(2)?;
-            return self.finish_named_date(month, day);
+            return self.finish_named_date(month, day, false);
         };
         let separator = self.skip_byte(b"-/. ")?;
         let Some((second, _)) = self.read_number(2) else {
             let month = self.read_month_name()?;
-            return self.finish_named_date(month, first).filter(|_| first_length <= 2);
+            return self.finish_named_date(month, first, first_length == 2).filter(|_| first_length <= 2);
         };
         self.skip_byte(&[separator]).filter(|_| separator != b' ')?;
         let (third, third_length) = self.read_number(4)?;

@@ -183,6 +183,9 @@ impl ValueParser<'_> {
         }
         let number = self.parse_number(text, origin)?;
         let value = number.text.parse::<T>().map_err(|_| ValueError::Malformed)?;
+        // Below this limit a `REAL` holds every whole number, and only a fraction is rounded.
+        let changes_integer_part =
+            |exact: f64| exact.abs() > f64::from(1 << f32::MANTISSA_DIGITS) && exact.trunc() != value.into();
         let is_rounded_to_real = || {
             // With a fraction of zeros or beyond `BIGINT`, a whole number can be the shortest digits of a `REAL`.
             let has_shortest_digits = || {
@@ -191,8 +194,7 @@ impl ValueParser<'_> {
             };
             size_of::<T>() == 4
                 && number.get_exponent().is_none()
-                && number.get_fraction_digits().bytes().all(|digit| digit == b'0')
-                && number.text.parse::<f64>().is_ok_and(|whole| whole != value.into())
+                && number.text.parse::<f64>().is_ok_and(changes_integer_part)
                 && !(number.text.parse::<i64>().is_err() && has_shortest_digits())
         };
         let is_underflow = value.into() == 0.0 && number.iter_significant_digits().next().is_some();
