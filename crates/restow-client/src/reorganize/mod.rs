@@ -75,13 +75,14 @@ impl ReorganizeReport {
 }
 
 /// What all containers of one call share.
+#[derive(Clone)]
 struct TableTask {
     snapshot: Arc<TableSnapshot>,
     id: String,
     description: String,
     request_digest: u128,
     reorganization: Reorganization,
-    selection: BlockSelection,
+    selection: Arc<BlockSelection>,
     options: ReorganizeOptions,
 }
 
@@ -89,7 +90,8 @@ impl Client {
     /// Applies `operation` to each container of `table`.
     ///
     /// Blocks are reserved before any row is read. A container whose blocks are taken reports `Conflict`,
-    /// having uploaded nothing, and is not retried. One that only its leader has merged is planned again.
+    /// having uploaded nothing, and is not retried. One that only its leader has merged, or whose base version has
+    /// expired before its turn, is planned again.
     pub async fn reorganize(
         &self,
         table: &str,
@@ -109,7 +111,7 @@ impl Client {
                 .as_ref()
                 .map_or_else(|| operation.to_string(), |predicate| format!("{operation} where {predicate}")),
             request_digest: compute_request_digest(&reorganization, options),
-            selection: BlockSelection::compile(&snapshot.schema, options.predicate.as_deref())?,
+            selection: Arc::new(BlockSelection::compile(&snapshot.schema, options.predicate.as_deref())?),
             snapshot,
             reorganization,
             options: options.clone(),
@@ -148,40 +150,49 @@ impl Client {
     /// A leader postpones its merges only once a client has contacted it, which can be long after the call's start.
     async fn reorganize_past_merges(
         &self,
-        task: Arc<TableTask>,
+        mut task: Arc<TableTask>,
         container: ContainerId,
         mut base_version: ContainerVersion,
     ) -> Option<ContainerOutcome> {
         let mut remaining_count = if task.options.base_version.is_some() { 0 } else { MAX_REPLAN_COUNT };
         loop {
             let outcome = self.reorganize_container(task.clone(), container, base_version).await?;
-            let has_conflict = outcome.result.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict);
-            if !has_conflict || remaining_count == 0 {
+            let has_expired = match outcome.result.as_ref().map_err(|error| error.kind) {
+                Err(ErrorKind::Conflict) if remaining_count > 0 => false,
+                Err(ErrorKind::VersionExpired) if remaining_count > 0 => true,
+                _ => return Some(outcome),
+            };
+            let Ok(Some((snapshot, version))) =
+                self.find_later_base(&task.snapshot, container, base_version, has_expired).await
+            else {
                 return Some(outcome);
-            }
-            match self.find_version_after_merges(&task.snapshot, container, base_version).await {
-                Ok(Some(version)) => base_version = version,
-                Ok(None) | Err(_) => return Some(outcome),
-            }
+            };
+            // The later version can store columns that have been added meanwhile.
+            task = Arc::new(TableTask { snapshot, ..TableTask::clone(&task) });
+            base_version = version;
             remaining_count -= 1;
         }
     }
 
-    /// Returns the container's version if its leader has merged blocks since `base_version`, and no client has
-    /// reorganized it.
-    async fn find_version_after_merges(
+    /// Returns the latest snapshot and the container's version in it, if `base_version` has expired, or if the leader
+    /// has merged blocks since and no client has reorganized the container.
+    async fn find_later_base(
         &self,
         snapshot: &TableSnapshot,
         container: ContainerId,
         base_version: ContainerVersion,
-    ) -> Result<Option<ContainerVersion>> {
+        has_expired: bool,
+    ) -> Result<Option<(Arc<TableSnapshot>, ContainerVersion)>> {
         let latest = self.refresh_table_snapshot(snapshot.id).await?;
-        let mut commits = self.get_container_history(&latest, container).await?;
-        commits.retain(|commit| commit.receipt.version > base_version && !commit.is_append);
-        let has_only_merges = !commits.is_empty() && commits.iter().all(|commit| commit.is_routine());
-        let is_same_table = latest.lineage == snapshot.lineage && latest.schema == snapshot.schema;
-        let entry = latest.get_container(container).filter(|_| has_only_merges && is_same_table);
-        Ok(entry.map(|entry| entry.publication.version))
+        if !has_expired {
+            let mut commits = self.get_container_history(&latest, container).await?;
+            commits.retain(|commit| commit.receipt.version > base_version && !commit.is_append);
+            if commits.is_empty() || !commits.iter().all(|commit| commit.is_routine()) {
+                return Ok(None);
+            }
+        }
+        let entry = latest.get_container(container).filter(|_| latest.lineage == snapshot.lineage);
+        Ok(entry.map(|entry| (latest.clone(), entry.publication.version)))
     }
 
     async fn reorganize_container(
