@@ -33,4 +33,8 @@ both histories have, or whose id the later one has used but not placed.
 `a_table_without_later_appends_gets_the_containers_of_its_lost_history_back`.
 `a_lost_history_stays_lost_without_a_quorum_of_the_later_one` is expected to fail.
 
+These tests wait for the placement of the new container before the fifth node starts. The case of an id that is used but not placed has no test.
+The log's leader requests the placement as soon as it has applied the seal, and nothing lets a test stop the directory between those two steps.
+Without the wait, the outcome would depend on that race.
+
 **Cost.** One new request, and a few fields in a node's inventory. The renamed files stay for the operator to delete.

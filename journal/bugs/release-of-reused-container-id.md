@@ -9,9 +9,9 @@ appends. After the fifth resumes, `cluster recover` deletes 5 of those appends, 
 the same ids.
 
 **Fix.** `merge_inventories` leaves out a release if any node has a live replica with that id. This happens before the command is proposed, so
-old logs replay as before.
+old logs replay as before. That was [too broad](recovery-undoes-expiry.md).
 
 **Cost.** If the directory has lost a release that one holder has not learned either, that container stays. This was already so after a restart
-of the other holders. From reading: the paused node accepts no replica with such an id until it restarts.
+of the other holders. From reading: a paused node that has yet to delete its replica accepts none with that id until it restarts.
 
 **Test.** `a_recovery_keeps_new_containers_whose_ids_have_expired_in_a_lost_history`.

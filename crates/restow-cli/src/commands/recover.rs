@@ -110,7 +110,8 @@ fn describe_loss(client: &Client, loss: &GroupLoss) -> String {
     let kept = loss.kept.unwrap_or_default();
     match (loss.group, loss.published, loss.max_lost_row_count) {
         (GroupId::Directory, ..) => {
-            "it may LOSE the latest tables, containers, drops and token changes that no running node has"
+            "it may LOSE the latest tables, containers, drops and token changes that no running node has, and recently \
+             expired rows may RETURN"
                 .to_owned()
         }
         (GroupId::Table(_), ..) if !loss.dropping_nodes.is_empty() => format!(

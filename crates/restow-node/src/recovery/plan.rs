@@ -35,6 +35,8 @@ impl Recovery<'_> {
     pub(super) async fn plan_groups(&self) -> Result<Plan> {
         let mut request = PreviewRecovery { lost_nodes: self.lost_nodes.to_vec(), groups: None };
         let previews = self.preview_nodes(&request).await?;
+        // A replica that opens between the two previews is in neither.
+        let had_unopened_replica = previews.iter().any(|preview| preview.has_unopened_replica);
         // A replica that has no trouble of its own can still have the longest log, or know a leader.
         request.groups = Some(previews.iter().flat_map(|it| &it.replicas).map(|it| it.group).collect());
         let previews = self.preview_nodes(&request).await?;
@@ -48,7 +50,8 @@ impl Recovery<'_> {
         for group in previews.iter().flat_map(|preview| &preview.led_groups) {
             groups.remove(group);
         }
-        let is_provisional = previews.iter().any(|preview| preview.has_unopened_replica);
+        let is_provisional =
+            had_unopened_replica || previews.iter().any(|preview| preview.has_unopened_replica);
         let mut plan = Plan { is_provisional, ..Plan::default() };
         for (node, preview) in self.live_nodes.iter().zip(previews) {
             let replicas = preview.unexamined_replicas.into_iter();

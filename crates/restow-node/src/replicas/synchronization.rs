@@ -32,6 +32,9 @@ impl ReplicaManager {
     /// Makes the node register again, and read its assignments from the start.
     pub(super) fn repeat_registration(&self) {
         self.is_registered.store(false, Ordering::Release);
+        // The recovered directory repeats the releases that it has kept, and may assign any other container again.
+        let replicas = self.replicas.lock();
+        self.released_containers.lock().retain(|key| replicas.contains_key(&GroupId::Container(*key)));
         self.directory_recovery.notify_one();
     }
 

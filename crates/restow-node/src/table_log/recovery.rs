@@ -232,7 +232,7 @@ impl<'a> Round<'a> {
                 self.adopt_with_appends(container).await?;
             }
         }
-        self.propose_step(RecoveryStep::Complete).await
+        self.propose_step(RecoveryStep::CompleteAndSeal).await
     }
 
     /// Returns `false`, and changes nothing, if the container has appends whose ids the log lacks.

@@ -72,6 +72,9 @@ pub enum RecoveryStep {
     },
     /// Ends the recovery, unless a container is pending, and gives each write stream an open container.
     Complete,
+    /// [`Self::Complete`], which also seals the open containers of a table with several write streams. The stream of an
+    /// adopted container can be a guess, and only a new one is sure to have greater row ids than its stream's rows.
+    CompleteAndSeal,
 }
 
 /// Orders the types that containers report for one lost column. A container with only nulls in it reports `String`, or
@@ -277,6 +280,20 @@ impl TableState {
         }
     }
 
+    fn seal_write_streams(&mut self) {
+        if self.snapshot.options.write_streams == 1 {
+            return;
+        }
+        let entries =
+            self.snapshot.containers.iter().filter(|it| !it.publication.is_sealed && !it.needs_placement());
+        for container in Vec::from_iter(entries.map(|entry| entry.definition.id)) {
+            if self.check_early_seal(container).is_ok() {
+                self.snapshot.version.0 += 1;
+                self.seal_container(container);
+            }
+        }
+    }
+
     fn complete_recovery(&mut self) {
         self.recovery = None;
         for stream in 0..self.snapshot.options.write_streams {
@@ -312,9 +329,14 @@ impl TableState {
                     }
                 }
             }
-            RecoveryStep::Finish { .. } | RecoveryStep::Complete
+            RecoveryStep::Finish { .. } | RecoveryStep::Complete | RecoveryStep::CompleteAndSeal
                 if !recovery.pending_containers.is_empty() => {}
             RecoveryStep::Complete => self.complete_recovery(),
+            RecoveryStep::CompleteAndSeal => {
+                self.recovery = None;
+                self.seal_write_streams();
+                self.complete_recovery();
+            }
             RecoveryStep::Finish { container_count } => {
                 // An early seal that its container has not learned of is lost for good. Any seal adds its successor.
                 let is_incomplete =

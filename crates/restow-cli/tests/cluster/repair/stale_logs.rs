@@ -3,12 +3,13 @@
 use std::process::Stdio;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_client::{ReorganizationRequest, TableOptions};
+use restow_client::{AppendOptions, ReorganizationRequest, TableOptions};
 use restow_format::{BlockStreamWriter, ContainerFile, StoredColumn, StreamOptions};
 use restow_protocol::messages::directory::CreateTable;
+use restow_protocol::messages::placement::GetPlacement;
 use restow_rewrite::{Reorganization, RewriteOptions, plan_reorganization};
 use restow_testkit::faults::{Endpoint, FaultCluster};
-use restow_types::{ColumnType, ContainerId, IndexDefinition};
+use restow_types::{ColumnType, ContainerId, ContainerKey, IndexDefinition};
 
 use super::scenario::{BATCH_ROW_COUNT, Scenario};
 use super::*;
@@ -506,4 +507,96 @@ async fn a_recovered_directory_keeps_the_moves_that_it_has_lost() {
     scenario.recover_cluster().await;
     scenario.append_batches(2).await;
     scenario.retry_appends().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows() {
+    let version_retention = Some(Duration::from_secs(1));
+    let options = ClusterOptions { node_count: 5, version_retention, ..ClusterOptions::default() };
+    let mut scenario = Scenario::start(options, 3, 1).await;
+    scenario.append_batches(40).await;
+    scenario.stop_nodes(&[0]).await;
+    let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
+    let stale_node = scenario.cluster.get_nodes()[0].id;
+    let joined_nodes = Vec::from_iter(scenario.cluster.get_nodes()[5..].iter().map(|node| node.id));
+    let entries = snapshot.containers.iter().filter(|entry| {
+        entry.publication.is_sealed
+            && entry.replicas.contains(&stale_node)
+            && entry.replicas.iter().any(|node| joined_nodes.contains(node))
+    });
+    let expired_ids = Vec::from_iter(entries.map(|entry| entry.definition.id));
+    assert!(!expired_ids.is_empty());
+    scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
+    wait_until("the joined nodes have deleted the sealed containers", async || {
+        let is_deleted = |index, id: &ContainerId| {
+            !scenario
+                .cluster
+                .get_data_directory(index)
+                .join(format!("containers/{}-{id}.restow", scenario.table))
+                .exists()
+        };
+        (5..8).all(|index| expired_ids.iter().all(|id| is_deleted(index, id)))
+    })
+    .await;
+    scenario.lost_nodes = vec![1, 2, 3, 4];
+    (1..5).for_each(|index| scenario.cluster.kill_node(index));
+    scenario.start_stopped_nodes().await;
+
+    scenario.run_recovery(true).await;
+    let snapshot = scenario.cluster.create_client().get_table_snapshot(TABLE).await.unwrap();
+    assert!(expired_ids.iter().all(|id| snapshot.get_container(*id).is_none()), "expired rows have returned");
+}
+
+/// The survivor's disk equals that of a cluster in which nothing has expired.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "expired rows have returned")]
+async fn an_expiry_that_no_survivor_knows_stays_in_effect() {
+    let mut scenario = Scenario::start_with_nodes(3, 0).await;
+    scenario.append_batches(4).await;
+    scenario.stop_nodes(&[0]).await;
+    scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
+    wait_until("the rows expire", async || {
+        scenario.client.get_table_snapshot(TABLE).await.is_ok_and(|it| it.get_row_count() == 0)
+    })
+    .await;
+    scenario.lost_nodes = vec![1, 2];
+    (1..3).for_each(|index| scenario.cluster.kill_node(index));
+    scenario.start_stopped_nodes().await;
+    scenario.run_recovery(true).await;
+    let snapshot = scenario.cluster.create_client().get_table_snapshot(TABLE).await.unwrap();
+    assert_eq!(snapshot.get_row_count(), 0, "expired rows have returned");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn row_ids_keep_increasing_in_a_write_stream_whose_earlier_containers_have_expired() {
+    let options = ClusterOptions { node_count: 5, ..ClusterOptions::default() };
+    let mut scenario = Scenario::start(options, 5, 2).await;
+    let client = scenario.client.clone();
+    let append_to_stream = async |stream: &str, values| {
+        let options = AppendOptions { routing_key: Some(stream.to_owned()), ..AppendOptions::default() };
+        let batches = std::iter::once(Ok(create_batch(values)));
+        client.append_reader(TABLE, batches, &options).await.unwrap().container
+    };
+    for stream in ["1", "0", "1", "0"] {
+        append_to_stream(stream, -2 * BATCH_ROW_COUNT..0).await;
+    }
+    let earlier_ids = [append_to_stream("0", 0..1).await, append_to_stream("1", 1..2).await];
+    assert_eq!(earlier_ids, [5, 4].map(ContainerId));
+    scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
+    for container in (0..4).map(ContainerId) {
+        let request =
+            GetPlacement { group: GroupId::Container(ContainerKey { table: scenario.table, container }) };
+        wait_until("the sealed container is released", async || {
+            client.get_pool().call_directory(&request, client.get_call_deadline()).await.unwrap().is_none()
+        })
+        .await;
+    }
+    let log_nodes = scenario.list_log_holders().await;
+    scenario.destroy_disks(&log_nodes, &[]).await;
+    scenario.run_recovery(true).await;
+
+    assert!(append_to_stream("0", 2..3).await >= earlier_ids[0]);
+    assert!(append_to_stream("1", 3..4).await >= earlier_ids[1]);
+    let query = format!("SELECT value FROM {TABLE} WHERE value IN (0, 2) ORDER BY _row_id");
+    assert_eq!(scenario.run_sql(&query).await, ["0", "2"]);
 }
