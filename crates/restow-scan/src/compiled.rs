@@ -18,7 +18,7 @@ use crate::manifest_summary::KeyRange;
 use crate::output::{OutputKind, OutputPlan, TopKPlan};
 use crate::plan::MAX_PLAN_BYTES;
 use crate::predicate::{Predicate, RowSetBounds, split_filter};
-use crate::{ScanPlan, TopKBound};
+use crate::{ScanPlan, SpillBudget, TopKBound};
 
 /// A plan that has been checked and prepared. Threads can share it.
 pub struct CompiledScan {
@@ -29,6 +29,7 @@ pub struct CompiledScan {
     pub(crate) work_limit: u64,
     /// Past this size, a [`crate::ResultMerger`] spills its partial groups.
     pub(crate) max_merge_bytes: usize,
+    pub(crate) spill_budget: Arc<SpillBudget>,
     /// The CPU time of [`Self::new`], which a node spends for each page.
     pub(crate) compile_time: Duration,
     /// Identifies the filter in the filter cache.
@@ -73,6 +74,11 @@ impl CompiledScan {
         Self { max_merge_bytes: self.max_merge_bytes.min(byte_count), ..self }
     }
 
+    /// Charges the groups that a [`crate::ResultMerger`] spills to `spill_budget`.
+    pub fn with_spill_budget(self, spill_budget: Arc<SpillBudget>) -> Self {
+        Self { spill_budget, ..self }
+    }
+
     fn compile_plan(plan: &ScanPlan, programs: Vec<Arc<Program>>, work_limit: u64) -> Result<Self> {
         let mut compiler = Compiler::new(SlotTable::new(&plan.columns)?, &programs, work_limit);
         let filter = plan.filter.as_ref().map(|filter| compiler.compile_boolean(filter)).transpose()?;
@@ -102,6 +108,7 @@ impl CompiledScan {
             use_pruning: plan.use_pruning,
             work_limit,
             max_merge_bytes: crate::aggregate::MAX_BUFFERED_BYTES,
+            spill_budget: SpillBudget::new(u64::MAX),
             compile_time: Duration::ZERO,
             filter_identity: FilterIdentity::new(plan, &programs),
             output: Arc::new(output),

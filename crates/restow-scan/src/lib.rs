@@ -29,6 +29,7 @@ mod region;
 mod row_builder;
 mod scanner;
 mod slow_programs;
+mod spill;
 mod summary;
 mod zone;
 mod zone_pruning;
@@ -53,4 +54,5 @@ pub use plan::{
 };
 pub use region::{EARTH_RADIUS_M, MAX_VERTEX_COUNT, Point, Region};
 pub use restow_types::{PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
+pub use spill::{SpillBudget, SpillFile};
 pub use summary::ScanSummary;

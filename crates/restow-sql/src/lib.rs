@@ -55,7 +55,7 @@ pub use self::parameters::SqlParameter;
 use self::query::{QueryContext, QueryTable};
 pub use self::result::{SqlResult, SqlStatistics};
 pub use self::statement_list::split_statements;
-pub use self::work_limits::{get_merge_limit_bytes, inherit_work_limits};
+pub use self::work_limits::{get_merge_limit_bytes, get_spill_budget, inherit_work_limits};
 
 const PLAN_COLUMNS: [&str; 1] = ["plan"];
 const TABLE_LIST_COLUMNS: [&str; 1] = ["table_name"];

@@ -14,6 +14,7 @@ use std::time::Instant;
 use datafusion::common::runtime::JoinSetTracer;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool, MemoryReservation};
 use futures::future::BoxFuture;
+use restow_scan::SpillBudget;
 use restow_types::{Error, Result};
 
 use crate::database::create_deadline_error;
@@ -119,10 +120,22 @@ pub fn inherit_work_limits<T>(function: impl FnOnce() -> T) -> impl FnOnce() -> 
     }
 }
 
+/// Returns the memory limit of the current statement.
+pub(crate) fn get_query_limit_bytes() -> usize {
+    let limit_bytes = CURRENT_LIMITS.with_borrow(|limits| limits.as_deref().map(WorkLimits::get_limit_bytes));
+    limit_bytes.unwrap_or(MAX_QUERY_MEMORY_BYTES)
+}
+
 /// Returns the size of the partial groups that a scan of the current statement may hold before it spills them.
 pub fn get_merge_limit_bytes() -> usize {
-    let limit_bytes = CURRENT_LIMITS.with_borrow(|limits| limits.as_deref().map(WorkLimits::get_limit_bytes));
-    limit_bytes.unwrap_or(MAX_QUERY_MEMORY_BYTES) / MERGE_SHARE_DIVISOR
+    get_query_limit_bytes() / MERGE_SHARE_DIVISOR
+}
+
+/// Returns the budget that all spill files of the current statement share.
+pub fn get_spill_budget() -> Arc<SpillBudget> {
+    let memory =
+        CURRENT_LIMITS.with_borrow(|limits| limits.as_ref().map(|limits| limits.get_memory().clone()));
+    memory.unwrap_or_default().spill_budget.clone()
 }
 
 /// Fails if the current statement has timed out, has been cancelled or has ended.

@@ -102,7 +102,8 @@ impl PreparedScan {
     pub fn new(plan: &ScanPlan, programs: Vec<Arc<Program>>) -> Result<Self> {
         let program_binaries = programs.iter().map(|program| program.get_binary().to_vec().into()).collect();
         let compiled = CompiledScan::without_work_limit(plan, programs)?
-            .limit_merge_memory(restow_sql::get_merge_limit_bytes());
+            .limit_merge_memory(restow_sql::get_merge_limit_bytes())
+            .with_spill_budget(restow_sql::get_spill_budget());
         Ok(Self { compiled, plan: serialize(plan).into(), program_binaries })
     }
 }

@@ -14,11 +14,12 @@ use super::dense_set::DenseSet;
 use super::distinct::{expand_lists, find_dense_set};
 use super::groups::GroupTable;
 use super::partitions::{
-    Columns, PARTITION_COUNT, Partition, SpillFile, map_in_parallel, measure_columns, split_by_partition,
+    Columns, PARTITION_COUNT, Partition, convert_spill_error, map_in_parallel, measure_columns,
+    split_by_partition,
 };
 use super::{Accumulator, Aggregation};
 use crate::order::sort_columns;
-use crate::{AggregateFunction, GroupLimit, WorkBudget};
+use crate::{AggregateFunction, GroupLimit, SpillBudget, SpillFile, WorkBudget};
 
 /// The partial groups that one scan holds in memory.
 pub(crate) const MAX_BUFFERED_BYTES: usize = 1 << 30;
@@ -62,12 +63,17 @@ struct GroupMerger {
     /// The size of `pages` and `partitions` in memory.
     byte_count: usize,
     spill_file: Option<SpillFile>,
+    spill_budget: Arc<SpillBudget>,
     /// For lists without groups, it takes every page until the values prove sparse.
     dense_set: Option<DenseSet>,
 }
 
 impl AggregateMerger {
-    pub fn new(aggregation: &Aggregation, max_buffered_bytes: usize) -> Result<Self> {
+    pub fn new(
+        aggregation: &Aggregation,
+        max_buffered_bytes: usize,
+        spill_budget: &Arc<SpillBudget>,
+    ) -> Result<Self> {
         let key_types = aggregation.list_key_types();
         let aggregates = aggregation.list_input_types();
         let mut distinct_pairs = Vec::new();
@@ -75,10 +81,10 @@ impl AggregateMerger {
             if *function == AggregateFunction::CountDistinct {
                 let key_types = key_types.iter().chain([input_type]).cloned().collect();
                 let schema = GroupSchema { key_types, aggregates: Vec::new(), has_lists: true };
-                distinct_pairs.push((index, GroupMerger::new(schema)?));
+                distinct_pairs.push((index, GroupMerger::new(schema, spill_budget)?));
             }
         }
-        let groups = GroupMerger::new(GroupSchema { key_types, aggregates, has_lists: false })?;
+        let groups = GroupMerger::new(GroupSchema { key_types, aggregates, has_lists: false }, spill_budget)?;
         Ok(Self { groups, distinct_pairs, limit: aggregation.limit.clone(), max_buffered_bytes })
     }
 
@@ -211,7 +217,7 @@ impl MergeTable {
 }
 
 impl GroupMerger {
-    fn new(schema: GroupSchema) -> Result<Self> {
+    fn new(schema: GroupSchema, spill_budget: &Arc<SpillBudget>) -> Result<Self> {
         let table = Some(schema.create_table()?);
         let dense_set = match &schema.key_types[..] {
             [value_type] if schema.has_lists => DenseSet::for_type(value_type),
@@ -224,6 +230,7 @@ impl GroupMerger {
             partitions: Vec::new(),
             byte_count: 0,
             spill_file: None,
+            spill_budget: spill_budget.clone(),
             dense_set,
         })
     }
@@ -292,9 +299,11 @@ impl GroupMerger {
         if self.byte_count > max_bytes / 2 {
             let file = match &mut self.spill_file {
                 Some(file) => file,
-                absent => absent.insert(SpillFile::create()?),
+                absent => {
+                    absent.insert(SpillFile::create(self.spill_budget.clone()).map_err(convert_spill_error)?)
+                }
             };
-            self.partitions.iter_mut().try_for_each(|partition| file.write_partition(partition))?;
+            self.partitions.iter_mut().try_for_each(|partition| partition.spill_pieces(file))?;
             self.byte_count = 0;
         }
         Ok(())
@@ -318,7 +327,7 @@ impl GroupMerger {
         let partitions = self.partitions.split_off(self.partitions.len().saturating_sub(partition_count));
         let finish_partition = |mut partition: Partition| {
             let mut table = self.schema.merge_pieces(std::mem::take(&mut partition.pieces))?;
-            for columns in self.spill_file.iter().flat_map(|file| file.read_partition(&partition)) {
+            for columns in self.spill_file.iter().flat_map(|file| partition.read_spilled_pieces(file)) {
                 table.merge_states(&columns?)?;
             }
             finish(table)

@@ -1,10 +1,8 @@
 //! Holds partial groups by the hash of their keys, in memory or in a temporary file, so that threads can merge the
 //! partitions independently.
 
-use std::fs::File;
-use std::io::{Cursor, Write};
+use std::io::{Cursor, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 
 use arrow::array::{Array, ArrayRef, RecordBatch};
@@ -16,6 +14,7 @@ use restow_types::{Error, Result};
 use super::distinct::sort_by_bucket;
 use super::hash_index::{PARTITION_HASHER, finish_hash, mix_word};
 use super::keys::{get_bytes_accessor, visit_keys, visit_valid_rows};
+use crate::SpillFile;
 
 pub(super) const PARTITION_COUNT: usize = 128;
 
@@ -27,11 +26,6 @@ pub(super) struct Partition {
     pub pieces: Vec<Columns>,
     /// Each range of the spill file is an Arrow IPC stream.
     spilled_ranges: Vec<Range<u64>>,
-}
-
-pub(super) struct SpillFile {
-    file: File,
-    length: u64,
 }
 
 pub(super) fn measure_columns(columns: &[ArrayRef]) -> usize {
@@ -84,38 +78,33 @@ pub(super) fn map_in_parallel<T: Send, R: Send>(
     })
 }
 
-fn convert_spill_error(error: std::io::Error) -> Error {
+pub(super) fn convert_spill_error(error: std::io::Error) -> Error {
+    let advice = match error.kind() {
+        ErrorKind::FileTooLarge => "filter its inputs first",
+        _ => "set TMPDIR to a directory with free space",
+    };
     Error::invalid_input(format!(
-        "cannot spill the groups of a query to {}: {error}; set TMPDIR to a directory with free space",
+        "cannot spill the groups of a query to {}: {error}; {advice}",
         std::env::temp_dir().display()
     ))
 }
 
-impl SpillFile {
-    pub fn create() -> Result<Self> {
-        Ok(Self { file: tempfile::tempfile().map_err(convert_spill_error)?, length: 0 })
-    }
-
-    /// Moves the pieces of `partition` from memory to this file.
-    pub fn write_partition(&mut self, partition: &mut Partition) -> Result<()> {
-        for columns in partition.pieces.drain(..) {
+impl Partition {
+    /// Moves the pieces from memory to `file`.
+    pub fn spill_pieces(&mut self, file: &SpillFile) -> Result<()> {
+        for columns in self.pieces.drain(..) {
             let batch = RecordBatch::try_from_iter(columns.into_iter().map(|column| ("", column)))?;
             let mut writer = StreamWriter::try_new(Vec::new(), batch.schema_ref())?;
             writer.write(&batch)?;
-            let bytes = writer.into_inner()?;
-            self.file.write_all(&bytes).map_err(convert_spill_error)?;
-            let start = self.length;
-            self.length += bytes.len() as u64;
-            partition.spilled_ranges.push(start..self.length);
+            self.spilled_ranges.push(file.append_bytes(&writer.into_inner()?).map_err(convert_spill_error)?);
         }
         Ok(())
     }
 
-    /// Reads the spilled pieces of `partition`, one at a time.
-    pub fn read_partition(&self, partition: &Partition) -> impl Iterator<Item = Result<Columns>> {
-        partition.spilled_ranges.iter().map(|range| {
-            let mut bytes = vec![0; (range.end - range.start) as usize];
-            self.file.read_exact_at(&mut bytes, range.start).map_err(convert_spill_error)?;
+    /// Reads the spilled pieces from `file`, one at a time.
+    pub fn read_spilled_pieces(&self, file: &SpillFile) -> impl Iterator<Item = Result<Columns>> {
+        self.spilled_ranges.iter().map(|range| {
+            let bytes = file.read_range(range.clone()).map_err(convert_spill_error)?;
             let batch = StreamReader::try_new(Cursor::new(bytes), None)?.next();
             Ok(batch.ok_or_else(|| Error::internal("a spilled stream has no batch"))??.columns().to_vec())
         })

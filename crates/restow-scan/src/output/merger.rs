@@ -32,9 +32,11 @@ impl ResultMerger {
         let state = match &scan.output.kind {
             OutputKind::Rows => MergeState::Empty,
             OutputKind::TopK(_) => MergeState::TopK(Box::new(OutputBuffer::new(scan)?)),
-            OutputKind::Aggregates(aggregation) => {
-                MergeState::Groups(Box::new(AggregateMerger::new(aggregation, max_buffered_bytes)?))
-            }
+            OutputKind::Aggregates(aggregation) => MergeState::Groups(Box::new(AggregateMerger::new(
+                aggregation,
+                max_buffered_bytes,
+                &scan.spill_budget,
+            )?)),
         };
         Ok(Self { plan: scan.output.clone(), state })
     }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use datafusion::common::{Result, resources_err};
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryLimit, MemoryPool, MemoryReservation};
 use parking_lot::Mutex;
-use restow_scan::ScanSummary;
+use restow_scan::{ScanSummary, SpillBudget};
 use restow_types::Error;
 
 use super::wrap_error;
@@ -36,7 +36,7 @@ pub struct SharedMemory {
 pub struct QueryMemory {
     pool: GreedyMemoryPool,
     limit_bytes: usize,
-    pub(super) spill_limit_bytes: u64,
+    pub(crate) spill_budget: Arc<SpillBudget>,
     shared: Arc<SharedMemory>,
     scans: Mutex<Vec<Arc<Mutex<ScanSummary>>>>,
     /// The result of a function outlasts its reservation.
@@ -65,7 +65,7 @@ impl QueryMemory {
         Self {
             pool: GreedyMemoryPool::new(limit_bytes),
             limit_bytes,
-            spill_limit_bytes,
+            spill_budget: SpillBudget::new(spill_limit_bytes),
             shared,
             scans: Mutex::default(),
             largest_allocation_bytes: AtomicUsize::new(0),

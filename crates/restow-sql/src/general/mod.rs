@@ -70,6 +70,7 @@ mod scan_exec;
 mod session;
 mod shape;
 mod sorted_aggregate;
+mod spill_files;
 mod stored_numbers;
 mod subplans;
 mod subqueries;

@@ -4,6 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Schema};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -20,6 +21,7 @@ use datafusion::physical_optimizer::join_selection::JoinSelection;
 use datafusion::physical_optimizer::limit_pushdown::LimitPushdown;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::execution_plan::replace_children_if_necessary;
+use datafusion::physical_plan::limit::LocalLimitExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
@@ -34,6 +36,11 @@ use super::ordinal::ORDINAL;
 use super::parallel::{distribute_batches, is_large, parallelize_operator};
 use super::probe_slices::slice_probe_input;
 use super::session::SESSION;
+use crate::work_limits::get_query_limit_bytes;
+
+/// The size of an entry of a top-k's heap, without its key.
+const HEAP_ENTRY_BYTES: usize = 48;
+const ESTIMATED_VARIABLE_VALUE_BYTES: usize = 32;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -115,17 +122,32 @@ fn stabilize_sort(plan: Plan) -> Result<Plan> {
     let mut keys = sort.expr().clone();
     keys.push(PhysicalSortExpr::new_default(ordinal_column));
     let numbered: Plan = Arc::new(numbered);
-    let is_parallel = sort.fetch().is_none()
-        && is_large(&numbered)
-        && numbered.output_partitioning().partition_count() == 1;
+    // A top-k cannot spill, so one that would take over half of the query's memory becomes a full sort and a limit.
+    let max_top_k_rows = get_query_limit_bytes() / 2 / estimate_top_k_row_bytes(&keys, &numbered.schema())?;
+    let fetch = sort.fetch().filter(|row_count| *row_count <= max_top_k_rows);
+    let is_parallel =
+        fetch.is_none() && is_large(&numbered) && numbered.output_partitioning().partition_count() == 1;
     let input = if is_parallel { distribute_batches(&numbered)? } else { numbered };
-    let mut sorted: Plan = Arc::new(
-        SortExec::new(keys.clone(), input).with_preserve_partitioning(true).with_fetch(sort.fetch()),
-    );
+    let mut sorted: Plan =
+        Arc::new(SortExec::new(keys.clone(), input).with_preserve_partitioning(true).with_fetch(fetch));
     if is_parallel {
         sorted = Arc::new(SortPreservingMergeExec::new(keys, sorted));
     }
+    if let (Some(row_count), None) = (sort.fetch(), fetch) {
+        sorted = Arc::new(LocalLimitExec::new(sorted, row_count));
+    }
     Ok(Arc::new(ProjectionExec::try_new(columns, sorted)?))
+}
+
+/// A top-k holds the key of each row, and about as many replaced rows as current ones.
+fn estimate_top_k_row_bytes(keys: &LexOrdering, schema: &Schema) -> Result<usize> {
+    let estimate_bytes = |data_type: &DataType| match data_type {
+        DataType::Boolean => 1,
+        _ => data_type.primitive_width().unwrap_or(ESTIMATED_VARIABLE_VALUE_BYTES),
+    };
+    let row_bytes: usize = schema.fields().iter().map(|field| estimate_bytes(field.data_type())).sum();
+    let key_sizes = keys.iter().map(|key| Ok(estimate_bytes(&key.expr.data_type(schema)?)));
+    Ok(HEAP_ENTRY_BYTES + key_sizes.sum::<Result<usize>>()? + 2 * row_bytes)
 }
 
 impl PhysicalOptimizerRule for NodeRule {

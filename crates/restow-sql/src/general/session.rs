@@ -9,6 +9,7 @@ use datafusion::common::runtime::set_join_set_tracer;
 use datafusion::common::{Result, TableReference, plan_err};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::functions::math::signum;
@@ -28,6 +29,7 @@ use super::physical::create_physical_rules;
 use super::planner_hooks::PlannerHooks;
 use super::programs::create_program_function;
 use super::provider::ScanProvider;
+use super::spill_files::SpillFileFactory;
 use crate::query::QueryTable;
 use crate::work_limits::LimitPropagator;
 
@@ -86,8 +88,9 @@ pub(super) fn create_task_context(memory: Arc<QueryMemory>) -> Result<Arc<TaskCo
     if config.options().execution.sort_spill_reservation_bytes > max_merge_bytes {
         config = config.with_sort_spill_reservation_bytes(max_merge_bytes);
     }
+    let spill_files = Arc::new(SpillFileFactory(memory.spill_budget.clone()));
     let runtime = RuntimeEnvBuilder::new()
-        .with_max_temp_directory_size(memory.spill_limit_bytes)
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_temp_file_factory(spill_files))
         .with_max_spill_merge_fan_in(MAX_MERGED_RUNS)
         .with_memory_pool(memory)
         .build_arc()?;

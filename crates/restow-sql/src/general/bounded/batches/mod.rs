@@ -79,7 +79,7 @@ pub(in crate::general) fn bound_batches(plan: Plan) -> Result<Plan> {
     } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         projections::computes_variable_values(projection)
     } else if plan.is::<SortExec>() || plan.is::<SortPreservingMergeExec>() {
-        has_wide_rows && plan.fetch().is_none()
+        plan.fetch().is_none()
     } else {
         plan.is::<UnnestExec>() || plan.is::<WindowAggExec>() || has_wide_rows && plan.is::<FilterExec>()
     };

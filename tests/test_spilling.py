@@ -1,0 +1,99 @@
+"""The temporary files of a gateway's sorts and groupings."""
+
+import contextlib
+import os
+import signal
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from gateway import encode_field, get_root_token, run_query, start_gateway
+from pyarrow import flight
+
+ROW_COUNT = 1_500_000
+TEXT_SORT = "SELECT n, lpad(n::TEXT, 100, 'x') FROM numbers ORDER BY n % 1000"
+
+
+@pytest.fixture(scope="module")
+def events(cluster):
+    """Creates the table `spilled_events` of seven `BIGINT` columns, and returns its rows."""
+    generator = np.random.default_rng(1)
+    columns = {name: generator.integers(0, 3_000_000, ROW_COUNT) for name in ["ts", "a", "b", "c", "d", "e"]}
+    rows = pa.table({"id": np.arange(ROW_COUNT)} | columns)
+    cluster.append_rows("spilled_events", rows)
+    return rows
+
+
+def start_limited_gateway(cluster, query_limit):
+    options = ["--no-organize", "--memory-limit", "2GiB", "--query-memory-limit", query_limit]
+    return start_gateway(cluster, *options)
+
+
+def read_rows(cluster, query_limit, query):
+    with (
+        start_limited_gateway(cluster, query_limit) as gateway,
+        gateway.connect(get_root_token(cluster)) as connection,
+        connection.cursor() as cursor,
+    ):
+        cursor.execute(query)
+        return cursor.fetch_arrow_table()
+
+
+def count_open_files(gateway, directory):
+    file_count = 0
+    for path in Path(f"/proc/{gateway.process_id}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            file_count += path.readlink().is_relative_to(directory)
+    return file_count
+
+
+def test_a_pushed_down_grouping_stops_at_the_spill_limit(cluster, numbers):
+    query = "SELECT count(*), max(n) FROM (SELECT lpad(n::TEXT, {}, 'x'), max(n) n FROM numbers GROUP BY 1)"
+    with start_limited_gateway(cluster, "16MiB") as gateway:
+        token = get_root_token(cluster)
+        error = str(run_query(gateway, token, query.format(160)))
+        assert "cannot spill the groups" in error and f"limit of {128 << 20} bytes" in error
+        assert run_query(gateway, token, query.format(10)) == 1
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_a_stopped_gateway_leaves_no_spill_file(cluster, numbers, tmp_path, monkeypatch, signal_number):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    authorization = f"Bearer {get_root_token(cluster)}".encode()
+    options = flight.FlightCallOptions(headers=[(b"authorization", authorization)])
+    type_url = encode_field(b"\x0a", b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementQuery")
+    command = type_url + encode_field(b"\x12", encode_field(b"\x0a", TEXT_SORT.encode()))
+    with start_limited_gateway(cluster, "64MiB") as gateway, flight.connect(gateway.flight_url) as client:
+        info = client.get_flight_info(flight.FlightDescriptor.for_command(command), options)
+        # The unread result keeps the sort's files open.
+        reader = client.do_get(info.endpoints[0].ticket, options)
+        reader.read_chunk()
+        assert count_open_files(gateway, tmp_path) > 0
+        os.kill(gateway.process_id, signal_number)
+        os.waitid(os.P_PID, gateway.process_id, os.WEXITED | os.WNOWAIT)
+        assert list(tmp_path.iterdir()) == []
+
+
+def test_a_sort_of_fixed_width_rows_spills(cluster, events):
+    rows = read_rows(cluster, "64MiB", "SELECT * FROM spilled_events ORDER BY ts")
+    assert rows["id"].equals(events.sort_by("ts")["id"])
+
+
+def test_a_sort_with_a_large_offset_spills(cluster, events):
+    query = "SELECT id, a, ts FROM spilled_events ORDER BY ts LIMIT 100 OFFSET 1400000"
+    assert read_rows(cluster, "64MiB", query)["id"].equals(events.sort_by("ts")["id"][1_400_000:1_400_100])
+
+
+def test_a_window_with_an_outer_sort_spills(cluster, events):
+    query = "SELECT id, sum(a) OVER (ORDER BY ts, id) AS total FROM spilled_events ORDER BY id"
+    order = np.argsort(events["ts"].to_numpy(), kind="stable")
+    expected = np.empty(ROW_COUNT, np.int64)
+    expected[order] = events["a"].to_numpy()[order].cumsum()
+    assert read_rows(cluster, "128MiB", query)["total"].cast(pa.int64()).equals(pa.chunked_array([expected]))
+
+
+@pytest.mark.xfail(strict=True, reason="a top-k is chosen by an estimate of text, and cannot spill")
+def test_a_sort_of_long_text_with_a_limit_spills(cluster, numbers):
+    query = "SELECT lpad(n::TEXT, 1000, 'x') AS text FROM numbers WHERE n < 90000 ORDER BY text LIMIT 80000"
+    assert len(read_rows(cluster, "64MiB", query)) == 80_000
