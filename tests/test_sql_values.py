@@ -850,6 +850,25 @@ def test_a_hole_is_subtracted_in_either_form_of_its_longitudes(client, west, eas
     assert fetch_rows(client, query) == [(175,), (-179,), (-178,), (-171,)]
 
 
+@pytest.mark.parametrize("year", [1700, 2300])
+def test_a_difference_that_overflows_nanoseconds_is_rejected(client, year):
+    """1700 is over 292 years before the other operand, and 2300 has no value in nanoseconds."""
+    times = {
+        "ns": pa.array([datetime(2026, 1, 1)], pa.timestamp("ns")),
+        "instant": pa.array([datetime(year, 1, 1, tzinfo=UTC)], pa.timestamp("us", "UTC")),
+    }
+    client.append(f"times_{year}", pa.table(times), create=True)
+    for instant in ["instant", "(instant + INTERVAL '90 minutes')", f"TIMESTAMPTZ '{year}-01-01 00:00:00'"]:
+        for difference in [f"ns - {instant}", f"{instant} - ns"]:
+            for query in [
+                f"SELECT extract(epoch FROM {difference}) FROM times_{year}",
+                f"SELECT count(*) FROM times_{year} WHERE extract(epoch FROM {difference}) > 0",
+            ]:
+                for options in RUN_OPTIONS:
+                    with pytest.raises(restow.InvalidInputError, match="overflow"):
+                        fetch_rows(client, query, **options)
+
+
 def test_a_parameter_is_not_a_position(client):
     assert fetch_rows(client, "SELECT n FROM parcels ORDER BY ?, (?), id LIMIT 1", [1, 1]) == [(100,)]
     assert fetch_rows(client, "SELECT count(*) FROM parcels GROUP BY ?", [1]) == [(3,)]

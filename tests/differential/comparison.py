@@ -9,8 +9,10 @@ from .generator import Generator
 from .tables import generate_tables
 
 ACCESS_MODES = [{}, {}, {}, {"no_pushdown": True}]
-# PostgreSQL cannot run a full join on a constant condition, nor DuckDB some lateral joins.
-UNSUPPORTED_JOINS = re.compile("FULL JOIN is only supported with|not supported in LATERAL join conditions")
+# PostgreSQL cannot run a full join on a constant condition, nor DuckDB some lateral joins and subqueries.
+ORACLE_FAILURES = re.compile(
+    "FULL JOIN is only supported with|not supported in LATERAL join conditions|^INTERNAL Error"
+)
 STATED_LIMIT = "steps of the plan"
 
 
@@ -51,7 +53,7 @@ def compare_engines(client, seed, query_count, postgres_connection=None):
                 break
             lines.append(f"  {oracle.dialect}: {expected}")
         else:
-            if actual.rows is not None and UNSUPPORTED_JOINS.search(expected.error or ""):
+            if actual.rows is not None and ORACLE_FAILURES.search(expected.error or ""):
                 report.outcome_counts["undecided"] += 1
             elif STATED_LIMIT in (actual.error or ""):
                 report.outcome_counts["past a stated limit"] += 1

@@ -153,17 +153,18 @@ class Generator:
         kind = self.choose_kind(scope)
         other = self.choose_comparable_kind(kind)
         operator = self.choose(OPERATORS)
+        literal = "{#bare_double}" if other == "double" and self.decide(0.7) else f"{{#{other}}}"
         templates = [
             f"({{{kind}}} {operator} {{{other}}})",
             f"({{{kind}}} {operator} {{{other}}})",
-            f"({{{kind}}} {operator} {{#{other}}})",
-            f"({{{kind}}} {operator} {{#{other}}})",
+            f"({{{kind}}} {operator} {literal})",
+            f"({{{kind}}} {operator} {literal})",
             f"({{{kind}}} IS {{|NOT }}NULL)",
             f"({{{kind}}} IS {{|NOT }}DISTINCT FROM {{{other}}})",
-            f"({{{kind}}} {{|NOT }}BETWEEN {{#{other}}} AND {{{other}}})",
-            f"({{{kind}}} {{|NOT }}IN ({{#{other}}}, {{#{other}}}{{|, NULL}}))",
-            f"({{{kind}}} {{|NOT }}IN ({{#{other}}}, {{{other}}}, {{#{other}}}, {{#{other}}}))",
-            f"({{{kind}}} {operator} {{ANY|ALL}} (ARRAY[{{#{other}}}, {{#{other}}}{{|, NULL}}]))",
+            f"({{{kind}}} {{|NOT }}BETWEEN {literal} AND {{{other}}})",
+            f"({{{kind}}} {{|NOT }}IN ({literal}, {literal}{{|, NULL}}))",
+            f"({{{kind}}} {{|NOT }}IN ({literal}, {{{other}}}, {literal}, {literal}))",
+            f"({{{kind}}} {operator} {{ANY|ALL}} (ARRAY[{literal}, {literal}{{|, NULL}}]))",
         ]
         return self.fill_template(self.choose(templates), scope, depth)
 

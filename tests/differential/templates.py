@@ -26,6 +26,10 @@ def quote(value):
     return "'" + str(value).replace("'", "''") + "'"
 
 
+def double_literal(text):
+    return Dialects(text, f"CAST({text} AS DOUBLE PRECISION)")
+
+
 def binary_literal(digits):
     return Dialects(f"X'{digits}'", f"unhex('{digits}')", f"decode('{digits}', 'hex')")
 
@@ -60,6 +64,8 @@ LITERALS = {
     ],
     "fraction": ["0.1", "0.5", "2.5", "19.99", "1234.37", "7654321.37", "(-0.01)", "2.0", "(0.3 - 0.2)"],
     "double": [f"CAST({text} AS DOUBLE PRECISION)" for text in ["0.5", "2.5", "-0.25", "1.0", "2e0"]],
+    # It acts as a double only beside one, and in a comparison, where every type has its exact value.
+    "bare_double": [double_literal(text) for text in ["0.5", "2.5", "(-0.25)", "1.0", "2e0"]],
     "any_double": [f"CAST('{text}' AS DOUBLE PRECISION)" for text in ["NaN", "Infinity", "-0.0", "0.1"]],
     "real": ["CAST(0.1 AS REAL)", "CAST('NaN' AS REAL)"],
     "text": [quote(text) for text in TEXTS],
@@ -143,6 +149,21 @@ DATE_FIELDS = "{year|quarter|month|week|day|dow|doy|isodow}"
 TRUNCATION_FIELDS = "{year|quarter|month|week|day|hour|minute|second|milliseconds}"
 
 # None of these can fail.
+
+
+def list_bare_double_choices(kind):
+    """Returns the templates that choose between a floating-point expression of `kind` and a bare literal."""
+    operands = [f"{{{kind}}}", "{#bare_double}"]
+    return [f"nullif({operands[0]}, {operands[1]})"] + [
+        template
+        for first, second in [operands, operands[::-1]]
+        for template in [
+            f"{{coalesce|greatest|least}}({first}, {second})",
+            f"CASE WHEN {{boolean}} THEN {first} ELSE {second} END",
+        ]
+    ]
+
+
 TEMPLATES = {
     "int": [
         Dialects("({int} {+|-|*} {int})", "(CAST({0} AS BIGINT) {1} {2})"),
@@ -261,6 +282,7 @@ TEMPLATES = {
         "({double} {+|-|*} {int})",
         "({double} {+|-|*} {0.5|2.5|1.0|2e0})",
         "({double} / {2|4|0.5})",
+        *list_bare_double_choices("double"),
         "{abs|floor|ceil|trunc}({double})",
         "CAST({int} AS DOUBLE PRECISION)",
         cast_result("({@int} ^ {#small})", "({0} ^ {1})", "DOUBLE PRECISION"),
@@ -271,6 +293,7 @@ TEMPLATES = {
         "(- {any_double})",
         "{abs|floor|ceil}({any_double})",
         "({any_double} {+|-} {double})",
+        *list_bare_double_choices("any_double"),
         "CAST({decimal} AS DOUBLE PRECISION)",
         "CAST({bigint} AS {DOUBLE PRECISION|FLOAT(53)})",
         "CAST({real} AS DOUBLE PRECISION)",
@@ -372,6 +395,9 @@ TEMPLATES = {
         f"({{decimal}} {COMPARISON} {{#fraction}})",
         f"({{#fraction}} {COMPARISON} {{wide_decimal}})",
         f"({{any_double}} {COMPARISON} {{#fraction}})",
+        f"({{#bare_double}} {COMPARISON} {{double}})",
+        f"(coalesce({{@int}}, {{#bare_double}}) {COMPARISON} {{double}})",
+        f"(CASE WHEN {{boolean}} THEN {{#bare_double}} ELSE {{#bare_double}} END {COMPARISON} {{double}})",
         Dialects(f"({{@real}} {COMPARISON} {{#fraction}})", "({0} {1} CAST({2} AS REAL))"),
         Dialects(
             f"({{@real}} {COMPARISON} coalesce({{0.1|1e-1|25e-1}}, {{@real}}))",
@@ -450,7 +476,11 @@ FALLIBLE_TEMPLATES = [
     "CAST({@real} AS {SMALLINT|BIGINT})",
     "CAST({@numeric_text} AS {INT|BIGINT|DECIMAL(6, 2)|DOUBLE PRECISION|REAL})",
     # Outside the domain, PostgreSQL fails, and DuckDB gives NaN or an infinity.
-    postgres_only("sqrt({@double})"),
+    Dialects(
+        "sqrt({@double})",
+        "CASE WHEN {0} < 0 THEN error('square root of a negative number') ELSE sqrt({0}) END",
+        "sqrt({0})",
+    ),
     "ln({@double})",
     postgres_only("{@int} / (SELECT {0.0|0.5})"),
 ]
