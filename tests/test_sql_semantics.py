@@ -214,3 +214,21 @@ def test_a_grouping_whose_order_exceeds_the_lookup_limit_runs_in_the_client(clus
     cluster.append_rows("lookup_large", pa.table({"k": [k // 2 for k in range(180_000)]}))
     query = "SELECT g, count(*) AS n FROM lookup_small JOIN lookup_large USING (k) GROUP BY g ORDER BY n"
     assert client.sql(query).to_arrow().to_pylist() == [{"g": g, "n": 60_000} for g in range(3)]
+
+
+def test_a_sort_expression_reads_a_column_that_is_selected_with_its_schema(cluster, table_name):
+    cluster.append_rows(table_name, pa.table({"n": [2, 1, 3]}))
+    query = f"SELECT DISTINCT public.{table_name}.n AS o, -n AS n FROM {table_name} ORDER BY n + 0"
+    assert cluster.fetch_column(query) == [1, 2, 3]
+
+
+@pytest.mark.parametrize("key", ["e.ts + INTERVAL '3 seconds'", "date_trunc('minute', e.ts)", "e.ts::DATE"])
+def test_a_join_of_nanoseconds_with_a_coarser_expression_skips_data(cluster, key):
+    if "nanosecond_readings" not in cluster.fetch_column("SHOW TABLES"):
+        for start in range(0, 40_000, 10_000):
+            seconds = pa.array(range(start, start + 10_000), pa.timestamp("s"))
+            cluster.append_rows("nanosecond_readings", pa.table({"ts": seconds.cast(pa.timestamp("ns"))}))
+        cluster.append_rows("coarse_events", pa.table({"ts": pa.array([5_000_000], pa.timestamp("us"))}))
+    query = f"SELECT count(*) FROM nanosecond_readings r JOIN coarse_events e ON r.ts = {key}"
+    assert cluster.fetch_column(query) == [1]
+    assert cluster.fetch_statistics(query)["rows_scanned"] <= 10_001

@@ -10,6 +10,10 @@
 the years 1900 to 2100, since its result has nanoseconds. A scalar subquery outside the range is still an error beside a column of nanoseconds, which
 must stay bare to skip data.
 
-**Test.** `TIMES` in `tests/test_sql_values.py`.
+**A regression.** Only a join of two columns kept the nanoseconds bare, so a join with `date_trunc('minute', e.ts)` read the whole table. Another
+model that had not written the code found that. Any operand that is not volatile now does. It also found that `MATCH_CONDITION` and `nullif` still
+give the overflow's error, as docs/sql.md states.
 
-**Cost.** A join of nanoseconds with an expression of a coarser unit no longer skips data by its keys. Speed was not measured.
+**Test.** `TIMES` in `tests/test_sql_values.py`, and `test_a_join_of_nanoseconds_with_a_coarser_expression_skips_data`.
+
+**Cost.** Speed was not measured.

@@ -28,6 +28,7 @@ use super::null_safe_joins::move_keys_to_filter;
 use super::number_origins::{
     DECLARED_CAST, INFERRED_CAST, Origin, Origins, create_named_cast, get_element_type, replace_element_type,
 };
+use super::subqueries::is_volatile;
 use super::text_operands::{
     Usage, convert_numbers_beside_text, convert_operands_beside_text, parse_exact_number,
 };
@@ -314,7 +315,8 @@ pub(super) fn unify_expression(expr: &mut Expr, schema: &DFSchema, origins: &Ori
         Expr::ScalarFunction(call) if call.name() == "nvl2" => unify(call.args.iter_mut().skip(1).collect()),
         // The first operand of `AND` leaves the column of nanoseconds bare, so that a join can skip its data.
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right })
-            if left.try_as_col().and(right.try_as_col()).is_some()
+            if [&left, &right].iter().any(|it| is_nanosecond_column(it, schema))
+                && ![&left, &right].iter().any(|it| is_volatile(it))
                 && may_overflow_nanoseconds(&[&**left, &**right], schema) =>
         {
             let types = [left.get_type(schema)?, right.get_type(schema)?];
@@ -365,6 +367,10 @@ fn may_overflow_nanoseconds(operands: &[impl Deref<Target = Expr>], schema: &DFS
         && operands.iter().zip(&types).any(|(operand, data_type)| {
             is_instant(data_type) && !is_in_nanoseconds(data_type) && operand.any_column_refs()
         })
+}
+
+fn is_nanosecond_column(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.try_as_col().is_some() && expr.get_type(schema).is_ok_and(|it| is_in_nanoseconds(&it))
 }
 
 fn is_in_nanoseconds(data_type: &DataType) -> bool {

@@ -234,7 +234,7 @@ fn needs_join(expr: &Expr) -> bool {
 }
 
 /// Returns whether `expr` or one of its subqueries calls a program or `random()`.
-fn is_volatile(expr: &Expr) -> bool {
+pub(super) fn is_volatile(expr: &Expr) -> bool {
     contains_node(expr, |node| {
         node.is_volatile_node()
             || get_subquery(node).is_some_and(|node| has_expression(&node.subquery, &Expr::is_volatile_node))

@@ -86,6 +86,12 @@ impl Scope {
                     *expr = column.to_expression()
                 }
                 Expr::CompoundIdentifier(parts) => {
+                    // DataFusion accepts its default schema, and its catalog, before a table's name.
+                    if let [.., schema, _, _] = parts.as_slice()
+                        && schema.value == "public"
+                    {
+                        parts.drain(..parts.len() - 2);
+                    }
                     parts.iter_mut().for_each(|part| *part = quote_name(&part.value))
                 }
                 _ => {}
