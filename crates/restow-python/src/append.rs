@@ -73,6 +73,13 @@ pub fn append_streams(
             Ok(batch) => Box::new(copy_batch(batch)) as Box<dyn Iterator<Item = _> + Send>,
             Err(error) => Box::new(std::iter::once(Err(error))),
         });
+        let mut read_batch = || {
+            let batch =
+                py.detach(|| batches.next().map(|batch| batch.inspect(|batch| sample.add_batch(batch))));
+            batch.transpose().map_err(convert_input_error)
+        };
+        // Python may have taken these rows from its source already, so they are sampled before a send can fail.
+        let mut first_batch = Some(read_batch()?);
         while let Some(batch) = next_batch {
             let send = std::pin::pin!(sender.send(Some(batch)));
             match wait_interruptibly(py, select(send, &mut upload))? {
@@ -81,8 +88,7 @@ pub fn append_streams(
                 Either::Left((Err(_), upload)) => return Ok(wait_interruptibly(py, upload)??),
                 Either::Right((result, _)) => return Ok(result?),
             }
-            let read_batch = || batches.next().map(|batch| batch.inspect(|batch| sample.add_batch(batch)));
-            next_batch = py.detach(read_batch).transpose().map_err(convert_input_error)?;
+            next_batch = first_batch.take().map_or_else(&mut read_batch, Ok)?;
         }
     }
     Ok(wait_interruptibly(py, async {
