@@ -272,10 +272,8 @@ def test_the_retry_of_a_replacement_does_not_undo_a_later_change(client, proxy, 
         assert client.sql(f"SELECT a FROM {table_name}").to_arrow()[0].to_pylist() == [3]
 
 
-@pytest.mark.parametrize("change", ["replacement", "new source", "rename"])
-def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, client, table_name, change):
-    client.sql(f"CREATE TABLE source_{table_name} AS SELECT 2 AS a")
-    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT * FROM source_{table_name}"
+def publish_by_retry(cluster, client, statement):
+    """Loses the first attempt's publication, and returns the stated id with which a retry has published."""
     with start_proxy(cluster, ["directory.publish_table"]) as request_proxy:
         timeout_seconds = 1
         while not request_proxy.has_request.is_set():
@@ -284,6 +282,14 @@ def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, clie
             timeout_seconds *= 2
         id = re.search(r"--id (\w+)", message)[1]
         client.sql(statement, id=id)
+    return id
+
+
+@pytest.mark.parametrize("change", ["replacement", "new source", "rename"])
+def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, client, table_name, change):
+    client.sql(f"CREATE TABLE source_{table_name} AS SELECT 2 AS a")
+    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT * FROM source_{table_name}"
+    id = publish_by_retry(cluster, client, statement)
     if change == "rename":
         client.sql(f"ALTER TABLE {table_name} RENAME TO old_{table_name}")
     elif change == "new source":
@@ -292,3 +298,21 @@ def test_a_second_retry_of_a_replacement_does_not_undo_a_later_one(cluster, clie
     expected_code = 0 if change == "rename" else UNKNOWN_OUTCOME_CODE
     cluster.run_command("sql", statement, "--id", id, expected_code=expected_code)
     assert cluster.fetch_column(f"SELECT a FROM {table_name}") == [3]
+
+
+@pytest.mark.parametrize("is_first_published", [True, False])
+def test_a_retry_under_the_new_name_does_not_undo_a_replacement(
+    cluster, client, proxy, table_name, is_first_published
+):
+    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT 2 AS a"
+    if is_first_published:
+        with restow.connect(proxy.cluster_file, organize=False) as loader:
+            id, _ = interrupt_operation(client, proxy, loader, table_name, "replace", None)
+    else:
+        id = publish_by_retry(cluster, client, statement)
+    new_name = f"old_{table_name}"
+    rotate_table(client, table_name, False)
+    client.sql(f"CREATE OR REPLACE TABLE {new_name} AS SELECT 3 AS a")
+    with pytest.raises(restow.OutcomeUnknownError, match="use a new id"):
+        client.sql(statement.replace(table_name, new_name), id=id)
+    assert cluster.fetch_column(f"SELECT a FROM {new_name}") == [3]

@@ -67,6 +67,7 @@ impl Client {
                     None => {}
                 }
             }
+            self.check_earlier_publication(name, commit).await?;
             let snapshot = self.wait_for_placement(table).await?;
             let mut upload = self.upload_statement_rows(name, &snapshot, batches, commit).await?;
             let receipt = upload.commit(Vec::new()).await.map_err(mark_unsubmitted)?;
@@ -90,6 +91,21 @@ impl Client {
             self.discard_staged_table(table).await;
         }
         result
+    }
+
+    /// Fails if the table that the id of `commit` names was published and has been dropped or replaced since, even if
+    /// the id has published another table afterwards.
+    async fn check_earlier_publication(&self, name: &str, commit: &StatementCommit) -> Result<()> {
+        let Some(table) = commit.stated_table else { return Ok(()) };
+        if !matches!(self.find_stated_table(name, table).await?, StatedTable::Dropped) {
+            return Ok(());
+        }
+        match self.call_directory(&RenewStagedTable { table }).await {
+            Ok(_) => Err(create_dropped_retry_error(name)),
+            // It was discarded without a publication.
+            Err(error) if error.kind == ErrorKind::InvalidInput => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Does not outlast the client's deadline.
@@ -134,7 +150,7 @@ impl Client {
         }
         // Each attempt can stage its own table, so the published one need not be the one that the id names.
         let request =
-            FindPublishedTable { name: name.to_owned(), commit_digest: compute_commit_digest(name, commit) };
+            FindPublishedTable { name: name.to_owned(), commit_digest: compute_commit_digest(commit) };
         let Some(table) = self.call_directory(&request).await? else { return Ok(earlier) };
         match self.find_stated_table(name, table).await? {
             StatedTable::Dropped => Err(create_dropped_retry_error(name)),
@@ -155,7 +171,7 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<TableId> {
         let identity = (&commit.options.id, commit.options.get_routing_key(), commit.get_statement_digest());
-        let creation_id = (u128::from(compute_commit_digest(name, commit)) << u64::BITS)
+        let creation_id = (u128::from(compute_commit_digest(commit)) << u64::BITS)
             | (compute_digest(&(name, &schema, options, identity)) >> u64::BITS);
         loop {
             let request = CreateTable {
@@ -196,9 +212,10 @@ impl Client {
     }
 }
 
-/// Returns the upper half of each attempt's `creation_id`. It excludes the columns, which a query need not repeat.
-fn compute_commit_digest(name: &str, commit: &StatementCommit) -> u64 {
-    compute_digest(&(name.to_ascii_lowercase(), &commit.options.id)) as u64
+/// Returns the upper half of each attempt's `creation_id`. It excludes the name and the columns, which a retry need
+/// not repeat.
+fn compute_commit_digest(commit: &StatementCommit) -> u64 {
+    compute_digest(&commit.options.id) as u64
 }
 
 /// No reader sees a staged table, so every outcome before its publication is a failure.

@@ -123,7 +123,7 @@ impl Request for PublishTable {
 /// renamed or dropped since.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindPublishedTable {
-    /// The name that it was published under.
+    /// The name that the retry publishes under.
     pub name: String,
     pub commit_digest: u64,
 }
