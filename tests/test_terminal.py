@@ -83,6 +83,16 @@ def test_a_cancellation_discards_the_lines_after_its_statement(cluster, table_na
     assert table_name not in cluster.fetch_column("SHOW TABLES")
 
 
+@pytest.mark.parametrize("padding_line_count", [0, 30])
+def test_an_error_discards_the_lines_after_its_statement(cluster, table_name, tmp_path, padding_line_count):
+    # With the padding, the lines exceed the editor's buffer of 1,024 bytes.
+    lines = f"SELECT 1 /* {'x' * 60} */;\r" * padding_line_count + f"CREATE TABLE {table_name} (a INT);\r"
+    with Terminal(cluster.build_command("sql"), tmp_path) as terminal:
+        terminal.enter_input(f"SELECT nonsense;\r{lines}", "InvalidInput")
+        terminal.enter_input("SELECT 6 * 7 AS n;\r", "| 42 |")
+    assert table_name not in cluster.fetch_column("SHOW TABLES")
+
+
 def test_progress_is_not_drawn_without_a_terminal(cluster):
     process = cluster.run_command("sql", ENDLESS_QUERY, "--timeout", "1s", expected_code=6)
     assert process.stderr.startswith(b"error") and process.stderr.count(b"\n") == 1

@@ -1,8 +1,9 @@
 //! The interactive prompt: line editing, history, statements of several lines, and cancellation with Ctrl-C.
 
+use std::io::stdin;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use restow_client::{Client, StatementCommit, split_statements};
 use restow_types::{Error, Result};
@@ -15,6 +16,7 @@ use super::{Arguments, add_retry_hint, execute_statement};
 use crate::output::print_diagnostic;
 
 const MAX_HISTORY_ENTRIES: usize = 1000;
+const PASTE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const EXIT_COMMANDS: [&str; 3] = ["\\q", "exit", "quit"];
 const HELP_COMMANDS: [&str; 2] = ["\\?", "help"];
 const HELP: &str = "End a statement with a semicolon. SHOW TABLES; lists the tables and DESCRIBE name; their columns.\n\
@@ -22,12 +24,6 @@ const HELP: &str = "End a statement with a semicolon. SHOW TABLES; lists the tab
 
 /// Makes Enter continue the input until its last statement is terminated.
 struct StatementValidator;
-
-enum Outcome {
-    Success,
-    Failure,
-    Interruption,
-}
 
 pub async fn run_prompt(client: &Client, arguments: Arc<Arguments>) -> Result<()> {
     let config = Config::builder().max_history_size(MAX_HISTORY_ENTRIES).map_err(Error::internal)?.build();
@@ -56,19 +52,31 @@ pub async fn run_prompt(client: &Client, arguments: Arc<Arguments>) -> Result<()
         let _ = editor.add_history_entry(input.as_str());
         let _ = history_path.as_ref().map(|path| editor.append_history(path));
         for statement in split_statements(&input).unwrap_or_default() {
-            match run_interruptibly(client, &arguments, statement).await {
-                Outcome::Success => continue,
-                Outcome::Failure => {}
-                // Ctrl-C discards the terminal's pending input, but not the lines that the editor has read ahead.
-                Outcome::Interruption => editor = create_editor(std::mem::take(editor.history_mut()))?,
+            if !run_interruptibly(client, &arguments, statement).await {
+                // Later lines may depend on this statement. A new editor drops those that the old one has read ahead.
+                editor = create_editor(std::mem::take(editor.history_mut()))?;
+                discard_pending_input().await;
+                break;
             }
-            break;
         }
     }
 }
 
-/// Prints the outcome too.
-async fn run_interruptibly(client: &Client, arguments: &Arc<Arguments>, statement: &str) -> Outcome {
+/// Discards the terminal's input until it pauses, since a long paste arrives in parts.
+async fn discard_pending_input() {
+    let has_input = || rustix::io::ioctl_fionread(stdin()).is_ok_and(|byte_count| byte_count > 0);
+    while has_input() {
+        while has_input() {
+            if rustix::io::read(stdin(), &mut [0; 4096]).is_err() {
+                return;
+            }
+        }
+        tokio::time::sleep(PASTE_POLL_INTERVAL).await;
+    }
+}
+
+/// Prints the outcome, and returns whether the statement has succeeded.
+async fn run_interruptibly(client: &Client, arguments: &Arc<Arguments>, statement: &str) -> bool {
     let started_at = Instant::now();
     let client =
         arguments.client.timeout.map_or_else(|| client.clone(), |timeout| client.with_timeout(timeout));
@@ -83,22 +91,22 @@ async fn run_interruptibly(client: &Client, arguments: &Arc<Arguments>, statemen
         Some(Ok(row_count)) => {
             let unit = if row_count == 1 { "row" } else { "rows" };
             print_diagnostic(format_args!("{row_count} {unit} in {:.1?}", started_at.elapsed()));
-            Outcome::Success
+            true
         }
         Some(Err(error)) => {
             print_error(error);
-            Outcome::Failure
+            false
         }
         None if commit.try_cancel() => {
             print_diagnostic("cancelled");
-            Outcome::Interruption
+            false
         }
         None => {
             print_error(add_retry_hint(
                 Error::outcome_unknown("cancelled after the commit had begun"),
                 &commit,
             ));
-            Outcome::Interruption
+            false
         }
     }
 }
