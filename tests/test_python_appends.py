@@ -2,6 +2,7 @@
 
 import itertools
 import sqlite3
+import time
 
 import numpy
 import pandas
@@ -95,6 +96,14 @@ def test_an_unnamed_pandas_index_of_data_is_rejected(client, table_name, index):
 def test_an_unnamed_pandas_index_of_integers_is_left_out(client, table_name, index):
     client.append(table_name, pandas.DataFrame({"n": [4, 5]}, index=index), create=True)
     assert read_table(client, table_name).to_pydict() == {"n": [4, 5]}
+
+
+@pytest.mark.parametrize("how", ["outer", "right"])
+def test_the_row_numbers_of_a_merge_are_left_out(client, table_name, how):
+    right = pandas.DataFrame({"w": [1, 2]}, index=["a", "z"])
+    frame = pandas.DataFrame({"k": ["a", "b"]}).merge(right, left_on="k", right_index=True, how=how)
+    client.append(table_name, frame, create=True)
+    assert read_table(client, table_name).shape == frame.shape
 
 
 def test_a_text_file_reads_as_on_the_command_line(cluster, client, table_name, tmp_path):
@@ -412,6 +421,22 @@ def test_a_retry_by_id_may_correct_values_with_their_type(client, table_name, fi
     fail_append(client, table_name, pa.record_batch(first))
     rows = pa.table(corrected)
     assert client.append(table_name, iter([rows]), id="load", create=True).row_count == len(rows)
+
+
+def test_a_retry_by_id_rejects_a_source_that_yielded_after_the_failure(client, table_name):
+    def read_slowly():
+        # The upload fails meanwhile. If it fails later, the retry is rejected as well.
+        time.sleep(0.5)
+        yield from rows.to_batches(max_chunksize=500)
+
+    rows = pa.table({"n": range(50_000)})
+    source = read_slowly()
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, pa.RecordBatchReader.from_batches(rows.schema, source), id="load")
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(
+            table_name, pa.RecordBatchReader.from_batches(rows.schema, source), id="load", create=True
+        )
 
 
 def test_a_retry_with_the_stated_id_rejects_a_used_source(client, table_name):

@@ -28,7 +28,11 @@ def convert_pandas_frame(frame: Any) -> pa.Table:
 def check_unnamed_index(frame: Any) -> None:
     """Only row numbers, as left by a filter, and a copy of a column may be left out."""
     for level in map(frame.index.get_level_values, range(frame.index.nlevels)):
-        if len(level) == 0 or level.inferred_type == "integer":
+        # An outer merge leaves its row numbers as floats, with NaN for the rows of the other side.
+        values = level.dropna()
+        if len(values) == 0 or values.inferred_type == "integer":
+            continue
+        if values.inferred_type == "floating" and (values.to_numpy("float64") % 1 == 0).all():
             continue
         if not any(level.array.equals(column.array) for _, column in frame.items()):
             raise InvalidInputError(
