@@ -138,6 +138,21 @@ def test_a_retry_keeps_the_meaning_of_its_column_names(
     assert cluster.fetch_column(f"SELECT lat FROM {table_name} ORDER BY lat") == expected
 
 
+@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="a receipt lacks the upload's schema")
+def test_a_retry_keeps_the_names_from_before_a_swap_during_its_upload(client, table_name):
+    def swap_during_upload():
+        yield rows
+        # The upload has begun once the queue of batches has drained.
+        yield from [rows.slice(0, 0)] * 10
+        for change in SWAP:
+            client.sql(f"ALTER TABLE {table_name} {change}")
+
+    rows = pa.table({"lat": [53.5], "lon": [10.5]})
+    client.sql(f"CREATE TABLE {table_name} (lat DOUBLE, lon DOUBLE)")
+    version = client.append(table_name, swap_during_upload(), id="load").version
+    assert client.append(table_name, rows, id="load").version == version
+
+
 def test_a_retry_beside_a_slow_run_stores_no_file_twice(cluster, table_name, tmp_path):
     cluster.run_command("sql", f"CREATE TABLE {table_name} (id BIGINT)")
     path = tmp_path / "second.csv"
