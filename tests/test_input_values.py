@@ -295,7 +295,8 @@ def test_a_header_with_a_hash_decides_the_delimiter(load_files, delimiter):
 @pytest.mark.parametrize(
     ("text", "options", "expected"),
     [
-        ("26-Jan-15", ["--date-order", "ymd"], "2026-01-15"),
+        ("9-Jan-26", ["--date-order", "ymd"], "2026-01-09"),
+        ("26-Jan-99", ["--date-order", "ymd"], "1999-01-26"),
         ("26-Jan-15", ["--date-order", "mdy"], "2015-01-26"),
         ("26-Jan-15", [], "2015-01-26"),
         ("26-Jan-2015", ["--date-order", "ymd"], "2015-01-26"),
@@ -304,6 +305,45 @@ def test_a_header_with_a_hash_decides_the_delimiter(load_files, delimiter):
 def test_the_date_order_applies_to_a_month_name(load_files, columns, text, options, expected):
     rows, _ = load_files(f"day\n{text}\n", *options, columns=columns)
     assert rows == {"day": [datetime.date.fromisoformat(expected)]}
+
+
+@pytest.mark.parametrize("columns", [None, "booked DATE, due DATE"])
+@pytest.mark.parametrize("dates", [["26-Jan-15"], ["9-Jan-26", "10-Jan-26"], ["15 January 26"]])
+def test_a_month_name_with_two_readings_is_rejected_with_ymd(load_files, columns, dates):
+    text = "booked,due\n" + "".join(f"26/01/02,{date}\n" for date in dates)
+    _, message = load_files(text, "--date-order", "ymd", columns=columns, expected_code=INVALID_INPUT)
+    assert "ambiguous with --date-order ymd" in message
+    assert load_files(text, "--date-order", "ymd", "--text-column", "due")[0]["due"] == dates
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected"),
+    [
+        ("item;weight, kg\napple;1,5\npear;2,25\n", {"item": ["apple", "pear"], "weight, kg": [1.5, 2.25]}),
+        ("city, state\tn\nAustin, TX\t5\n", {"city, state": ["Austin, TX"], "n": [5]}),
+        ("Name, Vorname;Betrag\nDoe, Jane;5\n", {"Name, Vorname": ["Doe, Jane"], "Betrag": [5]}),
+    ],
+)
+def test_a_comment_does_not_decide_the_delimiter(load_files, rows, expected):
+    assert load_files(f"# Source: Statistics Office, 2020\n{rows}")[0] == expected
+
+
+def test_a_header_with_a_hash_is_found_above_trailing_delimiters(load_files):
+    rows, _ = load_files("#;name\n1;Doe, Jane;\n2;Roe, Rick;\n")
+    assert rows == {"#": [1, 2], "name": ["Doe, Jane", "Roe, Rick"]}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#;name;city\n1;Doe, Jane;Kiel\n2;Roe, Rick\n",
+        "#;name;city\n1;Doe, Jane;Kiel\n2;Roe, Rick\n3;Poe, Al\n4;Loe, Bo;Ulm\n",
+        "#,name\nDNF,Jane\n2,Rick\n3,Al\n",
+        "#code;name\nHAM;Hamburg;\nRTM;Rotterdam;\n",
+    ],
+)
+def test_a_header_with_a_hash_above_irregular_rows_is_not_skipped(load_files, text):
+    load_files(text, expected_code=INVALID_INPUT)
 
 
 def test_a_double_between_two_shortest_forms_stays_a_double(load_files):

@@ -28,10 +28,21 @@ pub(super) fn find_last_comment(text: &str, first_line: u64) -> Option<(u64, &st
     lines.take_while(|(_, line)| line.starts_with('#')).last()
 }
 
-/// Returns whether the delimiter of `sample` splits `comment` into as many fields as each row, and into several.
+/// Returns whether the delimiter of `sample` splits each row, and `comment` into as many fields as one of them.
 pub(super) fn fits_rows(comment: &str, sample: &Sample) -> bool {
     let width = comment.split(char::from(sample.delimiter)).count();
-    width > 1 && !sample.rows.is_empty() && sample.rows.iter().all(|row| row.fields.len() == width)
+    sample.rows.iter().all(|row| row.fields.len() > 1) && sample.rows.iter().any(|row| has_width(row, width))
+}
+
+/// Returns whether `comment` is spaced like a sentence around `delimiter`, and has a part that is no name.
+pub(super) fn is_punctuated_prose(comment: &str, delimiter: u8) -> bool {
+    let parts = || comment.trim_start_matches('#').split(char::from(delimiter));
+    parts().all(|part| part.starts_with(' ')) && parts().any(is_prose)
+}
+
+/// A row of several fields may also have a trailing delimiter.
+fn has_width(row: &Row, width: usize) -> bool {
+    row.fields.len() == width || width > 1 && row.fields.len() == width + 1 && row.fields[width].is_empty()
 }
 
 /// Returns false if `comment` is a header such as `#id,name`, and fails if it or the next row may be the header.
@@ -41,7 +52,18 @@ pub(super) fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bo
         return Ok(false);
     };
     let parts: Vec<_> = comment.split(char::from(sample.delimiter)).collect();
-    if sample.match_count > 0 || parts.len() != header.fields.len() {
+    if sample.match_count > 0 {
+        return Ok(true);
+    }
+    // `#` is a common name for a column of ranks or row numbers.
+    if let ["#", others @ ..] = &parts[..]
+        && parts.iter().filter(|part| !part.is_empty()).count() >= header.count_values()
+        && others.first().is_some_and(|name| !name.is_empty())
+        && !others.iter().all(|name| name.is_empty() || is_prose(name))
+    {
+        return Err(create_ambiguity_error(line, header.line));
+    }
+    if !has_width(header, parts.len()) {
         return Ok(true);
     }
     let names: Vec<_> = parts.iter().map(|part| part.trim_start_matches('#').trim()).collect();

@@ -16,11 +16,8 @@ pub(super) struct Timestamp {
 
 enum DateFields {
     Known(NaiveDate),
-    /// A month's name between two numbers of two digits, as in `31-Jan-26`. The day is first unless the order says not.
-    NamedMonth {
-        day_first: NaiveDate,
-        year_first: Option<NaiveDate>,
-    },
+    /// A month's name after the day, as in `31-Jan-26`, that would be another date with the year first.
+    NamedMonth(NaiveDate),
     /// Three numbers in the order written, of which the first has at most two digits.
     Unordered {
         numbers: [u32; 3],
@@ -56,11 +53,15 @@ impl Timestamp {
         matches!(self.date, DateFields::Unordered { has_short_year: true, .. })
     }
 
+    /// Returns whether `order` gives another date than the usual one, although it may be meant for another column.
+    pub fn conflicts_with_order(&self, order: DateOrder) -> bool {
+        order == DateOrder::YearFirst && matches!(self.date, DateFields::NamedMonth(_))
+    }
+
     /// Returns `None` if there is no such date.
     pub fn resolve_date(&self, order: DateOrder) -> Option<NaiveDateTime> {
         let date = match self.date {
-            DateFields::NamedMonth { year_first, .. } if order == DateOrder::YearFirst => year_first?,
-            DateFields::Known(date) | DateFields::NamedMonth { day_first: date, .. } => date,
+            DateFields::Known(date) | DateFields::NamedMonth(date) => date,
             DateFields::Unordered { numbers: [first, second, third], has_short_year, .. } => {
                 let (year, month, day) = match order {
                     DateOrder::DayFirst => (third, second, first),
@@ -141,8 +142,9 @@ impl Scanner<'_> {
         self.skip_byte(b" -/")?;
         let (year, length) = self.read_number(4).filter(|(_, length)| matches!(length, 2 | 4))?;
         let day_first = create_date(year, length == 2, month, day)?;
-        Some(match may_be_year && length == 2 {
-            true => DateFields::NamedMonth { day_first, year_first: create_date(day, true, month, year) },
+        let year_first = create_date(day, true, month, year).filter(|_| may_be_year && length == 2);
+        Some(match year_first.is_some_and(|date| date != day_first) {
+            true => DateFields::NamedMonth(day_first),
             false => DateFields::Known(day_first),
         })
     }

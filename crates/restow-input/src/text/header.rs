@@ -6,7 +6,7 @@ use restow_types::{Error, Result, TableSchema};
 
 use super::chunks::Position;
 use super::columns::find_table_column;
-use super::comments::{find_last_comment, fits_rows, is_comment};
+use super::comments::{find_last_comment, fits_rows, is_comment, is_punctuated_prose};
 use super::sample::{DELIMITERS, Sample};
 use super::titles::check_titles;
 use crate::TextOptions;
@@ -56,16 +56,23 @@ pub(super) fn find_header(text: &str, table: Option<&TableSchema>, options: &Tex
     if let Some((line, comment)) =
         find_last_comment(text, first_line).filter(|_| options.header_line.is_none())
     {
-        let mut uncommented = read_sample(line + 1);
+        let uncommented = read_sample(line + 1);
         // Without a header such as `#;name`, values such as `Doe, Jane` can suggest another delimiter.
-        if uncommented.match_count == 0 && !fits_rows(comment, &uncommented) {
-            let mut samples =
-                delimiters.iter().map(|delimiter| Sample::read(text, *delimiter, line + 1, table, options));
-            uncommented = samples.find(|sample| fits_rows(comment, sample)).unwrap_or(uncommented);
+        let needs_alternative = uncommented.match_count == 0 && !fits_rows(comment, &uncommented);
+        let alternative = delimiters
+            .iter()
+            .filter(|delimiter| needs_alternative && !is_punctuated_prose(comment, **delimiter))
+            .map(|delimiter| Sample::read(text, *delimiter, line + 1, table, options))
+            .find(|rows| fits_rows(comment, rows));
+        // Only a header decides the delimiter, and never a comment.
+        if let Some(rows) = alternative.filter(|_| sample.match_count == 0)
+            && !is_comment(line, comment, &rows)?
+        {
+            sample = Sample::read(text, rows.delimiter, first_line, table, options);
+        } else if uncommented.match_count >= sample.match_count && is_comment(line, comment, &uncommented)? {
+            has_comments = true;
+            sample = uncommented;
         }
-        has_comments =
-            uncommented.match_count >= sample.match_count && is_comment(line, comment, &uncommented)?;
-        sample = if has_comments { uncommented } else { sample };
     }
     let Some(header) = sample.rows.get(sample.header_index) else {
         return Err(sample.error.take().unwrap_or_else(|| match options.header_line {

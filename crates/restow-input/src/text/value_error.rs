@@ -14,6 +14,7 @@ pub(super) enum ValueError {
     MixedDecimalMarks,
     OtherDecimalMark(DecimalMark),
     AmbiguousDate,
+    AmbiguousNamedMonth,
     NoSuchDate(DateOrder),
     SerialDate,
     UnexpectedOffset,
@@ -71,6 +72,10 @@ impl ValueError {
             Self::AmbiguousDate => format!(
                 "{text} is ambiguous, because the file does not show the order of day, month and year; pass \
                  --date-order dmy, mdy or ymd"
+            ),
+            Self::AmbiguousNamedMonth => format!(
+                "{text} is ambiguous with --date-order ymd, because a month's name usually follows the day; write \
+                 the years with four digits, as in 2026-01-30, or load the column as text with --text-column"
             ),
             Self::NoSuchDate(order) => format!(
                 "{text} is not a date in the column's order, which is {} first; correct it, or pass --date-order",

@@ -238,6 +238,9 @@ impl ValueParser<'_> {
             {
                 return Err(ValueError::NoSuchDate(order));
             }
+            Some(order) if timestamp.conflicts_with_order(order) => {
+                return Err(ValueError::AmbiguousNamedMonth);
+            }
             None if timestamp.needs_order() => return Err(ValueError::AmbiguousDate),
             order => order.unwrap_or(DateOrder::DayFirst),
         };
