@@ -359,7 +359,7 @@ def fail_append(client, table_name, batch):
         yield batch
         raise RuntimeError("the producer has failed")
 
-    # Only an existing table keeps the append from failing before it reads the batch.
+    # Without a table, the append could fail before the producer does.
     client.append(table_name, batch, create=True)
     with pytest.raises(RuntimeError, match="producer"):
         client.append(table_name, generate_batches(), id="load")
@@ -382,28 +382,40 @@ def fail_append(client, table_name, batch):
     ids=str,
 )
 @pytest.mark.parametrize("has_constant", [False, True])
+@pytest.mark.parametrize("failure", ["producer", "missing table"])
 def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
-    client, table_name, first_type, retry_name, retry_type, has_constant
+    client, table_name, first_type, retry_name, retry_type, has_constant, failure
 ):
     def convert_batch(batch, name=retry_name, data_type=retry_type):
         constant = {"kind": ["a"] * len(batch)} if has_constant else {}
         return pa.record_batch({name: batch[0].cast(data_type)} | constant)
 
-    def append_batches(batches):
+    def append_batches(batches, *column, create=True):
         reader = pa.RecordBatchReader.from_batches(
-            convert_batch(all_batches[0]).schema, map(convert_batch, batches)
+            convert_batch(all_batches[0], *column).schema,
+            (convert_batch(batch, *column) for batch in batches),
         )
-        return client.append(table_name, reader, id="load", create=True)
+        return client.append(table_name, reader, id="load", create=create)
 
     numbers = pa.array([n / 7 for n in range(20_000)] if first_type == "float64" else range(20_000))
     if first_type == pa.string_view():
         numbers = numbers.cast("string")
     all_batches = pa.table({"n": numbers.cast(first_type)}).to_batches(max_chunksize=1000)
     source = iter(all_batches)
-    fail_append(client, table_name, convert_batch(next(source), "n", first_type))
-    with pytest.raises(restow.InvalidInputError, match="has already read"):
-        append_batches(source)
+    if failure == "producer":
+        fail_append(client, table_name, convert_batch(next(source), "n", first_type))
+        with pytest.raises(restow.InvalidInputError, match="has already read"):
+            append_batches(source)
+    else:
+        with pytest.raises(restow.InvalidInputError, match="does not exist"):
+            append_batches(source, "n", first_type, create=False)
+        # The retry may succeed only if that append has taken no batch from the source.
+        try:
+            assert append_batches(source).row_count == 20_000
+        except restow.InvalidInputError as error:
+            assert "has already read" in str(error)
     assert append_batches(all_batches).row_count == 20_000
+    assert client.sql(f"SELECT count(*) FROM {table_name}").to_arrow()[0].to_pylist() == [20_000]
 
 
 @pytest.mark.parametrize(
@@ -417,8 +429,13 @@ def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
         ({"id": [1, 2], "cents": [150, 250]}, {"id": [1, 2], "price": [1.5, 2.5]}),
     ],
 )
-def test_a_retry_by_id_may_correct_values_with_their_type(client, table_name, first, corrected):
-    fail_append(client, table_name, pa.record_batch(first))
+@pytest.mark.parametrize("failure", ["producer", "missing table"])
+def test_a_retry_by_id_may_correct_values_with_their_type(client, table_name, first, corrected, failure):
+    if failure == "producer":
+        fail_append(client, table_name, pa.record_batch(first))
+    else:
+        with pytest.raises(restow.InvalidInputError, match="does not exist"):
+            client.append(table_name, iter([pa.table(first)]), id="load")
     rows = pa.table(corrected)
     assert client.append(table_name, iter([rows]), id="load", create=True).row_count == len(rows)
 
