@@ -449,14 +449,12 @@ async fn a_scan_succeeds_although_each_node_has_many_corrupt_blocks_and_repairs_
     fixture.assert_rows(0..BLOCK_COUNT * BLOCK_ROWS).await;
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_table_is_dropped_although_another_program_has_filled_most_disks() {
+fn create_options_for_drop() -> ClusterOptions {
     let version_retention = Some(SHORT_RETENTION);
-    let options = ClusterOptions { enable_disk_faults: true, version_retention, ..ClusterOptions::default() };
-    let fixture = Fixture::start_with(options, TableOptions::default()).await;
-    fixture.append_rows("id", 0..1000).await;
-    wait_until("each node has the file", async || (0..3).all(|index| fixture.get_file_path(index).exists()))
-        .await;
+    ClusterOptions { enable_disk_faults: true, version_retention, ..ClusterOptions::default() }
+}
+
+async fn fill_most_disks_and_drop_table(fixture: &Fixture) {
     for index in 0..2 {
         fixture.cluster.set_disk_fault(index, Some(DiskFault::FullUntilFreed)).unwrap();
     }
@@ -464,6 +462,33 @@ async fn a_table_is_dropped_although_another_program_has_filled_most_disks() {
     assert!(output.status.success(), "DROP TABLE cannot make room: {output:?}");
     wait_until("the files are deleted", async || (0..3).all(|index| !fixture.get_file_path(index).exists()))
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_dropped_although_another_program_has_filled_most_disks() {
+    let fixture = Fixture::start_with(create_options_for_drop(), TableOptions::default()).await;
+    fixture.append_rows("id", 0..1000).await;
+    wait_until("each node has the file", async || (0..3).all(|index| fixture.get_file_path(index).exists()))
+        .await;
+    fill_most_disks_and_drop_table(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_dropped_although_most_disks_fill_right_after_its_append() {
+    let fixture = Fixture::start_with(create_options_for_drop(), TableOptions::default()).await;
+    fixture.append_rows("id", 0..1000).await;
+    fill_most_disks_and_drop_table(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_is_dropped_although_a_disk_fills_before_its_file_exists() {
+    let cluster = start_cluster_with(create_options_for_drop()).await;
+    cluster.set_disk_fault(1, Some(DiskFault::FullUntilFreed)).unwrap();
+    let client = cluster.create_client();
+    let snapshot = client.create_table(TABLE, get_schema(), TableOptions::default()).await.unwrap();
+    let fixture = Fixture { cluster, client, key: snapshot.get_container_key(ContainerId(0)) };
+    fixture.append_rows("id", 0..1000).await;
+    fill_most_disks_and_drop_table(&fixture).await;
 }
 
 /// Beside other busy programs, a lower priority makes a small reorganization take over nine times as long.
