@@ -6,7 +6,7 @@ import duckdb
 import pyarrow as pa
 import pytest
 
-pytest.register_assert_rewrite("cluster", "comparison")
+pytest.register_assert_rewrite("cluster", "comparison", "outcome_matrix")
 
 from cluster import start_cluster  # noqa: E402
 from python_package import stage_package  # noqa: E402

@@ -10,21 +10,24 @@ from contextlib import suppress
 from cluster import REPOSITORY, TIMEOUT_SECONDS, Cluster
 from request_proxy import RequestProxy, encode_method_id
 
-METHODS = {
+ALL_METHODS = {
     encode_method_id(method): method
     for path in (REPOSITORY / "crates/restow-messages/src").rglob("*.rs")
-    for method in re.findall(
-        r'METHOD: &\'static str = "((?:container|table|directory|token|workload|index)\.\w+)"',
-        path.read_text(),
-    )
+    for method in re.findall(r'METHOD: &\'static str = "(\w+\.\w+)"', path.read_text())
+}
+METHODS = {
+    method_id: method
+    for method_id, method in ALL_METHODS.items()
+    if method.split(".")[0] in ["container", "table", "directory", "token", "workload", "index"]
 }
 
 
 class ReplyProxy(RequestProxy):
     """Replies wait for `release` once the request of `set_trigger` has been sent."""
 
-    def __init__(self, cluster: Cluster):
+    def __init__(self, cluster: Cluster, methods: dict[bytes, str] = METHODS):
         super().__init__(cluster, [], 0)
+        self.methods = methods
         self.lock = threading.Lock()
         self.set_trigger(None, 0)
 
@@ -41,7 +44,7 @@ class ReplyProxy(RequestProxy):
     def count_requests(self, data: bytes) -> bool:
         """Returns whether `data` has the trigger."""
         with self.lock:
-            for method in (method for method_id, method in METHODS.items() if method_id in data):
+            for method in (method for method_id, method in self.methods.items() if method_id in data):
                 self.request_counts[method] += 1
                 if self.trigger == (method, self.request_counts[method] - 1):
                     self.release.clear()

@@ -7,17 +7,11 @@ it so. Any other error means that nothing has changed, so a retry with a new id 
 import itertools
 import json
 import re
-import signal
-import socket
 import subprocess
-import threading
-import time
 import urllib.error
 import urllib.request
-from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
 from functools import partial
 
 import pyarrow as pa
@@ -26,184 +20,35 @@ import restow
 from adbc_driver_manager import Error
 from cluster import INVALID_INPUT, TIMEOUT_SECONDS, start_cluster, wait_until
 from gateway import get_root_token, start_gateway
+from outcome_matrix import (
+    ADMINISTRATION,
+    NODE_COMMANDS,
+    OPERATIONS,
+    REORGANIZATIONS,
+    ROWS,
+    SHORT_TIMEOUT_SECONDS,
+    STATEMENTS,
+    TABLE_NUMBERS,
+    UNAVAILABLE_CODE,
+    UNKNOWN_OUTCOME_CODE,
+    Outcome,
+    check_command,
+    check_python,
+    check_trial,
+    count_global_indexes,
+    count_tokens,
+    lose_reply,
+    read_json,
+    read_state,
+    start_outcome_cluster,
+)
 from reply_proxy import ReplyProxy
 from request_proxy import serve_proxy, start_proxy
-
-ROWS = pa.table({"a": [2]})
-INITIAL_STATE = {"a": [1]}
-SHORT_TIMEOUT_SECONDS = 1
-MAX_REQUESTS_PER_METHOD = 2
-UNAVAILABLE_CODE = 6
-UNKNOWN_OUTCOME_CODE = 7
-TABLE_NUMBERS = itertools.count()
-BOX = (0, 0, 9, 9)
-TOKEN_IDS = {}
-LAYOUT_VERSIONS = {}
-UNORDERED_ROWS = pa.table({"a": [number * 7919 % 70_000 for number in range(70_000)]})
-UNORDERED_STATE = {"a": sorted([1, *range(70_000)])}
-# A few queries then justify a change for `organize`, but not for a node's own organizer.
-RECURRENCE = 1e9
-NODE_COMMANDS = {
-    "drain": ["cluster", "drain", "node4", "--no-wait"],
-    "undrain": ["cluster", "undrain", "node4"],
-}
-
-
-@dataclass
-class Operation:
-    """`{t}` is a table with `INITIAL_STATE`, and `{new}` is unused. A missing table has the state None."""
-
-    statement: str | None
-    checked_table: str
-    expected_state: dict | None
-    # Without an id of its own, the retry of a change that has taken effect is rejected.
-    has_id: bool = True
-    # For a change that keeps the rows. It takes the cluster and the table's name.
-    count_changes: Callable | None = None
-    # It takes the cluster, a client and the table's name, and runs before the operation.
-    prepare: Callable | None = None
-
-
-def read_json(cluster, *arguments):
-    return json.loads(cluster.run_command(*arguments, "--json").stdout)
-
-
-def count_reorganizations(cluster, table):
-    return read_json(cluster, "inspect", table)["containers"][0]["version"] - 1
-
-
-def count_global_indexes(cluster, table):
-    return len(read_json(cluster, "inspect", table)["global_indexes"])
-
-
-def count_tokens(cluster, table):
-    """The secret of a token whose creation has an unknown outcome is lost, so a retry creates another."""
-    return int(any(token["user"] == table for token in read_json(cluster, "token", "list")["tokens"]))
-
-
-def add_points(cluster, client, table):
-    client.sql(f"CREATE OR REPLACE TABLE {table} AS SELECT 1 AS a, 1 AS b")
-
-
-def add_block_beside_tree(cluster, client, table):
-    add_points(cluster, client, table)
-    client.split(table, ("a", "b"), BOX)
-    client.sql(f"INSERT INTO {table} VALUES (2, 2)")
-
-
-def add_token(cluster, client, table):
-    TOKEN_IDS[table] = read_json(cluster, "token", "create", table)["id"]
-
-
-def count_partition_splits(cluster, table):
-    changes = read_json(cluster, "history", table)["global_index_changes"]
-    return sum(change["counts"].get("split", 0) for change in changes)
-
-
-def count_organizer_commits(cluster, table):
-    """Returns 0 or 1, because a further pass may find a further change."""
-    commits = read_json(cluster, "history", table)["commits"]
-    return int(any(commit["description"].startswith("organize: ") for commit in commits))
-
-
-def count_layout_changes(cluster, table):
-    return int(read_json(cluster, "inspect", table)["version"] > LAYOUT_VERSIONS[table])
-
-
-def add_global_index(cluster, client, table):
-    client.append(table, pa.table({"a": range(2, 100)}))
-    cluster.run_command("global-index", "create", table, "--key", "a")
-
-
-def add_workload(cluster, client, table):
-    client.append(table, UNORDERED_ROWS)
-    # The lookups outweigh the full scans of `read_state`.
-    for key in range(1000, 60_000, 5000):
-        client.sql(f"SELECT a FROM {table} WHERE a = {key}").to_arrow()
-
-
-def add_layout(cluster, client, table):
-    add_workload(cluster, client, table)
-    assert client.organize(table, recurrence=RECURRENCE).items
-    LAYOUT_VERSIONS[table] = read_json(cluster, "inspect", table)["version"]
-
-
-def is_drained(cluster):
-    return read_json(cluster, "cluster", "nodes")["nodes"][-1]["state"] != "active"
-
-
-def create_node_change(drains):
-    def restore_state(cluster, *_):
-        cluster.run_command(*NODE_COMMANDS["undrain" if drains else "drain"])
-
-    return Operation(
-        None, "{t}", INITIAL_STATE, False, lambda cluster, _: is_drained(cluster) == drains, restore_state
-    )
-
-
-def create_reorganization(expected_state, prepare=None):
-    return Operation(None, "{t}", expected_state, True, count_reorganizations, prepare)
-
-
-OPERATIONS = {
-    # The queries read their own target, so a second run would give other rows.
-    "insert": Operation("INSERT INTO {t} SELECT a + 1 FROM {t}", "{t}", {"a": [1, 2]}),
-    "replace": Operation("CREATE OR REPLACE TABLE {t} AS SELECT a + 1 AS a FROM {t}", "{t}", {"a": [2]}),
-    "create as": Operation("CREATE TABLE {new} AS SELECT * FROM {t}", "{new}", INITIAL_STATE),
-    "create": Operation("CREATE TABLE {new} (a BIGINT)", "{new}", {"a": []}, False),
-    "alter": Operation("ALTER TABLE {t} ADD COLUMN b BIGINT", "{t}", {"a": [1], "b": [None]}, False),
-    "rename": Operation("ALTER TABLE {t} RENAME TO {new}", "{new}", INITIAL_STATE, False),
-    "drop": Operation("DROP TABLE {t}", "{t}", None, False),
-    "append": Operation(None, "{t}", {"a": [1, 2]}),
-    "ingest create": Operation(None, "{new}", {"a": [2]}),
-    "ingest replace": Operation(None, "{t}", {"a": [2]}),
-    "import": Operation(None, "{t}", {"a": [1, 2]}),
-    "restore": Operation(None, "{new}", {"a": [2]}, False),
-    "recluster": create_reorganization(INITIAL_STATE),
-    "split": create_reorganization({"a": [1], "b": [1]}, add_points),
-    "absorb": create_reorganization({"a": [1, 2], "b": [1, 2]}, add_block_beside_tree),
-    "merge": create_reorganization({"a": [1, 2]}, lambda _, client, table: client.append(table, ROWS)),
-    "index": create_reorganization(INITIAL_STATE),
-    "drop index": create_reorganization(INITIAL_STATE, lambda _, client, table: client.index(table, "a")),
-    "drop global index": Operation(
-        None,
-        "{t}",
-        INITIAL_STATE,
-        False,
-        lambda cluster, table: -count_global_indexes(cluster, table),
-        lambda cluster, _, table: cluster.run_command("global-index", "create", table, "--key", "a"),
-    ),
-    "revoke": Operation(
-        None, "{t}", INITIAL_STATE, False, lambda cluster, table: -count_tokens(cluster, table), add_token
-    ),
-    "global index": Operation(None, "{t}", INITIAL_STATE, False, count_global_indexes),
-    "token": Operation(None, "{t}", INITIAL_STATE, False, count_tokens),
-    "split global index": Operation(
-        None, "{t}", {"a": [1, *range(2, 100)]}, False, count_partition_splits, add_global_index
-    ),
-    "organize": Operation(None, "{t}", UNORDERED_STATE, False, count_organizer_commits, add_workload),
-    "forget": Operation(None, "{t}", UNORDERED_STATE, False, count_layout_changes, add_layout),
-    "drain": create_node_change(True),
-    "undrain": create_node_change(False),
-}
-STATEMENTS = [name for name, operation in OPERATIONS.items() if operation.statement]
-REORGANIZATIONS = ["recluster", "split", "absorb", "merge", "index", "drop index"]
-ADMINISTRATION = ["restore", "global index", "drop global index", "token", "revoke"]
-ADMINISTRATION += ["split global index", "organize", "forget"]
-
-
-@dataclass
-class Outcome:
-    kind: str  # "success", "failure" or "unknown"
-    id: str | None = None
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    with start_cluster(tmp_path_factory.mktemp("outcomes"), node_count=1) as running_cluster:
-        running_cluster.append_rows("source", ROWS)
-        running_cluster.run_command("backup", "source", running_cluster.directory / "backup")
-        (running_cluster.directory / "rows.csv").write_text("a\n2\n")
+    with start_outcome_cluster(tmp_path_factory.mktemp("outcomes")) as running_cluster:
         yield running_cluster
 
 
@@ -211,147 +56,6 @@ def cluster(tmp_path_factory):
 def client(cluster):
     with restow.connect(cluster.cluster_file, organize=False) as python_client:
         yield python_client
-
-
-def read_state(client, table):
-    try:
-        return client.sql(f"SELECT * FROM {table} ORDER BY a").to_arrow().to_pydict()
-    except restow.InvalidInputError as error:
-        return "incomplete" if "being restored" in str(error) else None
-
-
-def check_trial(cluster, client, name, run_faulty, run_retry):
-    """Both functions take the table names. `run_retry` also takes an id. Returns the first outcome."""
-    operation = OPERATIONS[name]
-    number = next(TABLE_NUMBERS)
-    tables = {"t": f"old_{number}", "new": f"new_{number}"}
-    client.append(tables["t"], pa.table(INITIAL_STATE), create=True)
-    checked_table = operation.checked_table.format(**tables)
-    if operation.prepare:
-        operation.prepare(cluster, client, checked_table)
-    initial_state = read_state(client, checked_table)
-    count_changes = partial(operation.count_changes or (lambda *_: 0), cluster, checked_table)
-    initial_count = count_changes()
-    outcome = run_faulty(tables)
-    if outcome.kind == "failure":
-        assert read_state(client, checked_table) == initial_state
-        assert count_changes() == initial_count
-    if name == "organize" and outcome.kind != "success":
-        # It leaves the blocks to the first attempt until that attempt's reservation expires.
-        wait_until(lambda: run_retry(tables, None).kind == "success" and count_changes())
-    elif outcome.kind == "failure":
-        if name in REORGANIZATIONS:
-            # The failed attempt's reservation gives a conflict until it expires.
-            wait_until(lambda: run_retry(tables, None).kind == "success")
-        else:
-            assert run_retry(tables, None).kind == "success"
-    elif outcome.kind == "unknown":
-        assert outcome.id or not operation.has_id
-        assert run_retry(tables, outcome.id).kind == "success" or not operation.has_id
-        if name == "restore" and read_state(client, checked_table) == "incomplete":
-            client.sql(f"DROP TABLE {checked_table}")
-            assert run_retry(tables, None).kind == "success"
-    assert read_state(client, checked_table) == operation.expected_state
-    assert not operation.count_changes or count_changes() == initial_count + 1
-    for table in tables.values():
-        client.sql(f"DROP TABLE IF EXISTS {table}")
-    return outcome
-
-
-def list_requests(proxy):
-    counts = proxy.request_counts.items()
-    return [
-        (method, index) for method, count in counts for index in range(min(count, MAX_REQUESTS_PER_METHOD))
-    ]
-
-
-def lose_reply(proxy):
-    def close_connection(connection):
-        # The node has most likely handled the request by then. The rule must hold either way.
-        time.sleep(0.05)
-        connection.shutdown(socket.SHUT_RDWR)
-        proxy.release.set()
-
-    return close_connection
-
-
-def check_each_request(cluster, client, name, fault, run_operation, thread_count):
-    """`run_operation` takes a cluster or proxy, tables, an id, a timeout and a list for its cancellation."""
-
-    def run_retry(tables, id):
-        return run_operation(cluster, tables, id, None, [])
-
-    def run_trial(request, timeout=SHORT_TIMEOUT_SECONDS):
-        cancellations = []
-        with serve_proxy(cluster, ReplyProxy(cluster)) as proxy:
-            actions = {
-                "lost reply": lose_reply(proxy),
-                "timeout": lambda _: None,
-                "cancellation": lambda _: wait_until(lambda: cancellations)[0](),
-            }
-            proxy.set_trigger(*request, actions[fault])
-
-            def run_faulty(tables):
-                outcome = run_operation(
-                    proxy, tables, None, timeout if fault == "timeout" else None, cancellations
-                )
-                proxy.release.set()
-                return outcome
-
-            outcome = check_trial(cluster, client, name, run_faulty, run_retry)
-        if outcome.kind != "success" and not proxy.has_request.is_set():
-            assert fault == "timeout" and timeout < TIMEOUT_SECONDS
-            return run_trial(request, 2 * timeout)
-        return outcome, proxy
-
-    _, clean_proxy = run_trial((None, 0))
-    with ThreadPoolExecutor(thread_count) as executor:
-        trials = (executor.map if thread_count > 1 else map)(run_trial, list_requests(clean_proxy))
-        kinds = {outcome.kind for outcome, _ in trials}
-    assert ("success" if fault == "lost reply" else "unknown") in kinds
-
-
-def check_command(cluster, client, name, fault, thread_count):
-    def run_command(target, tables, id, timeout, cancellations):
-        backup = cluster.directory / "backup"
-        arguments = {
-            "append": ["append", tables["t"], cluster.directory / "rows.csv"],
-            "import": ["import", tables["t"], *backup.glob("*.restow")],
-            "restore": ["restore", tables["new"], backup],
-            "recluster": ["recluster", tables["t"], "--by", "a"],
-            "global index": ["global-index", "create", tables["t"], "--key", "a"],
-            "split": ["split", tables["t"], "--columns", "a,b", "--box", "0,0,9,9"],
-            "absorb": ["absorb", tables["t"], "--columns", "a,b"],
-            "merge": ["merge", tables["t"]],
-            "index": ["index", tables["t"], "--column", "a"],
-            "drop index": ["index", tables["t"], "--column", "a", "--drop"],
-            "drop global index": ["global-index", "drop", tables["t"], "0"],
-            "token": ["token", "create", tables["t"]],
-            "revoke": ["token", "revoke", TOKEN_IDS.get(tables["t"])],
-            "split global index": ["global-index", "split", tables["t"], "1"],
-            "organize": ["organize", tables["t"], "--recurrence", RECURRENCE],
-            "forget": ["organize", tables["t"], "--forget"],
-            "drain": [*NODE_COMMANDS["drain"]],
-            "undrain": [*NODE_COMMANDS["undrain"]],
-        }.get(name) or ["sql", OPERATIONS[name].statement.format(**tables)]
-        # A killed command states nothing, so its caller needs an id of its own.
-        if fault == "cancellation" and name not in [*ADMINISTRATION, *NODE_COMMANDS]:
-            id = "chosen"
-        arguments += ["--id", id] if id else []
-        arguments += ["--timeout", f"{timeout}s"] if timeout else []
-        with subprocess.Popen(
-            target.build_command(*arguments), stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True
-        ) as process:
-            cancellations.append(process.kill)
-            message = process.communicate(timeout=TIMEOUT_SECONDS)[1]
-        if process.returncode < 0:
-            return Outcome("unknown", id)
-        if process.returncode == UNKNOWN_OUTCOME_CODE:
-            assert "--id" not in message or arguments[0] != "organize"
-            return Outcome("unknown", *re.findall(r"--id (\w+)", message))
-        return Outcome("failure" if process.returncode else "success")
-
-    check_each_request(cluster, client, name, fault, run_command, thread_count)
 
 
 @pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
@@ -373,56 +77,7 @@ def test_node_command(tmp_path, fault):
 @pytest.mark.parametrize("fault", ["lost reply", "timeout", "cancellation"])
 @pytest.mark.parametrize("name", [*STATEMENTS, "append", *REORGANIZATIONS, "organize"])
 def test_python(cluster, client, name, fault):
-    is_armed = threading.Event()
-
-    def raise_interrupt(*_):
-        if is_armed.is_set():
-            is_armed.clear()
-            raise KeyboardInterrupt
-
-    def run_call(target, tables, id, timeout, cancellations):
-        cancellations.append(lambda: signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1))
-        with restow.connect(target.cluster_file, organize=False, timeout=timeout) as faulty_client:
-            try:
-                if isinstance(target, ReplyProxy):
-                    is_armed.set()
-                try:
-                    if name == "append":
-                        faulty_client.append(tables["t"], ROWS, id=id)
-                    elif name == "organize":
-                        faulty_client.organize(tables["t"], recurrence=RECURRENCE)
-                    elif name in REORGANIZATIONS:
-                        options = {
-                            "recluster": {"by": ["a"]},
-                            "split": {"columns": ("a", "b"), "box": BOX},
-                            "absorb": {"columns": ("a", "b")},
-                            "index": {"column": "a"},
-                            "drop index": {"column": "a", "drop": True},
-                        }.get(name, {})
-                        getattr(faulty_client, name.removeprefix("drop "))(tables["t"], id=id, **options)
-                    else:
-                        result = faulty_client.sql(OPERATIONS[name].statement.format(**tables), id=id)
-                finally:
-                    is_armed.clear()
-                if name in STATEMENTS:
-                    result.to_arrow()
-                return Outcome("success")
-            except (restow.RestowError, KeyboardInterrupt) as error:
-                if name == "organize":
-                    # It takes no id, since a further pass only does what remains.
-                    is_unknown = isinstance(error, restow.OutcomeUnknownError | KeyboardInterrupt)
-                    return Outcome("unknown" if is_unknown else "failure")
-                ids = re.findall(r"id='(\w+)'", " ".join(getattr(error, "__notes__", [])))
-                assert isinstance(error, KeyboardInterrupt) or bool(ids) == isinstance(
-                    error, restow.OutcomeUnknownError
-                )
-                return Outcome("unknown", *ids) if ids else Outcome("failure")
-
-    previous_handler = signal.signal(signal.SIGUSR1, raise_interrupt)
-    try:
-        check_each_request(cluster, client, name, fault, run_call, 1 if fault == "cancellation" else 12)
-    finally:
-        signal.signal(signal.SIGUSR1, previous_handler)
+    check_python(cluster, client, name, fault)
 
 
 @pytest.fixture(scope="module")

@@ -7,11 +7,11 @@ outcome, the command asked for `--id`, which it does not have.
 
 **Cause.** The error of a later read became the result. The hint was that of the other reorganizations.
 
-**Fix.** Those errors are `OutcomeUnknown` once a change may have committed, and the hint is to run the command again. A container's failure
-keeps its kind, and says if other changes have committed.
+**Fix.** Those errors are `OutcomeUnknown` once a change may have committed, and the hint is to run the command again. For a container's
+failure, see [the partial changes](certain-failure-after-partial-change.md).
 
 **Test.** In `tests/test_commit_outcomes.py`: `test_organize_reports_no_certain_failure_after_a_change_of_a_global_index`, and the matrix. That now
 also has `organize`, `organize --forget`, `global-index split`, `cluster drain --no-wait` and `cluster undrain`, and faults at the requests for
-workloads and indexes. It lacks `cluster remove` and `cluster recover`, which cannot be repeated on one cluster.
+workloads and indexes.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 //! The outcome of a command that commits once per file or container: its text, its JSON and its exit code.
 
-use restow_client::{Client, format_table_id, needs_retry_hint};
+use restow_client::{Client, create_incomplete_pass_error, format_table_id, needs_retry_hint};
 use restow_types::{Error, ErrorKind, Result, TableId, TableVersion};
 use serde_json::{Value, json};
 
@@ -72,6 +72,11 @@ impl Report {
         }
     }
 
+    /// Records the id under which the client has run the items.
+    pub fn set_id(&mut self, id: String) {
+        self.id = id;
+    }
+
     pub fn get_id(&self) -> &str {
         &self.id
     }
@@ -114,9 +119,7 @@ impl Report {
             Some(error) if !self.has_id_option && needs_retry_hint(error) => {
                 Err(Error::outcome_unknown(format!("{error}; run the command again")))
             }
-            Some(error) if !self.has_id_option && has_committed => {
-                Err(Error::new(error.kind, format_args!("{error}; other changes have committed")))
-            }
+            Some(error) if !self.has_id_option && has_committed => Err(create_incomplete_pass_error(error)),
             Some(error) if needs_retry_hint(error) => {
                 Err(Error::outcome_unknown(format!("{error}; run the command again with --id {}", self.id)))
             }

@@ -9,13 +9,13 @@ use pyo3::prelude::*;
 use pyo3::types::PyIterator;
 use restow_client::{
     CLUSTER_FILE_VARIABLE, Client, ClientOptions, ClusterFile, DEFAULT_CLUSTER_FILE, Operation,
-    OrganizeOptions, Receipt, ReorganizeOptions, SqlOptions,
+    OrganizeOptions, Receipt, ReorganizeOptions, SqlOptions, create_incomplete_pass_error,
 };
 use restow_types::{Error, ErrorKind, Result, TableVersion};
 
 use crate::append::{AppendRequest, TextArguments, append_file, append_streams};
 use crate::commit::Commit;
-use crate::error::{CallError, CallResult};
+use crate::error::{CallError, CallResult, create_exception};
 use crate::input_sample::InputSample;
 use crate::parameters::convert_parameters;
 use crate::query::Query;
@@ -201,7 +201,14 @@ impl Connection {
         // A conflict is no failure here, because whoever has the blocks is organizing them.
         outcomes
             .retain(|outcome| !outcome.result.as_ref().is_err_and(|error| error.kind == ErrorKind::Conflict));
-        Ok((convert_outcomes(py, report.table_version.0, &outcomes)?, advice))
+        let mut fields = convert_outcomes(py, report.table_version.0, &outcomes)?;
+        let has_committed =
+            !report.global_index_changes.is_empty() || outcomes.iter().any(|outcome| outcome.result.is_ok());
+        let error = Client::select_error(outcomes.iter().filter_map(|outcome| outcome.result.as_ref().err()));
+        if let Some(error) = error.filter(|_| has_committed) {
+            fields.error = Some(create_exception(py, &create_incomplete_pass_error(error))?);
+        }
+        Ok((fields, advice))
     }
 
     /// The fields of `restow.OrganizeTotals`, in order.

@@ -67,7 +67,7 @@ pub struct ReportFields<'py> {
     version: u64,
     items: Vec<OutcomeFields<'py>>,
     /// The exception to raise.
-    error: Option<Bound<'py, PyAny>>,
+    pub error: Option<Bound<'py, PyAny>>,
 }
 
 pub fn convert_outcomes<'py>(

@@ -79,18 +79,20 @@ pub async fn run(command: Command) -> Result<()> {
     let client = arguments.common.client.connect().await?;
     let name = arguments.node;
     let node = client.find_node(&name).await?;
+    // Every other kind would say that nothing was committed.
+    let create_unknown_error = |error: Error| {
+        Error::outcome_unknown(format!("{error}; the state of {name} has changed, so run the command again"))
+    };
     if waits_for_drain && !client.get_pool().is_removed(node) {
+        let nodes = client.describe_cluster().await?.nodes;
+        let was_draining =
+            nodes.iter().any(|entry| entry.info.id == node && entry.state == NodeState::Draining);
         client.set_node_state(node, NodeState::Draining).await?;
-        let drain = client.run_until_deadline(wait_for_drain(&client, node, &name)).await;
-        drain.map_err(|error| error.with_context(format_args!("{name} is still draining")))?;
-        if state == NodeState::Removed {
-            let expiry = client.run_until_deadline(wait_for_retained_replicas(&client, node, &name)).await;
-            expiry.map_err(|error| {
-                error.with_context(format_args!("{name} still serves dropped or expired containers"))
-            })?;
-        }
+        let result = set_state_after_drain(&client, node, &name, state).await;
+        result.map_err(|error| if was_draining { error } else { create_unknown_error(error) })?;
+    } else {
+        client.set_node_state(node, state).await?;
     }
-    client.set_node_state(node, state).await?;
     let complete_change = async {
         if state == NodeState::Removed {
             client.move_partitions_off_removed_nodes().await.map_err(|error| {
@@ -99,10 +101,7 @@ pub async fn run(command: Command) -> Result<()> {
         }
         count_replicas(&client, node).await
     };
-    // Every other kind would say that nothing was committed.
-    let replica_count = complete_change.await.map_err(|error| {
-        Error::outcome_unknown(format!("{error}; the state of {name} has changed, so run the command again"))
-    })?;
+    let replica_count = complete_change.await.map_err(create_unknown_error)?;
     let state = describe_state(state, replica_count);
     warn_after_commit(if arguments.common.json {
         print_json(&json!({ "name": name, "state": state, "replica_count": replica_count }))
@@ -110,6 +109,18 @@ pub async fn run(command: Command) -> Result<()> {
         print_line(format_args!("{name} is {state}"))
     });
     Ok(())
+}
+
+async fn set_state_after_drain(client: &Client, node: NodeId, name: &str, state: NodeState) -> Result<()> {
+    let drain = client.run_until_deadline(wait_for_drain(client, node, name)).await;
+    drain.map_err(|error| error.with_context(format_args!("{name} is still draining")))?;
+    if state == NodeState::Removed {
+        let expiry = client.run_until_deadline(wait_for_retained_replicas(client, node, name)).await;
+        expiry.map_err(|error| {
+            error.with_context(format_args!("{name} still serves dropped or expired containers"))
+        })?;
+    }
+    client.set_node_state(node, state).await
 }
 
 async fn count_replicas(client: &Client, node: NodeId) -> Result<u32> {

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::global_index::describe_change;
 use crate::options::ClientOptions;
-use crate::output::{print_diagnostic, print_line};
+use crate::output::{print_diagnostic, print_line, warn_after_commit};
 use crate::report::{Item, Report};
 
 #[derive(clap::Args)]
@@ -83,32 +83,34 @@ async fn organize_table(arguments: &Arguments, report: &mut Report, advice: &mut
     }
     let OrganizeReport { steps, global_index_changes, has_pending_index_builds, .. } =
         client.organize(&arguments.table, &arguments.create_options()).await?;
+    let print_text = |line: &str| match (arguments.json, arguments.dry_run) {
+        (true, _) => Ok(()),
+        (false, true) => print_line(line),
+        (false, false) => {
+            warn_after_commit(print_line(line));
+            Ok(())
+        }
+    };
     let mut changes = Vec::new();
     for (version, change) in &global_index_changes {
         report.add_other_commit(*version);
         changes.push(json!({ "version": version, "description": describe_change(change) }));
-        if !arguments.json {
-            print_line(format_args!("global indexes: {}, version {version}", describe_change(change)))?;
-        }
+        print_text(&format!("global indexes: {}, version {version}", describe_change(change)))?;
     }
     report.add_json_field("global_index_changes", changes.into());
     report.add_json_field("has_pending_index_builds", has_pending_index_builds.into());
-    if has_pending_index_builds && !arguments.json {
-        print_line(format_args!(
-            "global indexes: the nodes are still building; `restow inspect` shows their progress"
-        ))?;
+    if has_pending_index_builds {
+        print_text("global indexes: the nodes are still building; `restow inspect` shows their progress")?;
     }
-    if steps.is_empty() && global_index_changes.is_empty() && !arguments.json {
-        print_line("no plan: the nodes have recorded no query on this table")?;
+    if steps.is_empty() && global_index_changes.is_empty() {
+        print_text("no plan: the nodes have recorded no query on this table")?;
     }
     for step in steps {
         let OrganizeStep { container, explanation, is_recommended, .. } = &step;
         advice.push(
             json!({ "container": container, "is_recommended": is_recommended, "explanation": explanation }),
         );
-        if !arguments.json {
-            print_line(describe_step(&step))?;
-        }
+        print_text(&describe_step(&step))?;
         add_outcome(report, step);
     }
     Ok(())

@@ -126,7 +126,8 @@ pub async fn run(command: Command) -> Result<()> {
         Ok(outcome) => outcome,
         Err(error) => return Report::new(arguments.id, arguments.json).finish(Err(error)),
     };
-    let mut report = Report::new(Some(outcome.id.clone()), arguments.json);
+    let mut report = Report::new(arguments.id, arguments.json);
+    report.set_id(outcome.id.clone());
     report.set_base_version(outcome.table_version);
     for ContainerOutcome { container, bytes_written, result } in outcome.outcomes {
         report.add_item(Item {

@@ -161,6 +161,13 @@ impl OrganizeTotals {
     }
 }
 
+/// Returns the error of a pass that has committed some changes and failed with `error` for another.
+///
+/// Every other kind would say that nothing was committed. A later pass that commits nothing reports `error` itself.
+pub fn create_incomplete_pass_error(error: &Error) -> Error {
+    Error::outcome_unknown(format!("{error}; other changes have committed, so organize the table again"))
+}
+
 impl Client {
     /// Applies what the advisor recommends for each container of `table`, until nothing more pays off.
     pub async fn organize(&self, table: &str, options: &OrganizeOptions) -> Result<OrganizeReport> {
