@@ -171,6 +171,8 @@ pub struct RecoveryPreview {
     pub unexamined_replicas: Vec<(GroupId, restow_types::Error)>,
     /// Until then, the node does not know a replica whose record is lost.
     pub is_registered: bool,
+    /// The blocks that the node has copied, since its start, for groups without a leader.
+    pub leaderless_copy_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
@@ -33,6 +34,8 @@ pub struct Node {
     pub(crate) table_log_positions: TableLogPositions,
     /// How long each node took to answer this one's latest liveness probe, if it answered.
     pub(crate) probe_durations: RwLock<HashMap<NodeId, Duration>>,
+    /// The blocks that its replicas have copied while their groups had no leader.
+    pub(crate) leaderless_copy_count: AtomicU64,
     /// The tables of which this node holds a replica of the log or of a container.
     pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,
 }

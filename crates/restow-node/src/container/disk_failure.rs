@@ -38,6 +38,38 @@ impl ContainerReplica {
         }
     }
 
+    /// Returns the error for a write to a group without a leader, if the disks of most voters reject writes.
+    pub(super) async fn find_majority_rejection(&self, class: TransferClass) -> Option<Error> {
+        let error = self.check_disk(WriteKind::Append, 0).err()?;
+        let node = &self.shared.node;
+        let request = CheckDisk { key: self.key, byte_count: 0 };
+        let voters = self.group.get_status().membership.voters;
+        let is_rejecting = async |voter: &NodeId| {
+            let result = tokio::time::timeout(PEER_TIMEOUT, node.pool.call(*voter, &request)).await;
+            matches!(result, Ok(Err(CallError::Failed(error))) if error.kind == ErrorKind::Overloaded)
+        };
+        let rejections = join_all(voters.iter().map(is_rejecting)).await;
+        if rejections.into_iter().filter(|it| *it).count() <= voters.len() / 2 {
+            return None;
+        }
+        Some(self.request_early_seal(error, class).await)
+    }
+
+    /// Returns the error for a write that most of the disks rejected with `error`. If the table log seals the container
+    /// for that, the error makes the client retry in its successor.
+    pub async fn request_early_seal(&self, error: Error, class: TransferClass) -> Error {
+        let ContainerKey { table, container } = self.key;
+        let check_container = async {
+            let request = CheckOpenContainer { table, container };
+            self.shared.node.get_table(table)?.call_leader(&request, get_call_deadline()).await
+        };
+        if class == TransferClass::Append && check_container.await == Ok(true) {
+            error.with_kind(ErrorKind::Unavailable)
+        } else {
+            error
+        }
+    }
+
     /// Frees the stored blocks that a peer has collected.
     ///
     /// A follower without room for the blocks of one entry cannot apply the later entries that would give it
@@ -88,7 +120,7 @@ impl Leadership {
         let may_have_majority = candidates.len() > voters.len() / 2;
         candidates.retain(|_, has_room| *has_room);
         if candidates.len() <= voters.len() / 2 {
-            let error = self.request_early_seal(error, class).await;
+            let error = replica.request_early_seal(error, class).await;
             return if may_have_majority { error.with_kind(ErrorKind::Unavailable) } else { error };
         }
         // Concurrent requests choose the same candidate, and different containers different ones.
@@ -120,21 +152,6 @@ impl Leadership {
             };
         let voters = self.replica.group.get_status().membership.voters;
         join_all(voters.into_iter().filter(|voter| *voter != node.id).map(is_healthier)).await.contains(&true)
-    }
-
-    /// Returns the error for a write that most of the disks rejected with `error`. If the table log seals the container
-    /// for that, the error makes the client retry in its successor.
-    pub async fn request_early_seal(&self, error: Error, class: TransferClass) -> Error {
-        let ContainerKey { table, container } = self.replica.key;
-        let check_container = async {
-            let request = CheckOpenContainer { table, container };
-            self.replica.shared.node.get_table(table)?.call_leader(&request, get_call_deadline()).await
-        };
-        if class == TransferClass::Append && check_container.await == Ok(true) {
-            error.with_kind(ErrorKind::Unavailable)
-        } else {
-            error
-        }
     }
 }
 

@@ -39,7 +39,14 @@ pub(super) async fn handle_open_upload(
         let message = format!("description has {length} bytes and the limit is {MAX_DESCRIPTION_BYTES}");
         return Err(Error::invalid_input(message).into());
     }
-    let leadership = service.get_leadership(request.key).await?;
+    let class = get_transfer_class(&request.purpose);
+    let leadership = match service.get_leadership(request.key).await {
+        Err(error @ HandlerError::NotLeader { leader: None }) => {
+            let rejection = service.get_replica(request.key)?.find_majority_rejection(class).await;
+            return Err(rejection.map_or(error, HandlerError::from));
+        }
+        leadership => leadership?,
+    };
     let replica = &leadership.replica;
     if let UploadPurpose::Reorganization { base_version, .. } = request.purpose {
         if !request.commit_id.is_for_reorganization() {
@@ -62,7 +69,6 @@ pub(super) async fn handle_open_upload(
         UploadPurpose::Append { .. } => Some(leadership.wait_for_admission().await?),
         UploadPurpose::Reorganization { .. } => None,
     };
-    let class = get_transfer_class(&request.purpose);
     let result = leadership.open_upload(request, Author::Client(caller));
     drop(admission);
     let outcome = match result {
@@ -198,7 +204,7 @@ impl Leadership {
         let ((), appended_rows, id_check) = tokio::try_join!(store, validate, check_id)?;
         let appended_rows = appended_rows.map(|rows| AppendedRows { id_check, ..rows });
         if let Err(error) = push.await {
-            return Err(self.request_early_seal(error, class).await);
+            return Err(self.replica.request_early_seal(error, class).await);
         }
         self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())
     }

@@ -235,7 +235,11 @@ impl ContainerReplica {
         if is_non_voting {
             self.shared.repair_throttle.wait_for_budget(bytes.len()).await;
         }
-        self.store_block(id, bytes, class).await
+        self.store_block(id, bytes, class).await?;
+        if is_non_voting && self.group.get_status().leader.is_none() {
+            self.shared.node.leaderless_copy_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     /// Replaces the block with a peer's copy if its stored bytes are corrupt, and returns whether it did.

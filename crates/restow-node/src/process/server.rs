@@ -101,6 +101,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         announcements: Announcements::default(),
         table_log_positions: Default::default(),
         probe_durations: Default::default(),
+        leaderless_copy_count: Default::default(),
         tables: Default::default(),
     });
 

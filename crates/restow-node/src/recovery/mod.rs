@@ -92,6 +92,7 @@ struct RoundOutcome {
     is_provisional: bool,
     /// The number of containers that recovering table logs wait for.
     pending_container_count: usize,
+    leaderless_copy_count: u64,
     failures: Vec<Error>,
 }
 
@@ -99,7 +100,7 @@ impl Recovery<'_> {
     async fn run_rounds(&self) -> Result<RecoveryReport> {
         let mut estimate = LossEstimate::default();
         let mut changed_groups = BTreeSet::new();
-        let mut pending_counts = BTreeSet::new();
+        let mut progress_counts = BTreeSet::new();
         let start_time = Instant::now();
         let mut progress_time = start_time;
         let is_retryable =
@@ -114,12 +115,15 @@ impl Recovery<'_> {
                 changed_groups: changes,
                 is_provisional,
                 pending_container_count,
+                leaderless_copy_count,
                 mut failures,
             } = outcome;
             // A group that keeps changing is no progress.
             let known_count = changed_groups.len();
             changed_groups.extend(changes.iter().copied());
-            if pending_counts.insert(pending_container_count) || changed_groups.len() > known_count {
+            if progress_counts.insert((pending_container_count, leaderless_copy_count))
+                || changed_groups.len() > known_count
+            {
                 progress_time = Instant::now();
             }
             failures
@@ -190,6 +194,7 @@ impl Recovery<'_> {
         .await;
         if outcome.changed_groups.is_empty() && self.scope == RecoveryScope::Cluster {
             outcome.is_provisional = plan.is_provisional;
+            outcome.leaderless_copy_count = plan.leaderless_copy_count;
             self.reconcile_tables(&mut outcome, &plan, &placements).await;
             outcome.failures.extend(self.remove_lost_replicas(&survey).await.err());
             let waiting_groups = plan.waiting_groups.iter().filter(|group| placements.contains_key(group));

@@ -29,6 +29,8 @@ pub(super) struct Plan {
     /// The replicas that are not open, and may have commits that the survivors lack.
     pub unexamined_replicas: Vec<(GroupId, NodeId, Error)>,
     pub unregistered_node: Option<NodeId>,
+    /// It grows while emptied replicas copy the blocks that they need to elect a leader.
+    pub leaderless_copy_count: u64,
 }
 
 impl Recovery<'_> {
@@ -54,6 +56,7 @@ impl Recovery<'_> {
             had_unopened_replica || previews.iter().any(|preview| preview.has_unopened_replica);
         let mut plan = Plan { is_provisional, ..Plan::default() };
         for (node, preview) in self.live_nodes.iter().zip(previews) {
+            plan.leaderless_copy_count += preview.leaderless_copy_count;
             let replicas = preview.unexamined_replicas.into_iter();
             plan.unexamined_replicas.extend(replicas.map(|(group, error)| (group, *node, error)));
             plan.unregistered_node = plan.unregistered_node.or((!preview.is_registered).then_some(*node));

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -73,6 +74,7 @@ impl ReplicaManager {
             has_unopened_replica,
             unexamined_replicas,
             is_registered,
+            leaderless_copy_count: self.node.leaderless_copy_count.load(Ordering::Relaxed),
         })
     }
 

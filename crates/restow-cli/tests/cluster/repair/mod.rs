@@ -10,6 +10,7 @@ mod moved_groups;
 mod old_disks;
 mod random_recoveries;
 mod scenario;
+mod slow_copies;
 mod slow_links;
 mod stale_logs;
 mod unreadable_files;

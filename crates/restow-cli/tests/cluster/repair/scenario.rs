@@ -63,6 +63,20 @@ impl Scenario {
         Self::start(ClusterOptions { node_count, ..ClusterOptions::default() }, joined_count, 1).await
     }
 
+    /// Replaces the table with one whose container has exactly one replica outside its log's nodes. Returns those nodes.
+    pub async fn create_table_with_one_survivor(&mut self, container_rows: u64) -> Vec<usize> {
+        loop {
+            self.client.drop_table(TABLE).await.unwrap();
+            self.table = create_table(&self.client, container_rows).await;
+            let log_nodes = self.list_log_holders().await;
+            let key = restow_types::ContainerKey { table: self.table, container: ContainerId(0) };
+            let holders = self.list_holders(GroupId::Container(key)).await;
+            if holders.iter().filter(|index| !log_nodes.contains(index)).count() == 1 {
+                return log_nodes;
+            }
+        }
+    }
+
     /// Returns the CSV lines of the result, without the header.
     pub async fn run_sql(&self, statement: &str) -> Vec<String> {
         let output = run_restow(&self.cluster, &["sql", statement, "--format", "csv"]).await;

@@ -108,6 +108,25 @@ async fn without_a_majority_of_working_disks_appends_are_rejected_reads_go_on_an
 }
 
 #[tokio::test]
+async fn an_append_is_rejected_once_failed_disks_have_left_its_container_without_a_leader() {
+    let fixture = start_fixture(3, SHORT_RETENTION).await;
+    fixture.append_rows("first", 0..100).await;
+    let leader = fixture.find_leader().await;
+    fixture.set_disk_faults(&[0, 1, 2], Some(DiskFault::FailedSync));
+    // The followers' election fails their Raft logs.
+    fixture.cluster.pause_node(leader).unwrap();
+    wait_until("an append is rejected", async || {
+        let client = fixture.client.with_timeout(Duration::from_secs(10));
+        append_rows(&client, "rejected", -100..0).await.unwrap_err().kind == ErrorKind::Overloaded
+    })
+    .await;
+    fixture.set_disk_faults(&[0, 1, 2], None);
+    fixture.cluster.resume_node(leader).unwrap();
+    fixture.wait_for_append("second", 100..200).await;
+    fixture.assert_rows(0..200).await;
+}
+
+#[tokio::test]
 async fn failed_sync_of_every_raft_log_acknowledges_nothing_and_the_change_resumes() {
     let mut fixture = start_fixture(3, SHORT_RETENTION).await;
     fixture.append_rows("first", 0..100).await;
