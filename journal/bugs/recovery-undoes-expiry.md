@@ -1,4 +1,6 @@
-# A recovery brought back containers whose expiry the survivors knew
+# A recovery brings back containers whose expiry some survivors know
+
+**Open, after a fix that was undone.**
 
 **Found by** a model that had not written the code (the operator's tools). It was a regression of [an earlier fix](release-of-reused-container-id.md).
 
@@ -8,18 +10,20 @@ After `cluster recover`, 90 expired rows were back. Once those nodes had deleted
 **Cause.** The recovery left out a release if any node had a live replica with that id, which a stale node has. The nodes that knew the release
 then ignored the assignments of that container.
 
-**Fix.** A node remembers the placement of each replica whose release it sees. The recovery keeps the release if the live replicas are a
-minority, are of that same container, and the directory has not stopped for lost commits. After a recovery of the directory, a node also
-forgets the releases of the replicas that it has deleted, and reads those that remain again.
+**Partial fix.** After a recovery of the directory, a node forgets the releases of the replicas that it has deleted, so the table stays available.
+The report says that expired rows may return.
+
+**Failed attempt.** The recovery kept a release if the live replicas were a minority of that same container. Another model that had not written
+the code showed that this deleted acknowledged rows in two ways. A second recovery applied a release that the first had left out. And after old
+disks, the only survivor can have formed a majority with lost nodes. A survivor that missed the expiry cannot be told from that one by
+its placement, and returning rows are the smaller harm, so the attempt was undone.
 
 **Rejected.** Comparing only the origins: a container that was open on the old disks has the same origin, and can have taken appends since.
+Inferring an expiry from that of a later container would delete rows on a guess, since a recovery also releases containers.
 
-**What remains.** In the case above, 20 rows still return. The other holders of their two containers are lost, so no survivor knows those releases.
-The report now says that expired rows may return. Inferring an expiry from that of a later container would delete rows on a guess, since
-a recovery also releases containers.
+**What also remains.** A node that knew the expiry, and still has its replica, deletes it after the version retention although the container is back.
+Until that node restarts, the container has two replicas, and some queries get `VersionExpired`. `run_replica` cannot cancel a deletion. No fix has been
+tried, and no test shows it.
 
-**Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows`. No test covers the forgotten releases.
-`an_expiry_that_no_survivor_knows_stays_in_effect` is expected to fail.
-
-**Cost.** One placement in memory for each released replica, until the node restarts. An expiry that two replicas have missed is still lost,
-because a majority may have acknowledged rows.
+**Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows` and `an_expiry_that_no_survivor_knows_stays_in_effect` are
+expected to fail.

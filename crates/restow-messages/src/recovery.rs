@@ -168,8 +168,7 @@ pub struct DirectoryCopy {
     /// Above every consecutive table id that the node knows.
     pub table_count: u32,
     pub dropped_tables: BTreeSet<TableId>,
-    /// Each with the placement of the node's replica, if it had one at the release.
-    pub released_containers: BTreeMap<ContainerKey, Option<Placement>>,
+    pub released_containers: BTreeSet<ContainerKey>,
     /// For each table, the number after the greatest container id in the node's own replica of the directory.
     pub container_counts: BTreeMap<TableId, u32>,
     pub topology: Topology,

@@ -57,6 +57,7 @@ pub(super) fn merge_inventories(inventories: &Inventories) -> ClusterInventory {
         let Some(copy) = &inventory.directory_copy else { continue };
         cluster.table_count = cluster.table_count.max(copy.table_count);
         cluster.dropped_tables.extend(&copy.dropped_tables);
+        cluster.released_containers.extend(&copy.released_containers);
         cluster.topology.apply_delta(copy.topology.clone());
         if copy.renames.get_version() > cluster.renames.get_version() {
             cluster.renames = copy.renames.clone();
@@ -66,38 +67,9 @@ pub(super) fn merge_inventories(inventories: &Inventories) -> ClusterInventory {
             cluster.tokens = copy.tokens.clone();
         }
     }
-    cluster.released_containers = merge_releases(inventories);
+    // The release may be an entry that old disks have lost, and the live replica that of a new container with the same id.
+    cluster.released_containers.retain(|key| !cluster.holders.contains_key(&GroupId::Container(*key)));
     cluster
-}
-
-/// A live replica of a released container is either stale, or has taken appends after old disks had lost the release.
-/// Leaves out the releases for which the latter is possible.
-fn merge_releases(inventories: &Inventories) -> BTreeSet<ContainerKey> {
-    let mut live_placements: BTreeMap<GroupId, Vec<&Placement>> = BTreeMap::new();
-    let mut is_directory_diverged = false;
-    for replica in inventories.iter().flat_map(|(_, inventory)| &inventory.replicas) {
-        live_placements.entry(replica.assignment.group).or_default().push(&replica.assignment.placement);
-        is_directory_diverged |= replica.is_diverged && replica.assignment.group == GroupId::Directory;
-    }
-    let mut keys = BTreeSet::new();
-    for (node, inventory) in inventories {
-        for (key, released) in inventory.directory_copy.iter().flat_map(|copy| &copy.released_containers) {
-            let placements = live_placements.get(&GroupId::Container(*key)).map_or(&[][..], Vec::as_slice);
-            let is_stale = |live: &&Placement| {
-                let is_same_container = match released {
-                    Some(released) => !released.has_other_origin(live),
-                    // A node that knows the release takes no replica of a new container.
-                    None => live.list_holders().contains(node),
-                };
-                // A majority may have taken appends since.
-                is_same_container && placements.len() <= live.replicas.len() / 2 && !is_directory_diverged
-            };
-            if placements.iter().all(is_stale) {
-                keys.insert(*key);
-            }
-        }
-    }
-    keys
 }
 
 /// Leaves out the containers of each table in `container_id_limits` from that id on.

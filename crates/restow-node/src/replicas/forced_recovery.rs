@@ -192,10 +192,6 @@ impl ReplicaManager {
         let access = self.authenticator.create_update(&request, 0);
         let dropped_tables = self.dropped_tables.borrow().ids.clone();
         let tables = Vec::from_iter(self.node.tables.read().keys().copied());
-        let mut released_containers =
-            BTreeMap::from_iter(self.released_containers.lock().iter().map(|key| (*key, None)));
-        released_containers
-            .extend(self.released_placements.lock().iter().map(|(key, it)| (*key, Some(it.clone()))));
         DirectoryCopy {
             table_count: tables
                 .iter()
@@ -204,7 +200,7 @@ impl ReplicaManager {
                 .map(|id| id.0 + 1)
                 .fold(self.authenticator.count_consecutive_table_ids(), u32::max),
             dropped_tables,
-            released_containers,
+            released_containers: self.released_containers.lock().iter().copied().collect(),
             container_counts: self.count_directory_containers(),
             topology: self.node.pool.subscribe_to_topology().borrow().clone(),
             renames: access.renames.unwrap_or_default(),

@@ -28,7 +28,7 @@ use parking_lot::Mutex;
 use restow_consensus::GroupHandle;
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::{Authenticator, Router, TableHandle};
-use restow_state::directory::{Assignment, Placement};
+use restow_state::directory::Assignment;
 use restow_types::{ContainerKey, Error, GroupId, Result, TableId};
 use tokio::sync::{Notify, SetOnce, watch};
 
@@ -60,8 +60,6 @@ pub struct ReplicaManager {
     is_registered: AtomicBool,
     replicas: Mutex<BTreeMap<GroupId, ReplicaSlot>>,
     released_containers: Mutex<HashSet<ContainerKey>>,
-    /// The last placement of each replica whose release this run has seen. It tells that from a container with the same id.
-    released_placements: Mutex<BTreeMap<ContainerKey, Placement>>,
     /// It includes the drops that earlier runs of the node have seen.
     dropped_tables: watch::Sender<DroppedTables>,
 }
@@ -112,7 +110,6 @@ impl ReplicaManager {
             is_registered: AtomicBool::new(false),
             replicas: Mutex::default(),
             released_containers: Mutex::default(),
-            released_placements: Mutex::default(),
             dropped_tables: open_dropped_tables(
                 data_directory.topology_file.with_file_name("dropped_tables.json"),
             ),
@@ -209,12 +206,8 @@ impl ReplicaManager {
             .send_if_modified(|known| tables.iter().filter(|id| known.ids.insert(**id)).count() > 0);
         tables.into_iter().for_each(|table| self.table_logs.mark_dropped(table));
         self.released_containers.lock().extend(containers);
-        for (group, slot) in self.replicas.lock().iter().filter(|(group, _)| self.is_dropped(**group)) {
-            if let (Ok(()), GroupId::Container(key)) = (slot.drop_signal.set(()), *group)
-                && self.released_containers.lock().contains(&key)
-            {
-                self.released_placements.lock().insert(key, slot.assignment.borrow().placement.clone());
-            }
+        for (_, slot) in self.replicas.lock().iter().filter(|(group, _)| self.is_dropped(**group)) {
+            let _ = slot.drop_signal.set(());
         }
     }
 }

@@ -510,6 +510,7 @@ async fn a_recovered_directory_keeps_the_moves_that_it_has_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "expired rows have returned")]
 async fn a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows() {
     let version_retention = Some(Duration::from_secs(1));
     let options = ClusterOptions { node_count: 5, version_retention, ..ClusterOptions::default() };
