@@ -232,3 +232,15 @@ def test_a_join_of_nanoseconds_with_a_coarser_expression_skips_data(cluster, key
     query = f"SELECT count(*) FROM nanosecond_readings r JOIN coarse_events e ON r.ts = {key}"
     assert cluster.fetch_column(query) == [1]
     assert cluster.fetch_statistics(query)["rows_scanned"] <= 10_001
+
+
+@pytest.mark.parametrize(("function", "direction"), [("min", "ASC"), ("max", "DESC")])
+def test_the_extreme_of_a_shrinking_frame_is_sorted_with_its_nulls(cluster, table_name, function, direction):
+    values = sorted([5, 6, 7], reverse=direction == "DESC")
+    cluster.append_rows(table_name, pa.table({"a": [1, 2, 3, 4], "v": [*values, None]}))
+    window = f"{function}(v) OVER (ORDER BY a ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)"
+    query = f"SELECT {window} FROM {table_name} ORDER BY 1 {direction} NULLS FIRST"
+    assert cluster.fetch_column(query) == [None, *values]
+    assert cluster.fetch_column(f"{query} LIMIT 1") == [None]
+    distinct_query = query.replace("SELECT", "SELECT DISTINCT")
+    assert cluster.fetch_column(f"{distinct_query} LIMIT 1") == [None]

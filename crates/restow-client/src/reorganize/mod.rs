@@ -68,8 +68,14 @@ pub struct ReorganizeReport {
 }
 
 impl ReorganizeReport {
-    /// Returns the receipt of every commit, or the error of the first container that failed.
+    /// Returns the receipt of every commit, or the error that [`Client::select_error`] chooses. Other containers
+    /// can then have committed.
     pub fn into_receipts(self) -> Result<Vec<Receipt>> {
+        if let Some(error) =
+            Client::select_error(self.outcomes.iter().filter_map(|it| it.result.as_ref().err()))
+        {
+            return Err(error.clone());
+        }
         self.outcomes.into_iter().map(|outcome| outcome.result).collect()
     }
 }
@@ -273,4 +279,19 @@ pub(crate) async fn run_blocking<T: Send + 'static>(
 fn compute_request_digest(reorganization: &Reorganization, options: &ReorganizeOptions) -> u128 {
     let hash = ContentHash::compute(&restow_types::serialize(&(reorganization, &options.predicate)));
     u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_earlier_conflict_does_not_hide_an_unknown_outcome() {
+        let outcomes = [Error::conflict("taken"), Error::outcome_unknown("no reply")].map(|error| {
+            ContainerOutcome { container: ContainerId(0), bytes_written: 0, result: Err(error) }
+        });
+        let report =
+            ReorganizeReport { id: String::new(), table_version: TableVersion(0), outcomes: outcomes.into() };
+        assert_eq!(report.into_receipts().unwrap_err().kind, ErrorKind::OutcomeUnknown);
+    }
 }

@@ -94,7 +94,14 @@ pub(super) fn bound_operation(expr: Expr, schema: &DFSchema) -> Result<Transform
     let is_unbounded = match &expr {
         Expr::ScalarFunction(call) => call.args.iter().any(can_be_large),
         Expr::WindowFunction(call) => {
-            has_variable_size(&expr, schema) || FRAME_READING_AGGREGATES.contains(&call.fun.name())
+            // DataFusion takes these results for sorted with nulls first, although a shrinking frame ends with its nulls.
+            // It also reverses growing frames. The wrapper claims no order.
+            let frame = &call.params.window_frame;
+            let claims_order = matches!(call.fun.name(), "min" | "max")
+                && frame.start_bound.is_unbounded() != frame.end_bound.is_unbounded();
+            claims_order
+                || has_variable_size(&expr, schema)
+                || FRAME_READING_AGGREGATES.contains(&call.fun.name())
         }
         _ => is_string_operator(&expr),
     };
