@@ -583,3 +583,99 @@ async fn a_recovery_keeps_new_containers_whose_ids_have_expired_in_a_lost_histor
     run_restow_json(&cluster, &RECOVER).await;
     assert_values(&cluster, 0..300).await;
 }
+
+/// Stops every node, once the directory has committed with the fifth, and starts the other four from their copies.
+async fn continue_without_fifth_node(cluster: &mut ProcessCluster) -> Client {
+    [0, 1].into_iter().for_each(|index| cluster.kill_node(index));
+    for name in ["first", "second"] {
+        cluster.create_client().create_table(name, get_schema(), TableOptions::default()).await.unwrap();
+    }
+    cluster.kill_all_nodes();
+    restart_from_copies(cluster, &[0, 1, 2, 3]);
+    let client = cluster.create_client();
+    wait_until("the table returns", async || client.get_table_snapshot(TABLE).await.is_ok()).await;
+    client
+}
+
+/// Requires that a recovery is rejected because of the node at `index`, and then recovers without that node.
+async fn recover_after_conflict(cluster: &mut ProcessCluster, index: usize) {
+    let name = cluster.get_nodes()[index].name.clone();
+    // A command during which the directory stops ends as unavailable.
+    wait_until("the recovery has a plan", async || {
+        run_restow(cluster, &RECOVER).await.status.code() != Some(6)
+    })
+    .await;
+    assert_failure(&run_restow(cluster, &RECOVER).await, 2, &format!("nodes [{name:?}] hold a lost history"));
+    cluster.kill_node(index);
+    run_restow_json(cluster, &[&RECOVER[..], &["--lost", &name]].concat()).await;
+}
+
+/// Each restart starts later epochs of the container, so its lost history has the greater position.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_rejects_a_lost_history_with_later_terms() {
+    let (mut cluster, _, indexes) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
+    let current = indexes[0];
+    let others = Vec::from_iter((0..5).filter(|index| *index != current));
+    copy_disks(&cluster, &others);
+    for start in [1000, 1010, 1020] {
+        cluster.kill_all_nodes();
+        cluster.restart_stopped_nodes().await.unwrap();
+        append_batches(&cluster.create_client(), start..start + 10).await;
+    }
+    // The log and the container now commit only with that node, which stores the commit index with each entry.
+    let outsider = *others.iter().find(|index| !indexes.contains(index)).unwrap();
+    [outsider, indexes[1]].into_iter().for_each(|index| cluster.kill_node(index));
+    append_batches(&cluster.create_client(), 1030..1050).await;
+    cluster.kill_all_nodes();
+    restart_from_copies(&mut cluster, &others);
+    let client = cluster.create_client();
+    let current_id = cluster.get_nodes()[current].id;
+    wait_until("the container has moved", async || {
+        let snapshot = client.get_table_snapshot(TABLE).await;
+        snapshot.is_ok_and(|it| !it.containers[0].replicas.contains(&current_id))
+    })
+    .await;
+    append_batches(&client, 10..30).await;
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let key = snapshot.get_container_key(snapshot.containers[0].definition.id);
+    cluster.spawn_node(current).unwrap();
+    wait_until("the lost replica is open", async || client.get_replica_status(key, current_id).await.is_ok())
+        .await;
+    wait_for_problem(&client, is_table_log, "cluster recover").await;
+    recover_after_conflict(&mut cluster, current).await;
+    assert_values(&cluster, 0..30).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_rejects_a_lost_table_with_the_name_of_a_newer_one() {
+    let (mut cluster, client, _) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
+    copy_disks(&cluster, &[0, 1, 2, 3]);
+    let lost_table = client.create_table("twice", get_schema(), TableOptions::default()).await.unwrap();
+    let request = ReadTableReplica { table: lost_table.id, known_version: None };
+    wait_until("the fifth node has the table's log", async || {
+        client.get_pool().call(cluster.get_nodes()[4].id, &request).await.is_ok_and(|read| read.is_some())
+    })
+    .await;
+    let client = continue_without_fifth_node(&mut cluster).await;
+    let table = client.create_table("twice", get_schema(), TableOptions::default()).await.unwrap();
+    cluster.spawn_node(4).unwrap();
+    wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    recover_after_conflict(&mut cluster, 4).await;
+    assert_eq!(cluster.create_client().get_table_snapshot("twice").await.unwrap().id, table.id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the rename of the lost history has returned")]
+async fn a_recovery_applies_no_rename_of_a_lost_history() {
+    let (mut cluster, _, _) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
+    copy_disks(&cluster, &[0, 1, 2, 3]);
+    let statement = format!("ALTER TABLE {TABLE} RENAME TO retired");
+    assert_exit_code(&run_restow(&cluster, &["sql", &statement]).await, 0);
+    let client = continue_without_fifth_node(&mut cluster).await;
+    append_batches(&client, 10..20).await;
+    cluster.spawn_node(4).unwrap();
+    wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    run_restow_json(&cluster, &RECOVER).await;
+    let result = cluster.create_client().get_table_snapshot("retired").await;
+    assert!(result.is_err(), "the rename of the lost history has returned");
+}
