@@ -13,7 +13,7 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 
@@ -463,8 +463,18 @@ def check_prompt(cluster, client, name, fault):
             ) as process,
         ):
             cancellations.append(partial(process.send_signal, signal.SIGINT))
-            keyboard.write(f"{statement};\nexit\n".encode())
-            message = process.communicate(timeout=TIMEOUT_SECONDS)[1]
+            keyboard.write(f"{statement};\n".encode())
+
+            def exit_prompt():
+                # An error discards the lines that were typed ahead.
+                keyboard.write(b"exit\n")
+                with suppress(subprocess.TimeoutExpired):
+                    return process.communicate(timeout=1)
+
+            try:
+                message = wait_until(exit_prompt)[1]
+            finally:
+                process.kill()
         if "error (OutcomeUnknown)" in message:
             return parse_command_outcome(UNKNOWN_OUTCOME_CODE, message)
         return Outcome("success" if re.search(r"\d rows? in ", message) else "failure")

@@ -1,6 +1,6 @@
 # A recovery can replace acknowledged rows with those of a lost history
 
-**Open, after a partial fix.**
+**Open, after a fix that was undone.**
 
 **Found by** a model that had not written the code, while it tested the fixes of `cluster recover`.
 
@@ -10,23 +10,22 @@ If the lost history had a restart of the whole cluster, its rows replaced acknow
 **Cause.** The recovery prefers the greatest log position, but the positions of two histories do not compare. A restart starts epochs in each
 container, and adds up to 65,535 terms to a table's log. The lost history could thus be ahead in either, or in the directory.
 
-**Fix.** Each round of the recovery is rejected, with the nodes to name as lost, in two cases:
+**Attempt.** Each round of the recovery was rejected, with the nodes to name as lost, in two cases:
 
 - A table's log or the directory has diverged, a majority of its voters ends with one term, and a node has a later term of the same epoch.
 - A table's log has diverged, and a node's replica of a container has applied a later epoch than all its peers, which are a majority.
   Such a replica won the next election, and its snapshot replaced the peers' commits.
 
-**Failed attempt.** The first rule compared positions, and only of replicas that had moved off the node. It missed the reproduction, where the node
+**An earlier attempt.** The first rule compared positions, and only of replicas that had moved off the node. It missed the reproduction, where the node
 can still be a member. It also rejected the recovery of `a_table_stops_when_the_only_current_replica_of_its_log_returns_after_its_replacement`.
 
 **Rejected.** Continuing from the majority without the operator. The node's replicas of all groups would have to be discarded, which `--lost`
 already does. Also rejecting every recovery with such a node: the others keep the newer history, and can return lost containers.
 
-**What remains.** The case that first showed the bug, with one restart, still lost the rows in 2 of 2 runs with both rules. Why they miss it is not known.
-From reading, neither holds if a container has the same epoch in both histories, if two nodes hold its lost history, if the replica opens only after
-the recovery of the table's log or has already won its election, or if no majority of the newer history survives. Naming the node as lost kept the rows in one run.
+**Why it was undone.** The case that first showed the bug, with one restart, still lost the rows in 2 of 2 runs. And another model that had not written
+the code showed that the second rule could name the nodes with the *newer* history, if one more node had lost its container files. Following that
+advice lost acknowledged rows. The first rule can name the wrong node too: a leader that was elected just before its log stopped.
 
-**Test.** `a_recovery_rejects_a_lost_history_with_later_terms`, with three restarts. No test shows what remains.
+**Workaround.** Naming the returning node as lost kept the rows in one run.
 
-**Cost.** Every table waits until the operator names the nodes, which then need empty disks. A leader that was elected just before its log stopped
-can be named although it has the newer history.
+**Test.** `a_recovery_rejects_a_lost_history_with_later_terms` is expected to fail. It requires a rejection, and does not show the loss itself.

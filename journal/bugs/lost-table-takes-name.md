@@ -1,4 +1,6 @@
-# A table of a lost history took the name of a newer table
+# A table of a lost history takes the name of a newer table
+
+**Open, after a fix that was undone.**
 
 **Found by** a model that had not written the code, while it tested the fixes of `cluster recover`.
 
@@ -7,9 +9,8 @@ Both histories had created `t`. The lost, empty table got the name, and the newe
 
 **Cause.** `rebuild_table_names` prefers a table that only the nodes know, since it is later than the tables of a stale survivor.
 
-**Fix.** If the directory has diverged, and a node has a table that the directory lacks under a name that the directory uses, the recovery is
-rejected and names that node for `--lost`. The command that adopts the tables is unchanged, so old logs replay as before.
+**Attempt.** If the directory had diverged, and a node had a table that the directory lacked under a name that it used, the recovery was rejected and named
+that node for `--lost`. That passed the case above. It was undone with [the other rules](lost-history-replaces-newer-rows.md) that chose between two
+histories, since one of them named the wrong nodes, and no time was left to test this one alone.
 
-**Test.** `a_recovery_rejects_a_lost_table_with_the_name_of_a_newer_one`.
-
-**Cost.** As for [lost rows that replaced newer ones](lost-history-replaces-newer-rows.md).
+**Test.** `a_recovery_rejects_a_lost_table_with_the_name_of_a_newer_one` is expected to fail.

@@ -8,7 +8,6 @@ never finished copying it. In 3 of 3 runs that node kept waiting for the peers o
 
 **Cause.** Not found for the first. For the second, the directory seems not to have been recovered, so nothing adopted or removed those tables.
 
-**Partial fix.** The recovery is now [rejected](lost-history-replaces-newer-rows.md) where the lost history is ahead, and the node is then named as lost.
-Nothing has changed for the recoveries that are accepted.
+**Attempt.** A [rejection](lost-history-replaces-newer-rows.md) of such recoveries was undone.
 
 **Test.** None, since the result depends on random terms.

@@ -6,9 +6,7 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
-use restow_protocol::messages::recovery::{
-    AppliedTableLog, DirectoryCopy, GroupLoss, NodeInventory, RemoveLostReplica,
-};
+use restow_protocol::messages::recovery::{AppliedTableLog, GroupLoss, NodeInventory, RemoveLostReplica};
 use restow_types::{ContainerId, Error, GroupId, NodeId, Result, TableId};
 
 use super::Recovery;
@@ -24,16 +22,13 @@ impl Survey<'_> {
         replicas.filter_map(|(node, replica)| Some((*node, replica.table_log.as_ref()?))).collect()
     }
 
-    /// Returns the copy of the node that the directory continues from, if the directory has diverged.
-    pub fn get_diverged_directory(&self) -> Option<&DirectoryCopy> {
-        let plan =
-            self.plan.groups.get(&GroupId::Directory).filter(|_| self.is_diverged(GroupId::Directory))?;
-        self.inventories.iter().find(|(node, _)| *node == plan.source)?.1.directory_copy.as_ref()
-    }
-
     /// Returns the first container id that is of a lost history, for each table where that is certain.
     pub fn find_container_id_limits(&self) -> BTreeMap<TableId, ContainerId> {
-        let Some(copy) = self.get_diverged_directory() else { return BTreeMap::new() };
+        let plan = self.plan.groups.get(&GroupId::Directory).filter(|_| self.is_diverged(GroupId::Directory));
+        let source = self.inventories.iter().find(|(node, _)| plan.is_some_and(|it| it.source == *node));
+        let Some(copy) = source.and_then(|(_, it)| it.directory_copy.as_ref()) else {
+            return BTreeMap::new();
+        };
         // The table would reach a container that the directory has placed even without a recovery.
         let find_limit = |(&table, &placed_count): (&TableId, &u32)| {
             Some((table, ContainerId(self.count_current_containers(table)?.max(placed_count))))

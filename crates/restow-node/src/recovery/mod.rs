@@ -3,7 +3,6 @@
 //! Each round starts from what the nodes report, and every step is idempotent. So a recovery that was interrupted is
 //! completed by the next one.
 
-mod conflicts;
 mod estimate;
 mod inventory;
 mod lost_history;
@@ -167,7 +166,6 @@ impl Recovery<'_> {
             outcome.failures = estimate.add_lost_blocks(&survey).await;
             return Ok(outcome);
         }
-        self.check_history_conflicts(&survey)?;
         if directory_plan.is_some() {
             self.check_repeated_drops(&survey)?;
             let group = GroupId::Directory;
