@@ -19,6 +19,8 @@ pytestmark = pytest.mark.usefixtures("numbers")
 ENDLESS_QUERY = "SELECT max(a.n + b.n) FROM numbers a, numbers b"
 PRELUDE = f"""
 import multiprocessing, os, signal, sys, threading, time
+# A shell starts a background job with SIGINT ignored.
+signal.signal(signal.SIGINT, signal.default_int_handler)
 import pyarrow as pa, restow
 sys.path.append({str(REPOSITORY / "tests")!r})
 from cluster import wait_until
