@@ -6,7 +6,7 @@ import subprocess
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -82,8 +82,12 @@ def run_query(gateway, token, query, **options):
 
 
 def count_caller_threads(gateway, state=""):
-    paths = Path(f"/proc/{gateway.process_id}/task").glob("*/stat")
-    return sum(f"(caller) {state}" in path.read_text() for path in paths)
+    thread_count = 0
+    for directory in Path(f"/proc/{gateway.process_id}/task").iterdir():
+        # A thread can exit after the listing.
+        with suppress(FileNotFoundError, ProcessLookupError):
+            thread_count += f"(caller) {state}" in (directory / "stat").read_text()
+    return thread_count
 
 
 def count_running_threads(gateway):

@@ -139,7 +139,7 @@ def test_a_retry_keeps_the_meaning_of_its_column_names(
 
 
 @pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="a receipt lacks the upload's schema")
-def test_a_retry_keeps_the_names_from_before_a_swap_during_its_upload(client, table_name):
+def test_a_retry_keeps_the_names_from_before_a_swap_during_its_upload(cluster, client, table_name):
     def swap_during_upload():
         yield rows
         # The upload has begun once the queue of batches has drained.
@@ -149,8 +149,10 @@ def test_a_retry_keeps_the_names_from_before_a_swap_during_its_upload(client, ta
 
     rows = pa.table({"lat": [53.5], "lon": [10.5]})
     client.sql(f"CREATE TABLE {table_name} (lat DOUBLE, lon DOUBLE)")
-    version = client.append(table_name, swap_during_upload(), id="load").version
-    assert client.append(table_name, rows, id="load").version == version
+    # With a cached schema, a client would read the batches before it has confirmed that schema.
+    with restow.connect(cluster.cluster_file, organize=False) as loader:
+        version = loader.append(table_name, swap_during_upload(), id="load").version
+        assert loader.append(table_name, rows, id="load").version == version
 
 
 def test_a_retry_beside_a_slow_run_stores_no_file_twice(cluster, table_name, tmp_path):

@@ -83,9 +83,10 @@ def test_a_cancellation_discards_the_lines_after_its_statement(cluster, table_na
     assert table_name not in cluster.fetch_column("SHOW TABLES")
 
 
-@pytest.mark.parametrize("padding_line_count", [0, 30])
+@pytest.mark.parametrize("padding_line_count", [0, 20])
 def test_an_error_discards_the_lines_after_its_statement(cluster, table_name, tmp_path, padding_line_count):
-    # With the padding, the lines exceed the editor's buffer of 1,024 bytes.
+    # With the padding, the lines exceed the editor's buffer of 1,024 bytes. Above 2,048 bytes, the kernel
+    # would split the write, and its second part could arrive after the error.
     lines = f"SELECT 1 /* {'x' * 60} */;\r" * padding_line_count + f"CREATE TABLE {table_name} (a INT);\r"
     with Terminal(cluster.build_command("sql"), tmp_path) as terminal:
         terminal.enter_input(f"SELECT nonsense;\r{lines}", "InvalidInput")

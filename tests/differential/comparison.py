@@ -9,10 +9,11 @@ from .generator import Generator
 from .tables import generate_tables
 
 ACCESS_MODES = [{}, {}, {}, {"no_pushdown": True}]
-# PostgreSQL cannot run a full join on a constant condition, nor DuckDB some lateral joins and subqueries.
-ORACLE_FAILURES = re.compile(
-    "FULL JOIN is only supported with|not supported in LATERAL join conditions|^INTERNAL Error"
-)
+# PostgreSQL cannot run a full join on a constant condition, nor DuckDB some lateral joins.
+UNSUPPORTED_JOINS = re.compile("FULL JOIN is only supported with|not supported in LATERAL join conditions")
+# DuckDB has internal errors on a few subqueries. Those above this share of a seed's queries are differences.
+MAX_ORACLE_ERROR_SHARE = 0.01
+ORACLE_ERROR_OUTCOME = "undecided: internal error of duckdb"
 STATED_LIMIT = "steps of the plan"
 
 
@@ -53,8 +54,14 @@ def compare_engines(client, seed, query_count, postgres_connection=None):
                 break
             lines.append(f"  {oracle.dialect}: {expected}")
         else:
-            if actual.rows is not None and ORACLE_FAILURES.search(expected.error or ""):
+            oracle_error = "" if actual.rows is None else expected.error or ""
+            if UNSUPPORTED_JOINS.search(oracle_error):
                 report.outcome_counts["undecided"] += 1
+            elif (
+                oracle_error.startswith("INTERNAL Error")
+                and report.outcome_counts[ORACLE_ERROR_OUTCOME] < MAX_ORACLE_ERROR_SHARE * query_count
+            ):
+                report.outcome_counts[ORACLE_ERROR_OUTCOME] += 1
             elif STATED_LIMIT in (actual.error or ""):
                 report.outcome_counts["past a stated limit"] += 1
             else:
