@@ -65,11 +65,22 @@ fn create_plan(has_program: bool) -> ScanPlan {
 
 /// Reads the even values with a slow program, and checks that each of those below `row_count` arrives once.
 async fn scan_even_values(client: &Client, row_count: i64, loop_count: u32) -> Result<ScanSummary> {
+    scan_even_values_with(client, row_count, loop_count, || ()).await
+}
+
+/// Also calls `on_batch` for each batch that arrives.
+async fn scan_even_values_with(
+    client: &Client,
+    row_count: i64,
+    loop_count: u32,
+    mut on_batch: impl FnMut(),
+) -> Result<ScanSummary> {
     let view = client.get_table_view(TABLE, None).await?;
     let programs = vec![load_slow_program(loop_count)];
     let mut scan = client.scan(&view, create_plan(true), programs, ScanOptions::default())?;
     let mut values = Vec::new();
     while let Some(batch) = scan.try_next().await? {
+        on_batch();
         values.extend_from_slice(batch.column(0).as_primitive::<Int64Type>().values());
     }
     values.sort_unstable();
@@ -231,10 +242,52 @@ async fn nodes_without_a_replica_answer_for_a_hot_container() {
     .await;
 }
 
+/// Makes the first node reject the new scans of `client`, until the returned tasks are aborted.
+///
+/// They keep 1,000 pages in its queue of short queries. Whole scans would soon move to the queue of long ones.
+async fn fill_scan_queue(cluster: &ProcessCluster, client: &Client) -> JoinSet<()> {
+    let node = cluster.get_nodes()[0].id;
+    let request = ScanPage {
+        plan: restow_types::serialize(&create_plan(true)).into(),
+        programs: vec![convert_to_binary(create_slow_program(100_000).as_bytes()).unwrap().to_vec().into()],
+        // A node does not reject the page of a query that has started.
+        service_time: Duration::from_millis(1),
+        ..create_first_page_request(client).await
+    };
+    let mut tasks = JoinSet::new();
+    for _ in 0..1000 {
+        let client = client.clone();
+        let request = request.clone();
+        tasks.spawn(async move {
+            loop {
+                _ = client.get_pool().call(node, &request).await;
+            }
+        });
+    }
+    wait_until("the queue is longer than a new scan may wait", async || {
+        let status = client.get_status().await.remove(0).status;
+        status.is_ok_and(|status| status.queue.waiting_count > 900 && status.queue.delay_ms > 2000.0)
+    })
+    .await;
+    tasks
+}
+
+/// The queue empties after the first batch, so that the node can continue the scan.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_rejected_scan_is_filtered_locally() {
-    let (_cluster, client) = start_with_rows(1, 1000).await;
-    scan_until(&client, 300, 100_000, |summary| summary.fallback_request_count > 0).await;
+    let (cluster, client) = start_with_rows(1, 1000).await;
+    let mut tasks = fill_scan_queue(&cluster, &client).await;
+    wait_until("a scan gets a permit for local filtering, which all tests share", async || {
+        match scan_even_values_with(&client, 1000, 100_000, || tasks.abort_all()).await {
+            Ok(summary) => assert!(summary.fallback_request_count > 0, "{summary:?}"),
+            Err(error) => {
+                assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+                return false;
+            }
+        }
+        true
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
