@@ -5,6 +5,7 @@ from decimal import Decimal
 
 import numpy
 import pandas
+import polars
 import pyarrow as pa
 import pytest
 import restow
@@ -101,3 +102,34 @@ def test_a_missing_text_in_a_list_matches_no_other_text(client, table_name, conv
     values = convert(pandas.Series(["01067", float("nan")]))
     rows = client.sql(f"SELECT zip FROM {table_name} WHERE zip IN (?)", [values]).to_arrow()
     assert rows[0].to_pylist() == ["01067"]
+
+
+@pytest.mark.parametrize("dtype", ["str", "object", "category"])
+def test_a_column_of_only_missing_texts_matches_no_text(client, table_name, dtype):
+    client.append(table_name, pa.table({"code": ["1", "NaN", "nan"]}), create=True)
+    codes = pandas.Series([None, None], dtype="str").astype(dtype)
+    for values in [codes, codes.unique(), codes.to_numpy()]:
+        assert client.sql(f"SELECT * FROM {table_name} WHERE code IN (?)", [values]).to_arrow().num_rows == 0
+    assert client.sql(f"SELECT * FROM {table_name} WHERE code IN (?, ?)", codes).to_arrow().num_rows == 0
+
+
+def test_a_missing_value_in_a_column_of_any_type_is_null(select_ids):
+    for column in ["number", "price", "day", "flag"]:
+        values = pandas.Series([ROWS[column][1].as_py(), float("nan")], dtype=object)
+        for items in [values, values.astype("category")]:
+            assert select_ids(f"{column} IN (?)", [items]) == [1]
+            assert select_ids(f"{column} NOT IN (?)", [items]) == []
+    assert select_ids("price NOT IN (?)", [[Decimal(1200), float("nan")]]) == []
+    for floats in [[float("nan")], numpy.array([float("nan")]), polars.Series([float("nan")])]:
+        assert select_ids("ratio IN (?)", [floats]) == [1]
+
+
+@pytest.mark.parametrize("zone", [None, "Asia/Tokyo"])
+@pytest.mark.parametrize("start", [-1200, 1_767_225_600 * 10**9])
+def test_a_polars_column_keeps_its_nanoseconds(client, table_name, zone, start):
+    times = pa.array([start + 200 * index for index in range(9)] + [None], pa.timestamp("ns", zone))
+    client.append(table_name, pa.table({"id": range(10), "ts": times}), create=True)
+    column = polars.Series(times.take([2, 6, 7, 9]))
+    for predicate, parameters in [("IN (?)", [column]), ("IN (?, ?, ?, ?)", column)]:
+        result = client.sql(f"SELECT id FROM {table_name} WHERE ts {predicate} ORDER BY id", parameters)
+        assert result.to_arrow()[0].to_pylist() == [2, 6, 7]

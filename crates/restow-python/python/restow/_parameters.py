@@ -18,7 +18,25 @@ def convert_parameters(parameters: Sequence[object]) -> list[object]:
         raise InvalidInputError(
             f"parameters is a {type(parameters).__name__}; pass a list with one value for each placeholder"
         )
-    return [convert_value(value, number) for number, value in enumerate(parameters, 1)]
+    return [convert_value(value, number) for number, value in enumerate(list_items(parameters), 1)]
+
+
+def list_items(collection: Any) -> list[object]:
+    """Returns the values that `collection` holds, where iterating it would yield others."""
+    dtype = getattr(collection, "dtype", None)
+    # Polars truncates nanoseconds.
+    if getattr(dtype, "time_unit", None) == "ns" and hasattr(collection, "to_arrow"):
+        return list(collection.to_arrow())
+    items = list(collection)
+    # pandas marks a missing value with NaN, also in a column of another type than floats.
+    is_float_column = getattr(dtype, "kind", "f") == "f"
+    if is_float_column or any(isinstance(item, float) and item == item for item in items):
+        return items
+    return replace_nans(items)
+
+
+def replace_nans(items: list[object]) -> list[object]:
+    return [None if isinstance(item, float) and item != item else item for item in items]
 
 
 def is_table(value: object) -> bool:
@@ -41,7 +59,7 @@ def convert_value(value: Any, number: int, is_list_item: bool = False) -> object
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
     if isinstance(value, pa.Scalar):
-        return convert_value(value.as_py(), number, is_list_item)
+        return convert_arrow_scalar(value, number, is_list_item)
     if getattr(value, "ndim", None) == 0:
         return convert_numpy_scalar(value, number, is_list_item)
     if is_table(value):
@@ -49,15 +67,24 @@ def convert_value(value: Any, number: int, is_list_item: bool = False) -> object
             f"parameter {number} is a {type(value).__name__}; for IN (?), pass one of its columns"
         )
     if hasattr(value, "__len__") and not isinstance(value, Mapping) and not is_list_item:
-        return ("list", replace_missing_texts([convert_value(item, number, True) for item in value]))
+        return ("list", convert_list(value, number))
     raise create_type_error(value, number)
 
 
-def replace_missing_texts(items: list[object]) -> list[object]:
-    """pandas marks missing text with NaN, which would make the comparison one of floats."""
-    if not any(isinstance(item, str | bytes) for item in items):
-        return items
-    return [None if isinstance(item, float) and item != item else item for item in items]
+def convert_list(collection: Any, number: int) -> list[object]:
+    """Beside text, decimals or dates, NaN is a missing value. It would make the comparison one of floats."""
+    items = [convert_value(item, number, True) for item in list_items(collection)]
+    return replace_nans(items) if any(isinstance(item, str | bytes | tuple) for item in items) else items
+
+
+def convert_arrow_scalar(value: Any, number: int, is_list_item: bool) -> object:
+    """`as_py()` needs pandas for a timestamp with nanoseconds."""
+    if isinstance(value, pa.TimestampScalar) and value.is_valid and value.type.unit == "ns":
+        microseconds, nanoseconds = divmod(value.value, 1000)
+        if nanoseconds:
+            text = pa.scalar(microseconds, pa.timestamp("us")).as_py().isoformat(timespec="microseconds")
+            return ("timestamp", f"{text}{nanoseconds:03}{'+00:00' if value.type.tz else ''}")
+    return convert_value(value.as_py(), number, is_list_item)
 
 
 def convert_numpy_scalar(value: Any, number: int, is_list_item: bool) -> object:
