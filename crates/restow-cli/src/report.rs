@@ -42,6 +42,8 @@ pub struct Report {
     items: Vec<Item>,
     /// The version of the latest commit that is no item.
     other_commit: Option<TableVersion>,
+    /// Whether a commit that is no item has an unknown outcome.
+    has_unknown_commit: bool,
     json_fields: Vec<(&'static str, Value)>,
 }
 
@@ -56,6 +58,7 @@ impl Report {
             version: TableVersion(0),
             items: Vec::new(),
             other_commit: None,
+            has_unknown_commit: false,
             json_fields: Vec::new(),
         }
     }
@@ -88,6 +91,10 @@ impl Report {
 
     pub fn add_other_commit(&mut self, version: TableVersion) {
         self.other_commit = Some(version);
+    }
+
+    pub fn add_unknown_commit(&mut self) {
+        self.has_unknown_commit = true;
     }
 
     pub fn add_json_field(&mut self, name: &'static str, value: Value) {
@@ -158,7 +165,9 @@ impl Report {
     }
 
     fn print_text(&self, has_failed: bool) -> Result<()> {
-        if self.items.is_empty() && self.other_commit.is_none() && !has_failed {
+        if self.has_unknown_commit {
+            print_line("a change that is not listed may have committed; `restow history` shows the commits")?;
+        } else if self.items.is_empty() && self.other_commit.is_none() && !has_failed {
             return print_line(format_args!("nothing to do at version {}", self.version));
         }
         self.items.iter().try_for_each(|Item { name, id, row_count, bytes_written, outcome }| match outcome {

@@ -27,7 +27,7 @@ pub use global_index::{CopyVerification, GlobalIndexStatus};
 pub use history::{CommitDetails, HistoryEntry, ReorganizationEntry};
 pub use organize::{
     AdvisorOptions, BackgroundOrganizer, MeasuredGain, OrganizeOptions, OrganizeReport, OrganizeStep,
-    OrganizeTotals, create_incomplete_pass_error,
+    OrganizeChangeLog, OrganizeTotals, create_incomplete_pass_error,
 };
 pub use reorganize::{
     BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,

@@ -1,8 +1,10 @@
 //! `restow organize`: applies what the advisor recommends.
 
-use restow_client::{Client, OrganizeOptions, OrganizeReport, OrganizeStep};
+use restow_client::{
+    Client, GlobalIndexChange, OrganizeChangeLog, OrganizeOptions, OrganizeReport, OrganizeStep,
+};
 use restow_local_cluster::run_until_signal;
-use restow_types::{Error, ErrorKind, Result};
+use restow_types::{Error, ErrorKind, Result, TableVersion};
 use serde_json::{Value, json};
 
 use super::global_index::describe_change;
@@ -91,13 +93,7 @@ async fn organize_table(arguments: &Arguments, report: &mut Report, advice: &mut
             Ok(())
         }
     };
-    let mut changes = Vec::new();
-    for (version, change) in &global_index_changes {
-        report.add_other_commit(*version);
-        changes.push(json!({ "version": version, "description": describe_change(change) }));
-        print_text(&format!("global indexes: {}, version {version}", describe_change(change)))?;
-    }
-    report.add_json_field("global_index_changes", changes.into());
+    add_global_index_changes(arguments, report, &global_index_changes);
     report.add_json_field("has_pending_index_builds", has_pending_index_builds.into());
     if has_pending_index_builds {
         print_text("global indexes: the nodes are still building; `restow inspect` shows their progress")?;
@@ -118,21 +114,42 @@ async fn organize_table(arguments: &Arguments, report: &mut Report, advice: &mut
 
 async fn watch_table(client: &Client, arguments: &Arguments, report: &mut Report) -> Result<()> {
     let options = arguments.create_options();
-    let watch = client.watch_and_organize(&arguments.table, &options, |step| {
+    let change_log = OrganizeChangeLog::default();
+    let watch = client.watch_and_log_changes(&arguments.table, &options, &change_log, |step| {
         let Some(outcome) = &step.outcome else { return };
         print_diagnostic(format_args!("{}", describe_step(&step)));
         match &outcome.result {
             Ok(_) => add_outcome(report, step),
+            Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
+                print_diagnostic(format_args!("may have committed ({:?}): {error}", error.kind))
+            }
             Err(error) => print_diagnostic(format_args!("not committed ({:?}): {error}", error.kind)),
         }
     });
-    let watch_until_deadline = async {
-        match client.get_deadline() {
-            Some(deadline) => tokio::time::timeout_at(deadline.into(), watch).await.unwrap_or(Ok(())),
-            None => watch.await,
+    let result = run_until_signal(watch).await;
+    add_global_index_changes(arguments, report, &change_log.list_global_index_changes());
+    report.add_json_field("has_unknown_outcome", change_log.has_unknown_outcome().into());
+    if change_log.has_unknown_outcome() {
+        report.add_unknown_commit();
+    }
+    result?.unwrap_or(Ok(()))
+}
+
+fn add_global_index_changes(
+    arguments: &Arguments,
+    report: &mut Report,
+    changes: &[(TableVersion, GlobalIndexChange)],
+) {
+    let mut entries = Vec::new();
+    for (version, change) in changes {
+        let description = describe_change(change);
+        report.add_other_commit(*version);
+        if !arguments.json {
+            warn_after_commit(print_line(format_args!("global indexes: {description}, version {version}")));
         }
-    };
-    run_until_signal(watch_until_deadline).await?.unwrap_or(Ok(()))
+        entries.push(json!({ "version": version, "description": description }));
+    }
+    report.add_json_field("global_index_changes", entries.into());
 }
 
 fn describe_step(step: &OrganizeStep) -> String {

@@ -9,11 +9,11 @@ use restow_advisor::global::{
     BalancePlan, Balancer, ClusterReport, MIN_INDEXED_FAN_OUT, choose_classes, design_index, place_index,
 };
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT};
-use restow_types::{ColumnId, ErrorKind, Result, TableId, TableVersion};
+use restow_types::{ColumnId, ErrorKind, Result, TableId};
 
 use super::changes::{REPORT_POLL_INTERVAL, list_target_nodes};
 use super::space::{compute_copy_budget, compute_first_copy_budget, estimate_bytes};
-use crate::{AdvisorOptions, Client, TableSnapshot};
+use crate::{AdvisorOptions, Client, OrganizeChangeLog, TableSnapshot};
 
 const BUILD_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Each reads a sample of its partition.
@@ -28,47 +28,39 @@ pub(crate) struct IndexReviewer {
     balancer: Balancer,
     /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many.
     rejected_classes: HashMap<Vec<ColumnId>, f64>,
-    /// The submitted changes that have not certainly failed.
-    submission_count: u64,
+    change_log: Option<OrganizeChangeLog>,
 }
 
-/// The changes that one review committed.
 pub(crate) struct IndexReview {
-    version: TableVersion,
-    changes: Vec<GlobalIndexChange>,
+    has_committed: bool,
     /// Whether a copy is being built.
     is_building: bool,
 }
 
 impl IndexReviewer {
-    pub fn new(client: Client, table: TableId, options: AdvisorOptions) -> Self {
+    pub fn new(
+        client: Client,
+        table: TableId,
+        options: AdvisorOptions,
+        change_log: Option<OrganizeChangeLog>,
+    ) -> Self {
         Self {
             client,
             table,
             options,
             balancer: Default::default(),
             rejected_classes: Default::default(),
-            submission_count: 0,
+            change_log,
         }
     }
 
-    pub fn may_have_committed(&self) -> bool {
-        self.submission_count > 0
-    }
-
-    /// Reviews until nothing is left to change or to build, or for [`MAX_BUILD_WAIT`]. Returns the changes, and whether
-    /// work remains.
-    pub async fn review_until_built(&mut self) -> Result<(Vec<(TableVersion, GlobalIndexChange)>, bool)> {
-        let mut changes = Vec::new();
+    /// Reviews until nothing is left to change or to build, or for [`MAX_BUILD_WAIT`]. Returns whether work remains.
+    pub async fn review_until_built(&mut self) -> Result<bool> {
         let deadline = Instant::now() + MAX_BUILD_WAIT;
         while Instant::now() < deadline {
             match self.review_indexes().await {
-                Ok(review) if review.changes.is_empty() && !review.is_building => {
-                    return Ok((changes, false));
-                }
-                Ok(review) => {
-                    changes.extend(review.changes.into_iter().map(|change| (review.version, change)))
-                }
+                Ok(review) if !review.has_committed && !review.is_building => return Ok(false),
+                Ok(_) => {}
                 // Another organizer has made a change, and the next review starts from it.
                 Err(error) if error.kind == ErrorKind::Conflict => {}
                 Err(error) => return Err(error),
@@ -76,7 +68,7 @@ impl IndexReviewer {
             let node_count = self.client.get_pool().list_nodes().len() as u32;
             tokio::time::sleep(BUILD_POLL_INTERVAL.max(REPORT_POLL_INTERVAL * node_count)).await;
         }
-        Ok((changes, true))
+        Ok(true)
     }
 
     pub async fn review_indexes(&mut self) -> Result<IndexReview> {
@@ -84,11 +76,7 @@ impl IndexReviewer {
         if snapshot.global_indexes.indexes.is_empty() {
             let nodes: HashSet<_> = snapshot.containers.iter().flat_map(|entry| &entry.replicas).collect();
             if nodes.len() < MIN_INDEXED_FAN_OUT as usize {
-                return Ok(IndexReview {
-                    version: snapshot.version,
-                    changes: Vec::new(),
-                    is_building: false,
-                });
+                return Ok(IndexReview { has_committed: false, is_building: false });
             }
         }
         let indexes = &snapshot.global_indexes;
@@ -111,19 +99,18 @@ impl IndexReviewer {
         }
         changes.extend(plan.changes);
         changes.truncate(MAX_GLOBAL_INDEX_CHANGES);
-        let mut version = snapshot.version;
         if !changes.is_empty() {
-            self.submission_count += 1;
+            self.change_log.iter().for_each(OrganizeChangeLog::record_submission);
             let result =
                 self.client.change_global_indexes(self.table, snapshot.version, changes.clone()).await;
-            version = result.inspect_err(|error| {
-                self.submission_count -= u64::from(error.kind != ErrorKind::OutcomeUnknown)
-            })?;
+            self.change_log.iter().for_each(|log| log.record_outcome(&result));
+            let version = result?;
+            self.change_log.iter().for_each(|log| log.add_global_index_changes(version, &changes));
         }
         self.client.limit_learned_indexes(&snapshot, max_share).await?;
         let reports = reports.values().flatten().filter(|report| report.has_space);
         let is_building = reports.flat_map(|report| &report.copies).any(|copy| !copy.is_built);
-        Ok(IndexReview { version, changes, is_building })
+        Ok(IndexReview { has_committed: !changes.is_empty(), is_building })
     }
 
     async fn plan_splits(&self, snapshot: &TableSnapshot, plan: &BalancePlan) -> Vec<GlobalIndexChange> {

@@ -80,7 +80,12 @@ impl Reviewer {
         is_primary: &AtomicBool,
         report_failure: impl Fn(Error),
     ) -> Infallible {
-        let mut reviewer = IndexReviewer::new(self.client.clone(), table, self.options.advisor.clone());
+        let mut reviewer = IndexReviewer::new(
+            self.client.clone(),
+            table,
+            self.options.advisor.clone(),
+            self.change_log.clone(),
+        );
         loop {
             let next_review_time = Instant::now() + RENEWAL_INTERVAL;
             if is_primary.load(Ordering::Relaxed)

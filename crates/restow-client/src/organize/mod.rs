@@ -2,6 +2,7 @@
 
 mod background;
 mod budget;
+mod change_log;
 mod layout_map;
 mod learned_layout;
 mod lease;
@@ -23,6 +24,7 @@ use restow_types::container::CommitSummary;
 use restow_types::{ContainerId, ContainerVersion, Error, ErrorKind, NodeId, Result, TableVersion, Workload};
 
 pub use background::BackgroundOrganizer;
+pub use change_log::OrganizeChangeLog;
 use review::Reviewer;
 
 use crate::global_index::IndexReviewer;
@@ -44,7 +46,8 @@ pub struct OrganizeOptions {
     pub advisor: AdvisorOptions,
     /// The most threads that compute at once, each with its own memory budget. A large change takes them all.
     pub job_count: usize,
-    /// After each commit, its job pauses until the mean upload rate is within this many bytes per second.
+    /// After each commit, its job pauses until the mean upload rate is within this many bytes per second, or until the
+    /// client's deadline.
     pub max_write_rate: f64,
     pub rewrite: RewriteOptions,
     /// Explains the advice, and changes nothing.
@@ -173,21 +176,18 @@ impl Client {
     pub async fn organize(&self, table: &str, options: &OrganizeOptions) -> Result<OrganizeReport> {
         let reviewer = Reviewer::new(self.clone(), options.clone())?;
         let snapshot = self.get_table_snapshot(table).await?;
-        let mut index_reviewer = IndexReviewer::new(self.clone(), snapshot.id, options.advisor.clone());
+        let change_log = OrganizeChangeLog::default();
+        let mut index_reviewer =
+            IndexReviewer::new(self.clone(), snapshot.id, options.advisor.clone(), Some(change_log.clone()));
         let review_indexes = async {
-            let review = match options.is_dry_run {
-                true => Default::default(),
+            let has_pending_builds = match options.is_dry_run {
+                true => false,
                 false => self.run_until_deadline(index_reviewer.review_until_built()).await?,
             };
-            Ok::<_, Error>((review, self.list_container_loads(&snapshot).await?))
+            Ok::<_, Error>((has_pending_builds, self.list_container_loads(&snapshot).await?))
         };
-        let ((global_index_changes, has_pending_index_builds), loads) = match review_indexes.await {
-            // Every other kind would say that nothing was committed.
-            Err(error) if index_reviewer.may_have_committed() => {
-                return Err(Error::outcome_unknown(format!("{error}; a global index may have changed")));
-            }
-            result => result?,
-        };
+        let (has_pending_index_builds, loads) =
+            review_indexes.await.map_err(|error| change_log.convert_error(error))?;
         let containers = loads.into_iter().map(|load| load.container);
         // The newest containers are usually the busiest, so they get the index space and set the learned layout.
         let reviews = stream::iter(Vec::from_iter(containers.rev()))
@@ -197,7 +197,7 @@ impl Client {
         Ok(OrganizeReport {
             table_version: snapshot.version,
             steps,
-            global_index_changes,
+            global_index_changes: change_log.list_global_index_changes(),
             has_pending_index_builds,
         })
     }

@@ -19,7 +19,7 @@ use restow_types::{
 
 use super::budget::{JobBudget, ThreadPermit};
 use super::watch::POLL_INTERVAL;
-use super::{DESCRIPTION_PREFIX, OrganizeOptions, OrganizeStep};
+use super::{DESCRIPTION_PREFIX, OrganizeChangeLog, OrganizeOptions, OrganizeStep};
 use crate::global_index::limit_container_share;
 use crate::{Client, ContainerOutcome, ContainerSnapshot, ReorganizationRequest, TableSnapshot};
 
@@ -39,10 +39,12 @@ pub(super) struct Reviewer {
     pub budget: JobBudget,
     /// When the uploads so far would have ended at `max_write_rate`.
     upload_end_time: Mutex<Instant>,
+    /// Gets each committed step at once. A cancelled review does not return its steps.
+    pub change_log: Option<OrganizeChangeLog>,
 }
 
 /// Returns the rows that `step` rewrote, if it committed.
-fn get_committed_rows(step: &OrganizeStep) -> Option<u64> {
+pub(super) fn get_committed_rows(step: &OrganizeStep) -> Option<u64> {
     Some(step.outcome.as_ref()?.result.as_ref().ok()?.row_count)
 }
 
@@ -63,6 +65,7 @@ impl Reviewer {
             budget: JobBudget::new(options.job_count),
             options: Arc::new(options),
             upload_end_time: Mutex::new(Instant::now()),
+            change_log: None,
         })
     }
 
@@ -152,7 +155,8 @@ impl Reviewer {
         let row_count = cached_snapshot
             .and_then(|it| Some(it.get_container(container)?.publication.statistics.row_count));
         // The wait can be long, and other changes take index space during it, so everything is read afterwards.
-        let permit = self.budget.acquire_threads(row_count.unwrap_or_default()).await?;
+        let permit =
+            client.run_until_deadline(self.budget.acquire_threads(row_count.unwrap_or_default())).await?;
         let snapshot = client.refresh_table_snapshot(table).await?;
         let Some((base, advisor)) =
             self.read_evidence(&snapshot, container, !self.options.is_dry_run).await?
@@ -197,7 +201,9 @@ impl Reviewer {
         let Some(plan) = plan.filter(|_| !self.options.is_dry_run) else { return Ok(Some(step)) };
         let start = Instant::now();
         let outcome = self.commit_plan(&base, plan, &step.explanation, permit).await;
+        step.outcome = Some(outcome.clone());
         if let Ok(receipt) = &outcome.result {
+            self.change_log.iter().for_each(|log| log.add_step(step.clone()));
             result.has_committed = true;
             result.rewritten_rows += receipt.row_count;
             let is_whole = 2 * receipt.row_count > base.manifest.row_count;
@@ -206,8 +212,9 @@ impl Reviewer {
             let max_share = limit_container_share(&snapshot, self.options.advisor.max_index_share);
             _ = client.learn_layout(&base, &recommendation, max_share).await;
         }
-        tokio::time::sleep_until(self.charge_upload(start, outcome.bytes_written).into()).await;
-        step.outcome = Some(outcome);
+        let pause_end = self.charge_upload(start, outcome.bytes_written);
+        let pause_end = client.get_deadline().map_or(pause_end, |deadline| deadline.min(pause_end));
+        tokio::time::sleep_until(pause_end.into()).await;
         Ok(Some(step))
     }
 
@@ -304,7 +311,19 @@ impl Reviewer {
                 RewriteOptions { thread_count: permit.get_thread_count(), ..options.rewrite.clone() };
             plan.execute(view, &options, sink)
         };
-        self.client.rewrite_container(base, request, removed_blocks, write_blocks).await
+        let mut is_submitted = false;
+        let before_commit = || {
+            is_submitted = true;
+            self.change_log.iter().for_each(OrganizeChangeLog::record_submission);
+        };
+        let client = &self.client;
+        let outcome = client
+            .rewrite_container_with_hook(base, request, removed_blocks, write_blocks, before_commit)
+            .await;
+        if let Some(log) = self.change_log.as_ref().filter(|_| is_submitted) {
+            log.record_outcome(&outcome.result);
+        }
+        outcome
     }
 }
 

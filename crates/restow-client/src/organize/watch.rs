@@ -17,8 +17,8 @@ use restow_types::{ContainerId, ErrorKind, NodeId, Result, TableId};
 use tokio::sync::SemaphorePermit;
 
 use super::budget::try_acquire_review;
-use super::review::{Reviewer, has_changed_indexes, list_index_spaces};
-use super::{OrganizeOptions, OrganizeStep};
+use super::review::{Reviewer, get_committed_rows, has_changed_indexes, list_index_spaces};
+use super::{OrganizeChangeLog, OrganizeOptions, OrganizeStep};
 use crate::global_index::limit_container_share;
 use crate::{Client, TableSnapshot};
 
@@ -29,19 +29,50 @@ const POLLS_PER_REFRESH: usize = 16;
 const NEWEST_CONTAINER_COUNT: usize = 8;
 
 impl Client {
-    /// Organizes `table` continuously, and passes each step to `report_step`. Returns only with an error that
-    /// waiting cannot cure, such as a missing right or a dropped table.
+    /// Organizes `table` continuously, and passes each step to `report_step`. Returns at the client's deadline, or with
+    /// an error that waiting cannot cure, such as a missing right or a dropped table. After a change, the kind of that
+    /// error is `OutcomeUnknown`.
     pub async fn watch_and_organize(
         &self,
         table: &str,
         options: &OrganizeOptions,
         report_step: impl FnMut(OrganizeStep),
     ) -> Result<()> {
-        let reviewer = Reviewer::new(self.clone(), options.clone())?;
+        self.watch_and_log_changes(table, options, &OrganizeChangeLog::default(), report_step).await
+    }
+
+    /// Like [`Self::watch_and_organize`]. Whenever it ends or is dropped, each commit has been passed to `report_step`
+    /// or is in `change_log`.
+    pub async fn watch_and_log_changes(
+        &self,
+        table: &str,
+        options: &OrganizeOptions,
+        change_log: &OrganizeChangeLog,
+        mut report_step: impl FnMut(OrganizeStep),
+    ) -> Result<()> {
+        let mut reviewer = Reviewer::new(self.clone(), options.clone())?;
+        reviewer.change_log = Some(change_log.clone());
         let table = self.get_table_snapshot(table).await?.id;
-        reviewer
-            .watch_table(table, || true, report_step, |error| tracing::warn!("table {table}: {error}"))
-            .await
+        let add_uncommitted_step = |step| {
+            if get_committed_rows(&step).is_none() {
+                change_log.add_step(step);
+            }
+        };
+        let log_failure = |error| tracing::warn!("table {table}: {error}");
+        let mut watch = Box::pin(reviewer.watch_table(table, || true, add_uncommitted_step, log_failure));
+        // A step is reported in the poll that adds it, so a cancellation finds none unreported.
+        let watch_and_report = std::future::poll_fn(|context| {
+            let poll = watch.as_mut().poll(context);
+            change_log.take_steps().into_iter().for_each(&mut report_step);
+            poll
+        });
+        let result = match self.get_deadline() {
+            Some(deadline) => {
+                tokio::time::timeout_at(deadline.into(), watch_and_report).await.unwrap_or(Ok(()))
+            }
+            None => watch_and_report.await,
+        };
+        result.map_err(|error| change_log.convert_error(error))
     }
 }
 

@@ -91,6 +91,18 @@ impl Client {
         removed_blocks: Vec<BlockId>,
         write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,
     ) -> ContainerOutcome {
+        self.rewrite_container_with_hook(base, request, removed_blocks, write_blocks, || {}).await
+    }
+
+    /// Like [`Self::rewrite_container`]. Calls `before_commit` before the first request that can commit.
+    pub(crate) async fn rewrite_container_with_hook(
+        &self,
+        base: &ContainerSnapshot,
+        request: ReorganizationRequest,
+        removed_blocks: Vec<BlockId>,
+        write_blocks: impl FnOnce(&ContainerView, &mut dyn BlockSink) -> Result<()> + Send + 'static,
+        before_commit: impl FnOnce(),
+    ) -> ContainerOutcome {
         let (bytes_written, result) = match self.open_reorganization(&base.table, base.id, request).await {
             Err(error) => (0, Err(error)),
             Ok(OpenOutcome::Committed(receipt)) => (0, Ok(receipt)),
@@ -99,6 +111,7 @@ impl Client {
                     upload_blocks(self.choose_rewrite_threads(), &mut upload, base.clone(), write_blocks);
                 match self.run_until_deadline(rewrite).await {
                     Ok(()) => {
+                        before_commit();
                         let result = upload.commit(removed_blocks).await;
                         (upload.get_bytes_written(), result)
                     }
