@@ -11,4 +11,6 @@
 **Test.** `test_a_header_with_a_hash_is_found_above_trailing_delimiters` and `test_a_header_with_a_hash_above_irregular_rows_is_not_skipped` in
 `tests/test_input_values.py`.
 
-**Cost.** A comment of that form is rejected too.
+**Cost.** A comment of that form is rejected too. A model that had not written the code found three: `#,Report,` and `#<TAB>created<TAB>2020-01-01`
+above `id`, `name` and typed rows, and `# Source: Eurostat, 2020` above text with trailing commas. Each can also be a header, such as one with a date
+or a year as a column's name, so they stay rejected. The changelog has the upgrade step.

@@ -1,6 +1,6 @@
 //! The outcome of a command that commits once per file or container: its text, its JSON and its exit code.
 
-use restow_client::{Client, create_incomplete_pass_error, format_table_id, needs_retry_hint};
+use restow_client::{Client, TableCreation, create_incomplete_pass_error, format_table_id, needs_retry_hint};
 use restow_types::{Error, ErrorKind, Result, TableId, TableVersion};
 use serde_json::{Value, json};
 
@@ -44,6 +44,7 @@ pub struct Report {
     other_commit: Option<TableVersion>,
     /// Whether a commit that is no item has an unknown outcome.
     has_unknown_commit: bool,
+    table_creation: TableCreation,
     json_fields: Vec<(&'static str, Value)>,
 }
 
@@ -59,6 +60,7 @@ impl Report {
             items: Vec::new(),
             other_commit: None,
             has_unknown_commit: false,
+            table_creation: TableCreation::default(),
             json_fields: Vec::new(),
         }
     }
@@ -93,6 +95,10 @@ impl Report {
         self.other_commit = Some(version);
     }
 
+    pub fn get_table_creation(&self) -> &TableCreation {
+        &self.table_creation
+    }
+
     pub fn add_unknown_commit(&mut self) {
         self.has_unknown_commit = true;
     }
@@ -111,7 +117,10 @@ impl Report {
     pub fn finish(self, result: Result<()>) -> Result<()> {
         let item_errors =
             self.items.iter().filter_map(|item| Some(item.outcome.clone().err()?.with_context(&item.name)));
-        let errors: Vec<_> = item_errors.chain(result.err()).collect();
+        let has_committed = self.other_commit.is_some() || self.items.iter().any(|item| item.outcome.is_ok());
+        let add_creation_note =
+            |error| if has_committed { error } else { self.table_creation.add_note(error) };
+        let errors: Vec<_> = item_errors.chain(result.err()).map(add_creation_note).collect();
         let error = Client::select_error(&errors);
         warn_after_commit(if self.is_json {
             print_json(&self.build_json(error))
@@ -121,7 +130,6 @@ impl Report {
         for other in errors.iter().filter(|other| Some(*other) != error) {
             print_diagnostic(format_args!("error ({:?}): {other}", other.kind));
         }
-        let has_committed = self.other_commit.is_some() || self.items.iter().any(|item| item.outcome.is_ok());
         match error {
             Some(error) if !self.has_id_option && needs_retry_hint(error) => {
                 Err(Error::outcome_unknown(format!("{error}; run the command again")))

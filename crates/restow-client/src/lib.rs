@@ -19,15 +19,15 @@ mod tokens;
 mod upload;
 
 pub use append::{
-    AppendOptions, JsonEncoderFactory, StatedTable, create_dropped_retry_error, derive_table_schema,
-    format_table_id, needs_retry_hint, parse_table_id,
+    AppendOptions, JsonEncoderFactory, StatedTable, TableCreation, create_dropped_retry_error,
+    derive_table_schema, format_table_id, needs_retry_hint, parse_table_id,
 };
 pub use client::{CLUSTER_FILE_VARIABLE, Client, ClientOptions, DEFAULT_CLUSTER_FILE};
 pub use global_index::{CopyVerification, GlobalIndexStatus};
 pub use history::{CommitDetails, HistoryEntry, ReorganizationEntry};
 pub use organize::{
-    AdvisorOptions, BackgroundOrganizer, MeasuredGain, OrganizeOptions, OrganizeReport, OrganizeStep,
-    OrganizeChangeLog, OrganizeTotals, create_incomplete_pass_error,
+    AdvisorOptions, BackgroundOrganizer, MeasuredGain, OrganizeChangeLog, OrganizeOptions, OrganizeReport,
+    OrganizeStep, OrganizeTotals, create_incomplete_pass_error,
 };
 pub use reorganize::{
     BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,

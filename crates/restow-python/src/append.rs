@@ -5,6 +5,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchReader};
+use arrow::datatypes::Schema;
 use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use pyo3::prelude::*;
@@ -51,6 +52,11 @@ impl AppendRequest {
 
     async fn needs_table(&self, client: &Client) -> Result<bool> {
         Ok(self.create && client.find_append_table(&self.table, &self.commit.0).await?.is_none())
+    }
+
+    async fn create_table(&self, client: &Client, schema: &Schema, options: TableOptions) -> Result<()> {
+        let create_table = client.create_table_for_append(&self.table, schema, options);
+        self.commit.1.track_request(&self.table, create_table).await.map(drop)
     }
 }
 
@@ -112,7 +118,7 @@ async fn upload_batches(
         Error::invalid_input("data is an empty iterable, which has no schema; pass at least one table")
     })?;
     if request.needs_table(&client).await? {
-        client.create_table_for_append(&request.table, &first_batch.schema(), table_options).await?;
+        request.create_table(&client, &first_batch.schema(), table_options).await?;
     }
     let batches = stream::iter([Ok(first_batch)]).chain(batches);
     client.append_with_commit(&request.table, batches, &request.commit.0).await
@@ -135,7 +141,7 @@ pub fn append_file(
     run_task(py, async move {
         if table.is_none() {
             let schema = input.get_schema().clone();
-            client.create_table_for_append(&request.table, &schema, table_options).await?;
+            request.create_table(&client, &schema, table_options).await?;
         }
         client.append_parsed_rows(&request.table, table.as_ref(), input, &request.commit.0).await
     })

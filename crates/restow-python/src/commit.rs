@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use restow_client::{AppendOptions, StatementCommit};
+use restow_client::{AppendOptions, StatementCommit, TableCreation};
 
 #[derive(Clone)]
 #[pyclass(frozen, from_py_object, module = "restow._native")]
-pub struct Commit(pub Arc<StatementCommit>);
+pub struct Commit(pub Arc<StatementCommit>, pub Arc<TableCreation>);
 
 #[pymethods]
 impl Commit {
@@ -17,7 +17,7 @@ impl Commit {
         let id = id.filter(|id| !id.is_empty());
         let may_be_retry = id.is_some();
         let options = AppendOptions { routing_key, ..id.map(AppendOptions::with_id).unwrap_or_default() };
-        Self(StatementCommit::for_append(options, may_be_retry))
+        Self(StatementCommit::for_append(options, may_be_retry), Arc::default())
     }
 
     /// Returns the id without the table that it names.
@@ -27,6 +27,10 @@ impl Commit {
 
     fn get_id(&self) -> String {
         self.0.get_id()
+    }
+
+    fn get_creation_note(&self) -> Option<String> {
+        self.1.get_note()
     }
 
     fn try_cancel(&self) -> bool {

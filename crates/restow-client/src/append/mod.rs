@@ -7,6 +7,7 @@ mod json;
 mod renamed_tables;
 mod segments;
 mod speculation;
+mod table_creation;
 mod used_ids;
 
 use std::sync::{Arc, LazyLock};
@@ -26,6 +27,7 @@ pub use self::renamed_tables::{
     StatedTable, create_dropped_retry_error, format_table_id, needs_retry_hint, parse_table_id,
 };
 use self::segments::{Segment, SegmentBuilder};
+pub use self::table_creation::TableCreation;
 use crate::{Client, Receipt, StatementCommit, TableOptions, TableSnapshot, Upload};
 
 /// Each thread holds one segment, so the limit bounds the memory of an append.

@@ -11,7 +11,8 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use restow_client::{
-    AppendOptions, Error, Result, Right, SqlParameter, StatementCommit, TableOptions, measure_batch,
+    AppendOptions, Error, Result, Right, SqlParameter, StatementCommit, TableCreation, TableOptions,
+    measure_batch,
 };
 use restow_types::directory::create_duplicate_name_error;
 use tonic::{Code, Request, Status};
@@ -166,13 +167,15 @@ pub(super) async fn ingest_rows(
                 false => commit.add_retry_hint(error, ID_HINT),
             });
         }
+        let creation = TableCreation::default();
         let append = async {
             if !exists && may_create && client.find_append_table(table, &commit).await?.is_none() {
-                client.create_table_for_append(table, &schema, TableOptions::default()).await?;
+                let create_table = client.create_table_for_append(table, &schema, TableOptions::default());
+                creation.track_request(table, create_table).await?;
             }
             client.append_with_commit(table, batches, &commit).await
         };
-        append.await.map_err(|error| commit.add_retry_hint(error, ID_HINT))
+        append.await.map_err(|error| commit.add_retry_hint(creation.add_note(error), ID_HINT))
     };
     Ok(ingest.await?.row_count as i64)
 }

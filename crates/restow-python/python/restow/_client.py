@@ -132,6 +132,7 @@ class Client:
         except BaseException as error:
             if not commit.try_cancel() or isinstance(error, RestowError | KeyboardInterrupt):
                 add_commit_id(error, commit.get_id())
+            add_creation_note(error, commit.get_creation_note())
             raise
 
     def list_tables(self, *, timeout: float | None = None) -> list[str]:
@@ -291,6 +292,16 @@ def add_commit_id(error: BaseException, id: str) -> None:
         error.id = id
     if isinstance(error, OutcomeUnknownError) or not isinstance(error, RestowError):
         error.add_note(f"the commit may have succeeded; retry with id={id!r}")
+
+
+def add_creation_note(error: BaseException, note: str | None) -> None:
+    """`note` says that the failed append has created its table."""
+    if note is None or isinstance(error, OutcomeUnknownError):
+        return
+    if isinstance(error, RestowError):
+        error.args = (f"{error}; {note}",)
+    else:
+        error.add_note(note)
 
 
 def check_report(id: str | None, fields: "_native.ReportFields", advice: tuple[Advice, ...] = ()) -> Report:

@@ -6,7 +6,9 @@ use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use restow_client::{AppendOptions, Client, Receipt, StatementCommit, TableOptions, TableSnapshot};
+use restow_client::{
+    AppendOptions, Client, Receipt, StatementCommit, TableCreation, TableOptions, TableSnapshot,
+};
 use restow_input::InputFile;
 use restow_types::{Result, TableSchema};
 
@@ -59,7 +61,7 @@ async fn append_files(arguments: &Arguments, report: &mut Report) -> Result<()> 
     // A pipe can be read only once, so the file that gave the schema stays open for its append.
     let mut first_input = None;
     check_retry_table(&client, &arguments.table, arguments.id.as_deref(), None).await?;
-    let table = resolve_table(&client, arguments, &mut first_input).await;
+    let table = resolve_table(&client, arguments, &mut first_input, report.get_table_creation()).await;
     report.set_base_version(table.as_ref().map(|table| table.version).unwrap_or_default());
     table.iter().for_each(|table| report.add_table_to_id(table.id));
     let id_prefix = report.get_id().to_owned();
@@ -104,6 +106,7 @@ async fn resolve_table(
     client: &Client,
     arguments: &Arguments,
     first_input: &mut Option<InputFile>,
+    creation: &TableCreation,
 ) -> Result<Arc<TableSnapshot>> {
     let options = TableOptions {
         write_streams: arguments.write_streams,
@@ -118,7 +121,8 @@ async fn resolve_table(
         return Ok(snapshot);
     }
     let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None).await?);
-    client.create_table_for_append(&arguments.table, input.get_schema(), options).await
+    let create_table = client.create_table_for_append(&arguments.table, input.get_schema(), options);
+    creation.track_request(&arguments.table, create_table).await
 }
 
 async fn open_input(
