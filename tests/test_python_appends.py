@@ -524,3 +524,76 @@ def test_a_failed_append_does_not_block_its_id_under_another_routing_key(client,
     assert (
         client.append(table_name, iter([pa.table({"n": [2]})]), id="day", routing_key="second").row_count == 1
     )
+
+
+@pytest.mark.parametrize("is_first_wrapped", [False, True])
+def test_a_new_iterator_around_a_used_reader_of_pandas_is_rejected(
+    client, table_name, tmp_path, is_first_wrapped
+):
+    path = tmp_path / "rows.csv"
+    # The first field becomes an unnamed index, for which a chunk is rejected before it is sampled.
+    path.write_text("n\n" + "".join(f"row{n},{n}\n" for n in range(100)))
+    with pandas.read_csv(path, chunksize=10) as chunks:
+        with pytest.raises(restow.InvalidInputError, match="reset_index"):
+            client.append(
+                table_name, (it for it in chunks) if is_first_wrapped else chunks, id="load", create=True
+            )
+        with pytest.raises(restow.InvalidInputError, match="has already read"):
+            client.append(table_name, (it.reset_index(drop=True) for it in chunks), id="load", create=True)
+    with pandas.read_csv(path, chunksize=10) as chunks:
+        corrected = (it.reset_index(drop=True) for it in chunks)
+        assert client.append(table_name, corrected, id="load", create=True).row_count == 100
+
+
+@pytest.mark.parametrize("scope", ["closure", "global"])
+@pytest.mark.parametrize("statement", ["yield from source", "for _, batch in enumerate(source): yield batch"])
+def test_a_new_generator_that_names_a_used_generator_is_rejected(client, table_name, scope, statement):
+    source = (pa.table({"n": [value]}) for value in range(100))
+    definitions = {"source": source} if scope == "global" else {}
+    parameter = "source" if scope == "closure" else "_"
+    exec(f"def bind({parameter}):\n def read_source():\n  {statement}\n return read_source", definitions)
+    read_source = definitions["bind"](source)
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, read_source())
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(table_name, read_source(), create=True)
+
+
+def test_a_retry_may_share_a_generator_of_numbers(client, table_name):
+    def create_batches():
+        yield pa.table({"n": [next(numbers)]})
+
+    numbers = (number for number in itertools.count())
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, create_batches())
+    assert client.append(table_name, create_batches(), create=True).row_count == 1
+
+
+def test_a_retry_by_id_rejects_a_used_stream_that_is_no_iterator(client, table_name):
+    class Stream:
+        def __init__(self):
+            self.batches = iter(rows.to_batches(max_chunksize=500))
+
+        def __arrow_c_stream__(self, requested_schema=None):
+            return pa.RecordBatchReader.from_batches(rows.schema, self.batches).__arrow_c_stream__()
+
+    rows = pa.table({"n": range(50_000)})
+    stream = Stream()
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, stream, id="load")
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(table_name, stream, id="load", create=True)
+    assert client.append(table_name, Stream(), id="load", create=True).row_count == len(rows)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a source looks like a counter")
+def test_a_new_generator_that_calls_next_on_a_used_generator_is_rejected(client, table_name):
+    def read_source():
+        while (batch := next(source, None)) is not None:
+            yield batch
+
+    source = (pa.table({"n": [value]}) for value in range(100))
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, read_source())
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(table_name, read_source(), create=True)

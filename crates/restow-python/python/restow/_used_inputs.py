@@ -1,15 +1,17 @@
 """Remembers the iterators that failed appends have read. A retry with one would lack its first rows."""
 
+import dis
 import gc
 import sys
 import threading
 import weakref
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sized
 from contextlib import contextmanager
-from itertools import islice
-from types import GeneratorType
+from itertools import islice, pairwise
+from types import CodeType, GeneratorType
 
 from restow import _native
+from restow._result import QueryResult
 from restow.errors import InvalidInputError
 
 Reference = Callable[[], object]
@@ -18,6 +20,8 @@ AppendKeys = set[tuple[str, str | None]]
 
 MAX_SOURCE_COUNT = 64
 MAX_SAMPLE_COUNT = 1024
+VARIABLE_LOADS = ("LOAD_FAST", "LOAD_GLOBAL", "LOAD_DEREF", "LOAD_CLOSURE")
+IGNORED_OPERATIONS = ("PUSH_NULL", "EXTENDED_ARG")
 
 
 class StrongReference:
@@ -39,7 +43,26 @@ _first_rows: dict[tuple[str, str, str], _native.SampleHashes] = {}
 
 
 def is_reader(value: object) -> bool:
-    return isinstance(value, Iterator) and hasattr(value, "__arrow_c_stream__")
+    """Returns whether `value` is an Arrow reader, or one that pandas returns for a `chunksize`."""
+    return isinstance(value, Iterator) and (
+        hasattr(value, "__arrow_c_stream__") or type(value).__module__.startswith("pandas.io.")
+    )
+
+
+def may_be_single_use(data: object) -> bool:
+    """A table has a length, and a `QueryResult` rejects a second read by itself."""
+    return hasattr(data, "__arrow_c_stream__") and not isinstance(data, Sized | QueryResult)
+
+
+def list_iterated_names(code: CodeType) -> set[str]:
+    """Returns the variables that `code` reads other than as the argument of `next`, which suits a counter."""
+    names: set[str] = set()
+    instructions = (it for it in dis.get_instructions(code) if it.opname not in IGNORED_OPERATIONS)
+    for previous, current in pairwise(instructions):
+        if current.opname.startswith(VARIABLE_LOADS) and previous.argval != "next":
+            # Python 3.13 loads two variables in one instruction.
+            names.update(current.argval if isinstance(current.argval, tuple) else [current.argval])
+    return names
 
 
 def list_direct_sources(iterator: object) -> list[object]:
@@ -50,8 +73,17 @@ def list_direct_sources(iterator: object) -> list[object]:
         code, variables = frame.f_code, dict(frame.f_locals)
         # An expression gets its source as an argument. Another variable can be a shared counter.
         arguments = [variables.get(name) for name in code.co_varnames[: code.co_argcount]]
-        others = [*variables.values(), *map(frame.f_globals.get, code.co_names)]
-        return [*(it for it in arguments if isinstance(it, Iterator)), *filter(is_reader, others)]
+        others = [*variables.items(), *((name, frame.f_globals.get(name)) for name in code.co_names)]
+        has_generator = any(isinstance(value, Generator) for _, value in others)
+        iterated_names = list_iterated_names(code) if has_generator else set()
+        return [
+            *(it for it in arguments if isinstance(it, Iterator)),
+            *(
+                it
+                for name, it in others
+                if is_reader(it) or name in iterated_names and isinstance(it, Generator)
+            ),
+        ]
     # map, zip and chain keep their sources in a tuple, and other objects can keep them in a dictionary.
     groups = (
         it.values() if type(it) is dict else it if type(it) is tuple else [it]
@@ -64,7 +96,9 @@ def list_sources(iterator: object) -> list[object]:
     """Returns the readers and generators behind `iterator`, but no file or cursor, which can be rewound."""
     iterators = [iterator]
     for current in iterators:
-        iterators += list_direct_sources(current)[: MAX_SOURCE_COUNT - len(iterators)]
+        # A generator can be both an argument and a variable, or name itself.
+        sources = [it for it in list_direct_sources(current) if all(it is not other for other in iterators)]
+        iterators += sources[: MAX_SOURCE_COUNT - len(iterators)]
     return [it for it in iterators[1:] if is_reader(it) or isinstance(it, Generator)]
 
 
@@ -79,9 +113,11 @@ class InputTracker:
         self.sample_keys = [(table, id, routing_key) for table, id in keys if id is not None]
         self.sample = _native.InputSample(next(filter(None, map(_first_rows.get, self.sample_keys)), None))
         self.iterators: dict[int, tuple[Reference, AppendKeys | None]] = {}
+        self.is_single_use = False
 
     def claim_input(self, data: object) -> None:
         """Precedes the first read of `data`."""
+        self.is_single_use |= isinstance(data, Iterator) or may_be_single_use(data)
         if isinstance(data, Iterator):
             for source in list_sources(data):
                 self._claim_iterator(source, self.keys)
@@ -90,7 +126,7 @@ class InputTracker:
     def check_streams(self, streams: Iterator[object]) -> Iterator[object]:
         """Yields `streams`, and then checks their rows, which show a used source that no object exposes."""
         yield from streams
-        if self.iterators and self.sample.lacks_earlier_rows():
+        if self.is_single_use and self.sample.lacks_earlier_rows():
             raise InvalidInputError(
                 "data lacks the first rows that a failed append with this id has already read; create its "
                 "source again for the retry, or pass a new id if these are other rows"
@@ -116,7 +152,7 @@ def track_input(keys: AppendKeys, routing_key: str) -> Iterator[InputTracker]:
     try:
         yield tracker
     except BaseException:
-        hashes = tracker.sample.hash_first_rows() if tracker.iterators else None
+        hashes = tracker.sample.hash_first_rows() if tracker.is_single_use else None
         with _lock:
             _used_iterators.update(item for item in tracker.iterators.items() if item[1][0]() is not None)
             for key in tracker.sample_keys:
