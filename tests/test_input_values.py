@@ -637,3 +637,36 @@ print(result.to_pandas(self_destruct=True, split_blocks=True).iloc[0, 0], table[
         [sys.executable, "-c", source, cluster.cluster_file], timeout=TIMEOUT_SECONDS
     )
     assert output.split() == [b"9007199254740993"] * 2
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        '#code,"weight, kg"\nHAM,unknown\nKEL,5\nBRV,7\n',
+        '#code,"city, country"\nHAM,Hamburg\nKEL,Kiel\nBRV,Bremerhaven\n',
+        '#code;"name; title"\nHAM;Doe, Jane\nKEL;Roe, Al\nBRV;Poe, Ed\n',
+    ],
+)
+def test_a_header_with_a_hash_and_a_quoted_delimiter_is_not_skipped(load_files, text):
+    assert "--header-line" in load_files(text, expected_code=INVALID_INPUT)[1]
+    assert [len(values) for values in load_files(text, "--header-line", "1")[0].values()] == [3, 3]
+
+
+@pytest.mark.parametrize("comment", ['# from "Ports, 2020", unchanged', '# 5" disks, old, new'])
+def test_a_comment_with_quotes_is_skipped(load_files, comment):
+    assert load_files(f"{comment}\ncode,zip\nBER,10115\nMUC,80331\n")[0]["zip"] == [10115, 80331]
+
+
+@pytest.mark.parametrize("columns", [None, "day DATE"])
+def test_a_year_that_comes_first_has_two_digits(load_files, columns):
+    rows, _ = load_files("day\n00/12/31\n09/1/26\n", "--date-order", "ymd", columns=columns)
+    assert rows == {"day": [datetime.date(2000, 12, 31), datetime.date(2009, 1, 26)]}
+    _, message = load_files(
+        "day\n9/1/26\n", "--date-order", "ymd", columns=columns, expected_code=INVALID_INPUT
+    )
+    assert "which is year first" in message
+
+
+@pytest.mark.parametrize("options", [[], ["--date-order", "dmy"]])
+def test_a_leading_zero_year_stays_text_without_ymd(load_files, options):
+    assert load_files("code\n00/12/31\n01/02/03\n", *options)[0] == {"code": ["00/12/31", "01/02/03"]}

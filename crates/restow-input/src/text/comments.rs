@@ -30,8 +30,23 @@ pub(super) fn find_last_comment(text: &str, first_line: u64) -> Option<(u64, &st
 
 /// Returns whether the delimiter of `sample` splits each row, and `comment` into as many fields as one of them.
 pub(super) fn fits_rows(comment: &str, sample: &Sample) -> bool {
-    let width = comment.split(char::from(sample.delimiter)).count();
-    sample.rows.iter().all(|row| row.fields.len() > 1) && sample.rows.iter().any(|row| has_width(row, width))
+    let widths =
+        [comment.split(char::from(sample.delimiter)).count(), split_quoted(comment, sample.delimiter).len()];
+    sample.rows.iter().all(|row| row.fields.len() > 1)
+        && sample.rows.iter().any(|row| widths.iter().any(|width| has_width(row, *width)))
+}
+
+/// Splits `comment` at each `delimiter` outside quotes. A comment can also use quotes without this meaning.
+fn split_quoted(comment: &str, delimiter: u8) -> Vec<&str> {
+    if !comment.matches('"').count().is_multiple_of(2) {
+        return comment.split(char::from(delimiter)).collect();
+    }
+    let mut is_quoted = false;
+    let is_separator = |character| {
+        is_quoted ^= character == '"';
+        !is_quoted && character == char::from(delimiter)
+    };
+    comment.split(is_separator).collect()
 }
 
 /// Returns whether `comment` is spaced like a sentence around `delimiter`, and has a part that is no name.
@@ -51,7 +66,7 @@ pub(super) fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bo
     let Some(header) = sample.get_header().filter(|header| header.find_data_value().is_none()) else {
         return Ok(false);
     };
-    let parts: Vec<_> = comment.split(char::from(sample.delimiter)).collect();
+    let mut parts: Vec<_> = comment.split(char::from(sample.delimiter)).collect();
     if sample.match_count > 0 {
         return Ok(true);
     }
@@ -62,6 +77,9 @@ pub(super) fn is_comment(line: u64, comment: &str, sample: &Sample) -> Result<bo
         && !others.iter().all(|name| name.is_empty() || is_prose(name))
     {
         return Err(create_ambiguity_error(line, header.line));
+    }
+    if !has_width(header, parts.len()) {
+        parts = split_quoted(comment, sample.delimiter);
     }
     if !has_width(header, parts.len()) {
         return Ok(true);

@@ -23,6 +23,8 @@ enum DateFields {
         numbers: [u32; 3],
         has_short_year: bool,
         has_points: bool,
+        /// A year has at least two digits.
+        starts_with_one_digit: bool,
     },
 }
 
@@ -36,7 +38,7 @@ impl Timestamp {
                 Some(DateOrder::MonthFirst)
             }
             // No locale writes the month first with points.
-            DateFields::Unordered { numbers: [first, ..], has_short_year: false, has_points } => {
+            DateFields::Unordered { numbers: [first, ..], has_short_year: false, has_points, .. } => {
                 (first > 12 || has_points).then_some(DateOrder::DayFirst)
             }
             _ => None,
@@ -53,6 +55,11 @@ impl Timestamp {
         matches!(self.date, DateFields::Unordered { has_short_year: true, .. })
     }
 
+    /// Returns whether the value is like `00/12/31`, which is a date only with the year first.
+    pub fn starts_with_zero_year(&self) -> bool {
+        matches!(self.date, DateFields::Unordered { numbers: [0, ..], .. })
+    }
+
     /// Returns whether `order` gives another date than the usual one, although it may be meant for another column.
     pub fn conflicts_with_order(&self, order: DateOrder) -> bool {
         order == DateOrder::YearFirst && matches!(self.date, DateFields::NamedMonth(_))
@@ -62,6 +69,9 @@ impl Timestamp {
     pub fn resolve_date(&self, order: DateOrder) -> Option<NaiveDateTime> {
         let date = match self.date {
             DateFields::Known(date) | DateFields::NamedMonth(date) => date,
+            DateFields::Unordered { starts_with_one_digit: true, .. } if order == DateOrder::YearFirst => {
+                return None;
+            }
             DateFields::Unordered { numbers: [first, second, third], has_short_year, .. } => {
                 let (year, month, day) = match order {
                     DateOrder::DayFirst => (third, second, first),
@@ -169,10 +179,19 @@ impl Scanner<'_> {
             (..=2, 2) => true,
             _ => return None,
         };
-        let is_possible = first.min(second) <= 12 && first.min(second) > 0 && second <= 31;
+        let is_possible = match first {
+            0 => first_length == 2 && has_short_year && create_date(first, true, second, third).is_some(),
+            _ => first.min(second) <= 12 && (1..=31).contains(&second),
+        };
+        let starts_with_one_digit = first_length == 1;
         let numbers = [first, second, third];
         let has_points = separator == b'.';
-        is_possible.then_some(DateFields::Unordered { numbers, has_short_year, has_points })
+        is_possible.then_some(DateFields::Unordered {
+            numbers,
+            has_short_year,
+            has_points,
+            starts_with_one_digit,
+        })
     }
 
     fn read_time(&mut self) -> Option<NaiveTime> {

@@ -75,6 +75,8 @@ pub(super) struct ColumnProfile {
     /// Those of the first value that proves one. A value that contradicts them fails to parse.
     pub decimal_mark: Option<DecimalMark>,
     pub date_order: Option<DateOrder>,
+    /// Whether the option says that the year comes first.
+    is_year_first: bool,
     /// Whether a value cannot be read with a decimal comma.
     has_point_proof: bool,
     /// The columns with a decimal comma in those files in which this column's point is only assumed.
@@ -105,11 +107,14 @@ pub(crate) struct Profile {
     pub(super) columns: Vec<ColumnProfile>,
     pub is_point_usual: bool,
     decimal_mark: Option<DecimalMark>,
+    is_year_first: bool,
 }
 
 impl Profile {
     pub fn new(names: &[String], is_point_usual: bool, options: &TextOptions) -> Self {
-        let mut profile = Self { columns: Vec::new(), is_point_usual, decimal_mark: options.decimal_mark };
+        let is_year_first = options.date_order == Some(DateOrder::YearFirst);
+        let mut profile =
+            Self { columns: Vec::new(), is_point_usual, decimal_mark: options.decimal_mark, is_year_first };
         names.iter().for_each(|name| profile.add_column(name));
         profile
     }
@@ -118,6 +123,7 @@ impl Profile {
         self.columns.push(ColumnProfile {
             name: name.to_owned(),
             decimal_mark: self.decimal_mark,
+            is_year_first: self.is_year_first,
             ..Default::default()
         });
     }
@@ -318,8 +324,9 @@ impl ColumnProfile {
 
     fn add_timestamp(&mut self, text: &str) -> bool {
         // `1.10.26` and `10-20-30` are more often versions and codes.
-        let Some(timestamp) =
-            split_timestamp(text).filter(|value| !value.has_short_year() || text.contains('/'))
+        let Some(timestamp) = split_timestamp(text)
+            .filter(|value| !value.has_short_year() || text.contains('/'))
+            .filter(|value| self.is_year_first || !value.starts_with_zero_year())
         else {
             return false;
         };
