@@ -13,7 +13,7 @@ import pytest
 import restow
 from adbc_driver_manager import Error
 from cluster import TIMEOUT_SECONDS, start_cluster, wait_until
-from gateway import get_root_token, start_gateway
+from gateway import create_token, get_root_token, start_gateway
 from reply_proxy import ReplyProxy
 from request_proxy import serve_proxy, start_proxy
 
@@ -272,15 +272,20 @@ def test_the_retry_of_a_replacement_does_not_undo_a_later_change(client, proxy, 
         assert client.sql(f"SELECT a FROM {table_name}").to_arrow()[0].to_pylist() == [3]
 
 
+def lose_publication(request_proxy, statement):
+    """Returns the stated id of an attempt whose request `request_proxy` has withheld."""
+    timeout_seconds = 1
+    while not request_proxy.has_request.is_set():
+        command = request_proxy.build_command("sql", statement, "--timeout", f"{timeout_seconds}s")
+        message = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS).stderr
+        timeout_seconds *= 2
+    return re.search(r"--id (\w+)", message)[1]
+
+
 def publish_by_retry(cluster, client, statement):
     """Loses the first attempt's publication, and returns the stated id with which a retry has published."""
     with start_proxy(cluster, ["directory.publish_table"]) as request_proxy:
-        timeout_seconds = 1
-        while not request_proxy.has_request.is_set():
-            command = request_proxy.build_command("sql", statement, "--timeout", f"{timeout_seconds}s")
-            message = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS).stderr
-            timeout_seconds *= 2
-        id = re.search(r"--id (\w+)", message)[1]
+        id = lose_publication(request_proxy, statement)
         client.sql(statement, id=id)
     return id
 
@@ -316,3 +321,50 @@ def test_a_retry_under_the_new_name_does_not_undo_a_replacement(
     with pytest.raises(restow.OutcomeUnknownError, match="use a new id"):
         client.sql(statement.replace(table_name, new_name), id=id)
     assert cluster.fetch_column(f"SELECT a FROM {new_name}") == [3]
+
+
+def test_a_token_for_one_table_retries_a_lost_replacement(cluster, table_name):
+    statement = f"CREATE OR REPLACE TABLE {table_name} AS SELECT 2 AS a"
+    config = json.loads(cluster.cluster_file.read_text())
+    path = cluster.create_path(".json")
+    path.touch(0o600)
+    path.write_text(json.dumps({**config, "token": create_token(cluster, "loader", f"admin:{table_name}")}))
+    with restow.connect(path, organize=False) as loader:
+        loader.sql(statement, id=publish_by_retry(cluster, loader, statement))
+    assert cluster.fetch_column(f"SELECT a FROM {table_name}") == [2]
+
+
+def test_a_stated_id_does_not_replace_a_table_under_each_name(cluster, client, table_name):
+    statement, new_name = "CREATE OR REPLACE TABLE {} AS SELECT 2 AS a", f"old_{table_name}"
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    with start_proxy(cluster, ["directory.publish_table"]) as request_proxy:
+        id = lose_publication(request_proxy, statement.format(table_name))
+        rotate_table(client, table_name, False)
+        client.sql(statement.format(new_name), id=id)
+        client.sql(f"CREATE TABLE {table_name} AS SELECT 3 AS a")
+        request_proxy.deliver_first_copy()
+    with pytest.raises(restow.InvalidInputError, match="committed under another table name"):
+        client.sql(statement.format(table_name), id=id)
+    client.sql(statement.format(new_name), id=id)
+    assert [cluster.fetch_column(f"SELECT a FROM {name}") for name in [new_name, table_name]] == [[2], [3]]
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_values"),
+    [
+        ("INSERT INTO {0} VALUES (2)", [1, 2]),
+        ("INSERT INTO {0} SELECT a + 1 FROM {0}", [1, 2]),
+        ("CREATE OR REPLACE TABLE {0} AS SELECT a + 1 AS a FROM {0}", [2]),
+    ],
+)
+def test_a_statement_with_a_chosen_id_is_retried_under_the_new_name(
+    cluster, client, table_name, statement, expected_values
+):
+    new_name = f"old_{table_name}"
+    client.sql(f"CREATE TABLE {table_name} AS SELECT 1 AS a")
+    client.sql(statement.format(table_name), id="load")
+    rotate_table(client, table_name, True)
+    client.sql(statement.format(new_name), id="load")
+    with pytest.raises(restow.InvalidInputError, match="different contents"):
+        client.sql(f"INSERT INTO {new_name} SELECT a + 1 FROM {table_name} WHERE a > 0", id="load")
+    assert cluster.fetch_column(f"SELECT a FROM {new_name} ORDER BY a") == expected_values

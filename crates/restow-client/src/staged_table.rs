@@ -47,6 +47,7 @@ impl Client {
         let table = self.stage_table(name, schema, options, commit).await.map_err(mark_unsubmitted)?;
         let mut is_published = false;
         let publish = async {
+            self.discard_stated_table(table, commit).await.map_err(mark_unsubmitted)?;
             // This follows the staging, so an earlier attempt has begun its publication by now, or shares this table.
             if commit.may_be_retry
                 && let Some((existing, receipt)) = self.find_settled_append(name, commit).await?
@@ -93,6 +94,17 @@ impl Client {
         result
     }
 
+    /// Keeps a delayed request from publishing the table that the id of `commit` names, unless that is `own_table`.
+    /// [`Self::stage_table`] does so only for an attempt with the same name and columns.
+    async fn discard_stated_table(&self, own_table: TableId, commit: &StatementCommit) -> Result<()> {
+        let Some(table) = commit.stated_table.filter(|table| *table != own_table) else { return Ok(()) };
+        match self.call_directory(&DiscardTable { table }).await {
+            // The token can lack the right on that table's name, and still read the receipt.
+            Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(()),
+            result => result,
+        }
+    }
+
     /// Fails if the table that the id of `commit` names was published and has been dropped or replaced since, even if
     /// the id has published another table afterwards.
     async fn check_earlier_publication(&self, name: &str, commit: &StatementCommit) -> Result<()> {
@@ -137,7 +149,8 @@ impl Client {
     }
 
     /// Waits for a pending replacement, during which a cached `name` still gives the old table. Fails if an
-    /// attempt with a stated random id has published a table that has been dropped or replaced since.
+    /// attempt with a stated random id has published a table that has been dropped or replaced since, or that still
+    /// has its first name, and that is not `name`.
     async fn find_settled_append(
         &self,
         name: &str,
@@ -152,13 +165,20 @@ impl Client {
         let request =
             FindPublishedTable { name: name.to_owned(), commit_digest: compute_commit_digest(commit) };
         let Some(table) = self.call_directory(&request).await? else { return Ok(earlier) };
+        let holder = self.call_directory(&FindTable { name: name.to_owned() }).await?;
+        if holder.is_some_and(|holder| holder.id == table) {
+            return Ok(earlier);
+        }
         match self.find_stated_table(name, table).await? {
             StatedTable::Dropped => Err(create_dropped_retry_error(name)),
             StatedTable::Renamed(snapshot) => {
                 let receipt = self.find_append(&snapshot, &commit.options, commit.get_statement_digest());
                 Ok(receipt.await?.map(|receipt| (snapshot, Some(receipt))).or(earlier))
             }
-            StatedTable::Unchanged => Ok(earlier),
+            StatedTable::Unchanged => Err(Error::invalid_input(format!(
+                "an earlier attempt with this id has committed under another table name, so table {name:?} is \
+                 unchanged; use a new id only if that table is to get the rows too"
+            ))),
         }
     }
 

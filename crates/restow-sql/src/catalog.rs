@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, DataType,
     Expr, Insert, ObjectType, RenameTableNameKind, SqlOption, Statement, TableObject, visit_expressions,
+    visit_relations_mut,
 };
 use futures::{StreamExt, stream};
 use restow_types::directory::{create_duplicate_name_error, create_missing_table_error};
@@ -27,10 +28,13 @@ const MAX_QUOTED_CHARACTERS: usize = 60;
 const DEFAULT_TIMESTAMP_PRECISION: u64 = 6;
 
 pub(crate) async fn execute_statement(
-    statement: Statement,
+    mut statement: Statement,
     context: &Arc<QueryContext>,
 ) -> Result<RecordBatch> {
     let database = &context.database;
+    if context.options.at_version.is_none() && repeats_earlier_commit(&mut statement, context).await? {
+        return Ok(RecordBatch::new_empty(Arc::new(Schema::empty())));
+    }
     match &statement {
         Statement::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => {
             return create_text_batch(TABLE_LIST_COLUMNS, [database.list_tables().await?]);
@@ -47,7 +51,6 @@ pub(crate) async fn execute_statement(
                 "at_version applies only to SELECT, EXPLAIN and DESCRIBE; omit it",
             ));
         }
-        _ if repeats_earlier_commit(&statement, context).await? => {}
         Statement::Insert(insert) => Box::pin(insert_rows(insert, context)).await?,
         Statement::CreateTable(create) => Box::pin(create_table(create, context)).await?,
         Statement::AlterTable(alter) => alter_table(alter, context).await?,
@@ -69,22 +72,23 @@ pub(crate) async fn execute_statement(
     Ok(RecordBatch::new_empty(Arc::new(Schema::empty())))
 }
 
-async fn repeats_earlier_commit(statement: &Statement, context: &QueryContext) -> Result<bool> {
-    let name = match statement {
+async fn repeats_earlier_commit(statement: &mut Statement, context: &QueryContext) -> Result<bool> {
+    let name = match &*statement {
         Statement::Insert(Insert { table: TableObject::TableName(name), .. }) => name,
         Statement::CreateTable(create) if create.query.is_some() || create.or_replace => &create.name,
         _ => return Ok(false),
     };
-    let identity = format_statement_identity(statement, context);
-    let commit = context.database.find_earlier_commit(get_table_name(name)?, &identity).await?;
+    let name = get_table_name(name)?.to_owned();
+    let identity = format_statement_identity(statement, &name, context);
+    let commit = context.database.find_earlier_commit(&name, &identity).await?;
     Ok(commit.inspect(|(version, row_count)| context.record_insertion(*version, *row_count)).is_some())
 }
 
 /// Returns the text of `statement`, its strings and the hashes of the programs that it calls. The text alone is
 /// ambiguous, since `Display` does not escape a doubled quote.
-fn format_statement_identity(statement: &Statement, context: &QueryContext) -> String {
-    let mut parts = vec![statement.to_string()];
-    _ = visit_expressions(statement, |expr| {
+fn format_statement_identity(statement: &mut Statement, target: &str, context: &QueryContext) -> String {
+    let mut parts = vec![format_without_target(statement, target)];
+    _ = visit_expressions(&*statement, |expr| {
         match expr {
             Expr::Value(value) => parts.extend(value.value.clone().into_string()),
             Expr::Function(function) => {
@@ -97,6 +101,26 @@ fn format_statement_identity(statement: &Statement, context: &QueryContext) -> S
         ControlFlow::<()>::Continue(())
     });
     parts.iter().map(|part| format!("{}:{part}", part.len())).collect()
+}
+
+/// Returns the text of `statement` without the references to the table `target`, since ids move with a renamed table.
+/// It restores `statement` afterwards, which avoids a recursive copy of the syntax tree.
+fn format_without_target(statement: &mut Statement, target: &str) -> String {
+    let mut removed_names = Vec::new();
+    _ = visit_relations_mut(statement, |name| {
+        let is_target = get_table_name(name).is_ok_and(|name| name.eq_ignore_ascii_case(target));
+        removed_names.push(is_target.then(|| std::mem::take(&mut name.0)));
+        ControlFlow::<()>::Continue(())
+    });
+    let text = statement.to_string();
+    let mut removed_names = removed_names.into_iter();
+    _ = visit_relations_mut(statement, |name| {
+        if let Some(parts) = removed_names.next().flatten() {
+            name.0 = parts;
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    text
 }
 
 async fn create_table(create: &CreateTable, context: &Arc<QueryContext>) -> Result<()> {
