@@ -246,15 +246,46 @@ def test_many_ingests_stay_within_the_memory_limit(cluster, small_gateway, table
     assert read_peak_bytes(small_gateway) <= SMALL_LIMIT_BYTES
 
 
-def test_concurrent_first_calls_of_a_token_share_its_threads_and_limits(cluster, small_gateway, table_name):
-    cluster.run_command("sql", f"CREATE TABLE {table_name} (n BIGINT)")
-    token, schema = get_root_token(cluster), pa.schema({"n": pa.int64()})
+def open_ingest(flight_client, token, table_name):
+    """Returns the writer of an ingest with the column `n`."""
     options = flight.FlightCallOptions(headers=[(b"authorization", f"Bearer {token}".encode())])
     type_url = encode_field(b"\x0a", b"type.googleapis.com/arrow.flight.protocol.sql.CommandStatementIngest")
     command = type_url + encode_field(b"\x12", encode_field(b"\x12", table_name.encode()))
     descriptor = flight.FlightDescriptor.for_command(command)
+    return flight_client.do_put(descriptor, pa.schema({"n": pa.int64()}), options)[0]
+
+
+def test_a_token_keeps_its_ingest_limit_while_other_tokens_fill_the_cache(cluster, small_gateway, table_name):
+    cluster.run_command("sql", f"CREATE TABLE {table_name} (n BIGINT)")
+    token, count_query = get_root_token(cluster), f"SELECT count(*) FROM {table_name}"
+    with ThreadPoolExecutor(8) as pool:
+        other_tokens = list(
+            pool.map(lambda index: create_token(cluster, f"evictor{index}", "reader"), range(200))
+        )
     with flight.connect(small_gateway.flight_url) as client:
-        writers = [client.do_put(descriptor, schema, options)[0] for _ in range(16)]
+        writers = [open_ingest(client, token, table_name) for _ in range(SMALL_LIMIT_BYTES >> 27)]
+        wait_until(lambda: len(list_queries(small_gateway, token)) == len(writers))
+        # The cache evicts an entry with several hits only in favor of others with several hits.
+        for other_token in other_tokens * 2:
+            for _ in range(3):
+                list_queries(small_gateway, other_token)
+        queued_writer = open_ingest(client, token, table_name)
+        queued_writer.write_table(pa.table({"n": [1]}))
+        queued_writer.done_writing()
+        time.sleep(1)
+        early_counts = cluster.fetch_column(count_query)
+        for writer in writers:
+            writer.done_writing()
+        for writer in [*writers, queued_writer]:
+            writer.close()
+    assert (early_counts, cluster.fetch_column(count_query)) == ([0], [1])
+
+
+def test_concurrent_first_calls_of_a_token_share_its_threads_and_limits(cluster, small_gateway, table_name):
+    cluster.run_command("sql", f"CREATE TABLE {table_name} (n BIGINT)")
+    token = get_root_token(cluster)
+    with flight.connect(small_gateway.flight_url) as client:
+        writers = [open_ingest(client, token, table_name) for _ in range(16)]
         wait_until(lambda: len(list_queries(small_gateway, token)) == len(writers))
         thread_count = count_caller_threads(small_gateway)
         for writer in writers:

@@ -1,6 +1,7 @@
 //! Authenticates callers, and keeps one client for each recent token.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use base64::Engine;
@@ -39,6 +40,8 @@ pub(crate) struct ClientCache {
     options: ClientOptions,
     /// Holds only tokens that a node has accepted, so invalid ones evict nothing. The key is the token's hash.
     entries: Cache<ContentHash, Arc<CacheEntry>>,
+    /// Includes the callers that `entries` has evicted while a call still uses them.
+    live_callers: Mutex<HashMap<ContentHash, Weak<Caller>>>,
     new_tokens: Semaphore,
     /// For each token.
     max_ingest_count: usize,
@@ -50,6 +53,7 @@ impl ClientCache {
             cluster: cluster.with_token(Token(String::new())),
             options,
             entries: Cache::new(MAX_CLIENT_COUNT),
+            live_callers: Mutex::default(),
             new_tokens: Semaphore::new(MAX_NEW_TOKEN_COUNT),
             max_ingest_count,
         }
@@ -81,9 +85,18 @@ impl ClientCache {
             let client = Client::with_options(cluster.clone(), ClientOptions::without_organizing());
             let (user, permissions) = verify_token(&client).await?;
             let create_entry = async {
-                let caller =
-                    Caller::new(cluster, self.options.clone(), user, permissions, self.max_ingest_count)?;
-                Ok(Arc::new(CacheEntry { caller: Arc::new(caller), verified_at: Mutex::new(Instant::now()) }))
+                let live_caller = self.live_callers.lock().get(&key).and_then(Weak::upgrade);
+                let caller = match live_caller {
+                    Some(caller) => caller,
+                    None => {
+                        let options = self.options.clone();
+                        Arc::new(Caller::new(cluster, options, user, permissions, self.max_ingest_count)?)
+                    }
+                };
+                let mut live_callers = self.live_callers.lock();
+                live_callers.retain(|_, caller| caller.strong_count() > 0);
+                live_callers.insert(key, Arc::downgrade(&caller));
+                Ok(Arc::new(CacheEntry { caller, verified_at: Mutex::new(Instant::now()) }))
             };
             // Concurrent first calls must share one caller, which holds the token's limits.
             self.entries.get_or_insert_async(&key, create_entry).await.map(|entry| entry.caller.clone())
