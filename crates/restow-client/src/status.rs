@@ -1,6 +1,6 @@
 //! The health of each node.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -65,19 +65,33 @@ pub struct DiskSummary {
 }
 
 impl NodeReport {
-    /// Gives a problem to each node that answers this client, but that the directory counts as dead.
-    pub fn add_liveness_problems(reports: &mut [Self], cluster: &ClusterDescription) {
+    /// Gives a problem to each node that answers this client, but that the directory counts as dead or as late.
+    fn add_liveness_problems(reports: &mut [Self], cluster: &ClusterDescription) {
         for report in reports.iter_mut().filter(|report| report.status.is_ok()) {
             if cluster.nodes.iter().any(|entry| entry.info.id == report.node.id && entry.is_dead) {
                 let problem =
                     "the directory counts it as dead, since it answers its leader late or not at all";
                 report.link_problems.push(problem.to_owned());
+            } else if cluster.late_nodes.contains(&report.node.id) {
+                let problem =
+                    "new replicas avoid it, since it answers the directory's leader late or not at all";
+                report.link_problems.push(problem.to_owned());
+            }
+        }
+    }
+
+    /// Gives a problem to each replica of a container that has yet to spread to a second rack.
+    fn add_rack_problems(reports: &mut [Self], cluster: &ClusterDescription) {
+        let groups: HashSet<_> = cluster.single_rack_containers.iter().collect();
+        for replica in reports.iter_mut().flat_map(|it| &mut it.status).flat_map(|it| &mut it.replicas) {
+            if groups.contains(&replica.group) {
+                replica.problem.get_or_insert_with(|| "all replicas are in one rack".to_owned());
             }
         }
     }
 
     /// Gives a problem to each replica of a group that can grow on the working nodes, and has yet to.
-    pub fn add_missing_replicas(reports: &mut [Self], cluster: &ClusterDescription) {
+    fn add_missing_replicas(reports: &mut [Self], cluster: &ClusterDescription) {
         let is_usable = |report: &&Self| {
             let entry = cluster.nodes.iter().find(|entry| entry.info.id == report.node.id);
             entry.is_none_or(|entry| entry.state == NodeState::Active)
@@ -238,6 +252,27 @@ impl Client {
             }
         }
         reports
+    }
+
+    /// Returns the reports of [`Self::check_health`] with the problems that only the directory knows, and the names of
+    /// the tables. `directory_timeout` applies if this client has no deadline.
+    pub async fn check_cluster_health(
+        &self,
+        directory_timeout: Duration,
+    ) -> (Vec<NodeReport>, Result<Vec<String>>) {
+        let client = match self.get_deadline() {
+            Some(_) => self.clone(),
+            None => self.with_timeout(directory_timeout),
+        };
+        let read_directory = async { tokio::try_join!(client.list_tables(), client.describe_cluster()) };
+        let (mut reports, directory) = tokio::join!(self.check_health(), read_directory);
+        let tables = directory.map(|(tables, cluster)| {
+            NodeReport::add_missing_replicas(&mut reports, &cluster);
+            NodeReport::add_liveness_problems(&mut reports, &cluster);
+            NodeReport::add_rack_problems(&mut reports, &cluster);
+            tables
+        });
+        (reports, tables)
     }
 
     async fn list_responsive_nodes(&self) -> Vec<NodeId> {

@@ -55,6 +55,10 @@ pub struct ClusterDescription {
     pub degraded_group_count: usize,
     /// The groups that have fewer replicas than in a large cluster, each with its number of replicas.
     pub incomplete_groups: Vec<(GroupId, usize)>,
+    /// The nodes that have missed every probe of the leader for the settling time, and have not restarted since.
+    pub late_nodes: Vec<NodeId>,
+    /// The containers whose replicas share one rack, although a node of another rack has room for one.
+    pub single_rack_containers: Vec<GroupId>,
 }
 
 impl Request for DescribeCluster {

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use restow_client::{Client, NodeReport, NodeSummary};
-use restow_protocol::messages::placement::ClusterDescription;
+use restow_client::{NodeReport, NodeSummary};
 use restow_types::{ErrorKind, Result};
 use serde_json::json;
 
@@ -26,12 +25,7 @@ pub struct Arguments {
 /// Succeeds whenever the directory answers, even if some nodes are down.
 pub async fn run(arguments: Arguments) -> Result<()> {
     let client = arguments.client.connect().await?;
-    let (mut reports, directory) = tokio::join!(client.check_health(), read_directory(&client));
-    let tables = directory.map(|(tables, cluster)| {
-        NodeReport::add_missing_replicas(&mut reports, &cluster);
-        NodeReport::add_liveness_problems(&mut reports, &cluster);
-        tables
-    });
+    let (reports, tables) = client.check_cluster_health(DEFAULT_DIRECTORY_TIMEOUT).await;
     let mut nodes: Vec<_> =
         reports.iter().filter(|report| !report.is_removed).map(NodeReport::summarize_health).collect();
     if arguments.json {
@@ -51,14 +45,6 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         }
     }
     tables.map(drop)
-}
-
-async fn read_directory(client: &Client) -> Result<(Vec<String>, ClusterDescription)> {
-    let client = match client.get_deadline() {
-        Some(_) => client.clone(),
-        None => client.with_timeout(DEFAULT_DIRECTORY_TIMEOUT),
-    };
-    tokio::try_join!(client.list_tables(), client.describe_cluster())
 }
 
 fn print_nodes(nodes: &[NodeSummary]) -> Result<()> {

@@ -59,7 +59,8 @@ pub async fn send_http_request(address: &str, path: &str, token: Option<&Token>)
     let Ok(mut stream) = TcpStream::connect(address).await else { return String::new() };
     let authorization =
         token.map(|token| format!("Authorization: Bearer {}\r\n", token.0)).unwrap_or_default();
-    let request = format!("GET {path} HTTP/1.1\r\nHost: {address}\r\n{authorization}\r\n");
+    let request =
+        format!("GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n{authorization}\r\n");
     stream.write_all(request.as_bytes()).await.unwrap();
     let mut response = String::new();
     let _ = stream.read_to_string(&mut response).await;

@@ -88,7 +88,7 @@ pub(super) async fn answer_request(
 }
 
 async fn get_status(client: &Client) -> Value {
-    let (reports, tables) = tokio::join!(client.check_health(), client.list_tables());
+    let (reports, tables) = client.check_cluster_health(STATUS_TIMEOUT).await;
     let nodes: Vec<_> = reports.iter().filter(|report| !report.is_removed).map(describe_node).collect();
     json!({ "nodes": nodes, "tables": tables.as_ref().ok(), "error": tables.as_ref().err() })
 }

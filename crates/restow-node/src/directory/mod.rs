@@ -324,6 +324,7 @@ impl DirectoryService {
         _: DescribeCluster,
     ) -> Result<ClusterDescription, HandlerError> {
         let describe = |state: &DirectoryState| {
+            let health = self.health.borrow().clone().unwrap_or_default();
             let dead_nodes: BTreeSet<_> =
                 state.iter_nodes().filter(|node| node.is_dead).map(|node| node.info.id).collect();
             let is_degraded =
@@ -333,6 +334,8 @@ impl DirectoryService {
                 placements.filter(|(group, it)| it.replicas.len() < get_replica_count(*group, usize::MAX));
             ClusterDescription {
                 incomplete_groups: incomplete.map(|(group, it)| (group, it.replicas.len())).collect(),
+                late_nodes: state.list_late_nodes(&health),
+                single_rack_containers: state.list_single_rack_containers(&health),
                 nodes: state.iter_nodes().cloned().collect(),
                 changes: state.iter_changing_placements().map(|(group, it)| (group, it.clone())).collect(),
                 degraded_group_count: state.iter_placements().filter(|(_, it)| is_degraded(it)).count(),

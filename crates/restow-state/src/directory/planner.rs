@@ -78,6 +78,40 @@ impl DirectoryState {
         }
         planner.commands
     }
+
+    /// Returns the nodes that have missed every probe for the settling time. It omits those that have registered again
+    /// since the latest probe, and those that answer with a stalled disk.
+    pub fn list_late_nodes(&self, health: &NodeHealth) -> Vec<NodeId> {
+        let is_late = |node: &&NodeEntry| {
+            let id = node.info.id;
+            health.boot_nonces.get(&id) == Some(&node.boot_nonce)
+                && !health.unsettled.contains(&id)
+                && !health.stalled.contains_key(&id)
+        };
+        self.iter_nodes().filter(is_late).map(|node| node.info.id).collect()
+    }
+
+    /// Returns the containers whose replicas share one rack, if an active node outside that rack has room for one.
+    pub fn list_single_rack_containers(&self, health: &NodeHealth) -> Vec<GroupId> {
+        let candidates = self
+            .iter_nodes()
+            .filter(|node| node.state == NodeState::Active && !health.full.contains(&node.info.id));
+        let racks: BTreeSet<_> = candidates.map(|node| &node.info.rack).collect();
+        let is_in_single_rack = |group: &GroupId| {
+            let Some(placement) = self.get_placement(*group) else { return false };
+            let nodes = self.get_nodes(&placement.replicas);
+            nodes.first().is_some_and(|node| {
+                count_same_rack_nodes(node, &nodes) + 1 == nodes.len().max(CONTAINER_REPLICA_COUNT)
+                    && racks.iter().any(|rack| **rack != node.info.rack)
+            })
+        };
+        self.irregular_groups
+            .iter()
+            .copied()
+            .filter(|group| group.is_container())
+            .filter(is_in_single_rack)
+            .collect()
+    }
 }
 
 impl<'a> Planner<'a> {

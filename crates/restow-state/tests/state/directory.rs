@@ -117,6 +117,19 @@ fn an_unavailable_node_is_chosen_last_and_placement_is_idempotent() {
 }
 
 #[test]
+fn a_container_in_one_rack_is_listed_while_another_rack_has_room() {
+    let mut directory = create_directory(9);
+    let other_nodes = Vec::from_iter((0..9).filter(|index| index % 3 != 0).map(NodeId));
+    place_container(&mut directory, 0, &[]);
+    place_container(&mut directory, 1, &other_nodes[1..]);
+    place_container(&mut directory, 2, &other_nodes);
+    let group = GroupId::Container(ContainerKey { table: TableId(0), container: ContainerId(2) });
+    assert_eq!(directory.list_single_rack_containers(&NodeHealth::default()), [group]);
+    let health = NodeHealth { full: BTreeSet::from_iter(other_nodes), ..NodeHealth::default() };
+    assert_eq!(directory.list_single_rack_containers(&health), []);
+}
+
+#[test]
 fn a_table_name_is_reused_only_after_a_drop_and_its_id_never() {
     let mut directory = create_directory(3);
     create_table(&mut directory, "TRIPS", 2);

@@ -1,9 +1,13 @@
 //! A node or client with a long round trip still tells live nodes from dead ones, and finds joined ones.
 
+use std::process::Stdio;
+
+use restow_client::ClusterFile;
 use restow_testkit::faults::FaultCluster;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::*;
-use crate::support::BINARY;
+use crate::support::{BINARY, send_http_request};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_directory_with_slow_links_counts_only_the_stopped_node_as_dead() {
@@ -62,6 +66,33 @@ async fn the_status_names_a_running_node_that_counts_as_dead() {
     wait_until("the status reports the slow node", async || {
         let status = run_restow_json(&cluster.processes, &["status"]).await;
         status["is_healthy"] == false && status["nodes"][slow_index].to_string().contains("counts it as dead")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_status_and_the_console_name_a_late_node_before_it_counts_as_dead() {
+    let repair_delay = Some(Duration::from_secs(3600));
+    let options = ClusterOptions { node_count: 5, repair_delay, ..ClusterOptions::default() };
+    let cluster = FaultCluster::start(BINARY.as_ref(), options, &[]).await.unwrap();
+    let slow_index = (cluster.processes.find_leader(GroupId::Directory).await.unwrap_or_default() + 1) % 5;
+    cluster.network.delay_responses(slow_index, Duration::from_millis(350));
+    let mut command = tokio::process::Command::from(cluster.processes.create_command());
+    command.args(["gateway", "--flight-port", "0", "--http-port", "0", "--no-organize"]);
+    let mut gateway = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(gateway.stdout.take().unwrap()).lines();
+    lines.next_line().await.unwrap();
+    let console_line = lines.next_line().await.unwrap().unwrap();
+    let address = console_line.rsplit_once("//").unwrap().1.trim_end_matches('/');
+    let token = ClusterFile::read(&cluster.processes.get_cluster_file()).unwrap().token;
+    let expected_problem = "new replicas avoid it";
+    wait_until("the status reports the late node", async || {
+        let status = run_restow_json(&cluster.processes, &["status"]).await;
+        status["is_healthy"] == false && status["nodes"][slow_index].to_string().contains(expected_problem)
+    })
+    .await;
+    wait_until("the console reports the late node", async || {
+        send_http_request(address, "/api/status", Some(&token)).await.contains(expected_problem)
     })
     .await;
 }
