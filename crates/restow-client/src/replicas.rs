@@ -10,9 +10,12 @@ use restow_protocol::messages::container::{
 use restow_protocol::messages::placement::GetPlacement;
 use restow_protocol::messages::table::VerifyLogs;
 use restow_types::container::CommitSummary;
-use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result};
+use restow_types::{ContainerId, ContainerKey, Error, ErrorKind, GroupId, NodeId, Result};
 
 use crate::{Client, ContainerEntry, TableSnapshot};
+
+/// Bounds the verifications of a container that keeps changing.
+const MAX_VERIFICATION_RETRY_COUNT: usize = 4;
 
 impl Client {
     /// Lists the container's commits up to its version in `snapshot`, oldest first. A container keeps its last
@@ -38,8 +41,36 @@ impl Client {
 
     /// Makes every replica read and validate all blocks of the container's version in `snapshot`.
     ///
-    /// A replica whose manifest differs from the first intact replica's has that as a problem.
+    /// A replica whose manifest differs from the first intact replica's has that as a problem. If the container has
+    /// moved or that version has expired, its current replicas and version are checked. An expired container has none.
     pub async fn verify_container(
+        &self,
+        snapshot: &TableSnapshot,
+        container: ContainerId,
+    ) -> Result<Vec<(NodeId, Result<ReplicaVerification>)>> {
+        let mut replicas = find_container(snapshot, container)?.1.replicas.clone();
+        let mut results = self.verify_replicas(snapshot, container).await?;
+        for _ in 0..MAX_VERIFICATION_RETRY_COUNT {
+            let has_error = |kind| results.iter().any(|(_, it)| it.as_ref().is_err_and(|it| it.kind == kind));
+            // A replica repairs what it has found, so another attempt would hide that.
+            let has_problem = has_error(ErrorKind::Corruption)
+                || results.iter().flat_map(|(_, result)| result).any(|it| !it.problems.is_empty());
+            if has_problem || results.iter().all(|(_, result)| result.is_ok()) {
+                break;
+            }
+            let latest = self.refresh_table_snapshot(snapshot.id).await;
+            let Some(latest) = latest.ok().filter(|latest| latest.lineage == snapshot.lineage) else { break };
+            let Some(entry) = latest.get_container(container) else { return Ok(Vec::new()) };
+            if entry.replicas == replicas && !has_error(ErrorKind::VersionExpired) {
+                break;
+            }
+            replicas.clone_from(&entry.replicas);
+            results = self.verify_replicas(&latest, container).await?;
+        }
+        Ok(results)
+    }
+
+    async fn verify_replicas(
         &self,
         snapshot: &TableSnapshot,
         container: ContainerId,
@@ -48,6 +79,7 @@ impl Client {
         let publication = &entry.publication;
         let request =
             VerifyReplica { key, version: publication.version, manifest_hash: publication.manifest_hash };
+        self.get_pool().discover_nodes(&entry.replicas).await;
         let mut calls = Vec::new();
         for &node in &entry.replicas {
             let call = self.get_pool().call(node, &request).err_into();
@@ -74,6 +106,8 @@ impl Client {
         let placement = self.call_directory(&GetPlacement { group: GroupId::Table(snapshot.id) }).await?;
         let mut nodes = BTreeSet::from_iter(placement.into_iter().flat_map(|placement| placement.replicas));
         nodes.extend(snapshot.containers.iter().flat_map(|entry| entry.replicas.iter().copied()));
+        let nodes = Vec::from_iter(nodes);
+        self.get_pool().discover_nodes(&nodes).await;
         let request = VerifyLogs { table: snapshot.id };
         let mut results = Vec::new();
         for node in nodes {

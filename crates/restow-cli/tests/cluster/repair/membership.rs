@@ -70,6 +70,19 @@ async fn appends_continue_while_every_node_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_verification_follows_a_moved_replica() {
+    let (mut cluster, client) = start_with_table(3, None).await;
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    join_node(&mut cluster).await;
+    run_restow_json(&cluster, &["cluster", "drain", "node1", "--timeout", "120s"]).await;
+    wait_for_full_groups(&cluster, &client, &[1, 2, 3]).await;
+    cluster.kill_node(0);
+    let results = client.verify_container(&snapshot, snapshot.containers[0].definition.id).await.unwrap();
+    let intact_count = results.iter().flat_map(|(_, it)| it).filter(|it| it.problems.is_empty()).count();
+    assert_eq!(intact_count, 3, "{results:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_idle_client_outlives_every_node_that_it_has_used() {
     let (mut cluster, _) = start_with_table(3, None).await;
     let options = restow_client::ClientOptions::without_organizing();

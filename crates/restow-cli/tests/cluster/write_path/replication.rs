@@ -17,6 +17,18 @@ pub(super) async fn verify_containers(fixture: &Fixture, container_count: usize)
 }
 
 #[tokio::test]
+async fn a_verification_continues_after_its_version_has_expired() {
+    let fixture = Fixture::start_with_retention(SHORT_RETENTION).await;
+    fixture.append_rows("first", 0..1000).await;
+    let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
+    fixture.recluster_table().await;
+    fixture.wait_for_collection(ALL_NODES).await;
+    let results = fixture.client.verify_container(&snapshot, fixture.key.container).await.unwrap();
+    let intact_count = results.iter().flat_map(|(_, it)| it).filter(|it| it.problems.is_empty()).count();
+    assert_eq!(intact_count, 3, "{results:?}");
+}
+
+#[tokio::test]
 async fn commits_go_on_without_a_follower_which_then_fetches_only_what_is_not_garbage() {
     let mut fixture = Fixture::start_with_retention(SHORT_RETENTION).await;
     fixture.append_rows("before", 0..1000).await;
