@@ -89,9 +89,16 @@ impl Client {
         request: &R,
     ) -> Result<Option<T>> {
         let deadline = self.get_call_deadline();
-        tokio::select! {
-            result = self.get_pool().call_leader(GroupId::Container(key), replicas, request, deadline) => Ok(result?.0),
+        let result: Result<_> = tokio::select! {
+            result = self.get_pool().call_leader(GroupId::Container(key), replicas, request, deadline) => {
+                result.map(|(response, _)| response)
+            }
             () = self.wait_for_seal(key) => Ok(None),
+        };
+        match result {
+            // The container was sealed, has expired and has been deleted.
+            Err(error) if error.kind == ErrorKind::VersionExpired => Ok(None),
+            result => result,
         }
     }
 

@@ -197,3 +197,25 @@ async fn slow_append_continues_after_its_container_has_been_deleted() {
     upload.commit(Vec::new()).await.unwrap();
     fixture.assert_rows(0..5).await;
 }
+
+#[tokio::test]
+async fn append_ids_are_found_after_the_open_container_has_been_deleted() {
+    let options = ClusterOptions { version_retention: Some(SHORT_RETENTION), ..ClusterOptions::default() };
+    let table_options = TableOptions { container_rows: 10, ..TableOptions::default() };
+    let fixture = Fixture::start_with(options, table_options).await;
+    let client = &fixture.client;
+    // After an ALTER TABLE, an append looks up its id when its first row arrives.
+    let statement = format!("ALTER TABLE {TABLE} SET (retention = '1s')");
+    client.sql(&statement, &Default::default()).await.unwrap();
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    fixture.append_rows("sealing", 100..110).await;
+    for &index in ALL_NODES {
+        wait_until("the container is deleted", async || !fixture.get_file_path(index).exists()).await;
+    }
+    let appends = ["sealing", "slow"].map(restow_client::AppendOptions::with_id);
+    let commit = restow_client::StatementCommit::for_append(appends[1].clone(), false);
+    let batches = std::iter::once(Ok(create_batch(0..5)));
+    assert_eq!(client.find_used_append_ids(&snapshot, &appends).await.unwrap(), [true, false]);
+    client.append_parsed_rows(TABLE, Some(&snapshot), batches, &commit).await.unwrap();
+    fixture.assert_rows(0..5).await;
+}
