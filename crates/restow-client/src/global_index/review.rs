@@ -95,7 +95,12 @@ impl IndexReviewer {
             let free_bytes = compute_first_copy_budget(&snapshot, max_share)
                 - plan.single_copy_bytes as f64
                 - unbuilt_bytes;
-            changes.extend(self.plan_creation(&snapshot, &reports, free_bytes).await?);
+            match self.plan_creation(&snapshot, &reports, free_bytes).await {
+                Ok(creation) => changes.extend(creation),
+                Err(error) if changes.is_empty() && plan.changes.is_empty() => return Err(error),
+                // The existing indexes do not depend on the creation, which the next review tries again.
+                Err(_) => {}
+            }
         }
         changes.extend(plan.changes);
         changes.truncate(MAX_GLOBAL_INDEX_CHANGES);
@@ -149,8 +154,12 @@ impl IndexReviewer {
             });
         let Some(class) = class else { return Ok(None) };
         let nodes = list_target_nodes(reports)?;
-        let sample = self.client.sample_table(snapshot, &class.tested_columns).await?;
-        let design = design_index(&class, &sample, indexes, row_count, nodes.len(), &mut rand::rng())?;
+        let design = match self.client.sample_table(snapshot, &class.tested_columns).await {
+            Ok(sample) => design_index(&class, &sample, indexes, row_count, nodes.len(), &mut rand::rng())?,
+            // The values of `tested_columns` exceed the size limit of a sample, so they cannot be keys.
+            Err(error) if error.kind == ErrorKind::InvalidInput => None,
+            Err(error) => return Err(error),
+        };
         let design = design.filter(|design| estimate_bytes(snapshot, &design.definition) <= max_bytes);
         if design.is_none() {
             self.rejected_classes.insert(class.tested_columns, class.cpu_seconds);
