@@ -32,6 +32,8 @@ pub struct CopyReport {
     pub partition: PartitionId,
     /// Whether it holds the table's rows, or all but the latest.
     pub is_built: bool,
+    /// Whether it is not built, and its node's disk has rejected a write of its fill, usually for lack of space.
+    pub is_fill_rejected: bool,
     pub size: PartitionSize,
     /// The cores that its queries have used over the last seconds, and over the last minutes.
     pub recent_load: f64,

@@ -74,6 +74,8 @@ struct PlannedPartition<'a> {
     partition: &'a Partition,
     nodes: Vec<NodeId>,
     built_nodes: Vec<NodeId>,
+    /// The nodes whose disks reject the fill of their copies, in ascending order of the copies' sizes.
+    rejecting_nodes: Vec<NodeId>,
     /// Also counts the built copies whose nodes missed this review, as those of a hot partition do first.
     donor_count: usize,
     row_count: u64,
@@ -183,6 +185,8 @@ impl Balancer {
             let built_nodes = copies.iter().filter(|(_, copy)| copy.is_built).map(|(node, _)| *node);
             let donor_count = built_nodes.clone().count();
             let built_nodes = built_nodes.filter(|node| reports[node].is_some()).collect();
+            let mut rejected_copies = Vec::from_iter(copies.iter().filter(|(_, copy)| copy.is_fill_rejected));
+            rejected_copies.sort_by_key(|(node, copy)| (copy.size.byte_count, *node));
             let has_all_reports =
                 partition.nodes.iter().all(|node| matches!(reports.get(node), Some(Some(_))));
             let reports = || copies.iter().map(|(_, copy)| *copy);
@@ -191,6 +195,7 @@ impl Balancer {
                 partition,
                 nodes: partition.nodes.clone(),
                 built_nodes,
+                rejecting_nodes: rejected_copies.iter().map(|(node, _)| *node).collect(),
                 donor_count,
                 row_count: reports().map(|copy| copy.size.row_count).max().unwrap_or(0),
                 byte_count: reports().map(|copy| copy.size.byte_count).max().unwrap_or(0),
@@ -254,17 +259,22 @@ impl Review<'_> {
         }
     }
 
-    /// Keeps a failed node that has the only copy, since its return is the fastest repair.
+    /// Keeps a failed node that has the only copy, since its return is the fastest repair. A node also counts as
+    /// failed for each copy that it has no space to fill. Only the largest of a partition's such copies is kept.
     fn replace_failed_nodes(&mut self) {
         for position in 0..self.partitions.len() {
             let partition = &self.partitions[position];
             let mut nodes = partition.nodes.clone();
-            nodes.retain(|node| self.nodes.contains_key(node));
+            nodes.retain(|node| self.nodes.contains_key(node) && !partition.rejecting_nodes.contains(node));
             if partition.is_taken || nodes.len() == partition.nodes.len() {
                 continue;
             }
             if nodes.is_empty() {
-                self.add_copy(position);
+                let mut removed_nodes = partition.rejecting_nodes.clone();
+                removed_nodes.pop();
+                if self.add_copy(position) {
+                    self.change_nodes(position, |nodes| nodes.retain(|node| !removed_nodes.contains(node)));
+                }
             } else if !partition.built_nodes.is_empty() {
                 self.change_nodes(position, |current| *current = nodes);
             }

@@ -102,6 +102,7 @@ impl Simulation {
             CopyReport {
                 partition: partition.id,
                 is_built: is_built(&node),
+                is_fill_rejected: false,
                 size: PartitionSize { row_count: 1000, byte_count: PARTITION_BYTES, segment_count: 1 },
                 recent_load: get_share(&self.loads),
                 sustained_load: get_share(&self.sustained_loads),

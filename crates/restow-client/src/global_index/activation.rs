@@ -82,7 +82,13 @@ fn plan_moves(
         !reports.contains_key(node)
             || failure_times.get(node).is_some_and(|time| time.elapsed() >= REPLACEMENT_DELAY)
     };
-    let is_lost =
-        |partition: &Partition, _| !partition.is_readable() && partition.nodes.iter().all(has_failed);
+    let is_fill_rejected = |partition: &Partition, node: &NodeId| {
+        let mut copies = reports.get(node).into_iter().flatten().flat_map(|report| &report.copies);
+        copies.any(|copy| copy.partition == partition.id && copy.is_fill_rejected)
+    };
+    let is_lost = |partition: &Partition, _| {
+        !partition.is_readable()
+            && partition.nodes.iter().all(|node| has_failed(node) || is_fill_rejected(partition, node))
+    };
     plan_replacements(indexes, &list_target_nodes(reports).unwrap_or_default(), is_lost)
 }

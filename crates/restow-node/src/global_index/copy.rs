@@ -21,6 +21,8 @@ pub struct PartitionCopy {
     /// Set by a scan that meets corruption, and cleared once the corrupt segments are removed.
     pub(super) is_suspect: AtomicBool,
     is_built: AtomicBool,
+    /// Set when the disk rejects a write of a fill, and cleared once the copy is built.
+    pub(super) is_fill_rejected: AtomicBool,
     load: Mutex<PartitionLoad>,
 }
 
@@ -35,6 +37,7 @@ impl PartitionCopy {
             are_files_loaded: AtomicBool::new(false),
             is_suspect: AtomicBool::new(false),
             is_built: AtomicBool::new(false),
+            is_fill_rejected: AtomicBool::new(false),
             load: Mutex::new(PartitionLoad::new(Instant::now())),
         })
     }
@@ -46,6 +49,7 @@ impl PartitionCopy {
 
     pub(super) fn set_built(&self, is_built: bool) {
         self.is_built.store(is_built, Ordering::Relaxed);
+        self.is_fill_rejected.fetch_and(!is_built, Ordering::Relaxed);
     }
 
     /// Calls `describe_query` only if the query is sampled.
@@ -60,6 +64,8 @@ impl PartitionCopy {
     pub(super) fn create_report(&self) -> CopyReport {
         let report = self.load.lock().create_report(Instant::now());
         let size = self.store.get_contents().measure_size();
-        CopyReport { partition: self.id, is_built: self.is_built(), size, ..report }
+        let is_built = self.is_built();
+        let is_fill_rejected = !is_built && self.is_fill_rejected.load(Ordering::Relaxed);
+        CopyReport { partition: self.id, is_built, is_fill_rejected, size, ..report }
     }
 }

@@ -10,6 +10,7 @@ use tokio::time::timeout;
 
 use super::GlobalIndexService;
 use crate::container::ContainerReplica;
+use crate::process::disk::WriteKind;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
@@ -17,6 +18,10 @@ const TRIAL_INTERVAL: Duration = Duration::from_secs(2);
 const IMPAIRED_READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a fault of this duration, organizers replace the node's copies.
 pub(super) const REPLACEMENT_DELAY: Duration = Duration::from_secs(5);
+/// For this long after the disk has rejected a fill, the node takes new copies only with this many spare bytes.
+/// Otherwise a node just above its reserve would get back the copies that were moved off it.
+const FILL_REJECTION_PERIOD: Duration = Duration::from_secs(60);
+const SPARE_BYTES_AFTER_REJECTION: u64 = 1 << 30;
 
 /// Returns the output of `future`, or the first error of `check`, which runs only while `future` is pending.
 pub async fn run_while_ok<T>(future: impl Future<Output = T>, check: impl Fn() -> Result<()>) -> Result<T> {
@@ -37,6 +42,19 @@ impl GlobalIndexService {
     /// Fails with `Unavailable` while the disk blocks writes, or fails or blocks reads.
     pub(super) fn check_disk(&self) -> Result<()> {
         self.node.disk.check_stall().and_then(|()| self.node.disk.check_reads())
+    }
+
+    /// Fails with `Overloaded` unless the disk has room for `byte_count` bytes of a fill.
+    pub(super) fn check_fill_write(&self, byte_count: u64) -> Result<()> {
+        let result = self.node.disk.check_write(WriteKind::Reorganization, byte_count);
+        result.inspect_err(|_| *self.fill_rejection_time.lock() = Some(Instant::now()))
+    }
+
+    pub(super) fn has_space_for_copies(&self) -> bool {
+        let has_recent_rejection =
+            self.fill_rejection_time.lock().is_some_and(|time| time.elapsed() < FILL_REJECTION_PERIOD);
+        let spare_bytes = if has_recent_rejection { SPARE_BYTES_AFTER_REJECTION } else { 0 };
+        self.node.disk.check_write(WriteKind::Reorganization, spare_bytes).is_ok()
     }
 
     pub(super) fn check_disk_failure_duration(&self) -> Result<()> {

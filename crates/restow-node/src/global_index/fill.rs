@@ -24,7 +24,6 @@ use tokio::time::sleep_until;
 use super::merge::SMALL_MERGE_DIVISOR;
 use super::{FollowerState, IndexFollower, PartitionCopy, run_while_ok};
 use crate::node::CALL_TIMEOUT;
-use crate::process::disk::WriteKind;
 use crate::process::metrics::metric;
 
 /// A copy that has fallen behind by at most this many of the table's rows does not wait for another copy's build.
@@ -248,7 +247,9 @@ impl Fill {
         if !current_copies.any(|current| self.copies.iter().any(|copy| Arc::ptr_eq(copy, current))) {
             return Err(Error::unavailable("the partitions have been removed from this node"));
         }
-        self.follower.service.node.disk.check_write(WriteKind::Reorganization, byte_count as u64)
+        self.follower.service.check_fill_write(byte_count as u64).inspect_err(|_| {
+            self.copies.iter().for_each(|copy| copy.is_fill_rejected.store(true, Ordering::Relaxed));
+        })
     }
 
     /// Copies segments from a partition whose cell contains that of `copy`. Returns whether that added any rows.

@@ -26,7 +26,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use restow_protocol::messages::global_index::{
     ReadIndexReport, ReadStaleOutline, RelayStaleOutline, SamplePartition,
 };
@@ -44,7 +44,6 @@ use crate::Node;
 use crate::container::ContainerService;
 use crate::node::CALL_TIMEOUT;
 use crate::organize::workload::WorkloadService;
-use crate::process::disk::WriteKind;
 use crate::process::memory::{MemoryUse, count_nodes_on_host};
 pub use copy::PartitionCopy;
 pub use disk_health::run_while_ok;
@@ -80,6 +79,8 @@ pub struct GlobalIndexService {
     /// The limit of one fetch of new rows, and of the rows that wait for a flush.
     new_row_bytes: usize,
     pacer: pacing::CallPacer,
+    /// When the disk last rejected a write of a fill.
+    fill_rejection_time: Mutex<Option<Instant>>,
 }
 
 impl GlobalIndexService {
@@ -113,6 +114,7 @@ impl GlobalIndexService {
             ),
             build_permit: Semaphore::new(1),
             catch_up_permit: Semaphore::new(1),
+            fill_rejection_time: Mutex::default(),
         });
         for entry in std::fs::read_dir(&service.directory).into_iter().flatten().flatten() {
             if let Ok(table) = entry.file_name().to_string_lossy().parse() {
@@ -244,7 +246,7 @@ impl GlobalIndexService {
             },
             copies: copies.map(|copy| copy.create_report()).collect(),
             cpu_time: cpu_time::ProcessTime::now().as_duration(),
-            has_space: self.node.disk.check_write(WriteKind::Reorganization, 0).is_ok(),
+            has_space: self.has_space_for_copies(),
             is_impaired: self.node.disk.check_health().is_err(),
         })
     }

@@ -5,6 +5,7 @@ mod changes;
 mod command;
 mod disk_faults;
 mod failures;
+mod low_space;
 mod node_faults;
 mod relays;
 mod values;
