@@ -93,7 +93,50 @@ def test_a_window_with_an_outer_sort_spills(cluster, events):
     assert read_rows(cluster, "128MiB", query)["total"].cast(pa.int64()).equals(pa.chunked_array([expected]))
 
 
-@pytest.mark.xfail(strict=True, reason="a top-k is chosen by an estimate of text, and cannot spill")
+@pytest.mark.xfail(strict=True, reason="a function reserves too much memory beside a top-k of its results")
 def test_a_sort_of_long_text_with_a_limit_spills(cluster, numbers):
     query = "SELECT lpad(n::TEXT, 1000, 'x') AS text FROM numbers WHERE n < 90000 ORDER BY text LIMIT 80000"
     assert len(read_rows(cluster, "64MiB", query)) == 80_000
+
+
+def test_a_top_k_of_long_stored_text_spills(cluster, table_name):
+    texts = [str(n).ljust(1000, "x") for n in range(90_000)]
+    cluster.append_rows(table_name, pa.table({"text": texts}))
+    query = f"SELECT * FROM (SELECT text FROM {table_name} UNION ALL SELECT 'z') ORDER BY text LIMIT 80000"
+    rows = read_rows(cluster, "64MiB", query)
+    assert rows[0].to_pylist() == sorted(texts)[:80_000]
+
+
+@pytest.mark.parametrize("row_count", [300_000, 500_000, 700_000, 900_000])
+def test_a_top_k_near_the_memory_limit_keeps_the_order_of_ties(cluster, events, row_count):
+    query = f"SELECT id, a, b FROM spilled_events ORDER BY ts % 1000 DESC LIMIT {row_count}"
+    expected = np.argsort(-(events["ts"].to_numpy() % 1000), kind="stable")[:row_count]
+    assert np.array_equal(read_rows(cluster, "64MiB", query)["id"].to_numpy(), expected)
+
+
+def test_a_top_k_that_fits_in_memory_does_not_spill_its_input(cluster, numbers):
+    source = " UNION ALL ".join(["SELECT n FROM numbers"] * 10)
+    rows = read_rows(cluster, "16MiB", f"SELECT n FROM ({source}) ORDER BY n LIMIT 100000")
+    assert np.array_equal(rows["n"].to_numpy(), np.arange(10_000).repeat(10))
+
+
+def test_a_top_k_of_a_join_does_not_spill_its_input(cluster, numbers):
+    factors = ", ".join(f"({index % 2}, {-index})" for index in range(16))
+    query = (
+        f"SELECT n, v FROM numbers JOIN (VALUES {factors}) f (k, v) ON n % 2 = k ORDER BY n % 1000 LIMIT 10"
+    )
+    expected = {"n": [0] * 8 + [1000] * 2, "v": [*range(0, -16, -2), 0, -2]}
+    assert read_rows(cluster, "32MiB", query).to_pydict() == expected
+
+
+def test_a_sort_with_nulls_spills_under_a_small_limit(cluster, table_name):
+    row_count = 1_200_000
+    generator = np.random.default_rng(1)
+    values = generator.integers(0, 300_000, row_count)
+    mask = generator.random(row_count) < 0.05
+    names = pa.array(np.char.add("carrier-name-", values.astype(str)), mask=mask)
+    columns = {"id": np.arange(row_count), "k": pa.array(values, mask=mask), "g": values % 7, "ts": values}
+    rows = pa.table(columns | {"x": pa.array(values / 8, mask=mask), "s": names, "b": mask})
+    cluster.append_rows(table_name, rows)
+    result = read_rows(cluster, "32MiB", f"SELECT * FROM {table_name} ORDER BY s")
+    assert result["id"].equals(rows.sort_by("s")["id"])

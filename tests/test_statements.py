@@ -39,6 +39,8 @@ BAD_STATEMENTS = {
     "SELECT array_agg(id ORDER BY i8) OVER () FROM appended": "move it into OVER",
     "SELECT round(1)(f64) FROM appended": "two lists",
     "SELECT (SELECT max(a.id) FROM appended b) FROM appended a": "write it as a join",
+    "WITH RECURSIVE r (k) AS (SELECT 1 UNION ALL SELECT id + 1 FROM appended WHERE id IN (SELECT k FROM r)) "
+    "SELECT * FROM r": 'reads the recursive query "r"',
     "SELECT * INTO copied FROM appended": "not supported",
     "COPY appended TO 'rows.csv'": "not supported",
     "CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION 'rows.parquet'": "restow append",

@@ -6,12 +6,20 @@
 
 **Cause.** Every sort with a limit ran as DataFusion's top-k, which cannot spill.
 
-**Fix.** A top-k whose estimated size exceeds half of the query's memory becomes a full sort and a limit.
+**Failed attempt.** A top-k whose estimated size exceeded half of the query's memory became a full sort and a limit. That was a regression, which
+another model that had not written the code found: at 128 MiB for a query, `LIMIT 450000` of 48 million rows fits in memory, and now exceeded the
+spill limit. The estimate also took 32 bytes for any text, so a top-k of long text still failed.
 
-**Test.** `test_a_sort_with_a_large_offset_spills`.
+**Fix.** Only a top-k that cannot fit, by its heap and its values of fixed width, is planned as a full sort. Any other starts as a top-k. Once
+it exceeds the limit, its rows and the rest of its input go to a sort that can spill. A large one already does so at seven eighths of the
+limit, to leave memory to the operators below it.
 
-**Cost.** Such a query sorts its whole input, which must fit the spill limit. Speed was not measured.
+**Tests.** `test_a_sort_with_a_large_offset_spills`, `test_a_top_k_of_long_stored_text_spills`,
+`test_a_top_k_that_fits_in_memory_does_not_spill_its_input` and `test_a_top_k_near_the_memory_limit_keeps_the_order_of_ties`.
 
-**Open.** The estimate takes 32 bytes for a value of variable width, so a top-k of long text can still exceed the limit
-(`test_a_sort_of_long_text_with_a_limit_spills`, expected to fail). A larger estimate would make a top-k of short text over a huge table
-fail at the spill limit. The choice has to be made while the rows arrive, which was not attempted.
+**Cost.** A top-k that does not fit in seven eighths of the memory sorts the rest of its input, which must fit the spill limit, and on one core if it
+started as a top-k. Some limits of 300,000 to 600,000 rows took two to five times as long as with the full sort, in single runs of debug builds on a busy host.
+
+**Open.** If a function computes the long text, that function can be the one that gets no memory (`test_a_sort_of_long_text_with_a_limit_spills`,
+expected to fail). With 64 MiB for a query, it showed for `lpad` to 1,000 bytes, and from 100 bytes if the top-k is also pushed into the scan.
+The release before failed in all of those cases. The failed attempt answered one of them.

@@ -17,7 +17,7 @@ pub const MAX_QUERY_MEMORY_BYTES: usize = 4 << 30;
 const MAX_SPILL_BYTES: u64 = 100 << 30;
 /// An operator that holds less than this share of the limit gains little by spilling. A query that does is exempt from
 /// the shared limit, so that large queries do not make small ones fail.
-const SMALL_SHARE_DIVISOR: usize = 64;
+pub(super) const SMALL_SHARE_DIVISOR: usize = 64;
 /// The shared limit is half of a gateway's, which would cancel a query with two copies of this share of it.
 const UNRESERVED_PERCENT: usize = 80;
 

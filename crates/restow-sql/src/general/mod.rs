@@ -48,6 +48,7 @@ mod number_origins;
 mod optimizer;
 mod ordered_merge;
 mod ordinal;
+mod ordinal_sorts;
 mod overflow;
 mod parallel;
 mod percentile_cont;
@@ -234,6 +235,7 @@ fn analyze_plan(
 ) -> datafusion::common::Result<(LogicalPlan, Vec<Origin>)> {
     shape::check_plan_depth(&plan).map_err(wrap_error)?;
     shape::check_plan_types(&plan)?;
+    shape::check_recursive_references(&plan)?;
     let plan = volatility::materialize_shared_queries(plan)?;
     let plan = grouping_sets::normalize_grouping_sets(plan)?;
     let plan = labels::remove_labels(plan)?;

@@ -4,7 +4,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Schema};
 use datafusion::common::Result;
 use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -33,14 +32,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::bounded::bound_batches;
 use super::ordinal::ORDINAL;
+use super::ordinal_sorts::merge_ordinal_sort;
 use super::parallel::{distribute_batches, is_large, parallelize_operator};
 use super::probe_slices::slice_probe_input;
 use super::session::SESSION;
 use crate::work_limits::get_query_limit_bytes;
 
 /// The size of an entry of a top-k's heap, without its key.
-const HEAP_ENTRY_BYTES: usize = 48;
-const ESTIMATED_VARIABLE_VALUE_BYTES: usize = 32;
+const HEAP_ENTRY_BYTES: usize = 40;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -66,6 +65,7 @@ pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Sen
         Arc::new(NodeRule { name: "parallelize_operator", rewrite_node: parallelize_operator }),
         Arc::new(NodeRule { name: "add_required_sorts", rewrite_node: add_required_sorts }),
         Arc::new(LimitPushdown::new()),
+        Arc::new(NodeRule { name: "merge_ordinal_sort", rewrite_node: merge_ordinal_sort }),
         Arc::new(NodeRule { name: "stabilize_sort", rewrite_node: stabilize_sort }),
         Arc::new(EnsureCooperative::new()),
         Arc::new(NodeRule { name: "slice_probe_input", rewrite_node: slice_probe_input }),
@@ -122,8 +122,10 @@ fn stabilize_sort(plan: Plan) -> Result<Plan> {
     let mut keys = sort.expr().clone();
     keys.push(PhysicalSortExpr::new_default(ordinal_column));
     let numbered: Plan = Arc::new(numbered);
-    // A top-k cannot spill, so one that would take over half of the query's memory becomes a full sort and a limit.
-    let max_top_k_rows = get_query_limit_bytes() / 2 / estimate_top_k_row_bytes(&keys, &numbered.schema())?;
+    // A top-k that cannot fit in the query's memory becomes a full sort and a limit. Any other starts as a top-k.
+    let min_row_bytes: usize =
+        schema.fields().iter().filter_map(|field| field.data_type().primitive_width()).sum();
+    let max_top_k_rows = get_query_limit_bytes() / (HEAP_ENTRY_BYTES + min_row_bytes);
     let fetch = sort.fetch().filter(|row_count| *row_count <= max_top_k_rows);
     let is_parallel =
         fetch.is_none() && is_large(&numbered) && numbered.output_partitioning().partition_count() == 1;
@@ -137,17 +139,6 @@ fn stabilize_sort(plan: Plan) -> Result<Plan> {
         sorted = Arc::new(LocalLimitExec::new(sorted, row_count));
     }
     Ok(Arc::new(ProjectionExec::try_new(columns, sorted)?))
-}
-
-/// A top-k holds the key of each row, and about as many replaced rows as current ones.
-fn estimate_top_k_row_bytes(keys: &LexOrdering, schema: &Schema) -> Result<usize> {
-    let estimate_bytes = |data_type: &DataType| match data_type {
-        DataType::Boolean => 1,
-        _ => data_type.primitive_width().unwrap_or(ESTIMATED_VARIABLE_VALUE_BYTES),
-    };
-    let row_bytes: usize = schema.fields().iter().map(|field| estimate_bytes(field.data_type())).sum();
-    let key_sizes = keys.iter().map(|key| Ok(estimate_bytes(&key.expr.data_type(schema)?)));
-    Ok(HEAP_ENTRY_BYTES + key_sizes.sum::<Result<usize>>()? + 2 * row_bytes)
 }
 
 impl PhysicalOptimizerRule for NodeRule {

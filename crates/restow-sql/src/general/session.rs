@@ -23,7 +23,7 @@ use super::bounded::bound_superlinear_function;
 use super::date_diff::create_date_diff_function;
 use super::functions::{create_functions, wrap_faulty_function};
 use super::geography::create_geography_functions;
-use super::memory::QueryMemory;
+use super::memory::{QueryMemory, SMALL_SHARE_DIVISOR};
 use super::optimizer::create_optimizer_rules;
 use super::physical::create_physical_rules;
 use super::planner_hooks::PlannerHooks;
@@ -87,6 +87,11 @@ pub(super) fn create_task_context(memory: Arc<QueryMemory>) -> Result<Arc<TaskCo
     let max_merge_bytes = memory.get_limit_bytes() / MERGE_SHARE_DIVISOR;
     if config.options().execution.sort_spill_reservation_bytes > max_merge_bytes {
         config = config.with_sort_spill_reservation_bytes(max_merge_bytes);
+    }
+    // Below this size a sorter concatenates its batches, and fails if it is told to spill as its reservation grows.
+    let max_in_place_bytes = memory.get_limit_bytes() / SMALL_SHARE_DIVISOR;
+    if config.options().execution.sort_in_place_threshold_bytes > max_in_place_bytes {
+        config = config.with_sort_in_place_threshold_bytes(max_in_place_bytes);
     }
     let spill_files = Arc::new(SpillFileFactory(memory.spill_budget.clone()));
     let runtime = RuntimeEnvBuilder::new()

@@ -5,6 +5,8 @@ use std::ops::ControlFlow;
 use arrow::datatypes::DataType;
 use datafusion::common::plan_err;
 use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::cte_worktable::CteWorkTable;
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArguments, Ident, Query, Select, SetExpr, SetOperator, SetQuantifier,
@@ -83,6 +85,26 @@ pub(super) fn check_plan_types(plan: &LogicalPlan) -> datafusion::common::Result
     let check_node = |node: &LogicalPlan| {
         for field in node.schema().fields().iter().filter(|field| field.data_type().is_nested()) {
             check_type(field.data_type())?;
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(check_node).map(drop)
+}
+
+/// DataFusion plans a recursive query as a plain `UNION` if only a subquery of an expression reads its rows.
+pub(super) fn check_recursive_references(plan: &LogicalPlan) -> datafusion::common::Result<()> {
+    let mut recursive_names = Vec::new();
+    let check_node = |node: &LogicalPlan| {
+        if let LogicalPlan::RecursiveQuery(query) = node {
+            recursive_names.push(query.name.clone());
+        } else if let LogicalPlan::TableScan(scan) = node
+            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<CteWorkTable>()
+            && !recursive_names.iter().any(|name| name == table.name())
+        {
+            return plan_err!(
+                "a subquery that reads the recursive query \"{}\" inside that query is not supported; write it as a join",
+                table.name()
+            );
         }
         Ok(TreeNodeRecursion::Continue)
     };

@@ -78,7 +78,11 @@ pub(in crate::general) fn bound_batches(plan: Plan) -> Result<Plan> {
         aggregates::copies_values(aggregate)
     } else if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
         projections::computes_variable_values(projection)
-    } else if plan.is::<SortExec>() || plan.is::<SortPreservingMergeExec>() {
+    } else if let Some(sort) = plan.downcast_ref::<SortExec>() {
+        // DataFusion's own operator lets a small top-k stop early on an ordered input.
+        sort.fetch()
+            .is_none_or(|row_count| row_count > BATCH_ROWS || sort.input().output_ordering().is_none())
+    } else if plan.is::<SortPreservingMergeExec>() {
         plan.fetch().is_none()
     } else {
         plan.is::<UnnestExec>() || plan.is::<WindowAggExec>() || has_wide_rows && plan.is::<FilterExec>()

@@ -13,6 +13,7 @@ use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::{DynamicFilterPhysicalExpr, lit};
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, Partitioning};
 use datafusion::physical_plan::common::spawn_buffered;
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
@@ -20,13 +21,17 @@ use datafusion::physical_plan::metrics::{BaselineMetrics, ExecutionPlanMetricsSe
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::sorts::streaming_merge::StreamingMergeBuilder;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties, PlanProperties};
+use datafusion::physical_plan::{
+    ExecutionPlan, ExecutionPlanProperties, PlanProperties, TopK, TopKDynamicFilters,
+};
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::row_sizes::{group_rows, measure_rows};
-use super::streams::{StreamExec, create_stream};
-use super::{BoundedExec, CLASS_BATCH_ROWS, create_class_context, get_limit_bytes, select_class};
+use super::streams::{StreamExec, create_stream, limit_rows};
+use super::{
+    BATCH_SHARE_DIVISOR, BoundedExec, CLASS_BATCH_ROWS, create_class_context, get_limit_bytes, select_class,
+};
 
 /// Each of eight partitions can merge 16 runs, and holds four batches of each. That is half of the query's memory.
 const SORTED_BATCH_SHARE_DIVISOR: usize = 1024;
@@ -34,6 +39,11 @@ const SORTED_BATCH_SHARE_DIVISOR: usize = 1024;
 const INPUT_BATCH_SHARE_DIVISOR: usize = 256;
 /// A row stays in the class of its batch's average row unless it is this many times too wide for it.
 const WIDTH_TOLERANCE_FACTOR: usize = 4;
+
+/// A top-k also holds the keys of its rows, the entries of its heap, and about as many replaced rows as current ones.
+const TOP_K_OVERHEAD_FACTOR: usize = 4;
+/// The start of the name under which a [`TopK`] reserves memory.
+const TOP_K_CONSUMER_PREFIX: &str = "TopK[";
 
 /// A sorted stream whose input has been read completely.
 struct SortedRows {
@@ -57,6 +67,10 @@ pub(super) fn execute_sort(
 ) -> Result<SendableRecordBatchStream> {
     let input = sort.input().execute(partition, context.clone())?;
     let sorter = Sorter { schema: sort.schema(), keys: sort.expr().clone(), context };
+    if let Some(row_count) = sort.fetch() {
+        let batches = sorter.select_first_rows(input, row_count, output_bytes);
+        return Ok(create_stream(sort.schema(), batches.try_flatten_stream()));
+    }
     let batches = sorter.sort_rows(input).map_ok(move |rows| rows.join_short_batches(output_bytes).batches);
     Ok(create_stream(sort.schema(), batches.try_flatten_stream()))
 }
@@ -93,6 +107,58 @@ pub(super) fn execute_merge(
 impl Sorter {
     fn get_batch_bytes(&self) -> usize {
         get_limit_bytes(&self.context) / SORTED_BATCH_SHARE_DIVISOR
+    }
+
+    /// Runs a top-k, which cannot spill. If it fills the query's memory, its rows and the rest of `input` are sorted.
+    async fn select_first_rows(
+        self,
+        mut input: SendableRecordBatchStream,
+        row_count: usize,
+        output_bytes: usize,
+    ) -> Result<SendableRecordBatchStream> {
+        let key_values = self.keys.iter().map(|key| key.expr.clone()).collect();
+        let bound = Arc::new(DynamicFilterPhysicalExpr::new(key_values, lit(true)));
+        let mut top_k = TopK::try_new(
+            0,
+            input.schema(),
+            Vec::new(),
+            self.keys.clone(),
+            row_count,
+            self.context.session_config().batch_size(),
+            self.context.runtime_env(),
+            &ExecutionPlanMetricsSet::new(),
+            Arc::new(TopKDynamicFilters::new(bound).into()),
+        )?;
+        while let Some(batch) = input.try_next().await? {
+            let must_spill = match top_k.insert_batch(batch.clone()) {
+                // It reserves the memory for a batch after it has inserted the rows.
+                Err(DataFusionError::ResourcesExhausted(cause))
+                    if cause.starts_with(TOP_K_CONSUMER_PREFIX) =>
+                {
+                    true
+                }
+                result => result.map(|()| self.starves_input(&batch, row_count))?,
+            };
+            if must_spill {
+                let remaining = create_stream(input.schema(), top_k.emit()?.chain(input));
+                let sorted = self.sort_rows(remaining).await?.join_short_batches(output_bytes);
+                return Ok(limit_rows(sorted.batches, Some(row_count)));
+            }
+        }
+        drop(input);
+        top_k.emit()
+    }
+
+    /// Returns whether the operators below a top-k of `row_count` rows like those of `batch` may lack the memory for their
+    /// next batch, and the top-k can be what holds it.
+    fn starves_input(&self, batch: &RecordBatch, row_count: usize) -> bool {
+        let limit_bytes = get_limit_bytes(&self.context);
+        if self.context.memory_pool().reserved() <= limit_bytes - limit_bytes / BATCH_SHARE_DIVISOR {
+            return false;
+        }
+        let byte_count: usize = measure_rows(batch.columns(), batch.num_rows()).iter().sum();
+        let row_bytes = byte_count / batch.num_rows().max(1);
+        row_count.saturating_mul(row_bytes * TOP_K_OVERHEAD_FACTOR) > limit_bytes / 2
     }
 
     async fn sort_rows(self, mut input: SendableRecordBatchStream) -> Result<SortedRows> {
