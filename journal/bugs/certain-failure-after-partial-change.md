@@ -15,6 +15,6 @@ The tests of the last three rows fail without the fix.
 The console verifies its token through the connection whose replies the proxy withholds.
 
 **Remaining.** A command with several files or containers reports a kind per item, as its interface requires. A failed append that creates its
-table can [leave that table empty](open-failed-append-leaves-table.md). `cluster recover` exits 6 if it recovers only some tables.
+table can [leave that table empty](open-failed-append-leaves-table.md).
 
 **Cost.** `cluster drain` and `remove` send one more request.

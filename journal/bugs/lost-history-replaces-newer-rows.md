@@ -1,31 +1,41 @@
-# A recovery can replace acknowledged rows with those of a lost history
-
-**Open, after a fix that was undone.**
+# A lost history replaced newer, acknowledged rows
 
 **Found by** a model that had not written the code, while it tested the fixes of `cluster recover`.
 
 **Symptom.** Four of five nodes return to old disks and continue. The fifth returns with the lost history, and `cluster recover` runs.
 If the lost history had a restart of the whole cluster, its rows replaced acknowledged rows that had three intact replicas. The command exited with 0.
 
-**Cause.** The recovery prefers the greatest log position, but the positions of two histories do not compare. A restart starts epochs in each
-container, and adds up to 65,535 terms to a table's log. The lost history could thus be ahead in either, or in the directory.
+**Causes.** The positions of two histories did not compare, and the greater one won.
 
-**Attempt.** Each round of the recovery was rejected, with the nodes to name as lost, in two cases:
+1. Each replica's fence starts an epoch of its container. The lost history reached epoch 3 with three restarted replicas, and the newer one epoch 2
+   with two. Debug logs showed that no forced step replaced the rows. The fifth node won an ordinary election, once the recovery had made the leader
+   step down, and its snapshot replaced its peers' state. Any other election could have done so, which is why no check in the recovery was enough.
+2. A restart adds up to 65,535 terms to a table's log, so two can exceed the 65,536 that a log skips without a silent voter. The recovery then
+   continued from the lost history.
+3. From reading: the directory's first restart moves it to term 65,536, where the newer history also began. Both could use the same terms.
 
-- A table's log or the directory has diverged, a majority of its voters ends with one term, and a node has a later term of the same epoch.
-- A table's log has diverged, and a node's replica of a container has applied a later epoch than all its peers, which are a majority.
-  Such a replica won the next election, and its snapshot replaced the peers' commits.
+**Fix.**
 
-**An earlier attempt.** The first rule compared positions, and only of replicas that had moved off the node. It missed the reproduction, where the node
-can still be a member. It also rejected the recovery of `a_table_stops_when_the_only_current_replica_of_its_log_returns_after_its_replacement`.
+1. The table log's leader gives each fence a minimum epoch from its clock, two for each second, in the new command `FenceTermsFrom`. A container
+   that loses commits always needs a fence, so its newer history has the later epoch. A wrong clock loses only that order.
+2. A voter of a container ignores a node that is in neither its membership nor its placement, except for probes. This needs no clock. It also
+   covers a new container that has a lost one's id and no fence.
+3. A diverged log continues from a quorum that was voting and ends with one term, since that history has no later commit. Without one, the
+   recovery is rejected if the latest applied term is on fewer nodes than an earlier term. The error lists both sets, and calls neither lost.
+4. The directory adds the gap for a silent voter to its minimum term.
 
-**Rejected.** Continuing from the majority without the operator. The node's replicas of all groups would have to be discarded, which `--lost`
-already does. Also rejecting every recovery with such a node: the others keep the newer history, and can return lost containers.
+**Failed attempts.** Two rejected the recovery, and named the nodes with the later term or epoch as lost. Both missed the case with one restart.
+A model that had not written the code also showed that the second could name the nodes with the *newer* history, if one more node had lost its
+container files. Following that advice lost acknowledged rows, so it was undone.
 
-**Why it was undone.** The case that first showed the bug, with one restart, still lost the rows in 2 of 2 runs. And another model that had not written
-the code showed that the second rule could name the nodes with the *newer* history, if one more node had lost its container files. Following that
-advice lost acknowledged rows. The first rule can name the wrong node too: a leader that was elected just before its log stopped.
+**Limits**, from reading. A returning node that is still a voter wins if the clock was set back between the histories' fences, or if the lost
+history had more than two fences for each second until the newer one began. A log without a quorum still continues from its longest replica if
+as many survivors have that history as the other. A lost history that has a forced recovery of its own is taken for an interrupted recovery.
 
-**Workaround.** Naming the returning node as lost kept the rows in one run.
+**Tests.** `a_voter_whose_lost_history_has_more_fences_replaces_no_newer_rows`, `a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows`,
+`a_node_that_is_neither_a_holder_nor_a_member_wins_no_election`, and the unit tests of `diverged_logs.rs`. The second replaces an expected failure
+that required a rejection. The fourth part has no test of its own.
 
-**Test.** `a_recovery_rejects_a_lost_history_with_later_terms` is expected to fail. It requires a rejection, and does not show the loss itself.
+**Cost.** After a fence, a term takes 9 bytes instead of 5, also in each block id. A voter that has missed a change of its container's members
+follows a new member only once it has read the placement from the directory. A restart of all nodes after the logs have stopped can lead
+to the rejection, and the named nodes then need empty disks.

@@ -21,9 +21,7 @@ its placement, and returning rows are the smaller harm, so the attempt was undon
 **Rejected.** Comparing only the origins: a container that was open on the old disks has the same origin, and can have taken appends since.
 Inferring an expiry from that of a later container would delete rows on a guess, since a recovery also releases containers.
 
-**What also remains.** A node that knew the expiry, and still has its replica, deletes it after the version retention although the container is back.
-Until that node restarts, the container has two replicas, and some queries get `VersionExpired`. `run_replica` cannot cancel a deletion. No fix has been
-tried, and no test shows it.
+A node that knew the expiry [keeps its replica](returned-container-loses-replica.md) of such a container.
 
 **Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows` and `an_expiry_that_no_survivor_knows_stays_in_effect` are
 expected to fail.

@@ -55,6 +55,7 @@ impl Client {
     async fn salvage_containers(&self, mut report: RecoveryReport) -> RecoveryReport {
         for loss in report.groups.iter().filter(|loss| !loss.lost_blocks.is_empty()) {
             let GroupId::Container(key) = loss.group else { continue };
+            report.has_changes = true;
             let result = self.salvage_container(&loss.table_name, key, &loss.lost_blocks).await;
             report.failures.extend(result.err().map(|error| error.with_context(loss.group)));
         }

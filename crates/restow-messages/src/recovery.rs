@@ -40,6 +40,8 @@ pub struct RecoveryReport {
     pub groups: Vec<GroupLoss>,
     /// Why groups are still unavailable.
     pub failures: Vec<Error>,
+    /// Whether the recovery has submitted a change.
+    pub has_changes: bool,
 }
 
 /// What a group may lose, judged from the state before its recovery.

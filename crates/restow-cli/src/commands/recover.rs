@@ -1,12 +1,12 @@
 //! `restow cluster recover`: the forced recovery of groups that have lost a majority of their nodes or disks.
 
-use restow_client::{Client, GroupLoss, RecoveryScope};
-use restow_types::{Error, GroupId, Result};
+use restow_client::{Client, GroupLoss, RecoveryReport, RecoveryScope};
+use restow_types::{Error, ErrorKind, GroupId, Result};
 use serde::Serialize;
 use serde_json::json;
 
 use crate::options::ClientOptions;
-use crate::output::{print_json, print_line};
+use crate::output::{print_json, print_line, warn_after_commit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -53,10 +53,28 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let is_applied = arguments.accept_data_loss;
     let scope = if is_applied { RecoveryScope::Cluster } else { RecoveryScope::Estimate };
     let report = client.recover_cluster_with_drops(&lost_nodes, scope, arguments.drop_table).await?;
-    let groups = Vec::from_iter(report.groups.iter().map(|loss| create_group_report(&client, loss)));
+    let output_result = print_report(&client, &report, is_applied, arguments.json);
+    if report.has_changes {
+        warn_after_commit(output_result);
+    } else {
+        output_result?;
+    }
+    if report.failures.is_empty() {
+        return Ok(());
+    }
+    let messages = Vec::from_iter(report.failures.iter().map(|error| error.message.as_str()));
+    let error = Error::unavailable(format!(
+        "the other groups are recovered; check `restow status`, and repeat the command: {}",
+        messages.join("; ")
+    ));
+    Err(if report.has_changes { error.with_kind(ErrorKind::OutcomeUnknown) } else { error })
+}
+
+fn print_report(client: &Client, report: &RecoveryReport, is_applied: bool, is_json: bool) -> Result<()> {
+    let groups = Vec::from_iter(report.groups.iter().map(|loss| create_group_report(client, loss)));
     // A log can have been the last trace of a container whose replicas are all gone, so it has no bound.
     let max_lost_row_count: Option<u64> = groups.iter().map(|group| group.max_lost_row_count).sum();
-    if arguments.json {
+    if is_json {
         let orphans = report.groups.iter().filter(|loss| loss.group.is_container() && loss.source.is_none());
         print_json(&json!({
             "is_applied": is_applied,
@@ -78,14 +96,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
             None => print_line("the number of lost rows is unknown, because a log may have lost entries")?,
         }
     }
-    if !report.failures.is_empty() {
-        let messages = Vec::from_iter(report.failures.iter().map(|error| error.message.as_str()));
-        return Err(Error::unavailable(format!(
-            "the other groups are recovered; check `restow status`, and repeat the command: {}",
-            messages.join("; ")
-        )));
-    }
-    if arguments.json {
+    if is_json || !report.failures.is_empty() {
         return Ok(());
     }
     print_line(match (groups.is_empty(), is_applied) {

@@ -303,7 +303,7 @@ impl<M: StateMachine> Replica<M> {
         let is_restart = self.raft.raft_log.last_index() > 0
             && self.gate.as_ref().is_some_and(|gate| gate.min_log_position.is_none());
         let min_term = if is_restart && !self.has_observers { UNCONFIRMED_TERM_GAP } else { 0 };
-        let term = min_term.max(evidence.get_highest_term() + term_gap);
+        let term = min_term.max(evidence.get_highest_term()) + term_gap;
         self.adopt_min_log_position(term, evidence.get_best_position());
     }
 

@@ -121,6 +121,7 @@ impl<M: StateMachine> Replica<M> {
             term_ends: checkpoint.map(|checkpoint| checkpoint.term_ends.clone()).unwrap_or_default(),
             membership,
             peer_hints: options.peer_hints.iter().copied().collect(),
+            holders: None,
             peers: BTreeMap::new(),
             tick_count: 0,
             session: Session::new(is_trusted, &mut random),

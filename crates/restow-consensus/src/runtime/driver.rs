@@ -61,6 +61,7 @@ pub enum Input {
     ConnectionFailed(NodeId),
     PayloadArrived(GroupId),
     PeerHints(GroupId, Vec<NodeId>),
+    Holders(GroupId, Vec<NodeId>),
     Open(Box<NewGroup>, oneshot::Sender<Result<(ReplicaKey, GroupWatches)>>),
     Remove(GroupId, oneshot::Sender<Result<()>>),
     WritesCompleted { sequence: u64 },
@@ -189,6 +190,7 @@ impl Driver {
             Input::Wake(group_id) => self.core.wake_group(group_id),
             Input::PayloadArrived(group_id) => self.core.notify_payload_arrived(group_id),
             Input::PeerHints(group_id, peer_hints) => self.core.set_peer_hints(group_id, peer_hints),
+            Input::Holders(group_id, holders) => self.core.set_holders(group_id, holders),
             Input::Open(group, reply) => {
                 // If the caller has gone, no handle exists, and the replica would block every later opening.
                 if let Err(Ok((key, _))) = reply.send(self.open_group(*group)) {

@@ -80,6 +80,12 @@ impl GroupHandle {
         let _ = self.inputs.send(Input::PeerHints(self.key.group_id, peer_hints));
     }
 
+    /// Makes a voting replica answer only the probes of a node that is neither one of `holders`, a member nor its leader.
+    /// Such a node can have a longer log of another history, or of another group with the same id.
+    pub fn set_holders(&self, holders: Vec<NodeId>) {
+        let _ = self.inputs.send(Input::Holders(self.key.group_id, holders));
+    }
+
     /// Waits until the local state machine has applied every command that committed before this call.
     ///
     /// It works on any replica; a follower asks the leader. Returns the applied position.

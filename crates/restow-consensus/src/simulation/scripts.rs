@@ -471,3 +471,27 @@ fn a_follower_is_lagging_from_a_while_after_a_missed_commit_until_it_has_caught_
     (0..IDLE_DELAY_TICKS).for_each(|_| script.tick_among(&[0, 1, 2]));
     assert!(!script.statuses[&2].is_lagging);
 }
+
+/// Node 3 has the longer log of another group with the same id, as after old disks have lost that group's creation.
+#[test]
+fn a_node_that_is_neither_a_holder_nor_a_member_wins_no_election() {
+    for (holders, is_elected) in [(vec![0, 1, 2], false), (vec![0, 1, 2, 3], true)] {
+        let mut lost_script = Script::start(4);
+        (0..5).for_each(|id| lost_script.propose(0, id));
+        lost_script.deliver_among(&[0, 1, 2, 3]);
+        let mut script = Script::start(3);
+        script.cores.insert(3, lost_script.cores.remove(&3).unwrap());
+        script.disks.insert(3, lost_script.disks.remove(&3).unwrap());
+        for node in [1, 2] {
+            script
+                .run_on(node, |core| core.set_holders(GROUP, holders.iter().copied().map(NodeId).collect()));
+            (0..ELECTION_TIMEOUT_TICKS.end).for_each(|_| script.run_on(node, MultiRaft::tick));
+        }
+        script.messages.clear();
+        for _ in 0..100 {
+            script.run_on(3, MultiRaft::tick);
+            script.deliver_among(&[1, 2, 3]);
+        }
+        assert_eq!(script.statuses[&1].leader == Some(NodeId(3)), is_elected, "holders {holders:?}");
+    }
+}

@@ -153,6 +153,7 @@ impl ContainerService {
         definition: ContainerDefinition,
         mut options: GroupOptions,
     ) -> Result<GroupHandle> {
+        self.expired_containers.write().remove(&key);
         let file = self.open_file(key, &options).await?;
         let storage = Arc::new(ReplicaStorage::new(file, definition));
         options.checkpoint_store = Some(storage.clone());

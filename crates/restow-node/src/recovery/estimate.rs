@@ -185,6 +185,14 @@ impl LossEstimate {
             let loss = self.groups.entry(*group).or_insert_with(|| survey.describe_group(*group));
             loss.source = Some(plan.source);
         }
+        // Until the directory's recovery, this node can know a table by a name of a lost history.
+        for loss in self.groups.values_mut() {
+            let table =
+                loss.group.get_table().filter(|id| survey.placements.contains_key(&GroupId::Table(*id)));
+            if let Some(table) = table.filter(|_| !loss.needs_drop_confirmation) {
+                loss.table_name = survey.get_table_name(table);
+            }
+        }
         self.add_lost_histories(survey);
     }
 

@@ -127,6 +127,7 @@ impl Recovery<'_> {
                 entry.insert(survey.read_table(key.table).await.flatten());
             }
             if snapshots[&key.table].as_ref().is_some_and(|it| it.get_container(key.container).is_none()) {
+                self.record_change();
                 for (node, _) in replicas {
                     self.node.pool.call(*node, &RemoveLostReplica { key }).await?;
                 }

@@ -3,6 +3,7 @@
 //! Each round starts from what the nodes report, and every step is idempotent. So a recovery that was interrupted is
 //! completed by the next one.
 
+mod diverged_logs;
 mod estimate;
 mod inventory;
 mod lost_history;
@@ -10,6 +11,7 @@ mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -69,7 +71,8 @@ impl RecoveryService {
             let _guard = self.lock.lock().await;
             let RecoverCluster { scope, live_nodes, lost_nodes, confirmed_drops } = &request;
             self.node.pool.discover_nodes(live_nodes).await;
-            Recovery { node: &self.node, scope: *scope, live_nodes, lost_nodes, confirmed_drops }
+            let has_changes = AtomicBool::new(false);
+            Recovery { node: &self.node, scope: *scope, live_nodes, lost_nodes, confirmed_drops, has_changes }
                 .run_rounds()
                 .await
         });
@@ -83,6 +86,8 @@ struct Recovery<'a> {
     live_nodes: &'a [NodeId],
     lost_nodes: &'a [NodeId],
     confirmed_drops: &'a [String],
+    /// Set before a change is submitted, since a call that fails can still take effect.
+    has_changes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -107,7 +112,10 @@ impl Recovery<'_> {
             |error: &Error| error.kind == ErrorKind::Unavailable && start_time.elapsed() < RECONNECT_TIMEOUT;
         loop {
             let outcome = match self.run_round(&mut estimate).await {
-                Err(error) if changed_groups.is_empty() && !is_retryable(&error) => return Err(error),
+                Err(error) if changed_groups.is_empty() && !is_retryable(&error) => {
+                    let has_changes = self.has_changes.load(Ordering::Relaxed);
+                    return Err(if has_changes { error.with_kind(ErrorKind::OutcomeUnknown) } else { error });
+                }
                 Err(error) => RoundOutcome { failures: vec![error], ..RoundOutcome::default() },
                 Ok(outcome) => outcome,
             };
@@ -134,10 +142,15 @@ impl Recovery<'_> {
                 for loss in groups.iter().filter(|_| self.scope != RecoveryScope::Estimate) {
                     tracing::warn!("a forced recovery has accepted this loss: {loss:?}");
                 }
-                return Ok(RecoveryReport { groups, failures });
+                let has_changes = self.has_changes.load(Ordering::Relaxed);
+                return Ok(RecoveryReport { groups, failures, has_changes });
             }
             tokio::time::sleep(ROUND_DELAY).await;
         }
+    }
+
+    fn record_change(&self) {
+        self.has_changes.store(true, Ordering::Relaxed);
     }
 
     async fn run_round(&self, estimate: &mut LossEstimate) -> Result<RoundOutcome> {
@@ -171,6 +184,9 @@ impl Recovery<'_> {
             let group = GroupId::Directory;
             self.run_steps(&mut outcome, [(group, self.force_group(&plan, &survey, group))]).await;
             return Ok(outcome);
+        }
+        if !self.lost_nodes.is_empty() {
+            self.record_change();
         }
         self.node.call_directory(&MarkNodesLost { nodes: self.lost_nodes.to_vec() }).await?;
         let resets = placements.iter().filter_map(|(group, placement)| {
@@ -254,7 +270,9 @@ impl Recovery<'_> {
             live_nodes: self.live_nodes.to_vec(),
             lost_nodes: self.lost_nodes.to_vec(),
             container_id_limits: survey.find_container_id_limits(),
+            has_continued: plan.has_continued,
         };
+        self.record_change();
         self.node.pool.call(plan.source, &request).await?;
         if group == GroupId::Directory {
             // A node that misses this notices the recovery in the directory's next answer.
@@ -265,6 +283,7 @@ impl Recovery<'_> {
 
     async fn abandon_files(&self, key: ContainerKey, nodes: &[NodeId]) -> Result<()> {
         let request = &AbandonFile { key };
+        self.record_change();
         Ok(try_join_all(nodes.iter().map(|node| self.node.pool.call(*node, request))).await.map(drop)?)
     }
 
@@ -294,6 +313,7 @@ impl Recovery<'_> {
             placement.list_holders().iter().filter(|it| **it != voter && !self.lost_nodes.contains(it)),
         );
         let request = ResetPlacement { group, placement_version: placement.version, voter, survivors };
+        self.record_change();
         self.node.call_directory(&request).await.map(drop)
     }
 

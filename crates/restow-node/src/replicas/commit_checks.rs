@@ -43,7 +43,7 @@ impl UnconfirmedCommits {
 
 impl ReplicaManager {
     /// Returns what this node's replica of `log` has applied, if it is open.
-    fn get_applied_commit(&self, log: GroupId) -> Option<LogCommit> {
+    pub(super) fn get_applied_commit(&self, log: GroupId) -> Option<LogCommit> {
         match log {
             GroupId::Directory => {
                 let position = self.directory.get_replica().ok()?.get_applied_position();

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use restow_consensus::{GroupHandle, GroupStatus, Membership, NonVotingReason, Role};
 use restow_protocol::messages::placement::{
-    ForceRecovery, GetPlacement, PreviewRecovery, RecoveryPreview, ResetPlacement, Resynchronize,
-    SurvivingReplica,
+    DivergedReplica, ForceRecovery, GetPlacement, PreviewRecovery, RecoveryPreview, ResetPlacement,
+    Resynchronize, SurvivingReplica,
 };
 use restow_protocol::messages::recovery::{DirectoryCopy, NodeInventory, ReadInventory, StoredReplica};
 use restow_protocol::messages::table::{RewindContainer, UpdateWitness};
@@ -200,7 +200,7 @@ impl ReplicaManager {
                 .map(|id| id.0 + 1)
                 .fold(self.authenticator.count_consecutive_table_ids(), u32::max),
             dropped_tables,
-            released_containers: self.released_containers.lock().iter().copied().collect(),
+            released_containers: self.released_containers.lock().keys().copied().collect(),
             container_counts: self.count_directory_containers(),
             topology: self.node.pool.subscribe_to_topology().borrow().clone(),
             renames: access.renames.unwrap_or_default(),
@@ -242,7 +242,10 @@ impl ReplicaManager {
         let status = handle.get_status();
         let holders_after_moves =
             self.needs_former_members(group, &status, &request.lost_nodes).then(|| self.list_holders(group));
-        let GroupStatus { membership, non_voting_reason, .. } = status;
+        let GroupStatus { membership, non_voting_reason, has_passed_gate, .. } = status;
+        let divergence = (self.get_applied_commit(group))
+            .filter(|_| non_voting_reason == Some(NonVotingReason::Diverged))
+            .map(|commit| DivergedReplica { applied_position: commit.position, has_passed_gate });
         let is_awaiting_peers = matches!(non_voting_reason, Some(NonVotingReason::AwaitingPeers { .. }));
         let (waits_for_lost_data, min_log_position) = match non_voting_reason {
             Some(NonVotingReason::MajorityCorrupt { .. } | NonVotingReason::Diverged) => (true, None),
@@ -264,6 +267,7 @@ impl ReplicaManager {
             holders_after_moves,
             min_log_position,
             last_position,
+            divergence,
             container: container
                 .map(|it| ContainerPosition { version: it.version, row_count: it.statistics.row_count }),
         }))
@@ -296,6 +300,7 @@ impl ReplicaManager {
             live_nodes,
             lost_nodes,
             container_id_limits,
+            has_continued,
         } = request;
         let replica = self.get_open_replica(group)?;
         let _guard = replica.membership_lock.lock().await;
@@ -309,8 +314,15 @@ impl ReplicaManager {
         let survivors: Vec<_> = [self.node.id].into_iter().chain(other_survivors).collect();
         let command = match group {
             GroupId::Directory => {
-                let inventory =
+                let mut inventory =
                     collect_cluster_inventory(&self.node, &live_nodes, &container_id_limits).await?;
+                if has_continued {
+                    // The replica may not know that its last renames have committed.
+                    replica.group.force_commit(last_position).await?;
+                    self.directory
+                        .get_replica()?
+                        .read_applied(|state| state.keep_table_names(&mut inventory));
+                }
                 let inventory =
                     Box::new(ClusterInventory { survivors: survivors.clone(), lost_nodes, ..inventory });
                 serialize_record(&DirectoryCommand::Recover(directory::RecoveryCommand::AdoptInventory(

@@ -8,7 +8,7 @@ use restow_protocol::Backoff;
 use restow_state::container::ContainerDefinition;
 use restow_state::directory::Assignment;
 use restow_types::{ContainerKey, Error, GroupId, Result};
-use tokio::sync::{SetOnce, watch};
+use tokio::sync::watch;
 
 use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, OpenReplica, ReplicaManager, ReplicaRecord};
 use crate::node::CALL_TIMEOUT;
@@ -20,11 +20,24 @@ impl ReplicaManager {
         mut record: Option<ReplicaRecord>,
         mut assignments: watch::Receiver<Assignment>,
         replica: watch::Sender<Result<OpenReplica>>,
-        drop_signal: Arc<SetOnce<()>>,
+        mut drop_signal: watch::Receiver<bool>,
     ) {
         let group = assignments.borrow().group;
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        while !drop_signal.initialized() {
+        loop {
+            if *drop_signal.borrow_and_update() {
+                if self.delete_dropped_replica(group, &mut drop_signal).await {
+                    let mut replicas = self.replicas.lock();
+                    if *drop_signal.borrow() {
+                        replicas.remove(&group);
+                        return;
+                    }
+                    // The release was revoked during the deletion, so the replica starts again as an empty one.
+                    record = None;
+                    _ = replica.send_replace(Err(Error::unavailable("the replica is opening")));
+                }
+                continue;
+            }
             let assignment = assignments.borrow_and_update().clone();
             let is_holder = assignment.placement.list_holders().contains(&self.node.id);
             let removal = self.remove_superseded_replica(&assignment, &mut record, &replica).await;
@@ -45,7 +58,7 @@ impl ReplicaManager {
             } else if is_holder {
                 tokio::select! {
                     _ = assignments.changed() => {}
-                    _ = drop_signal.wait() => {}
+                    _ = drop_signal.changed() => {}
                 }
             } else {
                 let mut replicas = self.replicas.lock();
@@ -55,10 +68,16 @@ impl ReplicaManager {
                 }
             }
         }
+    }
 
+    /// Returns `false`, and keeps the replica, if `drop_signal` changes within the version retention.
+    async fn delete_dropped_replica(&self, group: GroupId, drop_signal: &mut watch::Receiver<bool>) -> bool {
         // The wait starts when this process learns of the drop, so a restart only lengthens it (invariant I9).
         let retention = self.node.config.version_retention;
-        tokio::time::sleep(retention.saturating_add(retention / 16)).await;
+        if tokio::time::timeout(retention.saturating_add(retention / 16), drop_signal.changed()).await.is_ok()
+        {
+            return false;
+        }
         if let GroupId::Container(key) = group {
             self.containers.mark_expired(key);
         }
@@ -66,8 +85,8 @@ impl ReplicaManager {
             tracing::warn!("cannot remove the replica of {group}; retrying in {MAX_RETRY_DELAY:?}: {error}");
             tokio::time::sleep(MAX_RETRY_DELAY).await;
         }
-        self.replicas.lock().remove(&group);
         tracing::info!("removed the replica of {group}, which was dropped or has expired");
+        true
     }
 
     /// The record is written first and removed last, so every replica on disk has one.
@@ -100,6 +119,10 @@ impl ReplicaManager {
                 (group, Arc::default())
             }
         };
+        // A log must hear from a former member, whose commits can show that it has diverged.
+        if record.assignment.group.is_container() {
+            group.set_holders(placement.list_holders());
+        }
         let _ = replica.send_replace(Ok(OpenReplica {
             group,
             placement_version: placement.version,

@@ -18,7 +18,7 @@ pub(crate) mod replicated;
 pub(crate) mod stored_record;
 mod synchronization;
 
-use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,9 +28,9 @@ use parking_lot::Mutex;
 use restow_consensus::GroupHandle;
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::{Authenticator, Router, TableHandle};
-use restow_state::directory::Assignment;
+use restow_state::directory::{Assignment, Placement, get_recovery_epoch};
 use restow_types::{ContainerKey, Error, GroupId, Result, TableId};
-use tokio::sync::{Notify, SetOnce, watch};
+use tokio::sync::{Notify, watch};
 
 use crate::Node;
 use crate::container::ContainerService;
@@ -59,7 +59,8 @@ pub struct ReplicaManager {
     boot_nonce: u64,
     is_registered: AtomicBool,
     replicas: Mutex<BTreeMap<GroupId, ReplicaSlot>>,
-    released_containers: Mutex<HashSet<ContainerKey>>,
+    /// Each with the placement of this node's replica at the release, if it had one.
+    released_containers: Mutex<HashMap<ContainerKey, Option<Placement>>>,
     /// It includes the drops that earlier runs of the node have seen.
     dropped_tables: watch::Sender<DroppedTables>,
 }
@@ -70,8 +71,8 @@ struct ReplicaSlot {
     assignment: watch::Sender<Assignment>,
     /// The open replica, or why it is not open.
     replica: watch::Sender<Result<OpenReplica>>,
-    /// Set when the drop of its table or the release of its container becomes known.
-    drop_signal: Arc<SetOnce<()>>,
+    /// Whether the drop of its table or the release of its container is known.
+    drop_signal: watch::Sender<bool>,
 }
 
 #[derive(Clone)]
@@ -160,7 +161,7 @@ impl ReplicaManager {
 
     fn is_dropped(&self, group: GroupId) -> bool {
         group.get_table().is_some_and(|table| self.table_logs.is_dropped(table))
-            || matches!(group, GroupId::Container(key) if self.released_containers.lock().contains(&key))
+            || matches!(group, GroupId::Container(key) if self.released_containers.lock().contains_key(&key))
     }
 
     /// Passes a newer assignment to the task that owns the replica, or starts that task.
@@ -190,12 +191,12 @@ impl ReplicaManager {
         let group = assignment.group;
         let (assignment, assignments) = watch::channel(assignment);
         let replica = watch::Sender::new(Err(Error::unavailable("the replica is opening")));
-        let drop_signal = Arc::default();
+        let drop_signal = watch::Sender::new(false);
         replicas.insert(
             group,
-            ReplicaSlot { assignment, replica: replica.clone(), drop_signal: Arc::clone(&drop_signal) },
+            ReplicaSlot { assignment, replica: replica.clone(), drop_signal: drop_signal.clone() },
         );
-        tokio::spawn(Arc::clone(self).run_replica(record, assignments, replica, drop_signal));
+        tokio::spawn(Arc::clone(self).run_replica(record, assignments, replica, drop_signal.subscribe()));
     }
 
     fn mark_dropped(&self, tables: Vec<TableId>, containers: Vec<ContainerKey>) {
@@ -205,9 +206,33 @@ impl ReplicaManager {
         self.dropped_tables
             .send_if_modified(|known| tables.iter().filter(|id| known.ids.insert(**id)).count() > 0);
         tables.into_iter().for_each(|table| self.table_logs.mark_dropped(table));
-        self.released_containers.lock().extend(containers);
-        for (_, slot) in self.replicas.lock().iter().filter(|(group, _)| self.is_dropped(**group)) {
-            let _ = slot.drop_signal.set(());
+        let replicas = self.replicas.lock();
+        self.released_containers.lock().extend(containers.into_iter().map(|key| {
+            (
+                key,
+                replicas.get(&GroupId::Container(key)).map(|slot| slot.assignment.borrow().placement.clone()),
+            )
+        }));
+        for (_, slot) in replicas.iter().filter(|(group, _)| self.is_dropped(**group)) {
+            slot.drop_signal.send_if_modified(|is_dropped| !std::mem::replace(is_dropped, true));
+        }
+    }
+
+    /// Cancels the deletion of a released container's replica, if a later forced recovery has placed that container again.
+    fn revoke_release(&self, Assignment { group, placement, .. }: &Assignment) {
+        let GroupId::Container(key) = group else { return };
+        let is_placed_again = |held: &Placement| {
+            get_recovery_epoch(placement.version) > get_recovery_epoch(held.version)
+                && !placement.has_other_origin(held)
+        };
+        let replicas = self.replicas.lock();
+        let mut releases = self.released_containers.lock();
+        if releases.get(key).and_then(Option::as_ref).is_some_and(is_placed_again) {
+            releases.remove(key);
+            drop(releases);
+            if let Some(slot) = replicas.get(group).filter(|_| !self.is_dropped(*group)) {
+                slot.drop_signal.send_replace(false);
+            }
         }
     }
 }

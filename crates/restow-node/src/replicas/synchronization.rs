@@ -34,7 +34,7 @@ impl ReplicaManager {
         self.is_registered.store(false, Ordering::Release);
         // The recovered directory repeats the releases that it has kept, and may assign any other container again.
         let replicas = self.replicas.lock();
-        self.released_containers.lock().retain(|key| replicas.contains_key(&GroupId::Container(*key)));
+        self.released_containers.lock().retain(|key, _| replicas.contains_key(&GroupId::Container(*key)));
         self.directory_recovery.notify_one();
     }
 
@@ -169,6 +169,7 @@ impl ReplicaManager {
         self.node
             .authenticator
             .record_drops(page.dropped_tables.iter().copied().zip(page.drop_token_versions));
+        page.assignments.iter().for_each(|assignment| self.revoke_release(assignment));
         self.mark_dropped(page.dropped_tables, page.released_containers);
         for assignment in page.assignments.into_iter().filter(|assignment| !self.is_dropped(assignment.group))
         {

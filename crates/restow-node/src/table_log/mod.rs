@@ -17,7 +17,7 @@ pub(crate) mod version_relay;
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -36,7 +36,9 @@ use restow_state::table::{
     ContainerEntry, Publication, RecoveryCommand, RestoreStep, TableCommand, TableState, WitnessUpdate,
     create_dropped_table_error,
 };
-use restow_types::{AppliedLog, ContainerId, GroupId, Lineage, Result, TableId, TableVersion, WitnessRecord};
+use restow_types::{
+    AppliedLog, ContainerId, GroupId, Lineage, Result, TableId, TableVersion, WitnessRecord, get_clock_epoch,
+};
 
 use self::retention::apply_retention;
 use self::segment_store::{SegmentStore, ignore_missing_file};
@@ -268,7 +270,11 @@ impl TableLogService {
 
     /// A record only advances, so one that is read after the update is as safe as the update's own.
     async fn update_witness(self: Arc<Self>, request: UpdateWitness) -> Result<WitnessRecord, HandlerError> {
-        let UpdateWitness { table, container, update } = request;
+        let UpdateWitness { table, container, mut update } = request;
+        if update == WitnessUpdate::FenceTerms {
+            let min_epoch = get_clock_epoch(UNIX_EPOCH.elapsed().unwrap_or_default());
+            update = WitnessUpdate::FenceTermsFrom { min_epoch };
+        }
         if update != WitnessUpdate::PublishPosition(Default::default()) {
             self.propose(table, TableCommand::Witness { container, update }).await?;
         } else if self.is_dropped(table) {

@@ -65,6 +65,15 @@ pub(super) struct DiskEntry {
     first_assignment_index: usize,
 }
 
+/// Returns the name for table `id` if another table has `name`. `is_taken` gets names in lower case.
+fn create_recovered_name(mut name: String, id: TableId, is_taken: impl Fn(&String) -> bool) -> String {
+    name.truncate(name.floor_char_boundary(MAX_NAME_PREFIX_BYTES));
+    while is_taken(&format!("{name}_recovered_{id}").to_ascii_lowercase()) {
+        name.push('_');
+    }
+    format!("{name}_recovered_{id}")
+}
+
 impl DirectoryState {
     pub fn get_disk_id(&self, node: NodeId) -> Option<u64> {
         self.disks.get(&node).map(|disk| disk.id)
@@ -93,6 +102,35 @@ impl DirectoryState {
     /// See [`RecoveryCommand::ConfirmTable`].
     pub fn is_table_confirmed(&self, table: TableId) -> bool {
         self.names.renames.get_name(table).is_some()
+    }
+
+    /// Changes `inventory` so that its adoption renames no table of this state, which has continued from old disks. A
+    /// table of the lost history gets a suffix if its name is taken.
+    pub fn keep_table_names(&self, inventory: &mut ClusterInventory) {
+        let ClusterInventory { renames, tables, dropped_tables, .. } = inventory;
+        // The adoption ignores a list whose version is not later.
+        renames.skip_versions(self.names.renames.get_version().saturating_sub(renames.get_version()));
+        let mut taken_names = BTreeSet::new();
+        for id in self.table_ids.values().filter(|id| !dropped_tables.contains(id)) {
+            let Some(name) = self.names.renames.get_name(*id).or(self.get_table(*id).map(|it| &it.name))
+            else {
+                continue;
+            };
+            taken_names.insert(name.to_ascii_lowercase());
+            if renames.get_name(*id).is_some_and(|listed_name| listed_name != name) {
+                renames.set_name(*id, name.clone());
+            }
+        }
+        let is_adopted =
+            |id: &TableId| self.get_table(*id).is_none() || self.names.staged_tables.contains(id);
+        for (id, entry) in tables.iter().filter(|(id, _)| is_adopted(id) && !dropped_tables.contains(id)) {
+            // A staged table has no name until the list has it.
+            let name = renames.get_name(*id).or((!entry.is_dropped).then_some(&entry.name));
+            if let Some(name) = name.filter(|name| taken_names.contains(&name.to_ascii_lowercase())).cloned()
+            {
+                renames.set_name(*id, create_recovered_name(name, *id, |name| taken_names.contains(name)));
+            }
+        }
     }
 
     pub(super) fn apply_recovery_command(&mut self, command: RecoveryCommand) {
@@ -233,11 +271,7 @@ impl DirectoryState {
         self.table_ids.clear();
         for (_, _, id, mut name) in claims.into_iter().rev() {
             if self.table_ids.contains_key(&name.to_ascii_lowercase()) {
-                name.truncate(name.floor_char_boundary(MAX_NAME_PREFIX_BYTES));
-                while self.table_ids.contains_key(&format!("{name}_recovered_{id}").to_ascii_lowercase()) {
-                    name.push('_');
-                }
-                name = format!("{name}_recovered_{id}");
+                name = create_recovered_name(name, id, |name| self.table_ids.contains_key(name));
                 self.names.renames.set_name(id, name.clone());
             }
             self.table_ids.insert(name.to_ascii_lowercase(), id);

@@ -138,6 +138,7 @@ impl TableState {
                 let witness = &mut self.get_record_mut(container)?.witness;
                 match update {
                     WitnessUpdate::FenceTerms => witness.fence_terms(),
+                    WitnessUpdate::FenceTermsFrom { min_epoch } => witness.fence_terms_from(min_epoch),
                     // The proposer compares the term with the resulting record.
                     WitnessUpdate::PublishPosition(position) => _ = witness.publish_position(position),
                 }

@@ -23,6 +23,10 @@ pub enum WitnessUpdate {
     FenceTerms,
     /// Has no effect if the position's term is fenced.
     PublishPosition(LogPosition),
+    /// [`Self::FenceTerms`] with an epoch of at least `min_epoch`, which the log's leader takes from its clock.
+    FenceTermsFrom {
+        min_epoch: u32,
+    },
 }
 
 /// Gives a new table the container ids of its backup. Both steps are idempotent.

@@ -597,27 +597,14 @@ async fn continue_without_fifth_node(cluster: &mut ProcessCluster) -> Client {
     client
 }
 
-/// Requires that a recovery is rejected because of the node at `index`, and then recovers without that node.
-async fn recover_after_conflict(cluster: &mut ProcessCluster, index: usize) {
-    let name = cluster.get_nodes()[index].name.clone();
-    // A command during which the directory stops ends as unavailable.
-    run_restow(cluster, &RECOVER).await;
-    let output = run_restow(cluster, &RECOVER).await;
-    let is_named = String::from_utf8_lossy(&output.stderr).contains(&name);
-    assert!(output.status.code() == Some(2) && is_named, "the recovery has not rejected the lost history");
-    cluster.kill_node(index);
-    run_restow_json(cluster, &[&RECOVER[..], &["--lost", &name]].concat()).await;
-}
-
-/// Each restart starts later epochs of the container, so its lost history has the greater position.
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the recovery has not rejected the lost history")]
-async fn a_recovery_rejects_a_lost_history_with_later_terms() {
-    let (mut cluster, _, indexes) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
+/// Each restart starts epochs in the container, and skips a random number of terms in the table's log. Without
+/// `is_replaced`, the node with that history returns while it is still a voter of the container.
+async fn check_lost_history_with_restarts(restart_count: i64, is_replaced: bool) {
+    let (mut cluster, _, indexes) = start_with_container(5, Some(Duration::from_secs(5)), 1000).await;
     let current = indexes[0];
     let others = Vec::from_iter((0..5).filter(|index| *index != current));
     copy_disks(&cluster, &others);
-    for start in [1000, 1010, 1020] {
+    for start in (0..restart_count).map(|index| 1000 + 10 * index) {
         cluster.kill_all_nodes();
         cluster.restart_stopped_nodes().await.unwrap();
         append_batches(&cluster.create_client(), start..start + 10).await;
@@ -625,30 +612,36 @@ async fn a_recovery_rejects_a_lost_history_with_later_terms() {
     // The log and the container now commit only with that node, which stores the commit index with each entry.
     let outsider = *others.iter().find(|index| !indexes.contains(index)).unwrap();
     [outsider, indexes[1]].into_iter().for_each(|index| cluster.kill_node(index));
-    append_batches(&cluster.create_client(), 1030..1050).await;
+    append_batches(&cluster.create_client(), 2000..2020).await;
     cluster.kill_all_nodes();
     restart_from_copies(&mut cluster, &others);
     let client = cluster.create_client();
     let current_id = cluster.get_nodes()[current].id;
-    wait_until("the container has moved", async || {
+    wait_until("the table returns with the required replicas", async || {
         let snapshot = client.get_table_snapshot(TABLE).await;
-        snapshot.is_ok_and(|it| !it.containers[0].replicas.contains(&current_id))
+        snapshot.is_ok_and(|it| !(is_replaced && it.containers[0].replicas.contains(&current_id)))
     })
     .await;
     append_batches(&client, 10..30).await;
-    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
-    let key = snapshot.get_container_key(snapshot.containers[0].definition.id);
     cluster.spawn_node(current).unwrap();
-    wait_until("the lost replica is open", async || client.get_replica_status(key, current_id).await.is_ok())
-        .await;
     wait_for_problem(&client, is_table_log, "cluster recover").await;
-    recover_after_conflict(&mut cluster, current).await;
+    wait_until("the recovery ends", async || run_restow(&cluster, &RECOVER).await.status.success()).await;
     assert_values(&cluster, 0..30).await;
+    cluster.wait_until_ready().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the recovery has not rejected the lost history")]
-async fn a_recovery_rejects_a_lost_table_with_the_name_of_a_newer_one() {
+async fn a_voter_whose_lost_history_has_more_fences_replaces_no_newer_rows() {
+    check_lost_history_with_restarts(2, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows() {
+    check_lost_history_with_restarts(4, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_table_does_not_take_the_name_of_a_newer_one() {
     let (mut cluster, client, _) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
     copy_disks(&cluster, &[0, 1, 2, 3]);
     let lost_table = client.create_table("twice", get_schema(), TableOptions::default()).await.unwrap();
@@ -661,13 +654,14 @@ async fn a_recovery_rejects_a_lost_table_with_the_name_of_a_newer_one() {
     let table = client.create_table("twice", get_schema(), TableOptions::default()).await.unwrap();
     cluster.spawn_node(4).unwrap();
     wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
-    recover_after_conflict(&mut cluster, 4).await;
-    assert_eq!(cluster.create_client().get_table_snapshot("twice").await.unwrap().id, table.id);
+    run_restow_json(&cluster, &RECOVER).await;
+    let client = cluster.create_client();
+    assert_eq!(client.get_table_snapshot("twice").await.unwrap().id, table.id);
+    let name = format!("twice_recovered_{}", lost_table.id);
+    assert_eq!(client.get_table_snapshot(&name).await.unwrap().id, lost_table.id);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the rename of the lost history has returned")]
-async fn a_recovery_applies_no_rename_of_a_lost_history() {
+async fn check_lost_rename(lost_indexes: &[usize]) {
     let (mut cluster, _, _) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
     copy_disks(&cluster, &[0, 1, 2, 3]);
     let statement = format!("ALTER TABLE {TABLE} RENAME TO retired");
@@ -676,7 +670,25 @@ async fn a_recovery_applies_no_rename_of_a_lost_history() {
     append_batches(&client, 10..20).await;
     cluster.spawn_node(4).unwrap();
     wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
-    run_restow_json(&cluster, &RECOVER).await;
+    lost_indexes.iter().for_each(|index| cluster.kill_node(*index));
+    let options = Vec::from_iter(
+        lost_indexes.iter().map(|index| format!("--lost={}", cluster.get_nodes()[*index].name)),
+    );
+    let arguments = Vec::from_iter(RECOVER.into_iter().chain(options.iter().map(String::as_str)));
+    run_restow_json(&cluster, &arguments).await;
     let result = cluster.create_client().get_table_snapshot("retired").await;
     assert!(result.is_err(), "the rename of the lost history has returned");
+    assert_values(&cluster, 0..20).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_applies_no_rename_of_a_lost_history() {
+    check_lost_rename(&[]).await;
+}
+
+/// The two survivors of the newer history may be stale, so the renames that the nodes know must be adopted.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the rename of the lost history has returned")]
+async fn a_lost_rename_stays_lost_without_a_quorum_of_the_later_history() {
+    check_lost_rename(&[0, 1]).await;
 }

@@ -548,6 +548,45 @@ async fn a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows() {
     assert!(expired_ids.iter().all(|id| snapshot.get_container(*id).is_none()), "expired rows have returned");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_knew_an_expiry_keeps_its_replica_of_a_container_that_a_recovery_brings_back() {
+    let retention = Duration::from_secs(20);
+    let options =
+        ClusterOptions { node_count: 5, version_retention: Some(retention), ..ClusterOptions::default() };
+    let mut scenario = Scenario::start(options, 3, 1).await;
+    scenario.append_batches(40).await;
+    scenario.stop_nodes(&[0]).await;
+    let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
+    scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
+    let nodes = Vec::from_iter(scenario.cluster.get_nodes().iter().map(|node| node.id));
+    let mut entries = snapshot.containers.iter().filter(|entry| entry.publication.is_sealed);
+    let (entry, joined_node) = entries
+        .find_map(|entry| {
+            let joined_node = nodes[5..].iter().find(|node| entry.replicas.contains(node))?;
+            entry.replicas.contains(&nodes[0]).then_some((entry, *joined_node))
+        })
+        .unwrap();
+    let key = snapshot.get_container_key(entry.definition.id);
+    wait_until("the joined node knows the expiry", async || {
+        let reports = scenario.client.get_status().await;
+        let report = reports.iter().find(|report| report.node.id == joined_node);
+        report.and_then(|it| it.status.as_ref().ok()).is_some_and(|status| {
+            status.replicas.iter().all(|replica| replica.group != GroupId::Container(key))
+        })
+    })
+    .await;
+    let deletion_time = tokio::time::Instant::now() + retention + retention / 8;
+    scenario.lost_nodes = vec![1, 2, 3, 4];
+    (1..5).for_each(|index| scenario.cluster.kill_node(index));
+    scenario.start_stopped_nodes().await;
+
+    scenario.run_recovery(true).await;
+    tokio::time::sleep_until(deletion_time).await;
+    scenario.wait_for_full_groups().await;
+    assert!(scenario.client.get_table_snapshot(TABLE).await.unwrap().get_container(key.container).is_some());
+    assert_replicas_agree(&scenario.cluster).await;
+}
+
 /// The survivor's disk equals that of a cluster in which nothing has expired.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "expired rows have returned")]

@@ -92,7 +92,8 @@ async fn only_a_forced_recovery_gives_up_three_unreadable_files() {
     assert_values(&cluster, 0..20).await;
 }
 
-async fn check_recovery_waits_for_the_only_copy(create_fault: fn(u64) -> DiskFault) {
+/// The first node has the only copy of the container, and cannot open it.
+async fn start_with_unopened_copy(create_fault: fn(u64) -> DiskFault) -> ProcessCluster {
     let (mut cluster, client) = start_with_container(None).await;
     cluster.kill_all_nodes();
     let inode = get_file_path(&cluster, 0).metadata().unwrap().ino();
@@ -101,6 +102,20 @@ async fn check_recovery_waits_for_the_only_copy(create_fault: fn(u64) -> DiskFau
     (0..3).for_each(|index| cluster.spawn_node(index).unwrap());
     wait_until("the nodes answer", async || client.get_status().await.iter().all(|it| it.status.is_ok()))
         .await;
+    cluster
+}
+
+/// The directory is recovered, and the table's log then waits for the container's only copy.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_that_fails_after_a_change_has_an_unknown_outcome() {
+    let cluster = start_with_unopened_copy(|inode| DiskFault::UnreadableFile { inode }).await;
+    let output =
+        run_restow(&cluster, &["cluster", "recover", "--accept-data-loss", "--timeout", "150s"]).await;
+    crate::support::assert_failure(&output, 7, "the other groups are recovered");
+}
+
+async fn check_recovery_waits_for_the_only_copy(create_fault: fn(u64) -> DiskFault) {
+    let cluster = start_with_unopened_copy(create_fault).await;
     let recover = ["cluster", "recover", "--accept-data-loss"];
     let output = run_restow(&cluster, &[&recover[..], &["--timeout", "25s"]].concat()).await;
     assert!(!output.status.success(), "{output:?}");
