@@ -1,6 +1,7 @@
 """An append that creates its table and then fails says so."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager
 import pyarrow as pa
@@ -45,6 +46,17 @@ def test_python_states_only_its_own_creation(cluster, client, table_name, is_fil
         with pytest.raises(restow.InvalidInputError, match="without loss") as raised:
             client.append(table_name, data, create=True)
         assert (NOTE in str(raised.value)) == expects_note
+
+
+def test_one_of_several_first_appends_states_the_creation(client, table_name):
+    def run_append(table):
+        with pytest.raises(restow.InvalidInputError, match="without loss") as raised:
+            client.append(table, REJECTED_ROWS, create=True)
+        return NOTE in str(raised.value)
+
+    with ThreadPoolExecutor(6) as executor:
+        for number in range(5):
+            assert sum(executor.map(run_append, [f"{table_name}_{number}"] * 6)) == 1
 
 
 def test_an_exception_of_the_input_states_the_creation(client, table_name):

@@ -559,9 +559,18 @@ def test_a_new_generator_that_names_a_used_generator_is_rejected(client, table_n
         client.append(table_name, read_source(), create=True)
 
 
-def test_a_retry_may_share_a_generator_of_numbers(client, table_name):
+@pytest.mark.parametrize("form", ["next", "comprehension", "argument"])
+def test_a_retry_may_share_a_generator_of_numbers(client, table_name, form):
+    def take_number(source):
+        return [next(source)]
+
     def create_batches():
-        yield pa.table({"n": [next(numbers)]})
+        if form == "next":
+            yield pa.table({"n": [next(numbers)]})
+        elif form == "comprehension":
+            yield pa.table({"n": [next(numbers) for _ in range(1)]})
+        else:
+            yield pa.table({"n": take_number(numbers)})
 
     numbers = (number for number in itertools.count())
     with pytest.raises(restow.InvalidInputError, match="does not exist"):
@@ -597,3 +606,21 @@ def test_a_new_generator_that_calls_next_on_a_used_generator_is_rejected(client,
         client.append(table_name, read_source())
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, read_source(), create=True)
+
+
+def test_a_new_iterator_around_a_used_json_reader_is_rejected(client, table_name, tmp_path):
+    path = tmp_path / "rows.jsonl"
+    path.write_text("".join(f'{{"n": {n}}}\n' for n in range(100)))
+    with pandas.read_json(path, lines=True, chunksize=10) as chunks:
+        with pytest.raises(restow.InvalidInputError, match="does not exist"):
+            client.append(table_name, (it for it in chunks))
+        with pytest.raises(restow.InvalidInputError, match="has already read"):
+            client.append(table_name, (it for it in chunks), create=True)
+
+
+def test_a_global_reader_with_the_name_of_an_attribute_is_no_source(client, table_name):
+    definitions = {"ROWS": ROWS, "slice": ROWS.to_reader()}
+    exec("def create_batches(): yield ROWS.slice(1)", definitions)
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, definitions["create_batches"]())
+    assert client.append(table_name, definitions["create_batches"](), create=True).row_count == 2

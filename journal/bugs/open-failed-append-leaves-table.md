@@ -10,7 +10,8 @@ rejected before the creation, because `--create` reads all of a text file first.
 **Cause.** The creation is a commit of its own.
 
 **Fixed.** The error states that the table was created, or that it may have been if the creation has not answered (`TableCreation`). An exception of a
-Python source gets that as a note. A gateway's cancellation of an ingest does not state it.
+Python source gets that as a note. A gateway's cancellation of an ingest does not state it. The first version also gave the note to an append that had lost
+the race for the creation, as a model that had not written the code found. Only a request that creates the table now counts.
 
 **Rejected without an attempt.**
 
@@ -20,4 +21,4 @@ Python source gets that as a note. A gateway's cancellation of an ingest does no
 
 **Tests.** `tests/test_failed_creating_appends.py`. `test_a_rejected_append_leaves_no_new_table` is expected to fail.
 
-**Cost.** `import` into a missing table looks up its name once more.
+**Cost.** None.

@@ -5,12 +5,17 @@
 | Trigger | Stored, of 5,000 | Cause | Fix | Test in `tests/test_python_appends.py` |
 |---|---|---|---|---|
 | The first chunk of `pandas.read_csv` was rejected, and the retry wrapped the same reader. | 4,500 | The chunk was not sampled, and only Arrow readers and generators counted as sources. | The readers of pandas count too. | `test_a_new_iterator_around_a_used_reader_of_pandas_is_rejected` |
-| A new generator read the used one from its closure or a global. | 4,000 | Such a variable could be a shared counter, so it was ignored. | It counts unless the code only passes it to `next`. | `test_a_new_generator_that_names_a_used_generator_is_rejected` |
+| A new generator read the used one from its closure or a global. | 4,000 | Such a variable could be a shared counter, so it was ignored. | It counts if it is in the iterable of a `for` or a `yield from`. | `test_a_new_generator_that_names_a_used_generator_is_rejected` |
 | The same one-shot object with `__arrow_c_stream__` and no `__next__` was retried by id. | 4,500 | Only the sample of an iterator was kept. | That of any stream without a length is kept. | `test_a_retry_by_id_rejects_a_used_stream_that_is_no_iterator` |
 
 Each test fails without the fix.
 
-**Open.** A generator that is only passed to `next` cannot be told from a counter, whose sharing is correct. Without an id, its retry still lacks rows:
+**Failed attempt.** A second model that had not written the code tested the first version, which counted every use of a generator but `next(name)`. That rejected
+valid retries with a counter in a comprehension or in a call. It also took an attribute's name for a global, and missed the JSON and Stata readers, whose module is
+`pandas.api.typing`. Those are fixed, with tests.
+
+**Open.** That model also lost rows with a source behind a list, `*sources` or `self.source`. Such a container can hold sources that were not read, whose
+retry is valid, so it is not searched. No test shows these forms. A generator that is only passed to `next` cannot be told from a counter, whose sharing is correct. Without an id, its retry still lacks rows:
 `test_a_new_generator_that_calls_next_on_a_used_generator_is_rejected` is expected to fail. Nor is a one-shot stream noticed without an id, as
 [with a new reader](open-used-source-with-repeated-rows.md).
 

@@ -12,6 +12,7 @@ use restow_types::directory::{RequestId, create_duplicate_name_error, create_mis
 use restow_types::table::create_dropped_table_error;
 use restow_types::{Error, ErrorKind, Lineage, NodeId, Result, TableId, TableSchema, TableVersion};
 
+use crate::append::TableCreation;
 use crate::{Client, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
 
 const MIN_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
@@ -67,11 +68,22 @@ impl Client {
         schema: TableSchema,
         options: TableOptions,
     ) -> Result<Arc<TableSnapshot>> {
+        self.find_or_create_table(name, schema, options, &TableCreation::default()).await
+    }
+
+    /// Like [`Self::create_table_if_missing`]. `creation` records whether this call has created the table.
+    pub async fn find_or_create_table(
+        &self,
+        name: &str,
+        schema: TableSchema,
+        options: TableOptions,
+        creation: &TableCreation,
+    ) -> Result<Arc<TableSnapshot>> {
         loop {
             if let Some(snapshot) = self.find_table_snapshot(name).await? {
                 return Ok(snapshot);
             }
-            match self.create_table(name, schema.clone(), options).await {
+            match creation.track_request(name, self.create_table(name, schema.clone(), options)).await {
                 Err(error) if error == create_duplicate_name_error(name) => {}
                 result => return result,
             }

@@ -55,8 +55,7 @@ impl AppendRequest {
     }
 
     async fn create_table(&self, client: &Client, schema: &Schema, options: TableOptions) -> Result<()> {
-        let create_table = client.create_table_for_append(&self.table, schema, options);
-        self.commit.1.track_request(&self.table, create_table).await.map(drop)
+        client.find_or_create_append_table(&self.table, schema, options, &self.commit.1).await.map(drop)
     }
 }
 

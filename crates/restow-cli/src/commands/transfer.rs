@@ -85,14 +85,10 @@ async fn import_files(arguments: &ImportArguments, report: &mut Report) -> Resul
     let client = arguments.client.connect().await?;
     let (first, _) = ExportedContainer::open_file(&arguments.files[0])?;
     check_retry_table(&client, &arguments.table, arguments.id.as_deref(), None).await?;
-    let table = match client.find_table_snapshot(&arguments.table).await? {
-        Some(table) => table,
-        None => {
-            let schema = (*first.schema).clone();
-            let create_table = client.create_table_if_missing(&arguments.table, schema, first.table_options);
-            report.get_table_creation().track_request(&arguments.table, create_table).await?
-        }
-    };
+    let schema = (*first.schema).clone();
+    let table = client
+        .find_or_create_table(&arguments.table, schema, first.table_options, report.get_table_creation())
+        .await?;
     check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id)).await?;
     report.set_base_version(table.version);
     report.add_table_to_id(table.id);

@@ -68,7 +68,18 @@ impl Client {
         input: &Schema,
         options: TableOptions,
     ) -> Result<Arc<TableSnapshot>> {
-        match self.create_table_if_missing(table, derive_table_schema(input)?, options).await {
+        self.find_or_create_append_table(table, input, options, &TableCreation::default()).await
+    }
+
+    /// Like [`Self::create_table_for_append`]. `creation` records whether this call has created the table.
+    pub async fn find_or_create_append_table(
+        &self,
+        table: &str,
+        input: &Schema,
+        options: TableOptions,
+        creation: &TableCreation,
+    ) -> Result<Arc<TableSnapshot>> {
+        match self.find_or_create_table(table, derive_table_schema(input)?, options, creation).await {
             // Whether or not the table now exists, no row has been submitted.
             Err(error) if error.kind == ErrorKind::OutcomeUnknown => {
                 Err(error.with_kind(ErrorKind::Unavailable))

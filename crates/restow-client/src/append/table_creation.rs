@@ -12,8 +12,8 @@ pub struct TableCreation {
 }
 
 impl TableCreation {
-    /// Runs `create_table`, which creates the missing `table`.
-    pub async fn track_request<T>(
+    /// Runs `create_table`, which fails if another client has created `table`.
+    pub(crate) async fn track_request<T>(
         &self,
         table: &str,
         create_table: impl Future<Output = Result<T>>,
@@ -23,7 +23,7 @@ impl TableCreation {
         let result = create_table.await;
         *self.note.lock() = match &result {
             Ok(_) => Some(format!("table {table:?} was created before this failure, and keeps its columns")),
-            Err(error) => (error.kind == ErrorKind::Unavailable).then_some(unknown_note),
+            Err(error) => (error.kind == ErrorKind::OutcomeUnknown).then_some(unknown_note),
         };
         result
     }

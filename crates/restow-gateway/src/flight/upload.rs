@@ -170,8 +170,9 @@ pub(super) async fn ingest_rows(
         let creation = TableCreation::default();
         let append = async {
             if !exists && may_create && client.find_append_table(table, &commit).await?.is_none() {
-                let create_table = client.create_table_for_append(table, &schema, TableOptions::default());
-                creation.track_request(table, create_table).await?;
+                client
+                    .find_or_create_append_table(table, &schema, TableOptions::default(), &creation)
+                    .await?;
             }
             client.append_with_commit(table, batches, &commit).await
         };

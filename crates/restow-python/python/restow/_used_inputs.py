@@ -7,8 +7,8 @@ import threading
 import weakref
 from collections.abc import Callable, Generator, Iterator, Sized
 from contextlib import contextmanager
-from itertools import islice, pairwise
-from types import CodeType, GeneratorType
+from itertools import islice
+from types import CodeType, FrameType, GeneratorType
 
 from restow import _native
 from restow._result import QueryResult
@@ -20,8 +20,8 @@ AppendKeys = set[tuple[str, str | None]]
 
 MAX_SOURCE_COUNT = 64
 MAX_SAMPLE_COUNT = 1024
-VARIABLE_LOADS = ("LOAD_FAST", "LOAD_GLOBAL", "LOAD_DEREF", "LOAD_CLOSURE")
-IGNORED_OPERATIONS = ("PUSH_NULL", "EXTENDED_ARG")
+VARIABLE_LOADS = ("LOAD_FAST", "LOAD_GLOBAL", "LOAD_DEREF")
+CALL_OPERATIONS = ("LOAD_", "PRECALL", "CALL", "KW_NAMES", "PUSH_NULL", "EXTENDED_ARG")
 
 
 class StrongReference:
@@ -45,7 +45,7 @@ _first_rows: dict[tuple[str, str, str], _native.SampleHashes] = {}
 def is_reader(value: object) -> bool:
     """Returns whether `value` is an Arrow reader, or one that pandas returns for a `chunksize`."""
     return isinstance(value, Iterator) and (
-        hasattr(value, "__arrow_c_stream__") or type(value).__module__.startswith("pandas.io.")
+        hasattr(value, "__arrow_c_stream__") or type(value).__module__.startswith("pandas.")
     )
 
 
@@ -55,14 +55,31 @@ def may_be_single_use(data: object) -> bool:
 
 
 def list_iterated_names(code: CodeType) -> set[str]:
-    """Returns the variables that `code` reads other than as the argument of `next`, which suits a counter."""
+    """Returns the variables in the iterable of a `for` or a `yield from`, but no argument of `next`."""
     names: set[str] = set()
-    instructions = (it for it in dis.get_instructions(code) if it.opname not in IGNORED_OPERATIONS)
-    for previous, current in pairwise(instructions):
-        if current.opname.startswith(VARIABLE_LOADS) and previous.argval != "next":
+    loaded_names: list[str] = []
+    follows_next = False
+    for instruction in dis.get_instructions(code):
+        operation, argument = instruction.opname, instruction.argval
+        if operation.startswith(VARIABLE_LOADS):
             # Python 3.13 loads two variables in one instruction.
-            names.update(current.argval if isinstance(current.argval, tuple) else [current.argval])
+            loaded_names += [] if follows_next else argument if isinstance(argument, tuple) else [argument]
+            follows_next = argument == "next"
+        elif not operation.startswith(CALL_OPERATIONS):
+            if operation in ("GET_ITER", "GET_YIELD_FROM_ITER"):
+                names.update(loaded_names)
+            loaded_names = []
     return names
+
+
+def list_global_iterators(frame: FrameType) -> dict[str, object]:
+    """Returns the iterators that the code of `frame` reads from global variables."""
+    code, variables = frame.f_code, frame.f_globals
+    # These include the names of attributes.
+    names = {name for name in code.co_names if isinstance(variables.get(name), Iterator)}
+    instructions = dis.get_instructions(code) if names else ()
+    loads = (it.argval for it in instructions if it.opname == "LOAD_GLOBAL")
+    return {name: variables.get(name) for name in names.intersection(loads)}
 
 
 def list_direct_sources(iterator: object) -> list[object]:
@@ -73,7 +90,7 @@ def list_direct_sources(iterator: object) -> list[object]:
         code, variables = frame.f_code, dict(frame.f_locals)
         # An expression gets its source as an argument. Another variable can be a shared counter.
         arguments = [variables.get(name) for name in code.co_varnames[: code.co_argcount]]
-        others = [*variables.items(), *((name, frame.f_globals.get(name)) for name in code.co_names)]
+        others = [*variables.items(), *list_global_iterators(frame).items()]
         has_generator = any(isinstance(value, Generator) for _, value in others)
         iterated_names = list_iterated_names(code) if has_generator else set()
         return [

@@ -121,8 +121,7 @@ async fn resolve_table(
         return Ok(snapshot);
     }
     let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None).await?);
-    let create_table = client.create_table_for_append(&arguments.table, input.get_schema(), options);
-    creation.track_request(&arguments.table, create_table).await
+    client.find_or_create_append_table(&arguments.table, input.get_schema(), options, creation).await
 }
 
 async fn open_input(
