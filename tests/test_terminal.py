@@ -4,6 +4,7 @@ import json
 import os
 import pty
 import select
+import signal
 import subprocess
 import termios
 import time
@@ -83,13 +84,18 @@ def test_a_cancellation_discards_the_lines_after_its_statement(cluster, table_na
     assert table_name not in cluster.fetch_column("SHOW TABLES")
 
 
-@pytest.mark.parametrize("padding_line_count", [0, 20])
+@pytest.mark.parametrize("padding_line_count", [0, 30])
 def test_an_error_discards_the_lines_after_its_statement(cluster, table_name, tmp_path, padding_line_count):
-    # With the padding, the lines exceed the editor's buffer of 1,024 bytes. Above 2,048 bytes, the kernel
-    # would split the write, and its second part could arrive after the error.
+    # With the padding, the lines exceed the editor's buffer of 1,024 bytes. The kernel splits a write of
+    # over 2,048 bytes, so the process is stopped until the write has ended.
     lines = f"SELECT 1 /* {'x' * 60} */;\r" * padding_line_count + f"CREATE TABLE {table_name} (a INT);\r"
     with Terminal(cluster.build_command("sql"), tmp_path) as terminal:
-        terminal.enter_input(f"SELECT nonsense;\r{lines}", "InvalidInput")
+        terminal.wait_for_text("restow> ")
+        terminal.process.send_signal(signal.SIGSTOP)
+        os.waitpid(terminal.process.pid, os.WUNTRACED)
+        terminal.send_keys(f"SELECT nonsense;\r{lines}")
+        terminal.process.send_signal(signal.SIGCONT)
+        terminal.wait_for_text("InvalidInput")
         terminal.enter_input("SELECT 6 * 7 AS n;\r", "| 42 |")
     assert table_name not in cluster.fetch_column("SHOW TABLES")
 
