@@ -643,6 +643,8 @@ print(result.to_pandas(self_destruct=True, split_blocks=True).iloc[0, 0], table[
     "text",
     [
         '#code,"weight, kg"\nHAM,unknown\nKEL,5\nBRV,7\n',
+        '#code,"gross weight, kg"\nHAM,heavy\nKEL,5\nBRV,7\n',
+        '#code,"weight,\nkg"\nHAM,unknown\nKEL,5\nBRV,7\n',
         '#code,"city, country"\nHAM,Hamburg\nKEL,Kiel\nBRV,Bremerhaven\n',
         '#code;"name; title"\nHAM;Doe, Jane\nKEL;Roe, Al\nBRV;Poe, Ed\n',
     ],

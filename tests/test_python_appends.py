@@ -3,6 +3,7 @@
 import itertools
 import sqlite3
 import time
+import types
 
 import numpy
 import pandas
@@ -624,3 +625,35 @@ def test_a_global_reader_with_the_name_of_an_attribute_is_no_source(client, tabl
     with pytest.raises(restow.InvalidInputError, match="does not exist"):
         client.append(table_name, definitions["create_batches"]())
     assert client.append(table_name, definitions["create_batches"](), create=True).row_count == 2
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "chain",
+        "expression",
+        pytest.param("attribute", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)),
+        pytest.param("arguments", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)),
+    ],
+)
+def test_a_new_iterator_that_reaches_a_used_source_indirectly_is_rejected(client, table_name, form):
+    def read_attribute(owner):
+        for batch in owner.batches:
+            yield batch.select(["n"])
+
+    def read_arguments(*sources):
+        for source in sources:
+            for batch in source:
+                yield batch.select(["n"])
+
+    sources = [(pa.table({"n": [value]}) for value in range(100))]
+    create_input = {
+        "chain": lambda: itertools.chain.from_iterable(sources),
+        "expression": lambda: (batch for source in sources for batch in source),
+        "attribute": lambda: read_attribute(types.SimpleNamespace(batches=sources[0])),
+        "arguments": lambda: read_arguments(*sources),
+    }[form]
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, create_input())
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(table_name, create_input(), create=True)

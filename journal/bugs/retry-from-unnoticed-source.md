@@ -14,8 +14,9 @@ Each test fails without the fix.
 valid retries with a counter in a comprehension or in a call. It also took an attribute's name for a global, and missed the JSON and Stata readers, whose module is
 `pandas.api.typing`. Those are fixed, with tests.
 
-**Open.** That model also lost rows with a source behind a list, `*sources` or `self.source`. Such a container can hold sources that were not read, whose
-retry is valid, so it is not searched. No test shows these forms. A generator that is only passed to `next` cannot be told from a counter, whose sharing is correct. Without an id, its retry still lacks rows:
+**Open.** That model also lost rows with a source behind a list, `*sources` or `self.source`. A list is now searched if a nested iterator reads it, as in
+`chain.from_iterable`, although that also rejects its unread sources. An argument or an object can hold unrelated iterators, so it is not searched: two cases of
+`test_a_new_iterator_that_reaches_a_used_source_indirectly_is_rejected` are expected to fail. A generator that is only passed to `next` cannot be told from a counter, whose sharing is correct. Without an id, its retry still lacks rows:
 `test_a_new_generator_that_calls_next_on_a_used_generator_is_rejected` is expected to fail. Nor is a one-shot stream noticed without an id, as
 [with a new reader](open-used-source-with-repeated-rows.md).
 

@@ -129,10 +129,11 @@ fn is_missing_value(field: &str) -> bool {
     field.is_empty() || is_missing_marker(field) || field.eq_ignore_ascii_case("unknown")
 }
 
-/// Returns whether `text` has one or two words, or nouns with a preposition.
+/// Returns whether `text` is quoted, or has one or two words, or nouns with a preposition.
 fn is_name(text: &str) -> bool {
     match text.split_whitespace().count() {
         0 => false,
+        _ if text.starts_with('"') && text.ends_with('"') => true,
         1 | 2 => !has_labelled_value(text),
         _ => !is_prose(text) && has_word(text, &NAME_PREPOSITIONS),
     }

@@ -7,7 +7,7 @@ use restow_types::{Error, Result, TableSchema};
 use super::chunks::Position;
 use super::columns::find_table_column;
 use super::comments::{find_last_comment, fits_rows, is_comment, is_punctuated_prose};
-use super::sample::{DELIMITERS, Sample};
+use super::sample::{DELIMITERS, Row, Sample};
 use super::titles::check_titles;
 use crate::TextOptions;
 
@@ -70,6 +70,12 @@ pub(super) fn find_header(text: &str, table: Option<&TableSchema>, options: &Tex
         {
             sample = Sample::read(text, rows.delimiter, first_line, table, options);
         } else if uncommented.match_count >= sample.match_count && is_comment(line, comment, &uncommented)? {
+            // A quoted name can continue on the next line.
+            let is_full_row = |row: &&Row| row.fields.len() > 1 && row.fields.len() == sample.usual_width;
+            let continued_row = sample.rows.iter().find(|row| row.line == line && row.end.line > line + 1);
+            if let Some(row) = continued_row.filter(is_full_row).filter(|_| uncommented.match_count == 0) {
+                return Err(create_ambiguity_error(line, row.end.line));
+            }
             has_comments = true;
             sample = uncommented;
         }

@@ -20,6 +20,7 @@ AppendKeys = set[tuple[str, str | None]]
 
 MAX_SOURCE_COUNT = 64
 MAX_SAMPLE_COUNT = 1024
+LIST_ITERATOR: type = type(iter([]))
 VARIABLE_LOADS = ("LOAD_FAST", "LOAD_GLOBAL", "LOAD_DEREF")
 CALL_OPERATIONS = ("LOAD_", "PRECALL", "CALL", "KW_NAMES", "PUSH_NULL", "EXTENDED_ARG")
 
@@ -82,8 +83,11 @@ def list_global_iterators(frame: FrameType) -> dict[str, object]:
     return {name: variables.get(name) for name in names.intersection(loads)}
 
 
-def list_direct_sources(iterator: object) -> list[object]:
-    """Returns the iterators that `iterator` probably takes its items from."""
+def list_direct_sources(iterator: object, is_nested: bool) -> list[object]:
+    """Returns the iterators that `iterator` probably takes its items from.
+
+    The items of an iterator that is not nested are claimed as they are read.
+    """
     if isinstance(iterator, GeneratorType):
         if (frame := iterator.gi_frame) is None:
             return []
@@ -102,8 +106,9 @@ def list_direct_sources(iterator: object) -> list[object]:
             ),
         ]
     # map, zip and chain keep their sources in a tuple, and other objects can keep them in a dictionary.
+    sequence_types = (tuple, list) if is_nested and type(iterator) is LIST_ITERATOR else (tuple,)
     groups = (
-        it.values() if type(it) is dict else it if type(it) is tuple else [it]
+        it.values() if type(it) is dict else it if type(it) in sequence_types else [it]
         for it in gc.get_referents(iterator)
     )
     return [it for group in groups for it in islice(group, MAX_SOURCE_COUNT) if isinstance(it, Iterator)]
@@ -114,7 +119,8 @@ def list_sources(iterator: object) -> list[object]:
     iterators = [iterator]
     for current in iterators:
         # A generator can be both an argument and a variable, or name itself.
-        sources = [it for it in list_direct_sources(current) if all(it is not other for other in iterators)]
+        sources = list_direct_sources(current, current is not iterator)
+        sources = [it for it in sources if all(it is not other for other in iterators)]
         iterators += sources[: MAX_SOURCE_COUNT - len(iterators)]
     return [it for it in iterators[1:] if is_reader(it) or isinstance(it, Generator)]
 
