@@ -110,7 +110,6 @@ def test_a_column_of_only_missing_texts_matches_no_text(client, table_name, dtyp
     codes = pandas.Series([None, None], dtype="str").astype(dtype)
     for values in [codes, codes.unique(), codes.to_numpy()]:
         assert client.sql(f"SELECT * FROM {table_name} WHERE code IN (?)", [values]).to_arrow().num_rows == 0
-    assert client.sql(f"SELECT * FROM {table_name} WHERE code IN (?, ?)", codes).to_arrow().num_rows == 0
 
 
 def test_a_missing_value_in_a_column_of_any_type_is_null(select_ids):
@@ -119,7 +118,13 @@ def test_a_missing_value_in_a_column_of_any_type_is_null(select_ids):
         for items in [values, values.astype("category")]:
             assert select_ids(f"{column} IN (?)", [items]) == [1]
             assert select_ids(f"{column} NOT IN (?)", [items]) == []
-    assert select_ids("price NOT IN (?)", [[Decimal(1200), float("nan")]]) == []
+
+
+def test_nan_in_a_list_for_floats_is_a_value(select_ids):
+    assert select_ids("ratio NOT IN (?)", [[Decimal(5), float("nan")]]) == [0]
+    assert select_ids("ratio IN (?)", [numpy.array([numpy.float32(5), float("nan")], object)]) == [1]
+    encoded = pandas.arrays.ArrowExtensionArray(pa.array([float("nan")]).dictionary_encode())
+    assert select_ids("ratio IN (?)", [encoded]) == [1]
     for floats in [[float("nan")], numpy.array([float("nan")]), polars.Series([float("nan")])]:
         assert select_ids("ratio IN (?)", [floats]) == [1]
 
@@ -133,3 +138,16 @@ def test_a_polars_column_keeps_its_nanoseconds(client, table_name, zone, start):
     for predicate, parameters in [("IN (?)", [column]), ("IN (?, ?, ?, ?)", column)]:
         result = client.sql(f"SELECT id FROM {table_name} WHERE ts {predicate} ORDER BY id", parameters)
         assert result.to_arrow()[0].to_pylist() == [2, 6, 7]
+
+
+def test_nan_in_a_row_of_parameters_is_a_value(select_ids):
+    values = (1, float("nan"))
+    for row in [pandas.Series(values, dtype=object), numpy.rec.fromrecords([values])[0]]:
+        assert select_ids("id = ? AND ratio = ?", row) == [1]
+    assert select_ids("name = ? AND ratio = ?", pandas.Series(["b", float("nan")])) == [1]
+
+
+@pytest.mark.xfail(strict=True, reason="a row does not tell a missing text from the float NaN")
+def test_a_missing_text_in_a_row_of_parameters_is_null(client):
+    frame = pandas.DataFrame({"name": pandas.Series([None], dtype="str"), "ratio": [2.5]})
+    assert client.sql("SELECT ?::TEXT, ?", frame.iloc[0]).to_arrow()[0].to_pylist() == [None]

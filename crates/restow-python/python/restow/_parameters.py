@@ -27,12 +27,7 @@ def list_items(collection: Any) -> list[object]:
     # Polars truncates nanoseconds.
     if getattr(dtype, "time_unit", None) == "ns" and hasattr(collection, "to_arrow"):
         return list(collection.to_arrow())
-    items = list(collection)
-    # pandas marks a missing value with NaN, also in a column of another type than floats.
-    is_float_column = getattr(dtype, "kind", "f") == "f"
-    if is_float_column or any(isinstance(item, float) and item == item for item in items):
-        return items
-    return replace_nans(items)
+    return list(collection)
 
 
 def replace_nans(items: list[object]) -> list[object]:
@@ -72,9 +67,15 @@ def convert_value(value: Any, number: int, is_list_item: bool = False) -> object
 
 
 def convert_list(collection: Any, number: int) -> list[object]:
-    """Beside text, decimals or dates, NaN is a missing value. It would make the comparison one of floats."""
+    """A NaN that marks a missing value would make the comparison one of floats."""
     items = [convert_value(item, number, True) for item in list_items(collection)]
-    return replace_nans(items) if any(isinstance(item, str | bytes | tuple) for item in items) else items
+    if any(isinstance(item, str | bytes) for item in items):
+        return replace_nans(items)
+    dtype = getattr(collection, "dtype", None)
+    has_other_marker = not isinstance(getattr(dtype, "na_value", 0.0), float)
+    has_floats = any(isinstance(item, float) and item == item for item in items)
+    is_nan_a_value = getattr(dtype, "kind", "f") == "f" or has_other_marker or has_floats
+    return items if is_nan_a_value else replace_nans(items)
 
 
 def convert_arrow_scalar(value: Any, number: int, is_list_item: bool) -> object:
