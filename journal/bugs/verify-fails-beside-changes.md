@@ -11,6 +11,10 @@ reorganization exited 5.
 has expired. A container that has expired is skipped. The client also looks up the nodes that have joined since its start, without which 1 of 108 runs
 still failed.
 
-**Tests.** `a_verification_follows_a_moved_replica` and `a_verification_continues_after_its_version_has_expired`.
+**Regression.** Another such model found that `verify` then exited 0 after a repair, if the version expired before the last block was checked.
+The replica answered only `VersionExpired`, and the next attempt found it intact. It now returns the problems that it has found until then.
+
+**Tests.** `a_verification_follows_a_moved_replica`, `a_verification_continues_after_its_version_has_expired` and
+`a_verification_reports_its_repair_although_its_version_then_expires`.
 
 **Cost.** One more read of the table's log for each container with a failed replica. The report's `version` stays the first one.

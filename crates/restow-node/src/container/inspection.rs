@@ -114,7 +114,10 @@ pub(super) async fn handle_verify_replica(
     {
         match result {
             Ok(()) => {}
-            Err(error) if error.kind == ErrorKind::VersionExpired => return Err(error),
+            Err(error) if error.kind == ErrorKind::VersionExpired => {
+                // The caller repeats a verification that has expired, which would hide the repairs so far.
+                return if verification.problems.is_empty() { Err(error) } else { Ok(verification) };
+            }
             Err(error) => {
                 let block = &manifest.blocks[index];
                 verification.problems.push(

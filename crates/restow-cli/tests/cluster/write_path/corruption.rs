@@ -79,6 +79,31 @@ async fn scrub_replaces_a_block_and_the_header_that_no_query_reads() {
 }
 
 #[tokio::test]
+async fn a_verification_reports_its_repair_although_its_version_then_expires() {
+    let version_retention = Some(Duration::from_secs(5));
+    let options =
+        ClusterOptions { no_merge: true, enable_disk_faults: true, version_retention, ..Default::default() };
+    let fixture = start_fixture_with(options).await;
+    for index in 0..120 {
+        fixture.append_rows(&index.to_string(), index * 100..(index + 1) * 100).await;
+    }
+    let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
+    let follower = (fixture.find_leader().await + 1) % 3;
+    fixture.recluster_table().await;
+    flip_byte(&fixture.get_file_path(follower), FORMAT_VERSION_OFFSET);
+    let fault = DiskFault::Slow { read_delay: Duration::from_millis(300), sync_delay: Duration::ZERO };
+    fixture.cluster.set_disk_fault(follower, Some(fault)).unwrap();
+    let verification = fixture.client.verify_container(&snapshot, fixture.key.container);
+    let (results, ()) = tokio::join!(verification, async {
+        fixture.wait_for_collection(&[follower]).await;
+        fixture.cluster.set_disk_fault(follower, None).unwrap();
+    });
+    let results = results.unwrap();
+    let mut problems = results.iter().flat_map(|(_, result)| result).flat_map(|it| &it.problems);
+    assert!(problems.any(|problem| problem.contains("repaired")), "{results:?}");
+}
+
+#[tokio::test]
 async fn every_kind_of_read_succeeds_on_another_replica_and_repairs_the_corrupt_one() {
     let fixture = start_fixture(None).await;
     let query = "SELECT count(DISTINCT value) AS value_count FROM numbers";
