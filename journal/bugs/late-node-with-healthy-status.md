@@ -10,6 +10,9 @@ the 5 minutes until those nodes [counted as dead](dead-node-with-healthy-status.
 **Fix.** The directory also lists the nodes that have missed every probe for 10 s, which are `degraded`, and the containers that lie in one rack
 although another has room, whose nodes are `recovering`. One late probe changes no state, so a loaded machine does not make `status` flap.
 
+**Regression.** Another such model found that the nodes stayed `recovering` while the second rack's only node was dead. A dead node no longer
+counts as having room.
+
 **Tests.** `the_status_and_the_console_name_a_late_node_before_it_counts_as_dead` and `a_container_in_one_rack_is_listed_while_another_rack_has_room`.
 
 **Cost.** Two more fields in the response of `directory.describe_cluster`. After a second rack joins a cluster of one, `status` is healthy only once

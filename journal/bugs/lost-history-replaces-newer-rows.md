@@ -28,13 +28,17 @@ If the lost history had a restart of the whole cluster, its rows replaced acknow
 A model that had not written the code also showed that the second could name the nodes with the *newer* history, if one more node had lost its
 container files. Following that advice lost acknowledged rows, so it was undone.
 
+**Regression.** Another such model restarted the lost history with one node down, so that both histories of the directory ended with one term.
+The recovery took the fifth node's longer log for the quorum's, and kept the lost names. Letting a replica vouch only for its own voters failed in
+3 of 3 runs. The directory's gap for a silent voter now has a random part, so the terms differ in all but about 1 of 65,536 cases.
+
 **Limits**, from reading. A returning node that is still a voter wins if the clock was set back between the histories' fences, or if the lost
 history had more than two fences for each second until the newer one began. A log without a quorum still continues from its longest replica if
 as many survivors have that history as the other. A lost history that has a forced recovery of its own is taken for an interrupted recovery.
 
 **Tests.** `a_voter_whose_lost_history_has_more_fences_replaces_no_newer_rows`, `a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows`,
 `a_node_that_is_neither_a_holder_nor_a_member_wins_no_election`, and the unit tests of `diverged_logs.rs`. The second replaces an expected failure
-that required a rejection. The fourth part has no test of its own.
+that required a rejection. `two_runs_from_the_same_disks_without_a_silent_voter_use_different_terms` covers the random gap.
 
 **Cost.** After a fence, a term takes 9 bytes instead of 5, also in each block id. A voter that has missed a change of its container's members
 follows a new member only once it has read the placement from the directory. A restart of all nodes after the logs have stopped can lead

@@ -286,6 +286,10 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         let mut term_gap = if has_silent_voter { UNCONFIRMED_TERM_GAP } else { 0 };
+        if has_silent_voter && !self.has_observers {
+            // An earlier run from these same disks may have skipped the fixed gap too.
+            term_gap += self.random.random_range(1..UNCONFIRMED_TERM_GAP);
+        }
         if let Some(gate) = self.gate.as_mut().filter(|_| self.has_observers)
             && gate.observation == Observation::Unneeded
         {

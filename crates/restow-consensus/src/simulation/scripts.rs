@@ -14,7 +14,9 @@ use crate::effects::{Outcome, Request, RequestId};
 use crate::message::{Body, Envelope, Message};
 use crate::multi_raft::MultiRaft;
 use crate::replica::ReplicaOptions;
-use crate::settings::{ELECTION_TIMEOUT_TICKS, IDLE_DELAY_TICKS, MAX_LAG_TICKS, RETRY_TICKS, SizeLimits};
+use crate::settings::{
+    ELECTION_TIMEOUT_TICKS, IDLE_DELAY_TICKS, MAX_LAG_TICKS, RETRY_TICKS, SizeLimits, UNCONFIRMED_TERM_GAP,
+};
 use crate::storage::StoredGroup;
 use crate::{GroupStatus, LogPosition, NonVotingReason, StateMachine};
 
@@ -494,4 +496,18 @@ fn a_node_that_is_neither_a_holder_nor_a_member_wins_no_election() {
         }
         assert_eq!(script.statuses[&1].leader == Some(NodeId(3)), is_elected, "holders {holders:?}");
     }
+}
+
+#[test]
+fn two_runs_from_the_same_disks_without_a_silent_voter_use_different_terms() {
+    let mut script = Script::start(5);
+    let old_disks = script.disks.clone();
+    let nodes = [0, 1, 2, 3];
+    let terms = [(); 2].map(|()| {
+        script.messages.clear();
+        nodes.into_iter().for_each(|node| script.start_with_disk(node, old_disks[&node].clone(), false));
+        (0..SILENT_VOTER_TICKS + 100).for_each(|_| script.tick_among(&nodes));
+        nodes.iter().map(|node| &script.statuses[node]).find(|status| status.is_ready_leader).unwrap().term
+    });
+    assert!(terms[0].abs_diff(terms[1]) % UNCONFIRMED_TERM_GAP > 100, "{terms:?}");
 }

@@ -125,8 +125,12 @@ fn a_container_in_one_rack_is_listed_while_another_rack_has_room() {
     place_container(&mut directory, 2, &other_nodes);
     let group = GroupId::Container(ContainerKey { table: TableId(0), container: ContainerId(2) });
     assert_eq!(directory.list_single_rack_containers(&NodeHealth::default()), [group]);
-    let health = NodeHealth { full: BTreeSet::from_iter(other_nodes), ..NodeHealth::default() };
+    let health = NodeHealth { full: BTreeSet::from_iter(other_nodes.clone()), ..NodeHealth::default() };
     assert_eq!(directory.list_single_rack_containers(&health), []);
+    for node in other_nodes {
+        directory.apply(DirectoryCommand::SetNodeLiveness { node, is_dead: true }).unwrap();
+    }
+    assert_eq!(directory.list_single_rack_containers(&NodeHealth::default()), []);
 }
 
 #[test]
