@@ -355,6 +355,8 @@ def test_a_stated_id_does_not_replace_a_table_under_each_name(cluster, client, t
         ("INSERT INTO {0} VALUES (2)", [1, 2]),
         ("INSERT INTO {0} SELECT a + 1 FROM {0}", [1, 2]),
         ("CREATE OR REPLACE TABLE {0} AS SELECT a + 1 AS a FROM {0}", [2]),
+        ("INSERT INTO {0} SELECT {0}.a + 1 FROM {0}", [1, 2]),
+        ("INSERT INTO {0} (a) SELECT {0}.* FROM {0}", [1, 1]),
     ],
 )
 def test_a_statement_with_a_chosen_id_is_retried_under_the_new_name(
@@ -368,3 +370,92 @@ def test_a_statement_with_a_chosen_id_is_retried_under_the_new_name(
     with pytest.raises(restow.InvalidInputError, match="different contents"):
         client.sql(f"INSERT INTO {new_name} SELECT a + 1 FROM {table_name} WHERE a > 0", id="load")
     assert cluster.fetch_column(f"SELECT a FROM {new_name} ORDER BY a") == expected_values
+
+
+def test_a_statement_is_retried_after_its_table_gets_the_name_of_its_source(cluster, client, table_name):
+    target = f"rebuilt_{table_name}"
+    statement = f"INSERT INTO {{}} SELECT {table_name}.a FROM {table_name}"
+    client.sql(f"CREATE TABLE {table_name} AS SELECT 1 AS a")
+    client.sql(f"CREATE TABLE {target} (a BIGINT)")
+    client.sql(statement.format(target), id="load")
+    rotate_table(client, table_name, False)
+    client.sql(f"ALTER TABLE {target} RENAME TO {table_name}")
+    client.sql(statement.format(table_name), id="load")
+    with pytest.raises(restow.InvalidInputError, match="different contents"):
+        client.sql(statement.format(table_name) + " WHERE a > 0", id="load")
+    assert cluster.fetch_column(f"SELECT a FROM {table_name}") == [1]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "WITH {first} AS (SELECT 1 AS a), {second} AS (SELECT 2 AS a) SELECT a FROM {source}",
+        "SELECT {source}.a FROM (SELECT 1 AS a) AS {first}, (SELECT 2 AS a) AS {second}",
+    ],
+    ids=["cte", "alias"],
+)
+def test_a_name_that_shadows_the_target_distinguishes_statements(cluster, client, table_name, query):
+    new_name = f"old_{table_name}"
+    format_query = partial(query.format, first=table_name, second=new_name)
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    client.sql(f"INSERT INTO {table_name} {format_query(source=table_name)}", id="load")
+    rotate_table(client, table_name, False)
+    with pytest.raises(restow.InvalidInputError, match="different contents"):
+        client.sql(f"INSERT INTO {new_name} {format_query(source=new_name)}", id="load")
+    client.sql(f"INSERT INTO {new_name} {format_query(source=table_name)}", id="load")
+    assert cluster.fetch_column(f"SELECT a FROM {new_name}") == [1]
+
+
+def withhold_publication(request_proxy, statement, id):
+    """Kills an attempt with `id` once `request_proxy` has withheld its request, so its table stays staged."""
+    with subprocess.Popen(request_proxy.build_command("sql", statement, "--id", id)) as process:
+        try:
+            request_proxy.wait_for_request()
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize(
+    "id_kind",
+    [
+        "stated",
+        pytest.param(
+            "chosen",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the same requests can be two independent loads"
+            ),
+        ),
+    ],
+)
+def test_a_delayed_attempt_does_not_replace_a_later_table(cluster, client, table_name, id_kind):
+    statement, id = "CREATE OR REPLACE TABLE {} AS SELECT 2 AS a", "load"
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    start_publication_proxy = partial(start_proxy, cluster, ["directory.publish_table"])
+    with start_publication_proxy() as first_proxy, start_publication_proxy() as second_proxy:
+        if id_kind == "stated":
+            id = lose_publication(first_proxy, statement.format(table_name))
+        withhold_publication(second_proxy, statement.format(table_name), id)
+        rotate_table(client, table_name, False)
+        client.sql(statement.format(f"old_{table_name}"), id=id)
+        client.sql(f"CREATE TABLE {table_name} AS SELECT 3 AS a")
+        second_proxy.deliver_first_copy()
+        assert cluster.fetch_column(f"SELECT a FROM {table_name}") == [3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the id names only the first attempt's table")
+@pytest.mark.parametrize("is_renamed_twice", [False, True])
+def test_a_stated_id_inserts_once_after_a_commit_to_the_next_table(
+    cluster, client, table_name, is_renamed_twice
+):
+    statement, names = "INSERT INTO {} VALUES (2)", [table_name, f"old_{table_name}"]
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    with start_proxy(cluster, ["container.commit_upload", "container.commit_append"]) as request_proxy:
+        id = lose_publication(request_proxy, statement.format(table_name))
+        rotate_table(client, table_name, True)
+        client.sql(statement.format(table_name), id=id)
+        if is_renamed_twice:
+            names.append(f"second_{table_name}")
+            client.sql(f"ALTER TABLE {table_name} RENAME TO {names[-1]}")
+            client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+        client.sql(statement.format(table_name if is_renamed_twice else f"old_{table_name}"), id=id)
+        assert sum(count_rows(client, name) for name in names) == 1

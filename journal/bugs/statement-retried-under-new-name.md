@@ -7,8 +7,8 @@ which the manual advises, got `InvalidInput` and the advice to use a new id. Tha
 
 **Cause.** The statement's digest included the name of its table, although ids move with a rename.
 
-**Fix.** The digest omits the references to the target table. A column's qualifier and the names of other tables still count, so a retry must keep
-those, with an alias if needed.
+**Fix.** The digest omits the references to the target table. The names of other tables still count, so a retry must keep those.
+[A later fix](target-references-in-a-digest.md) covers qualifiers and shadowed names.
 
 **Test.** `test_a_statement_with_a_chosen_id_is_retried_under_the_new_name` in `tests/test_retries_after_renames.py`, which fails without the fix.
 

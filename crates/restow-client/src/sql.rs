@@ -12,7 +12,7 @@ use restow_scan::ScanPlan;
 use restow_sql::{
     BatchStream, Database, RunningScan, SqlOptions, SqlResult, StatementDescription, TableReader, TableWriter,
 };
-use restow_types::{ContainerId, Error, Result, TableSchema, TableVersion};
+use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
 
 use crate::global_index::UnversionedTable;
 use crate::scan::{PredictedTable, PreparedScan};
@@ -94,7 +94,12 @@ impl Database for ClusterDatabase {
         self.0.list_tables().await
     }
 
-    async fn find_earlier_commit(&self, name: &str, statement: &str) -> Result<Option<(TableVersion, u64)>> {
+    async fn find_earlier_commit(
+        &self,
+        name: &str,
+        statement: &str,
+        statement_with_sources: &str,
+    ) -> Result<Option<(TableVersion, u64)>> {
         let Self(client, _, commit) = self;
         let digest = compute_digest(&statement);
         if commit.statement_digest.set(digest).is_err() {
@@ -105,8 +110,15 @@ impl Database for ClusterDatabase {
         if !commit.may_be_retry {
             return Ok(None);
         }
-        let receipt = client.find_earlier_append(name, commit).await?.and_then(|it| it.1);
-        let Some(receipt) = receipt else { return Ok(None) };
+        let earlier = match client.find_earlier_append(name, commit).await {
+            Err(error) if error.kind == ErrorKind::InvalidInput && statement_with_sources != statement => {
+                let digest = compute_digest(&statement_with_sources);
+                let earlier = client.find_named_append(name, &commit.options, Some(digest)).await?;
+                Some(earlier.filter(|(_, receipt)| receipt.is_some()).ok_or(error)?)
+            }
+            result => result?,
+        };
+        let Some((_, Some(receipt))) = earlier else { return Ok(None) };
         commit.begin()?;
         Ok(Some((receipt.version, receipt.row_count)))
     }

@@ -7,7 +7,8 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt};
 use restow_protocol::messages::directory::{
-    CreateTable, DiscardTable, FindPublishedTable, FindTable, PublishTable, RenewStagedTable,
+    CreateTable, DiscardTable, FindPublishedTable, FindTable, ListEarlierAttempts, PublishTable,
+    RenewStagedTable,
 };
 use restow_types::directory::create_duplicate_name_error;
 use restow_types::{Error, ErrorKind, Result, TableId, TableSchema};
@@ -47,7 +48,7 @@ impl Client {
         let table = self.stage_table(name, schema, options, commit).await.map_err(mark_unsubmitted)?;
         let mut is_published = false;
         let publish = async {
-            self.discard_stated_table(table, commit).await.map_err(mark_unsubmitted)?;
+            self.discard_earlier_attempts(table, commit).await.map_err(mark_unsubmitted)?;
             // This follows the staging, so an earlier attempt has begun its publication by now, or shares this table.
             if commit.may_be_retry
                 && let Some((existing, receipt)) = self.find_settled_append(name, commit).await?
@@ -94,15 +95,23 @@ impl Client {
         result
     }
 
-    /// Keeps a delayed request from publishing the table that the id of `commit` names, unless that is `own_table`.
-    /// [`Self::stage_table`] does so only for an attempt with the same name and columns.
-    async fn discard_stated_table(&self, own_table: TableId, commit: &StatementCommit) -> Result<()> {
-        let Some(table) = commit.stated_table.filter(|table| *table != own_table) else { return Ok(()) };
-        match self.call_directory(&DiscardTable { table }).await {
-            // The token can lack the right on that table's name, and still read the receipt.
-            Err(error) if error.kind == ErrorKind::PermissionDenied => Ok(()),
-            result => result,
+    /// Keeps a delayed request from publishing the table of an earlier attempt with a stated id, unless that is
+    /// `own_table`. [`Self::stage_table`] does so only for an attempt with the same name and columns. An id of the
+    /// caller's own can also belong to independent statements on other tables, so their tables stay.
+    async fn discard_earlier_attempts(&self, own_table: TableId, commit: &StatementCommit) -> Result<()> {
+        let Some(stated_table) = commit.stated_table else { return Ok(()) };
+        let mut tables = self.call_directory(&ListEarlierAttempts { table: own_table }).await?;
+        if stated_table != own_table && !tables.contains(&stated_table) {
+            tables.push(stated_table);
         }
+        for table in tables {
+            match self.call_directory(&DiscardTable { table }).await {
+                // The token can lack the right on that table's name, and still read the receipt.
+                Err(error) if error.kind == ErrorKind::PermissionDenied => {}
+                result => result?,
+            }
+        }
+        Ok(())
     }
 
     /// Fails if the table that the id of `commit` names was published and has been dropped or replaced since, even if

@@ -138,6 +138,22 @@ impl Request for FindPublishedTable {
     }
 }
 
+/// Lists the staged tables older than `table` whose `creation_id` has the same upper half.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListEarlierAttempts {
+    pub table: TableId,
+}
+
+impl Request for ListEarlierAttempts {
+    const METHOD: &'static str = "directory.list_earlier_attempts";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<TableId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Admin)
+    }
+}
+
 /// Keeps a staged table from being discarded. Returns the time until the next renewal is due.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RenewStagedTable {

@@ -9,7 +9,6 @@ use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuil
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, DataType,
     Expr, Insert, ObjectType, RenameTableNameKind, SqlOption, Statement, TableObject, visit_expressions,
-    visit_relations_mut,
 };
 use futures::{StreamExt, stream};
 use restow_types::directory::{create_duplicate_name_error, create_missing_table_error};
@@ -19,6 +18,7 @@ use restow_types::{Column, Error, ErrorKind, Result, TableSchema};
 use super::insert::insert_rows;
 use super::parse::get_table_name;
 use super::query::QueryContext;
+use super::target_references::format_without_target;
 use super::{
     COLUMN_LIST_COLUMNS, SqlResult, TABLE_LIST_COLUMNS, create_text_batch, general, prepare_stored_query,
 };
@@ -79,16 +79,17 @@ async fn repeats_earlier_commit(statement: &mut Statement, context: &QueryContex
         _ => return Ok(false),
     };
     let name = get_table_name(name)?.to_owned();
-    let identity = format_statement_identity(statement, &name, context);
-    let commit = context.database.find_earlier_commit(&name, &identity).await?;
+    let texts = format_without_target(statement, &name);
+    let [identity, source_identity] = texts.map(|text| format_statement_identity(statement, text, context));
+    let commit = context.database.find_earlier_commit(&name, &identity, &source_identity).await?;
     Ok(commit.inspect(|(version, row_count)| context.record_insertion(*version, *row_count)).is_some())
 }
 
-/// Returns the text of `statement`, its strings and the hashes of the programs that it calls. The text alone is
+/// Returns `text`, the strings of `statement` and the hashes of the programs that it calls. The text alone is
 /// ambiguous, since `Display` does not escape a doubled quote.
-fn format_statement_identity(statement: &mut Statement, target: &str, context: &QueryContext) -> String {
-    let mut parts = vec![format_without_target(statement, target)];
-    _ = visit_expressions(&*statement, |expr| {
+fn format_statement_identity(statement: &Statement, text: String, context: &QueryContext) -> String {
+    let mut parts = vec![text];
+    _ = visit_expressions(statement, |expr| {
         match expr {
             Expr::Value(value) => parts.extend(value.value.clone().into_string()),
             Expr::Function(function) => {
@@ -101,26 +102,6 @@ fn format_statement_identity(statement: &mut Statement, target: &str, context: &
         ControlFlow::<()>::Continue(())
     });
     parts.iter().map(|part| format!("{}:{part}", part.len())).collect()
-}
-
-/// Returns the text of `statement` without the references to the table `target`, since ids move with a renamed table.
-/// It restores `statement` afterwards, which avoids a recursive copy of the syntax tree.
-fn format_without_target(statement: &mut Statement, target: &str) -> String {
-    let mut removed_names = Vec::new();
-    _ = visit_relations_mut(statement, |name| {
-        let is_target = get_table_name(name).is_ok_and(|name| name.eq_ignore_ascii_case(target));
-        removed_names.push(is_target.then(|| std::mem::take(&mut name.0)));
-        ControlFlow::<()>::Continue(())
-    });
-    let text = statement.to_string();
-    let mut removed_names = removed_names.into_iter();
-    _ = visit_relations_mut(statement, |name| {
-        if let Some(parts) = removed_names.next().flatten() {
-            name.0 = parts;
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    text
 }
 
 async fn create_table(create: &CreateTable, context: &Arc<QueryContext>) -> Result<()> {

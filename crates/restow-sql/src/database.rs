@@ -36,10 +36,12 @@ pub trait Database: Send + Sync {
 
     /// Precedes a statement that commits rows to the table. If it is a retry of one that has committed, returns that
     /// table version and the number of rows. `statement` has the values of its parameters.
+    /// `statement_with_sources` is the first attempt's `statement` if the table has got the name of a source since.
     async fn find_earlier_commit(
         &self,
         _name: &str,
         _statement: &str,
+        _statement_with_sources: &str,
     ) -> Result<Option<(TableVersion, u64)>> {
         Ok(None)
     }

@@ -25,6 +25,7 @@ mod scan;
 mod sort;
 mod stack;
 mod statement_list;
+mod target_references;
 #[cfg(test)]
 mod test_database;
 mod time_bucket;

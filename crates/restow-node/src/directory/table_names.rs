@@ -9,7 +9,8 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use restow_protocol::messages::directory::{
-    DiscardTable, DropNamedTable, FindPublishedTable, PublishTable, RenameTable, RenewStagedTable,
+    DiscardTable, DropNamedTable, FindPublishedTable, ListEarlierAttempts, PublishTable, RenameTable,
+    RenewStagedTable,
 };
 use restow_protocol::messages::table::{DropTable, InvalidateName, ReadTableHeader};
 use restow_protocol::messages::token::{ReadAccess, ReadPeerAccess};
@@ -39,6 +40,7 @@ impl DirectoryService {
         router.register(self, Self::drop_table);
         router.register(self, Self::publish_table);
         router.register(self, Self::find_published_table);
+        router.register(self, Self::list_earlier_attempts);
         router.register(self, Self::renew_staged_table);
         router.register(self, Self::discard_table);
     }
@@ -96,6 +98,13 @@ impl DirectoryService {
         FindPublishedTable { name, commit_digest }: FindPublishedTable,
     ) -> Result<Option<TableId>, HandlerError> {
         self.read_settled_name(&name, |state| state.find_published_table(commit_digest)).await
+    }
+
+    async fn list_earlier_attempts(
+        self: Arc<Self>,
+        ListEarlierAttempts { table }: ListEarlierAttempts,
+    ) -> Result<Vec<TableId>, HandlerError> {
+        self.get_replica()?.read_linearizable(|state| state.list_earlier_attempts(table)).await
     }
 
     async fn renew_staged_table(

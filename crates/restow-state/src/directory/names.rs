@@ -90,6 +90,13 @@ impl DirectoryState {
         published.map(|entry| entry.id)
     }
 
+    /// Lists the staged tables older than `table` whose `request_id` has the same upper half.
+    pub fn list_earlier_attempts(&self, table: TableId) -> Vec<TableId> {
+        let get_commit_digest = |table| self.get_table(table).map(|entry| entry.request_id >> u64::BITS);
+        let earlier_tables = self.names.staged_tables.range(..table).copied();
+        earlier_tables.filter(|other| get_commit_digest(*other) == get_commit_digest(table)).collect()
+    }
+
     pub(super) fn apply_name_command(&mut self, command: NameCommand) -> Result<()> {
         match command {
             NameCommand::BeginRename { table, name, new_name, change_id } => {

@@ -184,7 +184,8 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);
     let creation = directory::CreateTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(callers, Level::TableName(Admin), &creation).await;
-    check_requests!(Level::Table(Admin); table::AlterTable, table::RestoreTable, directory::RenewStagedTable, directory::DiscardTable);
+    check_requests!(Level::Table(Admin); table::AlterTable, table::RestoreTable, directory::RenewStagedTable, directory::DiscardTable,
+        directory::ListEarlierAttempts);
     let publication = directory::PublishTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(callers, Level::TableName(Admin), &publication).await;
     let lookup = directory::FindPublishedTable { name: TABLE.to_owned(), commit_digest: 0 };
