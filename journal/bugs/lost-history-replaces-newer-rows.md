@@ -34,7 +34,10 @@ The recovery took the fifth node's longer log for the quorum's, and kept the los
 
 **Limits**, from reading. A returning node that is still a voter wins if the clock was set back between the histories' fences, or if the lost
 history had more than two fences for each second until the newer one began. A log without a quorum still continues from its longest replica if
-as many survivors have that history as the other. A lost history that has a forced recovery of its own is taken for an interrupted recovery.
+as many survivors have that history as the other.
+
+**Still open**, and reproduced: a lost history can [win a log's election](open-lost-snapshot-replaces-newer-log.md),
+[have a forced recovery of its own](open-lost-recovery-replaces-newer-rows.md), or [reuse expired ids](open-lost-expiry-blocks-reused-id.md).
 
 **Tests.** `a_voter_whose_lost_history_has_more_fences_replaces_no_newer_rows`, `a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows`,
 `a_node_that_is_neither_a_holder_nor_a_member_wins_no_election`, and the unit tests of `diverged_logs.rs`. The second replaces an expected failure

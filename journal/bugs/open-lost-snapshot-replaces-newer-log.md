@@ -1,0 +1,18 @@
+# A lost history wins a table log's election, and replaces the newer log
+
+**Open. No fix was tried**, since no time was left to test a change of the consensus. Found by a model that had not written the code, while it tested
+the fix of [a lost history that replaced newer rows](lost-history-replaces-newer-rows.md). The build before that fix has it too.
+
+**Symptom.** Four of five nodes return to old disks and continue. The fifth returns with the lost history, and `cluster recover` runs.
+The lost history had 4,000 appends and five restarts, and the four nodes restarted as the fifth returned. The newer history's column became
+`recovered_column_2` in 6 of 7 runs, and acknowledged rows were missing in 3 of 7. The command exited with 0. Without that restart, one run passed.
+
+**Cause.** From reading, and the nodes' logs agree: the fifth node wins the election with its later term, and sends a snapshot.
+`install_received_snapshot` passes only the snapshot's tail to `check_commit`. Those positions all have a greater index and term, so it finds no conflict.
+The log stops about 5 s later, when every node already holds the lost history. It may serve that history until then; no query was sent.
+
+**A fix would need** to compare the snapshot's `term_ends` with the replica's committed position before the installation, and to stop the log on a conflict.
+
+**Workaround.** With the fifth node emptied before its start, one run passed. Naming it as lost after its return lost the column in 2 of 2 runs, and rows in one.
+
+**Test.** None. The outcome depends on the random terms of each restart, and on which node wins the election.
