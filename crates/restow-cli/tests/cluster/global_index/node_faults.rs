@@ -53,8 +53,9 @@ async fn lookups_bypass_two_nodes_that_are_cut_off_together() {
         network.separate_endpoints(Endpoint::Node(minority), Endpoint::Node(majority));
     }
     fixture.append_ids(5000..6000).await;
-    let client = fixture.client.with_timeout(Duration::from_secs(4));
-    for _ in 0..3 {
+    // No lookup may wait the 5 s of a version read, and only the first the 2.5 s after which the node gives up.
+    for timeout_ms in [4000, 2500, 2500] {
+        let client = fixture.client.with_timeout(Duration::from_millis(timeout_ms));
         let answer = run_query(&client, LOOKUP, &SqlOptions::default()).await;
         assert_eq!(answer.expect("the lookup waits for its only copy").rows.len(), 6);
     }
