@@ -657,3 +657,32 @@ def test_a_new_iterator_that_reaches_a_used_source_indirectly_is_rejected(client
         client.append(table_name, create_input())
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, create_input(), create=True)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only a plain loop shows its source")
+def test_a_new_generator_that_loops_over_an_alias_of_a_used_generator_is_rejected(client, table_name):
+    def read_source():
+        batches = source
+        for batch in batches:
+            yield batch.select(["n"])
+
+    source = (pa.table({"n": [value]}) for value in range(100))
+    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        client.append(table_name, read_source())
+    with pytest.raises(restow.InvalidInputError, match="has already read"):
+        client.append(table_name, read_source(), create=True)
+
+
+@pytest.mark.xfail(strict=True, raises=restow.InvalidInputError, reason="each listed source counts as read")
+def test_a_retry_accepts_the_unread_sources_of_a_chain(client, table_name):
+    def generate_batches(is_failing):
+        if is_failing:
+            raise RuntimeError("the producer has failed")
+        yield ROWS
+
+    sources = [generate_batches(True), generate_batches(False)]
+    with pytest.raises(RuntimeError, match="producer"):
+        client.append(table_name, itertools.chain.from_iterable(sources), create=True)
+    sources[0] = generate_batches(False)
+    receipt = client.append(table_name, itertools.chain.from_iterable(sources), create=True)
+    assert receipt.row_count == 2 * len(ROWS)

@@ -459,3 +459,25 @@ def test_a_stated_id_inserts_once_after_a_commit_to_the_next_table(
             client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
         client.sql(statement.format(table_name if is_renamed_twice else f"old_{table_name}"), id=id)
         assert sum(count_rows(client, name) for name in names) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first error's id names no table")
+def test_the_id_of_a_failure_before_the_table_exists_survives_a_rename(client, table_name):
+    with pytest.raises(restow.InvalidInputError, match="does not exist") as failure:
+        client.append(table_name, ROWS)
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    client.append(table_name, ROWS, id=failure.value.id)
+    rotate_table(client, table_name, True)
+    client.append(table_name, ROWS, id=failure.value.id)
+    assert count_rows(client, table_name) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the digest takes it for a qualifier")
+def test_a_struct_with_the_name_of_the_target_distinguishes_statements(client, table_name):
+    source = f"(SELECT named_struct('a', 1) AS {table_name}, named_struct('a', 2) AS old_{table_name})"
+    statement = f"INSERT INTO {{0}} SELECT {{0}}.a FROM {source}"
+    client.sql(f"CREATE TABLE {table_name} (a BIGINT)")
+    client.sql(statement.format(table_name), id="load")
+    rotate_table(client, table_name, False)
+    with pytest.raises(restow.InvalidInputError, match="different contents"):
+        client.sql(statement.format(f"old_{table_name}"), id="load")

@@ -11,4 +11,4 @@ quoted name of three words, and with one that has a line break. A quoted field n
 
 **Test.** `test_a_header_with_a_hash_and_a_quoted_delimiter_is_not_skipped` in `tests/test_input_values.py`. Its first three cases fail without the fix.
 
-**Cost.** A comment of that form needs `--header-line`, as it does without the quoted delimiter.
+**Cost.** A comment of that form needs `--header-line`, as it does without the quoted delimiter. So does a quoted comment above a single column.

@@ -26,3 +26,12 @@ command. Committing to the renamed table would add rows to it under a name that 
 retry under the old name, which is far more common than a retry after a retry has committed.
 
 **Test.** `test_a_stated_id_inserts_once_after_a_commit_to_the_next_table` in `tests/test_retries_after_renames.py` is expected to fail.
+
+## The id of an error that came before the table existed
+
+**Symptom.** A loop retried with the `id` of each error, the first of which said that the table did not exist. After an unknown outcome and a rename,
+the rows were stored in the name's next table too.
+
+**Cause.** That id names no table, so it acts as one of the caller's own. No fix was tried, for lack of time.
+
+**Test.** `test_the_id_of_a_failure_before_the_table_exists_survives_a_rename` is expected to fail.

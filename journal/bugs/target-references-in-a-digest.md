@@ -15,3 +15,7 @@ A retry whose digest is rejected is compared once more with only that name omitt
 `test_a_statement_is_retried_after_its_table_gets_the_name_of_its_source` and `test_a_statement_with_a_chosen_id_is_retried_under_the_new_name`.
 
 **Cost.** A writing statement is formatted twice, and a rejected retry can make one more lookup.
+
+**Open regression.** Another such model found that a struct column with the target's name is omitted like a qualifier. A statement that reuses an id
+after a rename, and differs only in that column, passes for a retry. Telling them apart needs the resolved plan, which was not tried. The fix stays,
+since the rejections that it ended were of ordinary retries. `test_a_struct_with_the_name_of_the_target_distinguishes_statements` is expected to fail.

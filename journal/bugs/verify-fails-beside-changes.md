@@ -12,7 +12,8 @@ has expired. A container that has expired is skipped. The client also looks up t
 still failed.
 
 **Regression.** Another such model found that `verify` then exited 0 after a repair, if the version expired before the last block was checked.
-The replica answered only `VersionExpired`, and the next attempt found it intact. It now returns the problems that it has found until then.
+The replica answered only `VersionExpired`, and the next attempt found it intact. A replica with a problem now skips the freed blocks, and checks
+the others. The first correction stopped at a freed block, and a third model showed that it then missed a corrupt one; that case has no test.
 
 **Tests.** `a_verification_follows_a_moved_replica`, `a_verification_continues_after_its_version_has_expired` and
 `a_verification_reports_its_repair_although_its_version_then_expires`.

@@ -116,7 +116,9 @@ pub(super) async fn handle_verify_replica(
             Ok(()) => {}
             Err(error) if error.kind == ErrorKind::VersionExpired => {
                 // The caller repeats a verification that has expired, which would hide the repairs so far.
-                return if verification.problems.is_empty() { Err(error) } else { Ok(verification) };
+                if verification.problems.is_empty() {
+                    return Err(error);
+                }
             }
             Err(error) => {
                 let block = &manifest.blocks[index];
