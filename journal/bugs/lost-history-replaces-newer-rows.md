@@ -31,6 +31,8 @@ container files. Following that advice lost acknowledged rows, so it was undone.
 **Regression.** Another such model restarted the lost history with one node down, so that both histories of the directory ended with one term.
 The recovery took the fifth node's longer log for the quorum's, and kept the lost names. Letting a replica vouch only for its own voters failed in
 3 of 3 runs. The directory's gap for a silent voter now has a random part, so the terms differ in all but about 1 of 65,536 cases.
+Equal terms had also let the directory fork unnoticed if the lost log was the shorter one, so that newer tables vanished in a later rolling restart.
+That case failed in 5 of 5 runs before the random gap, 3 of them with this loss, and passed in 4 of 4 with it.
 
 **Limits**, from reading. A returning node that is still a voter wins if the clock was set back between the histories' fences, or if the lost
 history had more than two fences for each second until the newer one began. A log without a quorum still continues from its longest replica if

@@ -7,12 +7,14 @@ the fix of [a lost history that replaced newer rows](lost-history-replaces-newer
 The lost history had a forced recovery. The second recovery exited with 0, and then acknowledged rows were missing, or tables failed with
 `Corruption` for a manifest hash, in 2 of 2 runs. A repeated recovery found nothing to do.
 
-**Cause.** From reading: a forced recovery starts a new epoch of each log. `find_continued_history` takes a survivor with a later epoch for the source
-of an interrupted recovery, so the log continues from it. A container can still keep the newer history, which that log's publications do not match.
+**Cause.** A forced recovery starts a new epoch of each log. `check_commit` and `find_continued_history` take a later epoch for a recovery that
+the other replicas have yet to follow. So the logs usually do not stop: they follow the fifth node as soon as it returns, before any command. From reading, a
+container can still keep the newer history, which the log's publications then do not match.
 
-**A fix would need** to tell the two apart, for example by recording in each epoch the position from which it continued, and to reject the recovery
-if a quorum has committed beyond that position in another history.
+**A fix would need** each epoch to record which replicas took part in its recovery, and at which positions. A replica that has committed
+beyond its recorded position would then stop the log instead of following.
 
 **Workaround.** With the fifth node emptied before its start, one run passed. Naming it as lost after its return still gave `Corruption` in one run.
 
-**Test.** None yet.
+**Test.** None. One that showed the loss of a newer column was not kept: in at least 2 of 15 runs the log did not follow the lost history.
+In the one that was examined, the directory had stopped first.
