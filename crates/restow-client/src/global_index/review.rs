@@ -58,7 +58,10 @@ impl IndexReviewer {
     pub async fn review_until_built(&mut self) -> Result<bool> {
         let deadline = Instant::now() + MAX_BUILD_WAIT;
         while Instant::now() < deadline {
+            let rejected_class_count = self.rejected_classes.len();
             match self.review_indexes().await {
+                // A review tries one class, so the next may create an index for another.
+                Ok(_) if self.rejected_classes.len() > rejected_class_count => {}
                 Ok(review) if !review.has_committed && !review.is_building => return Ok(false),
                 Ok(_) => {}
                 // Another organizer has made a change, and the next review starts from it.
