@@ -48,6 +48,8 @@ pub struct NodeIndexReport {
     pub copies: Vec<CopyReport>,
     /// Whether the node's disk takes more copies.
     pub has_space: bool,
+    /// Whether the disk accepts fills. Unlike `has_space`, it does not depend on recently rejected ones.
+    pub is_above_reserve: bool,
     /// Whether the disk is stalled or failing, or the node lacks file descriptors.
     pub is_impaired: bool,
     /// That of the whole process, since its start.

@@ -140,6 +140,7 @@ impl Simulation {
                         classes: Vec::new(),
                         copies,
                         has_space: true,
+                        is_above_reserve: true,
                         is_impaired: false,
                         cpu_time,
                     }),
@@ -229,6 +230,7 @@ fn an_index_is_unused_only_if_all_its_nodes_say_so() {
                 classes: Vec::new(),
                 copies,
                 has_space: true,
+                is_above_reserve: true,
                 is_impaired: false,
                 cpu_time: Duration::ZERO,
             };

@@ -8,7 +8,7 @@ use restow_types::{
     ErrorKind, GlobalIndexes, NodeId, Partition, PartitionState, Result, TableId, TableVersion,
 };
 
-use super::changes::{REPORT_POLL_INTERVAL, list_target_nodes};
+use super::changes::{REPORT_POLL_INTERVAL, select_target_nodes};
 use super::replacement::plan_replacements;
 use crate::{Client, GlobalIndexChange};
 
@@ -90,5 +90,44 @@ fn plan_moves(
         !partition.is_readable()
             && partition.nodes.iter().all(|node| has_failed(node) || is_fill_rejected(partition, node))
     };
-    plan_replacements(indexes, &list_target_nodes(reports).unwrap_or_default(), is_lost)
+    // Without `has_space`, a partition that fits on no node would move at every poll.
+    let targets = select_target_nodes(reports, |report| report.has_space).unwrap_or_default();
+    plan_replacements(indexes, &targets, is_lost)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use restow_types::{
+        CopyReport, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, KeyCell, NodeIndexReport, PartitionId,
+    };
+
+    use super::*;
+
+    /// Expected failure: node 3 gets all six partitions, although each other node has rejected a fill of three.
+    #[test]
+    #[should_panic(expected = "more partitions than any node has rejected")]
+    fn a_move_does_not_collect_all_rejected_partitions_on_one_node() {
+        let partitions = Vec::from_iter((0..6).map(|id| Partition {
+            id: PartitionId(id),
+            cell: KeyCell::for_whole_space(1),
+            nodes: vec![NodeId(1 + id as u32 % 2)],
+            state: PartitionState::Building(PartitionId(0)),
+            changed_at: TableVersion(0),
+        }));
+        let reports = ClusterReport::from_iter([1, 2, 3].map(NodeId).map(|node| {
+            let copies = partitions.iter().filter(|partition| partition.nodes == [node]).map(|partition| {
+                CopyReport { partition: partition.id, is_fill_rejected: true, ..Default::default() }
+            });
+            let copies = Vec::from_iter(copies);
+            let has_space = copies.is_empty();
+            (node, Some(NodeIndexReport { copies, has_space, is_above_reserve: true, ..Default::default() }))
+        }));
+        let definition = Arc::new(GlobalIndexDefinition { axes: vec![], columns: vec![], order: None });
+        let index = GlobalIndex { id: GlobalIndexId(0), definition, created_at: TableVersion(0), partitions };
+        let indexes = GlobalIndexes { indexes: vec![index], ..Default::default() };
+        let move_count = plan_moves(&indexes, &reports, &BTreeMap::new()).len();
+        assert!(move_count <= 3, "node 3 gets more partitions than any node has rejected: {move_count}");
+    }
 }

@@ -11,8 +11,8 @@ use restow_protocol::FailoverPolicy;
 use restow_protocol::messages::global_index::{ChangeGlobalIndexes, ReadIndexReport, SamplePartition};
 use restow_types::table::GlobalIndexChange;
 use restow_types::{
-    CopyReport, Error, GlobalIndex, GlobalIndexDefinition, NodeId, Partition, Result, SplitPoint, TableId,
-    TableVersion,
+    CopyReport, Error, GlobalIndex, GlobalIndexDefinition, NodeId, NodeIndexReport, Partition, Result,
+    SplitPoint, TableId, TableVersion,
 };
 
 use crate::{Client, TableSnapshot, TableView};
@@ -137,8 +137,19 @@ impl Client {
 }
 
 /// Returns the nodes that may get new copies. Impaired ones are left out unless they are the majority, as on slow disks.
+///
+/// If no node reports `has_space`, it returns those above their reserve, since the rejected fills may have been larger.
 pub(super) fn list_target_nodes(reports: &ClusterReport) -> Result<Vec<NodeId>> {
-    let nodes = reports.iter().filter(|(_, report)| report.as_ref().is_some_and(|report| report.has_space));
+    select_target_nodes(reports, |report| report.has_space)
+        .or_else(|_| select_target_nodes(reports, |report| report.is_above_reserve))
+}
+
+/// Like [`list_target_nodes`], but considers only the nodes for whose report `is_eligible` is true.
+pub(super) fn select_target_nodes(
+    reports: &ClusterReport,
+    is_eligible: fn(&NodeIndexReport) -> bool,
+) -> Result<Vec<NodeId>> {
+    let nodes = reports.iter().filter(|(_, report)| report.as_ref().is_some_and(is_eligible));
     let nodes = Vec::from_iter(nodes.map(|(node, _)| *node));
     if nodes.is_empty() {
         return Err(Error::overloaded("no node that answered has disk space for a global index"));

@@ -50,6 +50,10 @@ impl GlobalIndexService {
         result.inspect_err(|_| *self.fill_rejection_time.lock() = Some(Instant::now()))
     }
 
+    pub(super) fn is_above_reserve(&self) -> bool {
+        self.node.disk.check_write(WriteKind::Reorganization, 0).is_ok()
+    }
+
     pub(super) fn has_space_for_copies(&self) -> bool {
         let has_recent_rejection =
             self.fill_rejection_time.lock().is_some_and(|time| time.elapsed() < FILL_REJECTION_PERIOD);

@@ -247,6 +247,7 @@ impl GlobalIndexService {
             copies: copies.map(|copy| copy.create_report()).collect(),
             cpu_time: cpu_time::ProcessTime::now().as_duration(),
             has_space: self.has_space_for_copies(),
+            is_above_reserve: self.is_above_reserve(),
             is_impaired: self.node.disk.check_health().is_err(),
         })
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use restow_client::OrganizeOptions;
-use restow_types::DiskFault;
+use restow_types::{DiskFault, ErrorKind};
 
 use super::*;
 
@@ -68,4 +68,44 @@ async fn an_organizer_replaces_a_serving_copy_that_its_node_has_no_space_to_fill
     })
     .await;
     assert_eq!(check_indexed_query(&fixture.client, LOOKUP).await.rows.len(), 100);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_is_created_after_every_node_has_rejected_a_fill() {
+    let fixture = start_with_rows().await;
+    let client = &fixture.client;
+    fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+    let total_bytes = client.get_status().await.remove(0).status.unwrap().disk.total_bytes;
+    let set_spare_bytes = |spare_bytes: i64| {
+        let free_bytes = (total_bytes / 10).min(2 << 30).saturating_add_signed(spare_bytes);
+        for index in 0..4 {
+            fixture.cluster.set_disk_fault(index, Some(DiskFault::FreeSpace(free_bytes))).unwrap();
+        }
+    };
+    let plan_creation = async |column: &str| {
+        let snapshot = fixture.get_snapshot().await;
+        let definition = GlobalIndexDefinition {
+            axes: vec![KeyAxis { column: snapshot.schema.find_column(column).unwrap().id, is_hashed: true }],
+            ..GlobalIndexDefinition::clone(&snapshot.global_indexes.indexes[0].definition)
+        };
+        client.plan_global_index(&snapshot.into(), definition).await
+    };
+    let creation = plan_creation("id").await.unwrap();
+    set_spare_bytes(-1000);
+    let snapshot = fixture.get_snapshot().await;
+    client.change_global_indexes(snapshot.id, snapshot.version, vec![creation]).await.unwrap();
+    wait_until("every node has rejected a fill", async || {
+        let statuses = client.describe_global_indexes(&*fixture.get_snapshot().await).await;
+        let status = &statuses[1];
+        let copies = Vec::from_iter(status.copies.iter().flatten());
+        let mut nodes = status.index.partitions.iter().flat_map(|partition| &partition.nodes);
+        nodes.all(|id| copies.iter().any(|(node, copy)| node == id && copy.is_fill_rejected))
+    })
+    .await;
+    assert_eq!(plan_creation("noise").await.unwrap_err().kind, ErrorKind::Overloaded);
+
+    set_spare_bytes(900 << 20);
+    fixture.apply_changes(vec![plan_creation("noise").await.unwrap()]).await;
+    assert_eq!(fixture.get_snapshot().await.global_indexes.indexes.len(), 3);
+    fixture.assert_copies_are_exact().await;
 }
