@@ -58,6 +58,12 @@ QUERIES = [
     " WHERE n < 5) SELECT n FROM chain ORDER BY n",
     "WITH RECURSIVE r AS (SELECT id, 0 AS depth FROM {t} UNION ALL SELECT * FROM (SELECT id, depth + 1 FROM r"
     " WHERE depth = 0 AND id >= 10000 [ORDER BY id] LIMIT 5)) SELECT sum(id) FROM r WHERE depth = 1",
+    "SELECT a.id, b.id FROM {t} a RIGHT JOIN {t} b ON a.id = 29999 - b.id [ORDER BY a.id] LIMIT 5 OFFSET 2",
+    "SELECT a.id, b.id FROM {t} a RIGHT JOIN {t} b ON a.id = 29999 - b.id ORDER BY b.flag[, a.id] LIMIT 5",
+    "SELECT a.id, b.id, c.id FROM {t} a RIGHT JOIN {t} b ON a.id = 29999 - b.id"
+    " LEFT JOIN {t} c ON c.id = b.id + 1 ORDER BY b.flag[, a.id] LIMIT 5 OFFSET 2",
+    "SELECT b.id, row_number() OVER ([ORDER BY a.id, b.id]) FROM (SELECT id FROM {t} WHERE u8 = 1) a"
+    " RIGHT JOIN {t} b ON a.id = b.id ORDER BY b.id",
 ]
 
 

@@ -40,6 +40,39 @@ fn count_ordered_joins(plan: &LogicalPlan, join_type: JoinType, is_order_needed:
             .sum::<usize>()
 }
 
+/// Applies `push_limit` to one node, without limiting an input of a right join. That join's first rows follow the order
+/// of its left input, so they can come from any row of its right input.
+pub(super) fn keep_right_join_inputs(
+    plan: LogicalPlan,
+    push_limit: impl Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let has_limit = matches!(plan, LogicalPlan::Limit(_) | LogicalPlan::Sort(_));
+    let Some(join) = has_limit.then(|| find_right_join(&plan).cloned()).flatten() else {
+        return push_limit(plan);
+    };
+    let restore_join = |node| {
+        Ok(match node {
+            LogicalPlan::Join(_) => Transformed::new(join.clone(), true, TreeNodeRecursion::Stop),
+            node => Transformed::no(node),
+        })
+    };
+    push_limit(plan)?.map_data(|plan| Ok(plan.transform_down(restore_join)?.data))
+}
+
+/// Looks only through the nodes that a limit can pass in one step.
+fn find_right_join(mut plan: &LogicalPlan) -> Option<&LogicalPlan> {
+    loop {
+        plan = match plan {
+            LogicalPlan::Limit(node) => &*node.input,
+            LogicalPlan::Sort(node) => &*node.input,
+            LogicalPlan::Projection(node) => &*node.input,
+            LogicalPlan::SubqueryAlias(node) => &*node.input,
+            LogicalPlan::Join(join) if join.join_type == JoinType::Right => return Some(plan),
+            _ => return None,
+        };
+    }
+}
+
 /// Applies `reorder_joins`, and sorts the rows of each ordered join that it reorders into the written order.
 pub(super) fn keep_written_order(
     plan: LogicalPlan,

@@ -16,7 +16,7 @@ use super::bounded::{bound_list_search, expose_struct_fields};
 use super::dependencies::{ClearDependencies, DEPENDENT_RULES};
 use super::floats::canonicalize_operands;
 use super::join_inference::push_without_fallible_inference;
-use super::join_row_order::{keep_left_inputs, keep_written_order};
+use super::join_row_order::{keep_left_inputs, keep_right_join_inputs, keep_written_order};
 use super::null_safe_joins::move_keys_to_filter;
 use super::ordinal::ORDINAL;
 use super::programs::{contains_program_call, split_filter};
@@ -62,6 +62,10 @@ pub(super) fn create_optimizer_rules() -> Vec<Rule> {
             "eliminate_cross_join" => Arc::new(WrappedRule {
                 rule,
                 apply: |rule, plan, config| keep_written_order(plan, &|plan| rule.rewrite(plan, config)),
+            }),
+            "push_down_limit" => Arc::new(WrappedRule {
+                rule,
+                apply: |rule, plan, config| keep_right_join_inputs(plan, |plan| rule.rewrite(plan, config)),
             }),
             "extract_equijoin_predicate" => Arc::new(WrappedRule { rule, apply: extract_equality_keys }),
             // It turns `sum(DISTINCT x)` into a grouping by `x`, which a scan can compute, but it would compute a

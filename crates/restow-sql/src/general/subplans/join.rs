@@ -102,7 +102,7 @@ impl<'a> JoinInputs<'a> {
         let exprs = self.small_keys.iter().cloned().chain(columns).enumerate();
         let exprs = exprs.map(|(index, expr)| expr.alias(index.to_string())).collect();
         let plan = LogicalPlan::Projection(Projection::try_new(exprs, Arc::new(self.small.clone()))?);
-        if is_order_needed && self.role == JoinRole::Inner && !self.is_left_large {
+        if is_order_needed && has_columns && !self.is_left_large {
             // A limit makes its input keep its order.
             return LogicalPlanBuilder::from(plan).limit(0, Some(MAX_SMALL_ROW_COUNT + 1))?.build();
         }
