@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
+from adbc_driver_manager import Error
 from gateway import encode_field, get_root_token, run_query, start_gateway
 from pyarrow import flight
 
@@ -118,6 +119,22 @@ def test_a_top_k_that_fits_in_memory_does_not_spill_its_input(cluster, numbers):
     source = " UNION ALL ".join(["SELECT n FROM numbers"] * 10)
     rows = read_rows(cluster, "16MiB", f"SELECT n FROM ({source}) ORDER BY n LIMIT 100000")
     assert np.array_equal(rows["n"].to_numpy(), np.arange(10_000).repeat(10))
+
+
+@pytest.mark.xfail(strict=True, reason="a top-k changes to a sort at 7/8 of the query's memory limit")
+def test_a_top_k_just_below_the_memory_limit_does_not_spill_its_input(cluster, numbers):
+    source = " UNION ALL ".join(f"SELECT n + {index * 1_000_000} AS n FROM numbers" for index in range(4))
+    columns = ", ".join(f"n + {index} AS c{index}" for index in range(8))
+    rows = read_rows(cluster, "16MiB", f"SELECT {columns} FROM ({source}) ORDER BY c0 LIMIT 106000")
+    assert np.array_equal(rows["c0"].to_numpy(), np.arange(106_000))
+
+
+@pytest.mark.xfail(strict=True, reason="a scan's top-k does not reserve the query's memory")
+def test_a_pushed_down_top_k_obeys_the_query_limits(cluster, table_name):
+    """The result has 85 MB, more than the memory limit of 8 MiB and the spill limit of 64 MiB together."""
+    cluster.append_rows(table_name, pa.table({"text": [str(n).ljust(1000, "x") for n in range(90_000)]}))
+    with pytest.raises(Error, match="does not fit in memory"):
+        read_rows(cluster, "8MiB", f"SELECT text FROM {table_name} ORDER BY text LIMIT 85000")
 
 
 def test_a_top_k_of_a_join_does_not_spill_its_input(cluster, numbers):

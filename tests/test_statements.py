@@ -41,6 +41,13 @@ BAD_STATEMENTS = {
     "SELECT (SELECT max(a.id) FROM appended b) FROM appended a": "write it as a join",
     "WITH RECURSIVE r (k) AS (SELECT 1 UNION ALL SELECT id + 1 FROM appended WHERE id IN (SELECT k FROM r)) "
     "SELECT * FROM r": 'reads the recursive query "r"',
+    "WITH RECURSIVE r (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM r WHERE k < 4 "
+    "AND k = (SELECT max(k) FROM r)) SELECT * FROM r": 'reads the recursive query "r"',
+    "WITH RECURSIVE r (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM r WHERE k < 4 "
+    "AND EXISTS (SELECT 1 FROM r)) SELECT * FROM r": 'reads the recursive query "r"',
+    "SELECT * FROM (WITH RECURSIVE r (k) AS (SELECT 1 UNION ALL SELECT k + 1 FROM r WHERE k < 4) "
+    "SELECT * FROM r) a, (WITH RECURSIVE r (k) AS (SELECT 1 UNION ALL SELECT id + 1 FROM appended "
+    "WHERE id IN (SELECT k FROM r)) SELECT * FROM r) b": 'reads the recursive query "r"',
     "SELECT * INTO copied FROM appended": "not supported",
     "COPY appended TO 'rows.csv'": "not supported",
     "CREATE EXTERNAL TABLE t (a INT) STORED AS PARQUET LOCATION 'rows.parquet'": "restow append",

@@ -156,8 +156,12 @@ async fn create_plan(
     let runner = SubplanRunner::new(&state, memory.clone());
     let plan =
         if runs_subplans { runner.push_into_scans(plan).await } else { pushdown::push_into_scans(plan) };
-    let root =
-        create_physical_plan(plan.map_err(convert_planning_error)?).await.map_err(convert_planning_error)?;
+    let plan = plan.map_err(convert_planning_error)?;
+    // The result of a subplan can remove a subquery, so only this plan shows which ones will run.
+    if runs_subplans {
+        shape::check_recursive_references(&plan, &[], true).map_err(convert_planning_error)?;
+    }
+    let root = create_physical_plan(plan).await.map_err(convert_planning_error)?;
     Ok(GeneralPlan { schema, origins, root, subplans: runner.into_executed_plans(), memory })
 }
 
@@ -235,7 +239,7 @@ fn analyze_plan(
 ) -> datafusion::common::Result<(LogicalPlan, Vec<Origin>)> {
     shape::check_plan_depth(&plan).map_err(wrap_error)?;
     shape::check_plan_types(&plan)?;
-    shape::check_recursive_references(&plan)?;
+    shape::check_recursive_references(&plan, &[], false)?;
     let plan = volatility::materialize_shared_queries(plan)?;
     let plan = grouping_sets::normalize_grouping_sets(plan)?;
     let plan = labels::remove_labels(plan)?;

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::DataType;
 use datafusion::common::plan_err;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::LogicalPlan;
@@ -91,24 +91,35 @@ pub(super) fn check_plan_types(plan: &LogicalPlan) -> datafusion::common::Result
     plan.apply_with_subqueries(check_node).map(drop)
 }
 
-/// DataFusion plans a recursive query as a plain `UNION` if only a subquery of an expression reads its rows.
-pub(super) fn check_recursive_references(plan: &LogicalPlan) -> datafusion::common::Result<()> {
-    let mut recursive_names = Vec::new();
-    let check_node = |node: &LogicalPlan| {
+/// Rejects a scan of a work table that nothing fills. `scope_names` are the recursive queries that enclose `plan`.
+///
+/// DataFusion plans a recursive query as a plain `UNION` if only a subquery of an expression reads its rows. It also runs
+/// each subquery that remains in an optimized plan outside the recursion, so that subquery has no enclosing scope.
+pub(super) fn check_recursive_references(
+    plan: &LogicalPlan,
+    scope_names: &[&str],
+    is_optimized: bool,
+) -> datafusion::common::Result<TreeNodeRecursion> {
+    let subquery_scope_names = if is_optimized { &[] } else { scope_names };
+    plan.apply(|node| {
         if let LogicalPlan::RecursiveQuery(query) = node {
-            recursive_names.push(query.name.clone());
-        } else if let LogicalPlan::TableScan(scan) = node
-            && let Some(table) = source_as_provider(&scan.source)?.downcast_ref::<CteWorkTable>()
-            && !recursive_names.iter().any(|name| name == table.name())
+            let inner_names = [scope_names, &[query.name.as_str()]].concat();
+            node.apply_children(|term| check_recursive_references(term, &inner_names, is_optimized))?;
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        if let LogicalPlan::TableScan(scan) = node
+            && let Ok(provider) = source_as_provider(&scan.source)
+            && let Some(table) = provider.downcast_ref::<CteWorkTable>()
+            && !scope_names.contains(&table.name())
         {
             return plan_err!(
                 "a subquery that reads the recursive query \"{}\" inside that query is not supported; write it as a join",
                 table.name()
             );
         }
+        node.apply_subqueries(|subquery| check_recursive_references(subquery, subquery_scope_names, is_optimized))?;
         Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(check_node).map(drop)
+    })
 }
 
 pub(super) fn check_type(data_type: &DataType) -> datafusion::common::Result<()> {
