@@ -16,5 +16,5 @@ beyond its recorded position would then stop the log instead of following.
 
 **Workaround.** With the fifth node emptied before its start, one run passed. Naming it as lost after its return still gave `Corruption` in one run.
 
-**Test.** None. One that showed the loss of a newer column was not kept: in at least 2 of 15 runs the log did not follow the lost history.
+**Test.** None. One that showed the loss of a newer column was not kept: it ended otherwise in 4 of 11 runs.
 In the one that was examined, the directory had stopped first.

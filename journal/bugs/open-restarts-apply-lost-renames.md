@@ -14,4 +14,4 @@ recovery adopts the nodes' renames [as it must for stale survivors](lost-rename-
 
 **Workaround.** With the fifth node emptied before its start, one run passed. Naming it as lost after the restarts still applied the renames in one run.
 
-**Test.** None. One with these steps was not kept: in at least 1 of 15 runs the rename did not return, for a reason that is unknown.
+**Test.** None. One with these steps was not kept: in 1 of 11 runs the rename did not return, for a reason that is unknown.
