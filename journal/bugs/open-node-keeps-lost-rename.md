@@ -14,4 +14,4 @@ fifth node's entries. `RenameList::apply_delta` only adds entries, so that node 
 
 **Workaround.** With the fifth node emptied before its start, one run passed. So did one in which it was named as lost, and then started empty.
 
-**Test.** None yet.
+**Test.** `a_node_forgets_a_lost_rename_after_the_recovery` is expected to fail.

@@ -661,15 +661,27 @@ async fn a_lost_table_does_not_take_the_name_of_a_newer_one() {
     assert_eq!(client.get_table_snapshot(&name).await.unwrap().id, lost_table.id);
 }
 
-async fn check_lost_rename(lost_indexes: &[usize]) {
+/// Four old disks lose a rename of the table to `retired`, and then run `newer_statements`. The fifth node returns.
+async fn lose_rename(newer_statements: &[&str]) -> ProcessCluster {
     let (mut cluster, _, _) = start_with_container(5, Some(Duration::from_secs(3)), 1000).await;
     copy_disks(&cluster, &[0, 1, 2, 3]);
     let statement = format!("ALTER TABLE {TABLE} RENAME TO retired");
     assert_exit_code(&run_restow(&cluster, &["sql", &statement]).await, 0);
+    let path = cluster.get_data_directory(4).join("access.json");
+    let has_rename = async || std::fs::read_to_string(&path).is_ok_and(|text| text.contains("retired"));
+    wait_until("the fifth node stores the rename", has_rename).await;
     let client = continue_without_fifth_node(&mut cluster).await;
+    for statement in newer_statements {
+        assert_exit_code(&run_restow(&cluster, &["sql", statement]).await, 0);
+    }
     append_batches(&client, 10..20).await;
     cluster.spawn_node(4).unwrap();
     wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    cluster
+}
+
+async fn check_lost_rename(lost_indexes: &[usize]) {
+    let mut cluster = lose_rename(&[]).await;
     lost_indexes.iter().for_each(|index| cluster.kill_node(*index));
     let options = Vec::from_iter(
         lost_indexes.iter().map(|index| format!("--lost={}", cluster.get_nodes()[*index].name)),
@@ -691,4 +703,35 @@ async fn a_recovery_applies_no_rename_of_a_lost_history() {
 #[should_panic(expected = "the rename of the lost history has returned")]
 async fn a_lost_rename_stays_lost_without_a_quorum_of_the_later_history() {
     check_lost_rename(&[0, 1]).await;
+}
+
+/// Waits until the replica of `group` on each of the five nodes has stopped for lost commits.
+async fn wait_for_stopped_replicas(client: &Client, group: GroupId) {
+    wait_until(&format!("every replica of {group} has stopped"), async || {
+        let statuses = client.get_status().await.into_iter().flat_map(|report| report.status);
+        let replicas = statuses.flat_map(|status| status.replicas).filter(|it| it.group == group);
+        replicas.filter_map(|it| it.problem).filter(|it| it.contains("cluster recover")).count() == 5
+    })
+    .await;
+}
+
+/// The newer rename gives the other nodes' copies the greatest version, so the recovery ignores the fifth node's.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the node checks rights by the name of the lost history")]
+async fn a_node_forgets_a_lost_rename_after_the_recovery() {
+    let cluster =
+        lose_rename(&["CREATE TABLE other (k BIGINT)", "ALTER TABLE other RENAME TO renamed"]).await;
+    wait_for_stopped_replicas(&cluster.create_client(), GroupId::Directory).await;
+    run_restow_json(&cluster, &RECOVER).await;
+    let table = cluster.create_client().get_table_snapshot(TABLE).await.unwrap().id;
+    let grant = format!("reader:{TABLE}");
+    run_restow_json(&cluster, &["token", "create", "ada", "--grant", &grant, "--output", "ada.json"]).await;
+    let reader = Client::connect(&cluster.get_directory().join("ada.json")).await.unwrap();
+    let node = cluster.get_nodes()[4].id;
+    wait_until("the node accepts the token", async || reader.get_pool().call(node, &Ping).await.is_ok())
+        .await;
+    let result = reader.get_pool().call(node, &ReadTableReplica { table, known_version: None }).await;
+    let error_kind = result.err().map(|error| restow_types::Error::from(error).kind);
+    let is_denied = error_kind == Some(restow_types::ErrorKind::PermissionDenied);
+    assert!(!is_denied, "the node checks rights by the name of the lost history");
 }
