@@ -12,6 +12,9 @@ directory was then not recovered, and nothing adopted or removed those tables.
 **Fix.** The changes that [keep the newer history](lost-history-replaces-newer-rows.md). With them, every node became ready in 12 of 12 runs
 whose lost history had two or four restarts.
 
+**Open.** If the node with the lost history was paused and not killed, a replica stayed behind or diverged after the recovery in 4 of 18 runs.
+No row or name was lost. The cause was not traced.
+
 **Test.** `a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows` waits until every node is ready. Without the fix it fails
 earlier, at its rows.
 

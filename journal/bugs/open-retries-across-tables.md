@@ -35,3 +35,10 @@ the rows were stored in the name's next table too.
 **Cause.** That id names no table, so it acts as one of the caller's own. No fix was tried, for lack of time.
 
 **Test.** `test_the_id_of_a_failure_before_the_table_exists_survives_a_rename` is expected to fail.
+
+## Found too late for an attempt or a test
+
+- A delayed `INSERT` under the table's new name commits after a later attempt with the same stated id has committed to the old name's next table.
+  From reading, `find_earlier_append` does not fence a pending commit under the new name.
+- A retry under the new name is rejected as another statement if it has `count(t.*)`, or a CTE or an alias with the old name.
+  `target_references.rs` ignores wildcards in arguments, and the scopes of names.

@@ -22,6 +22,6 @@ valid retries with a counter in a comprehension or in a call. It also took an at
 
 A third model lost rows with loops over an alias, over `source or []`, and over calls with other expressions among their arguments. No further rule was tried:
 `test_a_new_generator_that_loops_over_an_alias_of_a_used_generator_is_rejected` is expected to fail. So is `test_a_retry_accepts_the_unread_sources_of_a_chain`;
-that regression stays, since the loss that it replaced was worse.
+that regression stays, since the loss that it replaced was worse. The rejection of a shared generator in a `zip` stays for the same reason.
 
 **Cost.** A retry is also rejected if it shares a generator of other values in a `for` loop or a `zip`, or if a lazy table gives other rows under the same id.
