@@ -146,6 +146,21 @@ def test_a_top_k_of_a_join_does_not_spill_its_input(cluster, numbers):
     assert read_rows(cluster, "32MiB", query).to_pydict() == expected
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "spilled_events r LEFT JOIN spilled_events l",
+        pytest.param(
+            "spilled_events l RIGHT JOIN spilled_events r",
+            marks=pytest.mark.xfail(strict=True, raises=Error, reason="no limit enters a right join"),
+        ),
+    ],
+)
+def test_a_top_k_limits_the_outer_input_of_a_join(cluster, events, source):
+    query = f"SELECT r.*, l.a AS x, l.b AS y, l.c AS z FROM {source} ON l.id = r.id ORDER BY r.id LIMIT 10"
+    assert read_rows(cluster, "16MiB", query)["id"].to_pylist() == list(range(10))
+
+
 def test_a_sort_with_nulls_spills_under_a_small_limit(cluster, table_name):
     row_count = 1_200_000
     generator = np.random.default_rng(1)

@@ -11,4 +11,7 @@ come from any right row.
 
 **Test.** Three queries with `RIGHT JOIN` and `LIMIT` in `tests/test_determinism.py`.
 
-**Cost.** A right join under a limit now joins all its rows, as a full join does, also if its sort keys have no ties. Not measured.
+**Cost.** A right join under a limit now joins all its rows, as a full join does, also if its sort keys have no ties. Another such model measured
+a top ten of 1.5 by 1 million rows: 5.8 s against 0.1 to 0.3 s, and over 40 s with repeated keys on both sides. With 64 MiB for the query it now fails,
+since a hash join cannot spill. The plan cannot know that the keys are unique, and wrong pages were worse, so the fix stays. The mirrored `LEFT JOIN` is
+not affected. One case of `test_a_top_k_limits_the_outer_input_of_a_join` is expected to fail.
