@@ -56,14 +56,27 @@ async fn no_request_fails_while_one_node_lacks_a_working_disk_or_descriptors() {
     println!("{report}");
 }
 
-/// The run ends at the first expected violation, usually after one fault. Its duration is only a bound.
+const MAX_RUN_COUNT: usize = 4;
+
+/// A run ends at the first expected violation, usually after one fault. Its duration is only a bound.
+///
+/// If the nodes notice an injected loss themselves, they stop serving and no client can observe it. Only such a run is
+/// followed by another, on a new cluster.
 async fn assert_bug_is_detected(bug: InjectedBug, arguments: &str, expected_kinds: &[ViolationKind]) {
-    let mut options = parse_options(&format!("--nodes 3 --duration 5m --single-faults {arguments}"));
-    options.node_environment = vec![(InjectedBug::VARIABLE.to_owned(), format!("{bug:?}"))];
-    options.stopping_violations = expected_kinds.to_vec();
-    let report = run_faults(options).await.unwrap();
-    println!("{report}");
-    assert!(expected_kinds.iter().any(|kind| report.verdict.has_violation(*kind)));
+    for _ in 0..MAX_RUN_COUNT {
+        let mut options = parse_options(&format!("--nodes 3 --duration 5m --single-faults {arguments}"));
+        options.node_environment = vec![(InjectedBug::VARIABLE.to_owned(), format!("{bug:?}"))];
+        options.stopping_violations = expected_kinds.to_vec();
+        let report = run_faults(options).await.unwrap();
+        println!("{report}");
+        if expected_kinds.iter().any(|kind| report.verdict.has_violation(*kind)) {
+            return;
+        }
+        let has_stopped =
+            expected_kinds.contains(&LostAppend) && report.verdict.has_violation(UnhealthyCluster);
+        assert!(has_stopped, "the checker has missed {bug:?}");
+    }
+    panic!("the cluster stopped in each of {MAX_RUN_COUNT} runs before a client could observe {bug:?}");
 }
 
 /// The ways in which a lost commit shows, depending on what is requested first.
