@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use restow_types::table::{GlobalIndexChange, TableOutline};
 use restow_types::{
-    Column, GlobalIndexes, KeyCell, Lineage, NodeIndexReport, PartitionId, PartitionSample, Result, RowIdSet,
+    Column, GlobalIndexes, KeyCell, Lineage, NodeIndexReport, PartitionId, PartitionSample, ReadView, Result,
     ScanStatistics, TableId, TableVersion,
 };
 use serde::{Deserialize, Serialize};
@@ -58,7 +58,7 @@ pub enum RequestedRows {
     /// Those of a version that the node reads after the request has arrived (promise P3), if it has this schema.
     Current { schema_version: TableVersion },
     /// Those of a version that the query has already.
-    Exactly(RowIdSet),
+    Exactly(ReadView),
 }
 
 /// Scans whole partitions of one index. The response's payload is from `page_payload`.
@@ -80,13 +80,11 @@ pub struct ScanPartitions {
     pub accepts_indexes: bool,
 }
 
-/// What a reply covers: every row that is in one of `cells` and has one of `row_ids` (invariant I12).
+/// What a reply covers: every row that is in one of `cells` and in `view` (invariant I12).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartitionCoverage {
     pub cells: Vec<KeyCell>,
-    pub row_ids: RowIdSet,
-    /// The version of `row_ids`, if the node chose them.
-    pub version: Option<TableVersion>,
+    pub view: ReadView,
     pub statistics: ScanStatistics,
 }
 

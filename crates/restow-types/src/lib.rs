@@ -10,6 +10,7 @@ mod global_index;
 mod global_index_load;
 mod ids;
 mod manifest;
+mod read_view;
 mod record;
 mod row_id_set;
 mod scan_page;
@@ -38,6 +39,7 @@ pub use ids::{
     MAX_CONTAINER_ROWS, NodeId, PartitionId, TableId, TableVersion, TokenId, UploadId,
 };
 pub use manifest::{Manifest, StoredSize};
+pub use read_view::ReadView;
 pub use record::{
     Record, STORAGE_FORMAT_VERSION, check_record_version, deserialize_record, serialize_record,
 };

@@ -18,7 +18,7 @@ use restow_protocol::messages::global_index::{
 use restow_protocol::page_payload::decode_batches;
 use restow_protocol::{Attempt, Backoff, CallError, FailoverPolicy, Hedge, NodeOrder, RetryState};
 use restow_scan::{CompiledScan, ResultMerger, ScanSummary};
-use restow_types::{Error, ErrorKind, NodeId, Partition, Result, RowIdSet, TableVersion};
+use restow_types::{Error, ErrorKind, NodeId, Partition, ReadView, Result, TableVersion};
 
 use super::routes::TableRoutes;
 use crate::Client;
@@ -41,7 +41,7 @@ pub(crate) struct IndexScan<'a> {
 }
 
 pub(crate) enum IndexScanOutcome {
-    /// The final rows, with their version if a node chose it.
+    /// The final rows, with their version.
     Complete(Vec<RecordBatch>, Option<TableVersion>),
     /// No index serves the query, or its result is too large for one.
     Unsuitable,
@@ -64,11 +64,11 @@ struct Reply<'a> {
 }
 
 impl IndexScan<'_> {
-    /// Reads `row_ids` or, without them, the rows of the current version.
+    /// Reads `view` or, without one, the rows of the current version.
     pub async fn run_scan(
         &self,
         mut routes: Arc<TableRoutes>,
-        row_ids: Option<&RowIdSet>,
+        view: Option<&ReadView>,
     ) -> Result<IndexScanOutcome> {
         let cache = &self.client.shared.routes;
         let deadline = self.client.get_call_deadline();
@@ -84,7 +84,7 @@ impl IndexScan<'_> {
                 return Ok(IndexScanOutcome::Unavailable);
             }
             let slot = self.client.acquire_scan_slot().await?;
-            let result = self.read_partitions(&routes, partitions.clone(), row_ids).await;
+            let result = self.read_partitions(&routes, partitions.clone(), view).await;
             slot.release(matches!(&result, Err(Interruption::Error(it)) if it.kind == ErrorKind::Overloaded));
             let error = match result {
                 Ok(replies) => return self.merge_replies(replies).await,
@@ -134,13 +134,13 @@ impl IndexScan<'_> {
         &self,
         routes: &TableRoutes,
         mut pending: Vec<&'a Partition>,
-        row_ids: Option<&RowIdSet>,
+        view: Option<&ReadView>,
     ) -> Result<Vec<Reply<'a>>, Interruption> {
         let mut replies: Vec<Reply> = Vec::new();
         while !pending.is_empty() {
             let mut groups = self.group_by_node(&pending);
-            let rows = match row_ids.or(replies.first().map(|reply| &reply.coverage.row_ids)) {
-                Some(row_ids) => RequestedRows::Exactly(row_ids.clone()),
+            let rows = match view.or(replies.first().map(|reply| &reply.coverage.view)) {
+                Some(view) => RequestedRows::Exactly(view.clone()),
                 None => {
                     groups.truncate(1);
                     RequestedRows::Current { schema_version: routes.schema_version }
@@ -219,8 +219,8 @@ impl IndexScan<'_> {
             PartitionOutcome::Outdated => return Err(Interruption::Outcome(IndexScanOutcome::Outdated)),
         };
         let has_expected_rows = match rows {
-            RequestedRows::Current { .. } => coverage.version.is_some(),
-            RequestedRows::Exactly(row_ids) => coverage.row_ids == *row_ids,
+            RequestedRows::Current { .. } => coverage.view.lineage == routes.lineage,
+            RequestedRows::Exactly(view) => coverage.view == *view,
         };
         if !has_expected_rows || !coverage.cells.iter().eq(partitions.iter().map(|partition| &partition.cell))
         {
@@ -271,7 +271,7 @@ impl IndexScan<'_> {
     }
 
     async fn merge_replies(&self, replies: Vec<Reply<'_>>) -> Result<IndexScanOutcome> {
-        let version = replies.first().and_then(|reply| reply.coverage.version);
+        let version = replies.first().map(|reply| reply.coverage.view.version);
         let mut merger = ResultMerger::new(self.compiled)?;
         let mut batches = Vec::new();
         for Reply { partitions, coverage, payload } in replies {

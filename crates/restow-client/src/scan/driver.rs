@@ -109,9 +109,9 @@ impl ScanDriver {
         if routes.choose_partitions(compiled).is_none() {
             return Ok(None);
         }
-        let row_ids = view.list_row_ids();
+        let read_view = view.to_read_view();
         loop {
-            match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&row_ids))).await? {
+            match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await? {
                 IndexScanOutcome::Complete(batches, _) => return Ok(Some(batches)),
                 IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => return Ok(None),
                 IndexScanOutcome::Unavailable => {}

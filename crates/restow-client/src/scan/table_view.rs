@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use restow_protocol::messages::query::{ManifestReference, ScanTask};
 use restow_scan::{ScanCursor, Stripe};
-use restow_types::{ContainerId, Result, RowIdSet, TableSchema, TableVersion};
+use restow_types::{ContainerId, ReadView, Result, TableSchema, TableVersion};
 
 use super::predicted_table::WitnessSlot;
 use crate::{Client, ContainerEntry, TableCut, TableSnapshot};
@@ -51,12 +51,13 @@ impl TableView {
         self.snapshot.containers.iter().map(|entry| (entry.definition.id, self.get_row_count(entry)))
     }
 
-    pub(super) fn list_row_ids(&self) -> RowIdSet {
+    pub fn to_read_view(&self) -> ReadView {
         if self.cut.is_none() {
-            return self.snapshot.containers.list_row_ids();
+            return self.snapshot.to_read_view();
         }
         let sets = self.snapshot.containers.iter().map(|entry| entry.list_row_ids(self.get_row_count(entry)));
-        Vec::from_iter(sets).iter().collect()
+        let row_ids = Vec::from_iter(sets).iter().collect();
+        ReadView { lineage: self.snapshot.lineage, version: self.get_version(), row_ids }
     }
 
     pub(super) fn get_row_count(&self, entry: &ContainerEntry) -> u64 {

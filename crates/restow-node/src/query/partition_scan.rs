@@ -14,7 +14,7 @@ use restow_protocol::page_payload::encode_batches;
 use restow_protocol::{Authenticated, Caller};
 use restow_scan::{CompiledScan, PageOptions, ScanCursor, ScanStatistics, ScanTarget};
 use restow_scheduler::read_thread_cpu_time;
-use restow_types::{ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, TableVersion};
+use restow_types::{ContainerId, Error, ErrorKind, InjectedBug, ReadView, Result, RowIdSet};
 
 use super::response_budget::Charge;
 use super::{MAX_PROGRAM_COUNT, QueryService, check_limit, compile_scan, limit_page_options};
@@ -84,17 +84,17 @@ impl QueryService {
     ) -> Result<(PartitionOutcome, Bytes)> {
         let arrival_time = Instant::now();
         follower.record_query_arrival();
-        let Some((row_ids, version, state)) = resolve_rows(follower, &request).await? else {
+        let Some((view, state)) = resolve_rows(follower, &request).await? else {
             return Ok((PartitionOutcome::Outdated, Bytes::new()));
         };
         *busy_time = arrival_time.elapsed();
-        let copies = self.wait_for_coverage(follower, &state, &request, &row_ids).await?;
+        let copies = self.wait_for_coverage(follower, &state, &request, &view.row_ids).await?;
         let timeout = request.timeout;
         let queue_time = Instant::now();
         let mut scan = Box::new(PartitionScan {
             request,
             copies,
-            row_ids,
+            row_ids: view.row_ids.clone(),
             compiled: None,
             segments: Vec::new(),
             batches: Vec::new(),
@@ -124,12 +124,7 @@ impl QueryService {
                     )
                     .inc();
                     let cells = scan.copies.iter().map(|(copy, _)| copy.store.cell.clone()).collect();
-                    let coverage = PartitionCoverage {
-                        cells,
-                        row_ids: scan.row_ids,
-                        version,
-                        statistics: scan.statistics,
-                    };
+                    let coverage = PartitionCoverage { cells, view, statistics: scan.statistics };
                     return Ok((PartitionOutcome::Scanned(coverage), payload));
                 }
                 Ok(None) if scan.is_too_large() => return Ok((PartitionOutcome::TooLarge, Bytes::new())),
@@ -180,21 +175,20 @@ impl QueryService {
     }
 }
 
-/// Returns the rows to read, their version if it was read here, and a state that is at least as new. Returns `None` if
+/// Returns the rows to read, and a state that is at least as new. Returns `None` if
 /// the client's view of the table is outdated.
 async fn resolve_rows(
     follower: &IndexFollower,
     request: &ScanPartitions,
-) -> Result<Option<(RowIdSet, Option<TableVersion>, Arc<FollowerState>)>> {
+) -> Result<Option<(ReadView, Arc<FollowerState>)>> {
     let has_lineage = |state: &Arc<FollowerState>| state.outline.summary.lineage == request.lineage;
-    let row_ids = match &request.rows {
-        RequestedRows::Exactly(row_ids) => row_ids,
+    let view = match &request.rows {
+        RequestedRows::Exactly(view) if view.lineage != request.lineage => return Ok(None),
+        RequestedRows::Exactly(view) => view,
         RequestedRows::Current { schema_version } => {
             let state = follower.read_state_for_query().await?.filter(has_lineage);
             let state = state.filter(|state| state.outline.summary.schema_version == *schema_version);
-            return Ok(
-                state.map(|it| (it.outline.summary.row_ids.clone(), Some(it.outline.summary.version), it))
-            );
+            return Ok(state.map(|it| (it.outline.summary.to_read_view(), it)));
         }
     };
     let mut changes = follower.subscribe_to_coverage();
@@ -202,7 +196,8 @@ async fn resolve_rows(
         loop {
             let state = follower.get_state().filter(has_lineage).filter(|state| {
                 let summary = &state.outline.summary;
-                summary.indexes_version >= request.indexes_version && summary.row_ids.contains_set(row_ids)
+                summary.indexes_version >= request.indexes_version
+                    && summary.row_ids.contains_set(&view.row_ids)
             });
             if state.is_some() || changes.changed().await.is_err() {
                 return state;
@@ -215,7 +210,7 @@ async fn resolve_rows(
         state = wait_for_rows => state,
         state = follower.read_state_for_query() => state?.filter(has_lineage),
     };
-    Ok(state.map(|state| (row_ids.clone(), None, state)))
+    Ok(state.map(|state| (view.clone(), state)))
 }
 
 impl PartitionScan {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{GlobalIndexes, Lineage, RowIdSet, TableSchema, TableVersion};
+use crate::{GlobalIndexes, Lineage, ReadView, RowIdSet, TableSchema, TableVersion};
 use serde::{Deserialize, Serialize};
 
 use super::TableSnapshot;
@@ -34,7 +34,17 @@ pub struct OutlineUpdate {
     global_indexes: Option<Arc<GlobalIndexes>>,
 }
 
+impl VersionSummary {
+    pub fn to_read_view(&self) -> ReadView {
+        ReadView { lineage: self.lineage, version: self.version, row_ids: self.row_ids.clone() }
+    }
+}
+
 impl TableSnapshot {
+    pub fn to_read_view(&self) -> ReadView {
+        ReadView { lineage: self.lineage, version: self.version, row_ids: self.containers.list_row_ids() }
+    }
+
     pub fn to_outline(&self) -> TableOutline {
         let summary = VersionSummary {
             lineage: self.lineage,

@@ -1,0 +1,15 @@
+//! The rows that one query reads.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Lineage, RowIdSet, TableVersion};
+
+/// The visible rows of one table version. Replies with equal views may be combined into one answer (invariant I12).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadView {
+    /// The history in which `version` and `row_ids` have their meaning.
+    pub lineage: Lineage,
+    pub version: TableVersion,
+    /// Within a lineage, a published row never changes, so these ids determine the rows.
+    pub row_ids: RowIdSet,
+}
