@@ -24,6 +24,9 @@ pub struct NodeSettings {
     pub isolation_timeout_seconds: u64,
     /// The new table of a `CREATE TABLE ... AS` is discarded once its client has been unresponsive for this long.
     pub staged_table_timeout_seconds: u64,
+    /// A node that has not answered for this long, or for the repair delay if that is shorter, leaves the table logs and
+    /// the directory until it returns.
+    pub voter_timeout_seconds: u64,
     /// `None` derives it from the machine; see docs/overload.md.
     pub memory_limit: Option<ByteSize>,
     /// The size of each pool of scan threads. `None` derives it from the cores.
@@ -49,6 +52,7 @@ impl Default for NodeSettings {
             max_upload_bytes_per_user: 64 << 30,
             isolation_timeout_seconds: 180,
             staged_table_timeout_seconds: 60,
+            voter_timeout_seconds: 10,
             memory_limit: None,
             scan_threads: None,
         }

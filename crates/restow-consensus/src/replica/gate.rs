@@ -19,7 +19,9 @@ use super::witness::get_state_order;
 use super::{Replica, to_raft_id};
 use crate::effects::WitnessCall;
 use crate::message::{Body, ReplicaReport};
-use crate::settings::{QUORUM_TIMEOUT_TICKS, RETRY_TICKS, UNCONFIRMED_TERM_GAP, WITNESS_DELAY_TICKS};
+use crate::settings::{
+    QUORUM_TIMEOUT_TICKS, RECENT_DISK_WAIT_TICKS, RETRY_TICKS, UNCONFIRMED_TERM_GAP, WITNESS_DELAY_TICKS,
+};
 use crate::{LogPosition, Membership, NonVotingReason, StateMachine};
 
 pub struct Gate {
@@ -125,12 +127,17 @@ impl Evidence {
             .all(|membership| membership.is_quorum(|node| self.reports.contains_key(&node)))
     }
 
-    /// Returns whether every quorum has a member that answered and is not recovering itself.
-    fn is_confirmed(&self) -> bool {
-        let is_suspect = |voter: &&NodeId| self.reports.get(voter).is_none_or(|report| report.is_recovering);
+    /// Returns whether every quorum has a member whose report satisfies `predicate`.
+    fn intersects_every_quorum(&self, predicate: impl Fn(&ReplicaReport) -> bool) -> bool {
+        let is_suspect = |voter: &&NodeId| !self.reports.get(voter).is_some_and(&predicate);
         self.get_voter_sets()
             .iter()
             .all(|voters| voters.iter().filter(is_suspect).count() <= voters.len() / 2)
+    }
+
+    /// Returns whether every quorum has a member that answered and is not recovering itself.
+    fn is_confirmed(&self) -> bool {
+        self.intersects_every_quorum(|report| !report.is_recovering)
     }
 
     /// Returns whether every quorum has a member that answered from a disk with no sign of loss.
@@ -202,6 +209,7 @@ impl<M: StateMachine> Replica<M> {
             is_empty: self.gate.is_some() && log.last_index() == 0,
             is_corrupt: self.is_corrupt(),
             is_recovering: self.gate.is_some(),
+            has_recent_disk: self.has_recent_disk && !self.is_corrupt(),
         }
     }
 
@@ -282,7 +290,11 @@ impl<M: StateMachine> Replica<M> {
     /// A silent voter may be the only one whose disk is current, so it gets the time after which it counts as dead.
     fn adopt_unconfirmed_evidence(&mut self, evidence: &Evidence) {
         let has_silent_voter = !evidence.get_missing_voters().is_empty();
-        if !evidence.is_sufficient() || (has_silent_voter && self.tick_count < self.silent_voter_ticks) {
+        let mut wait_ticks = self.silent_voter_ticks;
+        if evidence.intersects_every_quorum(|report| !report.is_recovering || report.has_recent_disk) {
+            wait_ticks = wait_ticks.min(RECENT_DISK_WAIT_TICKS);
+        }
+        if !evidence.is_sufficient() || (has_silent_voter && self.tick_count < wait_ticks) {
             return;
         }
         let mut term_gap = if has_silent_voter { UNCONFIRMED_TERM_GAP } else { 0 };

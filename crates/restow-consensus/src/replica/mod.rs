@@ -91,6 +91,7 @@ pub struct Replica<M: StateMachine> {
     witness: Option<witness::WitnessClient>,
     has_observers: bool,
     silent_voter_ticks: u64,
+    has_recent_disk: bool,
     payload_check: lost_payload::PayloadCheck,
     election: election::Election,
     idleness: idle::Idleness,

@@ -30,6 +30,7 @@ pub struct ReplicaOptions {
     /// See [`GroupOptions`](crate::GroupOptions).
     pub has_observers: bool,
     pub silent_voter_ticks: u64,
+    pub has_recent_disk: bool,
     pub stored: StoredGroup,
     /// Whether checkpoints are stored through `Effects::checkpoints`, and not in the log store.
     pub has_external_checkpoints: bool,
@@ -129,6 +130,7 @@ impl<M: StateMachine> Replica<M> {
             witness: options.has_witness.then(Default::default),
             has_observers: options.has_observers,
             silent_voter_ticks: options.silent_voter_ticks,
+            has_recent_disk: options.has_recent_disk,
             payload_check: Default::default(),
             joint_marker: None,
             election: Default::default(),

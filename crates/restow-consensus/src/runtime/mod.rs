@@ -114,6 +114,9 @@ pub struct GroupOptions {
     /// How long a replica without a witness waits for a silent voter, if the voters that are silent or have restarted
     /// form a majority.
     pub silent_voter_timeout: Duration,
+    /// Whether the node's previous process ran on this disk until a moment ago. That timeout is short unless the voters
+    /// that are silent or have restarted without such a disk form a majority.
+    pub has_recent_disk: bool,
     /// Where checkpoints are stored. With `None`, they are stored in the log store.
     pub checkpoint_store: Option<Arc<dyn CheckpointStore>>,
 }
@@ -129,6 +132,7 @@ impl GroupOptions {
             may_have_lost_log: false,
             has_observers: false,
             silent_voter_timeout: Duration::MAX,
+            has_recent_disk: false,
             checkpoint_store: None,
         }
     }

@@ -97,6 +97,7 @@ impl<W: Workload> World<W> {
             has_witness: self.config.has_witness,
             has_observers: false,
             silent_voter_ticks: SILENT_VOTER_TICKS,
+            has_recent_disk: false,
             stored: node.disk.log.clone(),
             has_external_checkpoints: self.config.has_external_checkpoints,
             external_checkpoint: node.disk.external_checkpoint.clone(),

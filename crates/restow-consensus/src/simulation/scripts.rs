@@ -75,6 +75,7 @@ impl Script {
             has_witness: false,
             has_observers: self.has_observers,
             silent_voter_ticks: SILENT_VOTER_TICKS,
+            has_recent_disk: false,
             stored: if group_id == GROUP { self.disks[&node].log.clone() } else { StoredGroup::default() },
             has_external_checkpoints: false,
             external_checkpoint: None,

@@ -87,6 +87,8 @@ pub fn prepare_config(
     config.scrub_interval = options.scrub_interval.unwrap_or(config.scrub_interval);
     config.settings.scan_threads = options.scan_thread_count.or(config.settings.scan_threads);
     config.settings.memory_limit = options.memory_limit_bytes.map(ByteSize).or(config.settings.memory_limit);
+    config.settings.voter_timeout_seconds =
+        options.voter_timeout_seconds.unwrap_or(config.settings.voter_timeout_seconds);
     config.no_merge = options.no_merge;
     config.cluster.tls.tls_on_loopback |= options.tls_on_loopback;
     config.repair_delay = options.repair_delay.unwrap_or(ClusterConfig::DEFAULT_REPAIR_DELAY);

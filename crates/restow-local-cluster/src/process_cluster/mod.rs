@@ -38,6 +38,7 @@ pub struct ClusterOptions {
     pub version_retention: Option<Duration>,
     pub no_merge: bool,
     pub repair_delay: Option<Duration>,
+    pub voter_timeout_seconds: Option<u64>,
     /// Megabytes per second for each node.
     pub repair_rate: Option<NonZeroU32>,
     pub memory_limit_bytes: Option<u64>,
@@ -58,6 +59,7 @@ impl Default for ClusterOptions {
             version_retention: None,
             no_merge: false,
             repair_delay: None,
+            voter_timeout_seconds: None,
             repair_rate: None,
             memory_limit_bytes: None,
             scan_thread_count: None,

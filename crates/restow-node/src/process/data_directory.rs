@@ -87,6 +87,7 @@ pub struct DataDirectory {
     pub partition_directory: PathBuf,
     pub topology_file: PathBuf,
     pub access_file: PathBuf,
+    pub heartbeat_file: PathBuf,
     _lock: File,
 }
 
@@ -109,6 +110,7 @@ impl DataDirectory {
             partition_directory: path.join("partitions"),
             topology_file: path.join("topology.json"),
             access_file: path.join("access.json"),
+            heartbeat_file: path.join("raft/heartbeat"),
             _lock: lock_directory(path).map_err(describe)?,
         };
         let expected = Identity::new(config, node_id);

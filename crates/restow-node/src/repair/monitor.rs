@@ -88,6 +88,8 @@ impl Coordinator {
     pub(super) async fn monitor_nodes(&self) {
         let repair_delay = self.node.config.repair_delay;
         let interval = (repair_delay / 4).clamp(MIN_PROBE_INTERVAL, MAX_PROBE_INTERVAL);
+        let voter_timeout =
+            Duration::from_secs(self.node.config.settings.voter_timeout_seconds).min(repair_delay);
         let states = self.directory.subscribe_to_state();
         // Each node's boot nonce, whether it answers, and for how long both have been so. A new leader starts from 0.
         let mut observations: HashMap<NodeId, ((Option<u64>, bool), Duration)> = HashMap::new();
@@ -129,6 +131,10 @@ impl Coordinator {
                 observations.insert(node, ((boot_nonce, is_available), duration));
                 if !is_available {
                     health.boot_nonces.insert(node, boot_nonce);
+                    // A node that answers late, or with a stalled disk, still answers a restarted peer.
+                    if duration >= voter_timeout && !self.node.probe_durations.read().contains_key(&node) {
+                        health.absent.insert(node);
+                    }
                 }
                 let has_exited = logs_may_shrink
                     && !is_available

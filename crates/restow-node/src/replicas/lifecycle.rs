@@ -206,6 +206,7 @@ impl ReplicaManager {
         options.may_have_lost_log =
             !group.is_container() && !self.has_begun_on_this_disk(record.first_disk_id);
         options.has_observers = matches!(group, GroupId::Table(_));
+        options.has_recent_disk = self.has_recent_disk;
         options.silent_voter_timeout = self.node.config.repair_delay;
         match (*group, table, record.definition) {
             (GroupId::Directory, ..) => self.directory.open_replica(options).await,

@@ -36,6 +36,7 @@ use crate::Node;
 use crate::container::ContainerService;
 use crate::directory::DirectoryService;
 use crate::process::data_directory::DataDirectory;
+use crate::process::disk_heartbeat::{has_recent_heartbeat, write_heartbeats};
 use crate::table_log::TableLogService;
 use dropped_tables::{DroppedTables, open_dropped_tables};
 use record::ReplicaRecord;
@@ -51,6 +52,8 @@ pub struct ReplicaManager {
     authenticator: Arc<Authenticator>,
     record_directory: PathBuf,
     disk_id: u64,
+    /// Whether the previous process ran on this disk until just before this one started.
+    has_recent_disk: bool,
     /// It has a group before that group is assigned.
     logs_of_earlier_disks: Mutex<BTreeSet<GroupId>>,
     /// Makes the node register again, and read its assignments from the start.
@@ -105,6 +108,7 @@ impl ReplicaManager {
             authenticator,
             record_directory,
             disk_id: data_directory.disk_id,
+            has_recent_disk: has_recent_heartbeat(&data_directory.heartbeat_file),
             logs_of_earlier_disks: Mutex::default(),
             directory_recovery: Notify::new(),
             boot_nonce: rand::random(),
@@ -121,6 +125,9 @@ impl ReplicaManager {
         tokio::spawn(Arc::clone(&manager).run_commit_checks());
         tokio::spawn(Arc::clone(&manager).hand_over_leaderships());
         tokio::spawn(Arc::clone(&manager).follow_directory(has_directory_record));
+        let heartbeat_manager = Arc::clone(&manager);
+        let is_disk_current = move || heartbeat_manager.is_disk_current();
+        tokio::spawn(write_heartbeats(data_directory.heartbeat_file.clone(), is_disk_current));
         Ok(manager)
     }
 
@@ -140,6 +147,15 @@ impl ReplicaManager {
 
     pub fn is_registered(&self) -> bool {
         self.is_registered.load(Ordering::Acquire)
+    }
+
+    /// Returns whether the disk lacks no entry of a log that its node has acknowledged.
+    fn is_disk_current(&self) -> bool {
+        let is_current = |(group, replica): (GroupId, Result<OpenReplica>)| {
+            group.is_container() || replica.is_ok_and(|it| it.group.get_status().non_voting_reason.is_none())
+        };
+        self.has_recent_disk
+            || (self.is_registered() && self.list_live_replicas().into_iter().all(is_current))
     }
 
     fn list_live_replicas(&self) -> Vec<(GroupId, Result<OpenReplica>)> {

@@ -24,6 +24,8 @@ pub struct NodeHealth {
     pub unavailable: BTreeSet<NodeId>,
     /// The nodes that began or ceased to answer recently. They take no part in balancing.
     pub unsettled: BTreeSet<NodeId>,
+    /// The unavailable nodes that have not answered at all for the voter timeout. They leave the logs.
+    pub absent: BTreeSet<NodeId>,
     /// The nodes that lack the disk space for another replica.
     pub full: BTreeSet<NodeId>,
     /// The unavailable nodes that answer but whose disks have stalled, each with the replicas that it cannot open.
@@ -191,12 +193,17 @@ impl<'a> Planner<'a> {
             .then(|| placement.replicas.iter().copied().filter(|id| *id != draining).collect())
     }
 
-    /// Returns the other two replicas of a log of three whose third has been unresponsive for a while.
+    /// Returns the replicas of a log without one that is unresponsive, for which restarted peers would have to wait.
     ///
-    /// Commits need both of them already. Once that is the membership, each can recover from the other alone.
+    /// A log of three needs both others for a commit already. Once that is the membership, each can recover from the
+    /// other alone.
     fn shrink_log(&self, group: GroupId, placement: &Placement) -> Option<Vec<NodeId>> {
-        if group.is_container() || placement.replicas.len() != 3 {
+        if group.is_container() || placement.replicas.len() < 3 {
             return None;
+        }
+        if placement.replicas.len() > 3 {
+            let absent = placement.replicas.iter().find(|id| self.is_absent(**id))?;
+            return Some(placement.replicas.iter().copied().filter(|id| id != absent).collect());
         }
         // An open replica on a stalled disk still answers the probes of a peer that restarts.
         let answers_probes = |id: &NodeId| {
@@ -282,7 +289,17 @@ impl<'a> Planner<'a> {
     }
 
     fn may_keep(&self, group: GroupId, node: &NodeEntry) -> bool {
-        node.keeps_replicas() && !self.health.lagging.contains(&(group, node.info.id))
+        node.keeps_replicas()
+            && !self.health.lagging.contains(&(group, node.info.id))
+            && (group.is_container() || !self.is_absent(node.info.id))
+    }
+
+    fn is_absent(&self, id: NodeId) -> bool {
+        self.health.absent.contains(&id) && !self.has_restarted_since_probe(id)
+    }
+
+    fn has_restarted_since_probe(&self, id: NodeId) -> bool {
+        self.health.boot_nonces.get(&id).is_some_and(|nonce| *nonce != self.state.nodes[&id].boot_nonce)
     }
 
     /// Returns whether the rack of `node` has more of `nodes` than an even spread over all racks would give it.
@@ -296,9 +313,7 @@ impl<'a> Planner<'a> {
 
     /// Returns whether the node's current run has not answered for a while, which can be less than the repair delay.
     fn is_unresponsive(&self, id: NodeId) -> bool {
-        let probed_nonce = self.health.boot_nonces.get(&id);
-        let has_restarted = probed_nonce.is_some_and(|nonce| *nonce != self.state.nodes[&id].boot_nonce);
-        !self.is_available(id) && !self.health.unsettled.contains(&id) && !has_restarted
+        !self.is_available(id) && !self.health.unsettled.contains(&id) && !self.has_restarted_since_probe(id)
     }
 
     fn has_majority(&self, replicas: &[NodeId]) -> bool {

@@ -225,6 +225,30 @@ fn logs_of_three_nodes_shrink_to_two_while_one_is_unresponsive_and_grow_when_it_
 }
 
 #[test]
+fn an_absent_node_leaves_the_logs_of_a_cluster_of_any_size_and_keeps_its_containers() {
+    for node_count in [4, 5, 6, 12] {
+        let mut directory = create_filled_directory(node_count, 12);
+        let node = directory.get_placement(GroupId::Directory).unwrap().replicas[0];
+        let count_containers = |directory: &DirectoryState| {
+            directory.iter_nodes().find(|it| it.info.id == node).unwrap().load.container_count
+        };
+        let container_count = count_containers(&directory);
+        let health =
+            NodeHealth { unavailable: [node].into(), absent: [node].into(), ..NodeHealth::default() };
+        run_changes(&mut directory, &health);
+        for (_, placement) in directory.iter_placements().filter(|(group, _)| !group.is_container()) {
+            assert!(!placement.replicas.contains(&node));
+            assert_eq!(placement.replicas.len(), (node_count as usize - 1).min(5));
+        }
+        assert_eq!(count_containers(&directory), container_count);
+
+        run_changes(&mut directory, &NodeHealth::default());
+        let replicas = &directory.get_placement(GroupId::Directory).unwrap().replicas;
+        assert_eq!(replicas.len(), (node_count as usize).min(5));
+    }
+}
+
+#[test]
 fn a_change_of_rack_spreads_the_replicas_again() {
     let mut directory = create_filled_directory(12, 60);
     join_node(&mut directory, 0, "1");

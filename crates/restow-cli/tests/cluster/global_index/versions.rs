@@ -158,14 +158,9 @@ async fn the_files_of_expired_rows_and_of_a_dropped_table_are_deleted() {
 }
 
 /// Starts five nodes, with the ids `0..3000` in one open container. Returns its replicas' indexes and the others.
-async fn start_with_one_container(repair_delay: Option<Duration>) -> (Fixture, [usize; 3], [usize; 2]) {
-    let fixture = Fixture::start(ClusterOptions {
-        node_count: 5,
-        repair_delay,
-        no_merge: true,
-        ..ClusterOptions::default()
-    })
-    .await;
+async fn start_with_one_container() -> (Fixture, [usize; 3], [usize; 2]) {
+    let fixture =
+        Fixture::start(ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() }).await;
     fixture.create_table(100_000).await;
     fixture.append_ids(0..3000).await;
     let snapshot = fixture.get_snapshot().await;
@@ -176,7 +171,7 @@ async fn start_with_one_container(repair_delay: Option<Duration>) -> (Fixture, [
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_partition_takes_no_row_that_is_committed_but_not_published() {
-    let (fixture, replicas, others) = start_with_one_container(None).await;
+    let (fixture, replicas, others) = start_with_one_container().await;
     let snapshot = fixture.get_snapshot().await;
     let key = snapshot.get_container_key(snapshot.containers[0].definition.id);
     let leader = fixture.cluster.find_leader(restow_types::GroupId::Container(key)).await.unwrap();
@@ -217,9 +212,7 @@ async fn a_partition_takes_no_row_that_is_committed_but_not_published() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn rows_that_a_forced_recovery_withdraws_leave_the_partitions_before_their_ids_are_reused() {
-    // The logs wait this long for the lost node, since two of their other replicas restart.
-    let repair_delay = Some(Duration::from_secs(20));
-    let (mut fixture, [first, second, survivor], others) = start_with_one_container(repair_delay).await;
+    let (mut fixture, [first, second, survivor], others) = start_with_one_container().await;
     fixture.create_index([0, 1, 0, 1].map(|index| vec![NodeId(others[index] as u32 + 1)])).await;
     let snapshot = fixture.get_snapshot().await;
     let key = snapshot.get_container_key(snapshot.containers[0].definition.id);

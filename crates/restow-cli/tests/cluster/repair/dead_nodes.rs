@@ -141,11 +141,36 @@ async fn three_nodes_survive_restarts_after_one_has_died() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn four_nodes_survive_restarts_while_one_dies() {
-    // The restarted replicas wait for the silent one until it counts as dead.
-    check_restarts_with_a_dead_node(4, Some(Duration::from_secs(5))).await;
+    check_restarts_with_a_dead_node(4, None).await;
 }
 
-/// With the default repair delay, the stopped node stays one of each log's four voters.
+/// After a reboot nothing shows that a disk is current, so the restarted replicas would wait for the dead voter.
+async fn check_reboots_after_a_death(node_count: usize) {
+    let (mut cluster, client) = start_with_table(node_count, None).await;
+    cluster.kill_node(0);
+    wait_until("the dead node has left the logs", async || {
+        let description = client.describe_cluster().await.unwrap();
+        description.nodes[0].load.log_count == 0 && description.changes.is_empty()
+    })
+    .await;
+    cluster.kill_all_nodes();
+    for index in 1..node_count {
+        remove_disk_heartbeat(&cluster, index);
+        cluster.spawn_node(index).unwrap();
+    }
+    append_batches(&client, 100..130).await;
+    assert_values(&cluster, 0..130).await;
+
+    cluster.restart_stopped_nodes().await.unwrap();
+    wait_for_full_groups(&cluster, &client, &Vec::from_iter(0..node_count)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_logs_remove_or_replace_a_dead_voter_long_before_the_repair_delay() {
+    tokio::join!(check_reboots_after_a_death(5), check_reboots_after_a_death(6));
+}
+
+/// The stopped node is still one of each log's four voters when the restarts begin.
 #[tokio::test(flavor = "multi_thread")]
 async fn four_nodes_survive_a_rolling_restart_and_a_wipe_while_one_is_unresponsive() {
     let (mut cluster, client) = start_with_table(4, None).await;

@@ -76,9 +76,7 @@ async fn a_cluster_file_without_a_survivor_is_rejected() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_lagging_survivor_loses_exactly_the_commits_that_the_preview_names() {
-    // The logs wait this long for the lost node, since two of their other replicas restart.
-    let repair_delay = Some(Duration::from_secs(15));
-    let options = ClusterOptions { node_count: 5, repair_delay, no_merge: true, ..ClusterOptions::default() };
+    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
     let mut cluster = start_cluster_with(options).await;
     let client = cluster.create_client();
     create_table(&client, 60).await;

@@ -26,6 +26,8 @@ use crate::support::{run_restow_json, start_cluster_with, wait_until};
 use crate::values::{TABLE, append_batches, append_values, assert_values, create_table};
 
 const SHORT_REPAIR_DELAY: Option<Duration> = Some(Duration::from_secs(1));
+/// Keeps a stopped node in the logs, so that its replicas of them become stale.
+const LONG_VOTER_TIMEOUT: Option<u64> = Some(3600);
 
 /// Starts a cluster whose table holds the values `0..100`, in five sealed containers and an open one.
 async fn start_with_table(node_count: usize, repair_delay: Option<Duration>) -> (ProcessCluster, Client) {
@@ -38,6 +40,11 @@ async fn start_with_table(node_count: usize, repair_delay: Option<Duration>) -> 
     wait_for_full_groups(&cluster, &client, &Vec::from_iter(0..node_count)).await;
     cluster.wait_until_ready().await.unwrap();
     (cluster, client)
+}
+
+/// Leaves the disk of a stopped node as a reboot does.
+fn remove_disk_heartbeat(cluster: &ProcessCluster, index: usize) {
+    _ = std::fs::remove_file(cluster.get_data_directory(index).join("raft/heartbeat"));
 }
 
 /// Adds a node and starts it, without listing it in the cluster file.

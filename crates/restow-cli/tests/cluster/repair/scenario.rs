@@ -40,7 +40,8 @@ pub struct Scenario {
 impl Scenario {
     /// Creates the table before `joined_count` more nodes join. Two batches fill a container.
     pub async fn start(options: ClusterOptions, joined_count: usize, write_streams: u32) -> Self {
-        let mut cluster = start_cluster_with(ClusterOptions { no_merge: true, ..options }).await;
+        let options = ClusterOptions { no_merge: true, voter_timeout_seconds: LONG_VOTER_TIMEOUT, ..options };
+        let mut cluster = start_cluster_with(options).await;
         let client = cluster.create_client();
         let container_rows = 2 * BATCH_ROW_COUNT as u64;
         let options = TableOptions { container_rows, write_streams, ..TableOptions::default() };

@@ -82,9 +82,7 @@ async fn appends_continue_with_two_replicas_dead_and_the_table_survives_a_backup
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_last_replica_serves_a_published_append_whose_commit_it_has_forgotten() {
-    // The logs wait this long for the leader's node, since two of their other replicas restart.
-    let repair_delay = Some(Duration::from_secs(10));
-    let mut cluster = start_cluster_with(ClusterOptions { repair_delay, ..get_cluster_options() }).await;
+    let mut cluster = start_cluster_with(get_cluster_options()).await;
     let (client, _, [leader, follower, last]) = create_table(&mut cluster).await;
     cluster.kill_node(follower);
     append_values(&client, 10..20).await.unwrap();

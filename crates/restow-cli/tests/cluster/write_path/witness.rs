@@ -9,8 +9,8 @@ use crate::support::run_restow_json;
 const REJECTION_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Returns the node indexes of the container's leader and of its followers too.
-async fn start_five_nodes(repair_delay: Option<Duration>) -> (Fixture, [usize; 3]) {
-    let options = ClusterOptions { node_count: 5, repair_delay, no_merge: true, ..ClusterOptions::default() };
+async fn start_five_nodes() -> (Fixture, [usize; 3]) {
+    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
     let fixture = Fixture::start_with(options, TableOptions::default()).await;
     fixture.append_rows("first", 0..100).await;
     let leader = fixture.find_leader().await;
@@ -24,7 +24,7 @@ async fn start_five_nodes(repair_delay: Option<Duration>) -> (Fixture, [usize; 3
 
 #[tokio::test(flavor = "multi_thread")]
 async fn appends_continue_with_one_replica_dead_and_another_restarted_or_wiped() {
-    let (mut fixture, [dead, restarted, wiped]) = start_five_nodes(None).await;
+    let (mut fixture, [dead, restarted, wiped]) = start_five_nodes().await;
     fixture.cluster.kill_node(dead);
     fixture.cluster.spawn_node(restarted).unwrap();
     fixture.append_rows("restarted", 100..200).await;
@@ -49,7 +49,7 @@ async fn assert_read_is_unavailable(fixture: &mut Fixture, view: &TableView) {
 
 /// Commits on A and B while C is down, corrupts the disk of B, and pauses A.
 async fn check_survivors_without_a_commit(is_wiped: bool) {
-    let (mut fixture, [a, b, c]) = start_five_nodes(Some(Duration::from_secs(20))).await;
+    let (mut fixture, [a, b, c]) = start_five_nodes().await;
     let directory = fixture.cluster.get_data_directory(b);
     fixture.cluster.kill_node(b);
     let old_copy = directory.with_extension("copy");
@@ -67,12 +67,7 @@ async fn check_survivors_without_a_commit(is_wiped: bool) {
     // Its blocks are unavailable too, so C cannot catch up before B starts.
     fixture.cluster.spawn_node(c).unwrap();
     fixture.cluster.spawn_node(b).unwrap();
-    // With two restarted replicas, the logs wait for A until it counts as dead.
     assert_read_is_unavailable(&mut fixture, &view).await;
-    wait_until("the logs are available", async || {
-        fixture.cluster.create_client().get_table_snapshot(TABLE).await.is_ok()
-    })
-    .await;
     assert!(fixture.append_rows("third", 200..300).await.container > fixture.key.container);
     assert_eq!(fixture.append_rows("second", 100..200).await.container, fixture.key.container);
     let view = fixture.get_view().await;
@@ -100,7 +95,7 @@ async fn rolled_back_replica_and_lagging_replica_never_serve_a_state_without_a_c
 async fn unpublished_entry_whose_only_block_is_corrupt_is_discarded() {
     // A block at the end of the journal is dropped when the file opens, and an earlier one fails when it is read.
     for later_block_count in [0, 1] {
-        let (mut fixture, [leader, first, second]) = start_five_nodes(None).await;
+        let (mut fixture, [leader, first, second]) = start_five_nodes().await;
         let snapshot = fixture.client.get_table_snapshot(TABLE).await.unwrap();
         let mut upload = fixture.client.open_append(&snapshot, "second", "second").await.unwrap();
         [first, second].into_iter().for_each(|index| fixture.cluster.kill_node(index));
