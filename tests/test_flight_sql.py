@@ -292,6 +292,8 @@ def test_queries_cause_a_reorganization_in_the_name_of_their_user(cluster, table
         ("SELECT id FROM appended WHERE ts_us BETWEEN ? AND ? AND i8 IN (?, 3)", ["ts_us", "ts_us", "i8"]),
         ("SELECT label FROM appended WHERE label LIKE ? GROUP BY 1 HAVING count(*) > ?", ["label", "id"]),
         ("SELECT 1 FROM appended WHERE id IN (SELECT id FROM split WHERE price >= ?)", ["price"]),
+        ("SELECT id FROM appended WHERE within_box(lon, lat, ?, ?, ?, ?)", ["f64"] * 4),
+        ("SELECT id FROM appended WHERE within_radius(lon, lat, ?, 48, ?)", ["f64"] * 2),
         ("SELECT CAST(? AS INT), ?", ["i32", "label"]),
         ("INSERT INTO appended (price, i16) VALUES (?, ?)", ["price", "i16"]),
     ],

@@ -11,6 +11,7 @@ use restow_types::{Error, ErrorKind, Result, TableId};
 
 use crate::OrganizeOptions;
 use crate::catalog::NameValidator;
+use crate::client_group::GroupMember;
 use crate::global_index::RouteCache;
 use crate::organize::BackgroundOrganizer;
 use crate::scan::{Admission, OverflowPolicy, ScanResources};
@@ -53,6 +54,8 @@ pub struct Client {
     pub(crate) allows_node_organizing: bool,
     /// Set in the clone that runs one query.
     pub(crate) admission: Option<Admission>,
+    /// Set in a client of a [`crate::ClientGroup`].
+    pub(crate) member: Option<Arc<GroupMember>>,
 }
 
 pub(crate) struct SharedState {
@@ -88,9 +91,16 @@ impl Client {
 
     /// Must be called within a tokio runtime.
     pub fn with_options(cluster: ClusterFile, options: ClientOptions) -> Self {
+        Self::with_credentials(Credentials::for_client(&cluster), cluster, options)
+    }
+
+    pub(crate) fn with_credentials(
+        credentials: Credentials,
+        cluster: ClusterFile,
+        options: ClientOptions,
+    ) -> Self {
         let create_pool = Arc::new(move || {
-            ConnectionPool::new(Credentials::for_client(&cluster), &cluster.nodes)
-                .with_cluster_file(cluster.path.clone())
+            ConnectionPool::new(credentials.clone(), &cluster.nodes).with_cluster_file(cluster.path.clone())
         });
         let pool = create_pool();
         let create_organizer =
@@ -120,6 +130,7 @@ impl Client {
             overflow_policy: OverflowPolicy::default(),
             allows_node_organizing,
             admission: None,
+            member: None,
         }
     }
 

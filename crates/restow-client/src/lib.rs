@@ -4,6 +4,7 @@ mod administration;
 mod append;
 mod catalog;
 mod client;
+mod client_group;
 mod forced_recovery;
 mod global_index;
 mod history;
@@ -23,6 +24,7 @@ pub use append::{
     derive_table_schema, format_table_id, needs_retry_hint, parse_table_id,
 };
 pub use client::{CLUSTER_FILE_VARIABLE, Client, ClientOptions, DEFAULT_CLUSTER_FILE};
+pub use client_group::ClientGroup;
 pub use global_index::{CopyVerification, GlobalIndexStatus};
 pub use history::{CommitDetails, HistoryEntry, ReorganizationEntry};
 pub use organize::{
@@ -41,7 +43,7 @@ pub use restow_protocol::messages::token::TokenInfo;
 pub use restow_protocol::{ClusterFile, Permissions, Right, Token};
 pub use restow_sql::{
     MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, SqlOptions, SqlParameter, SqlResult, SqlStatistics,
-    StatementDescription, install_scan_functions, measure_batch, split_statements,
+    StatementDescription, install_scan_functions, is_query, measure_batch, split_statements,
 };
 pub use restow_types::directory::NodeState;
 pub use restow_types::table::{

@@ -53,7 +53,7 @@ impl Client {
     ) -> Result<SqlResult> {
         let (client, _permit) = self.admit_query().await?;
         let database = ClusterDatabase(client, Arc::default(), commit.clone());
-        restow_sql::run_statement(Box::new(database), statement, options).await
+        self.delegate_future(restow_sql::run_statement(Box::new(database), statement, options)).await
     }
 
     /// Parses a statement and plans a `SELECT`, without running either.
@@ -225,6 +225,9 @@ impl TableReader for ClusterTable {
             no_pushdown,
             self.uses_global_indexes,
         )?;
-        Ok(RunningScan { summary: batches.share_statistics(), batches: batches.boxed() })
+        Ok(RunningScan {
+            summary: batches.share_statistics(),
+            batches: self.client.delegate_stream(batches.boxed()),
+        })
     }
 }

@@ -1,51 +1,98 @@
-//! The client and the threads of one token.
-//!
-//! Each token's statements run on a runtime of their own, so the operating system divides the cores between tokens, and
-//! no token's tasks queue behind another's.
+//! The clients and the limits of one token.
 
-use restow_client::{Client, ClientOptions, ClusterFile, Error, Permissions, Result};
-use restow_scheduler::{Priority, get_core_count};
-use tokio::runtime::{Builder, Runtime};
+use std::sync::{Arc, OnceLock, Weak};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use restow_client::{
+    Client, ClientGroup, ClientOptions, ClusterFile, Error, ErrorKind, Permissions, Result, Token, is_query,
+};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+
+use crate::runtimes::{RuntimeLease, RuntimePool};
+
+/// Nodes check every scan and write. This interval applies to the answers that need neither, such as `SELECT 1`.
+const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// One more node is asked after each such time without an answer.
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What all callers share.
+pub(crate) struct CallerResources {
+    /// It has no token.
+    pub cluster: ClusterFile,
+    pub runtimes: RuntimePool,
+    /// Runs the connections to the nodes, which no statement may delay.
+    pub network_runtime: Handle,
+    /// For each token.
+    pub max_ingest_count: usize,
+}
 
 pub(crate) struct Caller {
+    /// Only for reads, since it shares connections with the tokens that have equal rights.
     pub client: Client,
     pub user: String,
     pub permissions: Permissions,
     /// Limits the ingests that run at once.
     pub ingest_permits: Semaphore,
-    /// `None` only during the drop.
-    runtime: Option<Runtime>,
+    token: Token,
+    verification_time: Mutex<Instant>,
+    writer: OnceLock<Client>,
+    runtime: Mutex<Weak<RuntimeLease>>,
+    resources: Arc<CallerResources>,
+    _group: Arc<ClientGroup>,
 }
 
 impl Caller {
+    /// A node has just described `token` with `user` and `permissions`.
     pub fn new(
-        cluster: ClusterFile,
-        options: ClientOptions,
+        token: Token,
         user: String,
         permissions: Permissions,
-        max_ingest_count: usize,
-    ) -> Result<Self> {
-        // A quarter of the cores stays idle for other tokens. Under a CPU quota, priorities alone would protect nobody.
-        let runtime = Builder::new_multi_thread()
-            .worker_threads((get_core_count() * 3 / 4).max(1))
-            .thread_name("caller")
-            .on_thread_start(|| Priority::Low.apply_to_current_thread())
-            .enable_all()
-            .build()
-            .map_err(|error| Error::overloaded(format!("cannot start the threads of a token: {error}")))?;
-        let client = {
-            let _guard = runtime.enter();
-            Client::with_options(cluster, options)
-        };
-        Ok(Self {
-            client,
+        group: Arc<ClientGroup>,
+        resources: Arc<CallerResources>,
+    ) -> Self {
+        Self {
+            client: group.add_member(token.clone()),
             user,
             permissions,
-            ingest_permits: Semaphore::new(max_ingest_count),
-            runtime: Some(runtime),
+            ingest_permits: Semaphore::new(resources.max_ingest_count),
+            token,
+            verification_time: Mutex::new(Instant::now()),
+            writer: OnceLock::new(),
+            runtime: Mutex::default(),
+            resources,
+            _group: group,
+        }
+    }
+
+    /// Returns a client whose connections have this token, as the author and the quotas of a change require.
+    pub fn get_writer(&self) -> &Client {
+        self.writer.get_or_init(|| {
+            let _guard = self.resources.network_runtime.enter();
+            let cluster = self.resources.cluster.with_token(self.token.clone());
+            Client::with_options(cluster, ClientOptions::without_organizing())
         })
+    }
+
+    pub fn choose_client(&self, statement: &str) -> &Client {
+        if is_query(statement) { &self.client } else { self.get_writer() }
+    }
+
+    /// All running statements of the token share one lease.
+    pub fn lease_runtime(&self) -> Result<Arc<RuntimeLease>> {
+        let mut current = self.runtime.lock();
+        if let Some(lease) = current.upgrade() {
+            return Ok(lease);
+        }
+        let lease = Arc::new(self.resources.runtimes.lease_runtime()?);
+        *current = Arc::downgrade(&lease);
+        Ok(lease)
     }
 
     /// A statement names tables and constants, so seeing or cancelling it needs every right that its token has.
@@ -58,22 +105,59 @@ impl Caller {
                 && owner.permissions.tables.iter().all(|(table, right)| permissions.has_right(table, *right)))
     }
 
-    /// Runs `operation` on this token's threads. Dropping the future cancels it.
-    pub async fn run_operation<T: Send + 'static>(
-        &self,
-        operation: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        let mut tasks = JoinSet::new();
-        if let Some(runtime) = &self.runtime {
-            tasks.spawn_on(operation, runtime.handle());
+    pub fn get_time_since_verification(&self) -> Duration {
+        self.verification_time.lock().elapsed()
+    }
+
+    /// Precedes every call. Fails with `PermissionDenied` once the token is revoked.
+    pub async fn verify_token(&self) -> Result<()> {
+        if self.get_time_since_verification() >= VERIFICATION_INTERVAL {
+            let description =
+                tokio::time::timeout(VERIFICATION_TIMEOUT, Box::pin(describe_token(&self.client)));
+            description.await.map_err(|_| create_verification_timeout_error())??;
+            *self.verification_time.lock() = Instant::now();
         }
-        let result = tasks.join_next().await.ok_or_else(|| Error::internal("the token has no runtime"))?;
-        result.map_err(Error::internal)?
+        Ok(())
+    }
+
+    /// Completes once a node rejects the token. A statement that scans no table would not notice that.
+    pub async fn wait_for_revocation(&self) -> Error {
+        loop {
+            tokio::time::sleep(VERIFICATION_INTERVAL).await;
+            match self.verify_token().await {
+                Err(error) if error.kind == ErrorKind::PermissionDenied => return error,
+                _ => {}
+            }
+        }
     }
 }
 
-impl Drop for Caller {
-    fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+pub(crate) fn create_verification_timeout_error() -> Error {
+    Error::unavailable(format!(
+        "no node has verified the token within {VERIFICATION_TIMEOUT:?}; check the token and the nodes"
+    ))
+}
+
+/// Waits until any node accepts or rejects the token. It needs no leader, so the console works without a majority.
+pub(crate) async fn describe_token(client: &Client) -> Result<(String, Permissions)> {
+    let pool = client.get_pool();
+    loop {
+        let mut nodes = Vec::from_iter(pool.list_nodes().iter().map(|node| node.id));
+        nodes.shuffle(&mut rand::rng());
+        nodes.sort_by_cached_key(|node| !pool.is_suspected(*node));
+        let mut pings = FuturesUnordered::new();
+        while !(nodes.is_empty() && pings.is_empty()) {
+            pings.extend(
+                nodes.pop().map(|node| tokio::time::timeout(PING_TIMEOUT, client.describe_token(node))),
+            );
+            if let Ok(Some(Ok(result))) = tokio::time::timeout(HEDGE_DELAY, pings.next()).await {
+                match result.map_err(Error::from) {
+                    Err(error) if error.kind != ErrorKind::PermissionDenied => {}
+                    result => return result,
+                }
+            }
+        }
+        // Every known node may have been replaced.
+        tokio::join!(pool.refresh_topology(), tokio::time::sleep(HEDGE_DELAY));
     }
 }

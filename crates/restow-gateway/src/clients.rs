@@ -1,61 +1,60 @@
-//! Authenticates callers, and keeps one client for each recent token.
+//! Authenticates callers, and groups the tokens that have equal rights.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Weak};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD_NO_PAD;
-use futures::{StreamExt, stream};
 use hyper::HeaderMap;
 use hyper::header::AUTHORIZATION;
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use restow_client::{Client, ClientOptions, ClusterFile, Error, ErrorKind, Permissions, Result, Token};
-use restow_protocol::messages::token::DescribeCaller;
-use restow_types::{ContentHash, NodeId};
+use parking_lot::{Mutex, RwLock};
+use restow_client::{Client, ClientGroup, ClientOptions, ClusterFile, Error, Permissions, Result, Token};
+use restow_types::{ContentHash, TokenId};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use crate::caller::Caller;
+use crate::caller::{
+    Caller, CallerResources, VERIFICATION_TIMEOUT, create_verification_timeout_error, describe_token,
+};
+use crate::runtimes::RuntimePool;
 
-const MAX_CLIENT_COUNT: usize = 64;
 const MAX_TOKEN_BYTES: usize = 256;
-/// Nodes check every read and write. This interval applies to the answers that need no node, such as `SELECT 1`.
-const VERIFICATION_INTERVAL: Duration = Duration::from_secs(1);
-const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
-const VERIFICATION_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the connections to nodes that callers without a valid token can cause.
 const MAX_NEW_TOKEN_COUNT: usize = 32;
-/// A node that does not answer delays no caller unless this many do not.
-const CONCURRENT_NODE_COUNT: usize = 3;
-const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// A token that no call has used for this long, or up to twice as long, is removed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-struct CacheEntry {
-    caller: Arc<Caller>,
-    verified_at: Mutex<Instant>,
+#[derive(PartialEq, Eq, Hash)]
+struct GroupKey {
+    permissions: Permissions,
+    /// An isolated node accepts only the token of root.
+    is_root: bool,
 }
 
 pub(crate) struct ClientCache {
-    cluster: ClusterFile,
     options: ClientOptions,
-    /// Holds only tokens that a node has accepted, so invalid ones evict nothing. The key is the token's hash.
-    entries: Cache<ContentHash, Arc<CacheEntry>>,
-    /// Includes the callers that `entries` has evicted while a call still uses them.
-    live_callers: Mutex<HashMap<ContentHash, Weak<Caller>>>,
+    resources: Arc<CallerResources>,
+    /// Holds only tokens that a node has accepted. The key is the token's hash.
+    callers: RwLock<HashMap<ContentHash, Arc<Caller>>>,
+    groups: Mutex<HashMap<GroupKey, Weak<ClientGroup>>>,
     new_tokens: Semaphore,
-    /// For each token.
-    max_ingest_count: usize,
 }
 
 impl ClientCache {
     pub fn new(cluster: &ClusterFile, options: ClientOptions, max_ingest_count: usize) -> Self {
-        Self {
+        let resources = CallerResources {
             cluster: cluster.with_token(Token(String::new())),
-            options,
-            entries: Cache::new(MAX_CLIENT_COUNT),
-            live_callers: Mutex::default(),
-            new_tokens: Semaphore::new(MAX_NEW_TOKEN_COUNT),
+            runtimes: RuntimePool::default(),
+            network_runtime: Handle::current(),
             max_ingest_count,
+        };
+        Self {
+            options,
+            resources: Arc::new(resources),
+            callers: RwLock::default(),
+            groups: Mutex::default(),
+            new_tokens: Semaphore::new(MAX_NEW_TOKEN_COUNT),
         }
     }
 
@@ -66,55 +65,49 @@ impl ClientCache {
                 "send a token in the header \"Authorization: Bearer TOKEN\", or as the password",
             )
         })?;
-        let key = ContentHash::compute(token.0.as_bytes());
-        let entry = self.entries.get(&key);
-        if let Some(entry) = &entry
-            && entry.verified_at.lock().elapsed() < VERIFICATION_INTERVAL
-        {
-            return Ok(entry.caller.clone());
-        }
-        let verify = async {
-            if let Some(entry) = entry {
-                verify_token(&entry.caller.client).await.inspect_err(|_| drop(self.entries.remove(&key)))?;
-                *entry.verified_at.lock() = Instant::now();
-                return Ok(entry.caller.clone());
-            }
-            let _permit = self.new_tokens.acquire().await;
-            let cluster = self.cluster.with_token(token);
-            // An invalid token starts no thread.
-            let client = Client::with_options(cluster.clone(), ClientOptions::without_organizing());
-            let (user, permissions) = verify_token(&client).await?;
-            let create_entry = async {
-                let live_caller = self.live_callers.lock().get(&key).and_then(Weak::upgrade);
-                let caller = match live_caller {
-                    Some(caller) => caller,
-                    None => {
-                        let options = self.options.clone();
-                        Arc::new(Caller::new(cluster, options, user, permissions, self.max_ingest_count)?)
-                    }
-                };
-                let mut live_callers = self.live_callers.lock();
-                live_callers.retain(|_, caller| caller.strong_count() > 0);
-                live_callers.insert(key, Arc::downgrade(&caller));
-                Ok(Arc::new(CacheEntry { caller, verified_at: Mutex::new(Instant::now()) }))
-            };
-            // Concurrent first calls must share one caller, which holds the token's limits.
-            self.entries.get_or_insert_async(&key, create_entry).await.map(|entry| entry.caller.clone())
-        };
-        tokio::time::timeout(VERIFICATION_TIMEOUT, verify).await.map_err(|_| {
-            Error::unavailable(format!(
-                "no node has verified the token within {VERIFICATION_TIMEOUT:?}; check the token and the nodes"
-            ))
-        })?
+        self.authenticate_token(token).await
     }
-}
 
-/// Completes once a node rejects the token of `client`. A statement that reads no table would not notice that.
-pub(crate) async fn wait_for_revocation(client: &Client) -> Error {
-    loop {
-        tokio::time::sleep(VERIFICATION_INTERVAL).await;
-        if let Err(error) = verify_token(client).await {
-            return error;
+    /// `PermissionDenied` means that `token` is invalid.
+    pub async fn authenticate_token(&self, token: Token) -> Result<Arc<Caller>> {
+        let key = ContentHash::compute(token.0.as_bytes());
+        let known_caller = self.callers.read().get(&key).cloned();
+        if let Some(caller) = known_caller {
+            return caller.verify_token().await.map(|()| caller);
+        }
+        let cluster = self.resources.cluster.with_token(token.clone());
+        let describe = async {
+            let _permit = self.new_tokens.acquire().await;
+            describe_token(&Client::with_options(cluster.clone(), ClientOptions::without_organizing())).await
+        };
+        let description = tokio::time::timeout(VERIFICATION_TIMEOUT, Box::pin(describe)).await;
+        let (user, permissions) = description.map_err(|_| create_verification_timeout_error())??;
+        let group = self.find_or_create_group(cluster, &permissions);
+        let create_caller = || Arc::new(Caller::new(token, user, permissions, group, self.resources.clone()));
+        // Concurrent first calls must share one caller, which holds the token's limits.
+        Ok(self.callers.write().entry(key).or_insert_with(create_caller).clone())
+    }
+
+    fn find_or_create_group(&self, cluster: ClusterFile, permissions: &Permissions) -> Arc<ClientGroup> {
+        let key =
+            GroupKey { permissions: permissions.clone(), is_root: cluster.token.get_id() == TokenId::ROOT };
+        let mut groups = self.groups.lock();
+        let slot = groups.entry(key).or_default();
+        slot.upgrade().unwrap_or_else(|| {
+            let group = Arc::new(ClientGroup::new(cluster, self.options.clone()));
+            *slot = Arc::downgrade(&group);
+            group
+        })
+    }
+
+    /// Runs forever.
+    pub async fn remove_idle_callers(&self) {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            self.callers.write().retain(|_, caller| {
+                Arc::strong_count(caller) > 1 || caller.get_time_since_verification() < IDLE_TIMEOUT
+            });
+            self.groups.lock().retain(|_, group| group.strong_count() > 0);
         }
     }
 }
@@ -122,33 +115,15 @@ pub(crate) async fn wait_for_revocation(client: &Client) -> Error {
 /// Accepts the schemes Bearer, and Basic with the token as the password.
 pub(crate) fn find_token(headers: &HeaderMap) -> Option<Token> {
     let (scheme, value) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
-    let token = if scheme.eq_ignore_ascii_case("basic") {
+    if scheme.eq_ignore_ascii_case("basic") {
         let credentials = BASE64_STANDARD_NO_PAD.decode(value.trim().trim_end_matches('=')).ok()?;
-        str::from_utf8(&credentials).ok()?.rsplit_once(':')?.1.trim().to_owned()
+        parse_token(str::from_utf8(&credentials).ok()?.rsplit_once(':')?.1)
     } else {
-        scheme.eq_ignore_ascii_case("bearer").then(|| value.trim().to_owned())?
-    };
-    (1..=MAX_TOKEN_BYTES).contains(&token.len()).then_some(Token(token))
+        parse_token(value).filter(|_| scheme.eq_ignore_ascii_case("bearer"))
+    }
 }
 
-/// Waits until any node accepts or rejects the token. It needs no leader, so the console works without a majority.
-async fn verify_token(client: &Client) -> Result<(String, Permissions)> {
-    let pool = client.get_pool();
-    let ping_node = |node: NodeId| async move {
-        let result = tokio::time::timeout(PING_TIMEOUT, pool.call(node, &DescribeCaller)).await.ok()?;
-        Some(result.map_err(Error::from))
-    };
-    loop {
-        let nodes: Vec<_> = pool.list_nodes().iter().map(|node| node.id).collect();
-        let mut results = stream::iter(nodes).map(ping_node).buffer_unordered(CONCURRENT_NODE_COUNT);
-        while let Some(result) = results.next().await {
-            match result {
-                Some(Ok(description)) => return Ok(description),
-                Some(Err(error)) if error.kind == ErrorKind::PermissionDenied => return Err(error),
-                _ => {}
-            }
-        }
-        // Every known node may have been replaced.
-        tokio::join!(pool.refresh_topology(), tokio::time::sleep(VERIFICATION_RETRY_DELAY));
-    }
+pub(crate) fn parse_token(text: &str) -> Option<Token> {
+    let text = text.trim();
+    (1..=MAX_TOKEN_BYTES).contains(&text.len()).then(|| Token(text.to_owned()))
 }

@@ -1,7 +1,7 @@
 //! Serves Arrow Flight SQL and the web console. docs/gateway.md is the manual.
 //!
-//! The gateway has no rights of its own. It calls the cluster with each caller's token, so the nodes enforce
-//! rights and revocation.
+//! The gateway has no rights of its own. It calls the cluster with each caller's token, or with one that has equal
+//! rights, so the nodes enforce rights and revocation.
 
 mod caller;
 mod clients;
@@ -10,6 +10,7 @@ mod flight;
 mod listener;
 mod metrics;
 mod queries;
+mod runtimes;
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -46,6 +47,7 @@ pub struct Gateway {
     flight: Arc<FlightServer>,
     console: Arc<ConsoleServer>,
     queries: Arc<QueryRegistry>,
+    clients: Arc<ClientCache>,
 }
 
 impl Gateway {
@@ -53,13 +55,13 @@ impl Gateway {
         let queries = QueryRegistry::new(options.memory)?;
         let get_address = |port| SocketAddr::new(options.listen_address, port);
         let tls = options.tls.as_ref();
-        let flight_listener = Listener::bind(get_address(options.flight_port), tls, b"h2").await?;
-        let console_listener = Listener::bind(get_address(options.http_port), tls, b"http/1.1").await?;
+        let flight_listener = Listener::bind(get_address(options.flight_port), tls, b"h2")?;
+        let console_listener = Listener::bind(get_address(options.http_port), tls, b"http/1.1")?;
         let clients =
             Arc::new(ClientCache::new(&options.cluster, options.client, queries.get_max_ingest_count()));
         let flight = Arc::new(FlightServer::new(clients.clone(), queries.clone(), options.sql));
-        let console = Arc::new(ConsoleServer::new(clients, queries.clone()));
-        Ok(Self { flight_listener, console_listener, flight, console, queries })
+        let console = Arc::new(ConsoleServer::new(clients.clone(), queries.clone()));
+        Ok(Self { flight_listener, console_listener, flight, console, queries, clients })
     }
 
     pub fn get_flight_url(&self) -> String {
@@ -76,6 +78,7 @@ impl Gateway {
         let console = self.console.clone();
         tokio::join!(
             self.queries.enforce_memory_limit(),
+            self.clients.remove_idle_callers(),
             self.flight_listener.serve(move |stream| flight.clone().serve_connection(stream)),
             self.console_listener.serve(move |stream| console.clone().serve_connection(stream)),
         );

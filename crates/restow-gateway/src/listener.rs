@@ -8,14 +8,14 @@ use std::time::Duration;
 
 use restow_client::{Error, Result};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-const MAX_CONNECTION_COUNT: usize = 1024;
+const MAX_CONNECTION_COUNT: usize = 8192;
 const TLS_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
@@ -37,7 +37,7 @@ pub(crate) struct Listener {
 
 impl Listener {
     /// `protocol` is the name that TLS negotiates with ALPN.
-    pub async fn bind(address: SocketAddr, tls: Option<&TlsFiles>, protocol: &[u8]) -> Result<Self> {
+    pub fn bind(address: SocketAddr, tls: Option<&TlsFiles>, protocol: &[u8]) -> Result<Self> {
         if tls.is_none() && !address.ip().to_canonical().is_loopback() {
             return Err(Error::invalid_input(format!(
                 "{} is not a loopback address, and callers send their tokens; add --tls-certificate and --tls-key",
@@ -50,7 +50,13 @@ impl Listener {
                 "cannot listen on {address}: {error}; choose another address or port"
             ))
         };
-        let socket = TcpListener::bind(address).await.map_err(describe_error)?;
+        let open_socket = || {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            socket.set_reuseaddr(true)?;
+            socket.bind(address)?;
+            socket.listen(MAX_CONNECTION_COUNT as u32)
+        };
+        let socket = open_socket().map_err(describe_error)?;
         Ok(Self { address: socket.local_addr().map_err(describe_error)?, socket, acceptor })
     }
 

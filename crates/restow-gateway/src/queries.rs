@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -11,10 +11,11 @@ use restow_client::{
 };
 use serde_json::{Value, json};
 use tokio::sync::SetOnce;
+use tokio::task::JoinSet;
 
 use crate::caller::Caller;
-use crate::clients::wait_for_revocation;
 use crate::metrics::Metrics;
+use crate::runtimes::RuntimeLease;
 
 const MIN_MEMORY_LIMIT_BYTES: u64 = 256 << 20;
 /// Operators reserve less than they allocate, and pages, results and caches reserve nothing.
@@ -64,8 +65,9 @@ pub(crate) struct QueryRegistry {
 pub(crate) struct RunningQuery {
     id: u64,
     registry: Arc<QueryRegistry>,
-    /// Keeps the query's threads alive.
     pub caller: Arc<Caller>,
+    /// A cancelled computation holds the query until it stops, so no other token gets its threads before.
+    runtime: OnceLock<Arc<RuntimeLease>>,
     text: String,
     start_time: Instant,
     pub memory: Arc<QueryMemory>,
@@ -136,6 +138,7 @@ impl QueryRegistry {
             id: rand::random_range(1..1 << ID_BITS),
             registry: self.clone(),
             caller,
+            runtime: OnceLock::new(),
             text: text[..text.floor_char_boundary(MAX_LISTED_TEXT_BYTES)].to_owned(),
             start_time: Instant::now(),
             memory: Arc::new(QueryMemory::new(
@@ -261,6 +264,24 @@ impl RunningQuery {
         result.inspect_err(|error| self.record_outcome(Outcome::Failed(error.kind)))
     }
 
+    /// Runs `operation` on the token's threads, under [`Self::supervise_operation`]. Dropping the future cancels it.
+    pub async fn run_operation<T: Send + 'static>(
+        &self,
+        operation: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.supervise_operation(async {
+            let lease = self.caller.lease_runtime()?;
+            let mut tasks = JoinSet::new();
+            tasks.spawn_on(operation, self.runtime.get_or_init(|| lease).get_handle());
+            tasks
+                .join_next()
+                .await
+                .ok_or_else(|| Error::internal("the task has not started"))?
+                .map_err(Error::internal)?
+        })
+        .await
+    }
+
     pub fn get_limit_bytes(&self) -> usize {
         self.registry.query_limit_bytes
     }
@@ -272,7 +293,7 @@ impl RunningQuery {
     /// Also cancels the query if its token is revoked.
     pub async fn wait_for_cancellation(&self) -> Error {
         tokio::select! {
-            error = wait_for_revocation(&self.caller.client) => { self.try_cancel(error); }
+            error = self.caller.wait_for_revocation() => { self.try_cancel(error); }
             _ = self.cancellation.wait() => {}
         }
         let error = self.cancellation.wait().await.clone();

@@ -55,7 +55,7 @@ pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;
 use self::query::{QueryContext, QueryTable};
 pub use self::result::{SqlResult, SqlStatistics};
-pub use self::statement_list::split_statements;
+pub use self::statement_list::{is_query, split_statements};
 pub use self::work_limits::{get_merge_limit_bytes, get_spill_budget, inherit_work_limits};
 
 const PLAN_COLUMNS: [&str; 1] = ["plan"];

@@ -41,6 +41,22 @@ pub fn split_statements(text: &str) -> Option<Vec<&str>> {
     }
 }
 
+/// Returns true only for a statement that changes nothing. It reads the first word, after any parentheses and comments.
+pub fn is_query(statement: &str) -> bool {
+    let mut rest = statement;
+    loop {
+        rest = rest.trim_start_matches(|character: char| character.is_whitespace() || character == '(');
+        rest = match (rest.strip_prefix("--"), rest.strip_prefix("/*").and_then(|it| it.split_once("*/"))) {
+            (Some(line), _) => line.split_once(['\n', '\r']).unwrap_or_default().1,
+            (_, Some((comment, rest))) if !comment.contains("/*") && !comment.ends_with('/') => rest,
+            _ => break,
+        };
+    }
+    let word = rest.split(|character: char| !character.is_ascii_alphabetic()).next().unwrap_or_default();
+    let keywords = ["SELECT", "WITH", "VALUES", "FROM", "EXPLAIN", "SHOW", "DESCRIBE"];
+    keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+}
+
 /// Yields the line and column of each semicolon, as the tokenizer counts them, with its byte offset.
 fn locate_semicolons(text: &str) -> impl Iterator<Item = ((u64, u64), usize)> {
     let mut next_location = (1, 1);

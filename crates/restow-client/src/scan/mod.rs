@@ -32,13 +32,12 @@ use tokio::sync::Semaphore;
 pub(crate) use predicted_table::PredictedTable;
 pub use restow_scan::ScanSummary;
 pub use table_view::TableView;
-pub(crate) use throttle::Admission;
+pub(crate) use throttle::{Admission, Throttle};
 
 use crate::Client;
 use driver::ScanDriver;
 use page::PageReader;
 use replica_lookup::ReplicaSearches;
-use throttle::Throttle;
 
 const METADATA_CACHE_BYTES: u64 = 128 << 20;
 const CHUNK_CACHE_BYTES: u64 = 128 << 20;

@@ -50,13 +50,13 @@ impl Statement {
 
     /// Planning evaluates constants, so it has the limits of a query.
     pub async fn describe(&self, caller: Arc<Caller>, service: &SqlService) -> Result<StatementDescription> {
-        let query = service.queries.register_query(caller.clone(), &self.text, StatementCommit::new(None));
+        let query = service.queries.register_query(caller, &self.text, StatementCommit::new(None));
         let memory = Some(query.memory.clone());
         let options = SqlOptions { parameters: self.parameters.clone(), memory, ..service.options.clone() };
         let text = self.text.clone();
         let listed_query = query.clone();
         let describe = async move { listed_query.caller.client.describe_sql(&text, &options).await };
-        let description = query.supervise_operation(caller.run_operation(describe)).await?;
+        let description = query.run_operation(describe).await?;
         query.record_outcome(Outcome::Described);
         Ok(description)
     }
@@ -88,13 +88,14 @@ impl Statement {
         id: Option<String>,
         consume: impl FnOnce(SqlResult, Arc<RunningQuery>) -> F + Send + 'static,
     ) -> Result<T> {
-        let query = service.queries.register_query(caller.clone(), &self.text, StatementCommit::new(id));
+        let query = service.queries.register_query(caller, &self.text, StatementCommit::new(id));
         let memory = Some(query.memory.clone());
         let options = SqlOptions { parameters: self.parameters, memory, ..service.options.clone() };
         let listed_query = query.clone();
         let run_query = async move {
             let query = listed_query;
-            let result = query.caller.client.sql_with_commit(&self.text, &options, &query.commit).await;
+            let client = query.caller.choose_client(&self.text);
+            let result = client.sql_with_commit(&self.text, &options, &query.commit).await;
             let result = result.map_err(|error| query.commit.add_retry_hint(error, ID_HINT))?;
             if self.schema_hash.is_some_and(|hash| hash != hash_schema(result.get_schema())) {
                 return Err(Error::conflict(
@@ -103,7 +104,7 @@ impl Statement {
             }
             consume(result, query).await
         };
-        query.supervise_operation(caller.run_operation(run_query)).await
+        query.run_operation(run_query).await
     }
 
     /// Discards any rows, and returns the number of rows inserted.

@@ -97,7 +97,7 @@ pub(super) async fn ingest_rows(
     let has_id = header_id.is_some() || command.options.get("id").is_some_and(|id| !id.is_empty());
     let options = convert_ingest_options(&command, header_id)?;
     let caller = &query.caller;
-    let client = &caller.client;
+    let client = caller.get_writer();
     if !caller.permissions.has_right(&command.table, Right::Appender) {
         // ADBC reports only EOF for a call that ends while it still sends.
         let messages = request.into_inner().try_for_each(|_| future::ok(()));

@@ -96,6 +96,7 @@ fn is_tls_required(local: SocketAddr, peer: SocketAddr, tls_on_loopback: bool) -
     tls_on_loopback || [local, peer].iter().any(|address| !address.ip().to_canonical().is_loopback())
 }
 
+#[derive(Clone)]
 pub(crate) struct ClientTls {
     /// The error is reported by the first connection that needs TLS.
     connector: Result<TlsConnector>,

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use restow_types::{Error, ErrorKind, deserialize, serialize};
+use restow_types::{Error, ErrorKind, deserialize};
 use tokio::sync::{Semaphore, SetOnce, oneshot};
 use tokio::time::Instant;
 
 use super::activity::ActivityFlag;
+use super::delegation::encode_request;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::Stream;
 use super::outbox::{Delivery, Outbox};
@@ -136,8 +137,8 @@ impl Connection {
     ) -> Result<(R::Response, Bytes), CallError> {
         let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
         let method_id = const { compute_method_id(R::METHOD) };
-        let frame =
-            Frame { kind: FrameKind::Request, call_id, method_id, message: serialize(request), payload };
+        let (kind, message) = encode_request(request);
+        let frame = Frame { kind, call_id, method_id, message, payload };
         frame.check_limits().map_err(CallError::Failed)?;
 
         let _call_slot = self.call_slots.acquire().await;

@@ -6,7 +6,7 @@
 
 use std::io;
 
-use restow_types::{Error, NodeId, Result};
+use restow_types::{Error, ErrorKind, NodeId, Result};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -22,6 +22,22 @@ const FORWARDED: u8 = 0xf1;
 
 /// Connects to `target`, directly or through `forwarder`.
 pub(crate) async fn open_stream(
+    target: &NodeEntry,
+    forwarder: Option<&NodeEntry>,
+    credentials: &Credentials,
+    requests_thread: bool,
+) -> Result<Stream> {
+    loop {
+        let token = credentials.tokens.get_token();
+        match try_open_stream(target, forwarder, credentials, requests_thread).await {
+            Err(error)
+                if error.kind == ErrorKind::PermissionDenied && credentials.tokens.replace_token(&token) => {}
+            result => return result,
+        }
+    }
+}
+
+async fn try_open_stream(
     target: &NodeEntry,
     forwarder: Option<&NodeEntry>,
     credentials: &Credentials,

@@ -27,6 +27,8 @@ pub enum FrameKind {
     Consensus,
     /// The payload is the next part of a response's message. The message of the `Response` frame is the last part.
     ResponsePart,
+    /// A request whose message ends with the proof of a token; see [`super::delegation`].
+    DelegatedRequest,
 }
 
 impl FrameKind {
@@ -39,6 +41,7 @@ impl FrameKind {
             Self::Heartbeat,
             Self::Consensus,
             Self::ResponsePart,
+            Self::DelegatedRequest,
         ]
         .into_iter()
         .find(|kind| *kind as u8 == code)

@@ -20,6 +20,7 @@ use restow_types::{Error, NodeId, Result, TokenId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::delegation::HandshakeTokens;
 use crate::security::{AcceptedStream, ClientTls, ServerTls, TokenRejection, is_client_key_valid};
 use crate::{AccessSnapshot, Authenticator, Caller, ClusterConfig, ClusterFile, Token};
 
@@ -88,15 +89,25 @@ impl Stream {
 }
 
 /// How a caller authenticates itself and the nodes.
+#[derive(Clone)]
 pub struct Credentials {
     node: Option<NodeId>,
-    token: Token,
+    pub(super) tokens: HandshakeTokens,
     tls: ClientTls,
 }
 
 impl Credentials {
     pub fn for_client(cluster: &ClusterFile) -> Self {
-        Self { node: None, token: cluster.token.clone(), tls: ClientTls::new(&cluster.tls) }
+        Self {
+            node: None,
+            tokens: HandshakeTokens::new(cluster.token.clone()),
+            tls: ClientTls::new(&cluster.tls),
+        }
+    }
+
+    /// Makes these credentials and their clones use `token` once their earlier tokens are revoked.
+    pub fn add_token(&self, token: Token) {
+        self.tokens.add_token(token);
     }
 
     pub(crate) fn is_client(&self) -> bool {
@@ -105,7 +116,11 @@ impl Credentials {
 
     /// Clients never get `node_token`, so they cannot take part in consensus or publish versions.
     pub fn for_node(config: &ClusterConfig, id: NodeId) -> Self {
-        Self { node: Some(id), token: config.node_token.clone(), ..Self::for_client(&config.cluster) }
+        Self {
+            node: Some(id),
+            tokens: HandshakeTokens::new(config.node_token.clone()),
+            ..Self::for_client(&config.cluster)
+        }
     }
 }
 
@@ -196,9 +211,9 @@ pub async fn authenticate_server(
     target: NodeId,
     credentials: &Credentials,
 ) -> io::Result<Result<()>> {
-    let Credentials { node, token, .. } = credentials;
+    let token = credentials.tokens.get_token();
     let mut hello = MAGIC.to_vec();
-    hello.put_u32_le(node.map_or(0, |id| id.0));
+    hello.put_u32_le(credentials.node.map_or(0, |id| id.0));
     hello.put_u32_le(target.0);
     hello.put_u64_le(token.get_id().0);
     hello.put_slice(&rand::random::<[u8; NONCE_BYTES]>());

@@ -8,6 +8,7 @@
 mod activity;
 mod connection;
 mod connection_thread;
+mod delegation;
 mod forwarding;
 mod frame;
 #[cfg(feature = "fuzzing")]
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 pub(crate) use connection::Connection;
 pub use connection_thread::is_connection_thread;
+pub use delegation::Delegate;
 pub(crate) use forwarding::open_stream;
 pub use frame::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 pub use handshake::{Credentials, ServerIdentity, Stream};

@@ -20,6 +20,7 @@ use tokio::time::timeout;
 
 use super::activity::ActivityFlag;
 use super::connection_thread::{read_thread_request, serve_on_thread};
+use super::delegation::authenticate_request;
 use super::forwarding::resolve_forwarding;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::{Protocol, Stream};
@@ -30,7 +31,7 @@ use super::{
     IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake,
 };
 use crate::router::Route;
-use crate::{Caller, Channel, HandlerError, Router};
+use crate::{Authenticator, Caller, Channel, HandlerError, Router};
 
 const MAX_CONNECTIONS: usize = 32_768;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -111,6 +112,7 @@ pub(super) async fn serve_stream(
     let session = Arc::new(Session {
         router,
         caller: Arc::new(caller),
+        authenticator: Arc::clone(&identity.authenticator),
         outbox: Outbox::new(),
         running_calls: Mutex::default(),
         needs_heartbeat: ActivityFlag::default(),
@@ -134,6 +136,7 @@ pub(super) async fn serve_stream(
 struct Session {
     router: Arc<Router>,
     caller: Arc<Caller>,
+    authenticator: Arc<Authenticator>,
     outbox: Outbox,
     /// By call id. Only read-only calls have a handle.
     running_calls: Mutex<HashMap<u64, Option<AbortHandle>>>,
@@ -170,7 +173,7 @@ impl Session {
             let permit = (connection_permit, node_permit);
             self.has_buffered_frames.store(reader.has_buffered_bytes(), Ordering::Relaxed);
             match (frame.kind, self.caller.node, &self.router.consensus_handler) {
-                (FrameKind::Request, ..) => {
+                (FrameKind::Request | FrameKind::DelegatedRequest, ..) => {
                     let call_id = frame.call_id;
                     if let Err(error) = self.start_call(frame, permit) {
                         self.send_frame(create_failure_frame(call_id, error)).await;
@@ -191,7 +194,8 @@ impl Session {
         }
     }
 
-    fn start_call(self: &Arc<Self>, request: Frame, permit: RequestPermits) -> Result<(), Error> {
+    fn start_call(self: &Arc<Self>, mut request: Frame, permit: RequestPermits) -> Result<(), Error> {
+        let caller = authenticate_request(&mut request, &self.caller, &self.authenticator)?;
         let Frame { call_id, method_id, message, payload, .. } = request;
         let &Route { method, is_read_only, channel, ref handler } =
             self.router.find_route(method_id).ok_or_else(|| {
@@ -213,7 +217,7 @@ impl Session {
             running_calls.insert(call_id, is_read_only.then_some(abort_handle));
         }
 
-        let handler = AssertUnwindSafe(handler(Arc::clone(&self.caller), message, payload)).catch_unwind();
+        let handler = AssertUnwindSafe(handler(caller, message, payload)).catch_unwind();
         let session = Arc::clone(self);
         let call = async move {
             let start_time = Instant::now();

@@ -9,6 +9,9 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use super::expression::rewrite_expressions;
 
+/// All their arguments are numbers, which their signatures do not say.
+const DEGREE_FUNCTIONS: [&str; 2] = ["within_box", "within_radius"];
+
 /// A placeholder has the type of its first use that gives one.
 pub(super) fn infer_types(plan: LogicalPlan) -> Result<HashMap<String, Option<DataType>>> {
     let plan = rewrite_expressions(plan, |expr, schema| {
@@ -23,6 +26,15 @@ pub(super) fn infer_types(plan: LogicalPlan) -> Result<HashMap<String, Option<Da
                     Expr::Cast(cast) => (&*cast.expr, Some(cast.field.data_type().clone())),
                     _ => (expr, is_limit.then_some(DataType::Int64)),
                 };
+                if let Expr::ScalarFunction(call) = expr
+                    && DEGREE_FUNCTIONS.contains(&call.name())
+                {
+                    for argument in &call.args {
+                        if let Expr::Placeholder(placeholder) = argument {
+                            types.entry(placeholder.id.clone()).or_default().get_or_insert(DataType::Float64);
+                        }
+                    }
+                }
                 if let Expr::Placeholder(placeholder) = operand {
                     let own_type = placeholder.field.as_ref().map(|field| field.data_type().clone());
                     let data_type = types.entry(placeholder.id.clone()).or_default();

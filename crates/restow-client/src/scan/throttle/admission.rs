@@ -6,7 +6,7 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use restow_types::{Error, Result};
 
-use super::{PlanningPermit, ScanSlot, SlotState};
+use super::{PlanningPermit, ScanSlot, SlotState, Throttle};
 use crate::Client;
 
 /// What the scans of one query know of its admission.
@@ -18,10 +18,14 @@ pub(crate) struct Admission {
 }
 
 impl Client {
+    fn get_throttle(&self) -> &Arc<Throttle> {
+        self.member.as_ref().map_or(&self.shared.scan_resources.throttle, |member| &member.throttle)
+    }
+
     /// Returns the clone that runs one query. During an overload it rejects the query before it is parsed.
     pub(crate) async fn admit_query(&self) -> Result<(Self, Option<PlanningPermit<'_>>)> {
         let start_time = Instant::now();
-        let permit = self.shared.scan_resources.throttle.admit_query(start_time)?;
+        let permit = self.get_throttle().admit_query(start_time)?;
         let early_slot = match permit {
             Some(_) => None,
             None => Some(Arc::new(Mutex::new(Some(self.acquire_scan_slot().await?)))),
@@ -36,7 +40,7 @@ impl Client {
         if let Some(slot) = self.admission.as_ref().and_then(|it| it.early_slot.as_ref()?.lock().take()) {
             return Ok(slot);
         }
-        let throttle = &self.shared.scan_resources.throttle;
+        let throttle = self.get_throttle();
         let now = Instant::now();
         let start_time = self.admission.as_ref().map_or(now, |admission| admission.start_time);
         let mut slot = throttle.request_slot(start_time, self.get_deadline(), now);

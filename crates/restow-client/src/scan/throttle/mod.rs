@@ -49,7 +49,7 @@ struct State {
     overload_end: Option<Instant>,
 }
 
-pub(super) struct Throttle(Mutex<State>);
+pub(crate) struct Throttle(Mutex<State>);
 
 /// Counts as a query that is being planned.
 pub(crate) struct PlanningPermit<'a>(&'a Throttle);
