@@ -9,8 +9,9 @@ use restow_protocol::messages::directory::{
 };
 use restow_protocol::messages::table::{AlterTable, ListPublications, ReadTableCut};
 use restow_types::directory::{RequestId, create_duplicate_name_error, create_missing_table_error};
-use restow_types::table::create_dropped_table_error;
-use restow_types::{Error, ErrorKind, Lineage, NodeId, Result, TableId, TableSchema, TableVersion};
+use restow_types::{
+    Error, ErrorCode, ErrorKind, Lineage, NodeId, Result, TableId, TableSchema, TableVersion,
+};
 
 use crate::append::TableCreation;
 use crate::{Client, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot};
@@ -84,7 +85,7 @@ impl Client {
                 return Ok(snapshot);
             }
             match creation.track_request(name, self.create_table(name, schema.clone(), options)).await {
-                Err(error) if error == create_duplicate_name_error(name) => {}
+                Err(error) if error.is_rejection(ErrorCode::TableExists) => {}
                 result => return result,
             }
         }
@@ -110,7 +111,7 @@ impl Client {
         let request =
             AlterTable { table, change, request_id: rand::random(), base_version: snapshot.version };
         match self.get_table_handle(table)?.call_leader(&request, self.get_call_deadline()).await {
-            Err(error) if error == create_dropped_table_error(table) => {
+            Err(error) if error.is_rejection(ErrorCode::TableDropped) => {
                 Err(error.with_kind(ErrorKind::Conflict))
             }
             result => result,
@@ -143,7 +144,7 @@ impl Client {
         let request =
             DropNamedTable { name: name.to_owned(), table, request_id: self.create_request_id().await? };
         match self.call_directory(&request).await {
-            Err(error) if error == create_missing_table_error(name) => Ok(false),
+            Err(error) if error.is_rejection(ErrorCode::TableMissing) => Ok(false),
             result => result.map(|()| true),
         }
     }
@@ -356,7 +357,7 @@ impl Client {
             is_staged: false,
         };
         let response = match self.call_directory(&request).await {
-            Err(error) if error == create_duplicate_name_error(name) => return Ok(None),
+            Err(error) if error.is_rejection(ErrorCode::TableExists) => return Ok(None),
             result => result?,
         };
         let table = response.location.id;

@@ -49,7 +49,7 @@ pub use restow_types::directory::NodeState;
 pub use restow_types::table::{
     ContainerEntry, GlobalIndexChange, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot,
 };
-pub use restow_types::{Error, ErrorKind, Result};
+pub use restow_types::{Error, ErrorCode, ErrorKind, Result};
 pub use scan::{OverflowPolicy, ScanOptions, ScanStream, ScanSummary, TableView};
 pub use statement_commit::StatementCommit;
 pub use status::{DiskSummary, NodeReport, NodeSummary};

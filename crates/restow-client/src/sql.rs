@@ -75,6 +75,7 @@ impl Database for ClusterDatabase {
 
     async fn open_table(&self, name: &str, at_version: Option<TableVersion>) -> Result<Box<dyn TableReader>> {
         let view = self.0.get_table_view(name, at_version).await?;
+        self.2.record_read(name, view.get_snapshot());
         let uses_global_indexes = !self.1.load(Ordering::Relaxed);
         Ok(Box::new(ClusterTable { client: self.0.clone(), view, uses_global_indexes }))
     }
@@ -107,6 +108,7 @@ impl Database for ClusterDatabase {
                 "commit has been used for a statement; create one for each run",
             ));
         }
+        commit.target_name.get_or_init(|| name.to_owned());
         if !commit.may_be_retry {
             return Ok(None);
         }

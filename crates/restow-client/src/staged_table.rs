@@ -75,7 +75,9 @@ impl Client {
             let receipt = upload.commit(Vec::new()).await.map_err(mark_unsubmitted)?;
             let request_id = self.create_request_id().await?;
             commit.begin_on_table(table)?;
-            self.call_directory(&PublishTable { table, name: name.to_owned(), replaces, request_id }).await?;
+            let source = commit.identify_read_target();
+            self.call_directory(&PublishTable { table, name: name.to_owned(), replaces, source, request_id })
+                .await?;
             is_published = true;
             Ok(receipt)
         };
@@ -191,7 +193,7 @@ impl Client {
         }
     }
 
-    /// Returns a staged table without rows. No other staged table of an earlier attempt can be published afterwards.
+    /// Returns a staged table without rows. At most one of it and the staged tables of earlier attempts is published.
     pub(crate) async fn stage_table(
         &self,
         name: &str,
@@ -200,8 +202,11 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<TableId> {
         let identity = (&commit.options.id, commit.options.get_routing_key(), commit.get_statement_digest());
+        // An attempt must not publish the rows that another has computed from an earlier version. Of two such
+        // attempts, the later one finds its source replaced.
+        let source = commit.identify_read_target();
         let creation_id = (u128::from(compute_commit_digest(commit)) << u64::BITS)
-            | (compute_digest(&(name, &schema, options, identity)) >> u64::BITS);
+            | (compute_digest(&(name, &schema, options, identity, source)) >> u64::BITS);
         loop {
             let request = CreateTable {
                 name: name.to_owned(),

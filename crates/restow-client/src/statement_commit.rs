@@ -27,6 +27,10 @@ pub struct StatementCommit {
     pub(crate) may_be_retry: bool,
     /// Identifies the contents in place of the rows, which a query need not repeat.
     pub(crate) statement_digest: OnceLock<u128>,
+    /// The name of the table that the statement writes.
+    pub(crate) target_name: OnceLock<String>,
+    /// The first version of that table that the statement has read.
+    read_target: OnceLock<Arc<TableSnapshot>>,
     decision: OnceLock<Decision>,
     /// The table that the given id names; see [`format_table_id`].
     pub(crate) stated_table: Option<TableId>,
@@ -60,6 +64,8 @@ impl StatementCommit {
             base_id,
             may_be_retry: may_be_retry || stated_table.is_some(),
             statement_digest: OnceLock::new(),
+            target_name: OnceLock::new(),
+            read_target: OnceLock::new(),
             decision: OnceLock::new(),
             stated_table,
             submitted_table: Mutex::new(None),
@@ -124,6 +130,17 @@ impl StatementCommit {
             *self.submitted_table.lock() = None;
         }
         result
+    }
+
+    pub(crate) fn record_read(&self, name: &str, snapshot: &Arc<TableSnapshot>) {
+        if self.target_name.get().is_some_and(|target| target.eq_ignore_ascii_case(name)) {
+            self.read_target.get_or_init(|| snapshot.clone());
+        }
+    }
+
+    /// Returns the id and the contents hash of the table that the statement both reads and writes.
+    pub(crate) fn identify_read_target(&self) -> Option<(TableId, ContentHash)> {
+        self.read_target.get().map(|snapshot| (snapshot.id, snapshot.compute_contents_hash()))
     }
 
     pub(crate) fn get_statement_digest(&self) -> Option<u128> {

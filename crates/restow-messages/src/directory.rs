@@ -106,6 +106,9 @@ pub struct PublishTable {
     pub table: TableId,
     pub name: String,
     pub replaces: bool,
+    /// The table that had the name, and its contents hash, if the new rows were computed from it. The request then
+    /// fails with `Conflict` unless both still hold.
+    pub source: Option<(TableId, restow_types::ContentHash)>,
     pub request_id: RequestId,
 }
 

@@ -505,6 +505,8 @@ impl Request for InvalidateName {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct DropTable {
     pub table: TableId,
+    /// See `TableCommand::DropUnchanged`.
+    pub contents_hash: Option<restow_types::ContentHash>,
 }
 
 impl Request for DropTable {

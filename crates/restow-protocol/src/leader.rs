@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use restow_types::table::create_dropped_table_error;
-use restow_types::{Error, ErrorKind, GroupId, NodeId, Result};
+use restow_types::{Error, ErrorCode, ErrorKind, GroupId, NodeId, Result};
 use tokio::sync::Notify;
 
 use crate::{Attempt, CallError, ConnectionPool, FailoverPolicy, Hedge, NodeOrder, Request};
@@ -70,7 +69,7 @@ impl ConnectionPool {
             && (matches!(
                 error.kind,
                 ErrorKind::Unavailable | ErrorKind::Overloaded | ErrorKind::PermissionDenied
-            ) || matches!(group, GroupId::Table(table) if error == create_dropped_table_error(table)))
+            ) || matches!(group, GroupId::Table(_)) && error.is_rejection(ErrorCode::TableDropped))
         {
             return Err(error.with_kind(ErrorKind::OutcomeUnknown));
         }

@@ -203,6 +203,7 @@ impl TableHandle {
 
     pub fn create_dropped_error(&self) -> Error {
         Error::invalid_input(format!("table {:?} has been dropped", self.location.name))
+            .with_code(restow_types::ErrorCode::TableDropped)
     }
 
     fn join_next_read(self: &Arc<Self>, deadline: Instant) -> Shared<ReadFuture> {

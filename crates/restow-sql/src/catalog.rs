@@ -11,9 +11,8 @@ use datafusion::sql::sqlparser::ast::{
     Expr, Insert, ObjectType, RenameTableNameKind, SqlOption, Statement, TableObject, visit_expressions,
 };
 use futures::{StreamExt, stream};
-use restow_types::directory::{create_duplicate_name_error, create_missing_table_error};
 use restow_types::table::{SchemaChange, TableOptions};
-use restow_types::{Column, Error, ErrorKind, Result, TableSchema};
+use restow_types::{Column, Error, ErrorCode, ErrorKind, Result, TableSchema};
 
 use super::insert::insert_rows;
 use super::parse::get_table_name;
@@ -143,7 +142,7 @@ async fn create_table(create: &CreateTable, context: &Arc<QueryContext>) -> Resu
     match database.create_table_with_rows(name, &schema, batches, options, create.or_replace).await {
         Ok((version, row_count)) => context.record_insertion(version, row_count),
         // Another statement has created the table since the check above.
-        Err(error) if create.if_not_exists && error == create_duplicate_name_error(name) => {}
+        Err(error) if create.if_not_exists && error.is_rejection(ErrorCode::TableExists) => {}
         Err(error) => return Err(error),
     }
     Ok(())
@@ -155,7 +154,7 @@ async fn alter_table(alter: &AlterTable, context: &QueryContext) -> Result<()> {
         match try_alter_table(name, &alter.operations, context).await {
             // Another statement has changed the schema or the name first.
             Err(error) if error.kind == ErrorKind::Conflict => {}
-            Err(error) if alter.if_exists && error == create_missing_table_error(name) => return Ok(()),
+            Err(error) if alter.if_exists && error.is_rejection(ErrorCode::TableMissing) => return Ok(()),
             result => return result,
         }
     }

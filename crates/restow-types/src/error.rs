@@ -29,10 +29,31 @@ pub enum ErrorKind {
     Internal,
 }
 
+/// A cause that callers act on. No program compares the text of a message.
+///
+/// The directory stores codes by their position, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorCode {
+    /// Another table has the name.
+    TableExists,
+    /// No table has the name.
+    TableMissing,
+    TableDropped,
+    /// A replacement has read its own table, whose rows or columns have changed since.
+    TableChanged,
+    /// The container has passed its table's retention.
+    ContainerExpired,
+    /// The table of the first attempt is gone, so no retry can find that attempt's outcome.
+    OutcomeLost,
+    /// A pushed-down function needs more work than a node gives to one batch.
+    WorkLimit,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
     pub kind: ErrorKind,
+    pub code: Option<ErrorCode>,
     pub message: String,
 }
 
@@ -47,7 +68,7 @@ macro_rules! define_constructors {
 
 impl Error {
     pub fn new(kind: ErrorKind, message: impl Display) -> Self {
-        Self { kind, message: message.to_string() }
+        Self { kind, code: None, message: message.to_string() }
     }
 
     define_constructors! {
@@ -62,13 +83,22 @@ impl Error {
         internal => Internal,
     }
 
-    /// Prefixes the message with `context` and keeps the kind.
+    /// Prefixes the message with `context` and keeps the kind and the code.
     pub fn with_context(self, context: impl Display) -> Self {
-        Self::new(self.kind, format_args!("{context}: {}", self.message))
+        Self { message: format!("{context}: {}", self.message), ..self }
     }
 
     pub fn with_kind(self, kind: ErrorKind) -> Self {
         Self { kind, ..self }
+    }
+
+    pub fn with_code(self, code: ErrorCode) -> Self {
+        Self { code: Some(code), ..self }
+    }
+
+    /// Returns whether the request was rejected for the cause `code`. That excludes an unknown outcome with that cause.
+    pub fn is_rejection(&self, code: ErrorCode) -> bool {
+        self.kind == ErrorKind::InvalidInput && self.code == Some(code)
     }
 }
 

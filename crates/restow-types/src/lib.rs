@@ -28,7 +28,7 @@ pub use block::{
 };
 pub use codec::{deserialize, serialize, serialize_in_parts};
 pub use column_statistics_list::ColumnStatisticsList;
-pub use error::{Error, ErrorKind, Result};
+pub use error::{Error, ErrorCode, ErrorKind, Result};
 pub use global_index::{
     GlobalIndex, GlobalIndexDefinition, GlobalIndexes, IndexChangeKind, IndexChangeRecord, KeyAxis, KeyCell,
     KeyInterval, KeyRegion, Partition, PartitionState, SegmentHeader, SplitPoint,

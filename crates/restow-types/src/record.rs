@@ -8,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::{Error, ErrorKind, Result, deserialize};
 
 /// The version of the data directory and of the records in it.
-pub const STORAGE_FORMAT_VERSION: u8 = 3;
+pub const STORAGE_FORMAT_VERSION: u8 = 4;
 
 /// Precedes the version. Records of version 1 have neither, and start with a varint. These bytes are an overlong
 /// varint, which postcard never writes.
@@ -25,8 +25,13 @@ pub trait Record: Serialize + DeserializeOwned {
     /// The type as version 1 stored it, which is `Self` only while its encoding is unchanged.
     type V1: Serialize + DeserializeOwned + Into<Self>;
 
-    /// Decodes a record of version 2. The default is right only while the type's encoding is unchanged since then.
+    /// Decodes a record of version 2. The default is right only if version 3 has the same encoding.
     fn deserialize_v2(body: &[u8]) -> Result<Self> {
+        Self::deserialize_v3(body)
+    }
+
+    /// Decodes a record of version 3. The default is right only while the type's encoding is unchanged since then.
+    fn deserialize_v3(body: &[u8]) -> Result<Self> {
         deserialize(body)
     }
 }
@@ -63,6 +68,7 @@ pub fn deserialize_record<T: Record>(bytes: &[u8]) -> Result<T> {
     let record = match version {
         1 => deserialize::<T::V1>(body).map(Into::into),
         2 => T::deserialize_v2(body),
+        3 => T::deserialize_v3(body),
         _ => deserialize(body),
     };
     record.map_err(|error| {
@@ -104,11 +110,11 @@ mod tests {
     fn a_later_version_is_named_and_differs_from_corruption() {
         let mut bytes = serialize_record(&Pair(1, 2));
         assert_eq!(deserialize_record::<Pair>(&bytes[..4]).unwrap_err().kind, ErrorKind::Corruption);
-        bytes[2] = 4;
+        bytes[2] = 5;
         let error = deserialize_record::<Pair>(&bytes).unwrap_err();
         assert_eq!(error.kind, ErrorKind::InvalidInput);
         assert!(
-            error.message.contains("format version 4, and this program reads up to version 3"),
+            error.message.contains("format version 5, and this program reads up to version 4"),
             "{error}"
         );
     }

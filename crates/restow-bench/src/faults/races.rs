@@ -42,12 +42,13 @@ impl Worker {
     fn choose_racing_statement(&mut self, value: u64) -> RacingStatement {
         // The round begins with a table of the first name.
         let name = usize::from(self.random.random_bool(0.3));
-        match self.random.random_range(0..9) {
+        match self.random.random_range(0..11) {
             0 => RacingStatement::Create { name, value },
             1 => RacingStatement::Replace { name, value },
             2 | 3 => RacingStatement::Insert { name, value },
             4..=6 => RacingStatement::Rename { name },
             7 => RacingStatement::Drop { name },
+            8 | 9 => RacingStatement::Rebuild { name, value },
             _ => RacingStatement::Select { name },
         }
     }
@@ -60,6 +61,12 @@ impl Worker {
             }
             RacingStatement::Replace { name, value } => {
                 format!("CREATE OR REPLACE TABLE {} AS SELECT {value} AS value", names[name])
+            }
+            RacingStatement::Rebuild { name, value } => {
+                format!(
+                    "CREATE OR REPLACE TABLE {0} AS SELECT value FROM {0} UNION ALL SELECT {value}",
+                    names[name]
+                )
             }
             RacingStatement::Insert { name, value } => {
                 format!("INSERT INTO {} VALUES ({value})", names[name])

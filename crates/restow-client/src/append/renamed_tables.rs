@@ -8,7 +8,7 @@ use std::sync::Arc;
 use restow_protocol::messages::directory::{FindTable, TableLocation};
 use restow_protocol::messages::placement::GetPlacement;
 use restow_types::directory::create_missing_table_error;
-use restow_types::{Error, ErrorKind, GroupId, Result, TableId, TableVersion};
+use restow_types::{Error, ErrorCode, ErrorKind, GroupId, Result, TableId, TableVersion};
 
 use crate::statement_commit::compute_digest;
 use crate::{Client, Receipt, StatementCommit, TableSnapshot};
@@ -38,19 +38,17 @@ pub enum StatedTable {
     Dropped,
 }
 
-const DROPPED_RETRY_CAUSE: &str = "was dropped or replaced after the first attempt with this id";
-
 /// The first attempt's rows may have been read or copied before the drop, so neither success nor failure would be true.
 pub fn create_dropped_retry_error(name: &str) -> Error {
     Error::outcome_unknown(format!(
-        "table {name:?} {DROPPED_RETRY_CAUSE}, whose outcome no retry can find anymore; to add the rows to the \
-         table that now has the name, use a new id"
-    ))
+        "table {name:?} was dropped or replaced after the first attempt with this id, whose outcome no retry can find \
+         anymore; to add the rows to the table that now has the name, use a new id"
+    )).with_code(ErrorCode::OutcomeLost)
 }
 
 /// Returns whether `error` is an unknown outcome that a retry with the same id can settle.
 pub fn needs_retry_hint(error: &Error) -> bool {
-    error.kind == ErrorKind::OutcomeUnknown && !error.message.contains(DROPPED_RETRY_CAUSE)
+    error.kind == ErrorKind::OutcomeUnknown && error.code != Some(ErrorCode::OutcomeLost)
 }
 
 impl Client {

@@ -55,8 +55,14 @@ impl Client {
         let publish = async {
             let byte_count = self.fill_table(table, &backup, directory).await.map_err(mark_unsubmitted)?;
             let request_id = self.create_request_id().await?;
-            self.call_directory(&PublishTable { table, name: name.to_owned(), replaces: false, request_id })
-                .await?;
+            self.call_directory(&PublishTable {
+                table,
+                name: name.to_owned(),
+                replaces: false,
+                source: None,
+                request_id,
+            })
+            .await?;
             Ok(byte_count)
         };
         let result: Result<u64> = tokio::select! {

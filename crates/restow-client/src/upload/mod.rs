@@ -19,10 +19,9 @@ use restow_protocol::messages::container::{
 };
 use restow_protocol::{Backoff, CallError};
 use restow_types::container::{CommitId, Rejection};
-use restow_types::table::is_dropped_table_error;
 use restow_types::{
-    BlockId, ContainerId, ContainerVersion, Error, ErrorKind, GroupId, Result, TableId, TableVersion,
-    UploadId,
+    BlockId, ContainerId, ContainerVersion, Error, ErrorCode, ErrorKind, GroupId, Result, TableId,
+    TableVersion, UploadId,
 };
 
 use self::attempt::Attempt;
@@ -320,7 +319,7 @@ impl Upload {
         self.attempt = None;
         Err(match error.kind {
             // The rows may have committed, and been read, before the drop.
-            _ if self.may_be_submitted && is_dropped_table_error(&error) => error
+            _ if self.may_be_submitted && error.is_rejection(ErrorCode::TableDropped) => error
                 .with_context("the commit was submitted, and its id has ended with its table")
                 .with_kind(ErrorKind::OutcomeUnknown),
             // These follow from the committed state, which has no commit with this id and these contents.

@@ -11,10 +11,9 @@ use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExist
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use restow_client::{
-    AppendOptions, Error, Result, Right, SqlParameter, StatementCommit, TableCreation, TableOptions,
-    measure_batch,
+    AppendOptions, Error, ErrorCode, Result, Right, SqlParameter, StatementCommit, TableCreation,
+    TableOptions, measure_batch,
 };
-use restow_types::directory::create_duplicate_name_error;
 use tonic::{Code, Request, Status};
 
 use super::id_header::{ID_HINT, get_header_id};
@@ -160,7 +159,7 @@ pub(super) async fn ingest_rows(
             let result = client
                 .create_table_with_commit(table, &schema, batches, TableOptions::default(), false, &commit)
                 .await;
-            return result.map_err(|error| match error == create_duplicate_name_error(table) {
+            return result.map_err(|error| match error.is_rejection(ErrorCode::TableExists) {
                 true => Error::invalid_input(format!(
                     "table {table:?} already exists; use the mode append or replace"
                 )),

@@ -7,9 +7,10 @@ use restow_protocol::TableHandle;
 use restow_protocol::messages::container::PublishedCommit;
 use restow_protocol::messages::table::{FindTableVersion, Publish, PublishResponse};
 use restow_state::container::{CommitReceipt, ContainerCommand, Rejection};
-use restow_state::table::{Publication, create_dropped_table_error, create_expired_container_error};
+use restow_state::table::{Publication, create_expired_container_error};
 use restow_types::{
-    ContainerKey, ContainerVersion, ContentHash, Error, ErrorKind, Result, TableVersion, WitnessRecord,
+    ContainerKey, ContainerVersion, ContentHash, Error, ErrorCode, ErrorKind, Result, TableVersion,
+    WitnessRecord,
 };
 
 use super::ContainerReplica;
@@ -97,7 +98,6 @@ impl Leadership {
         };
         let key = self.replica.key;
         let (mut is_dropped, mut is_expired) = (false, false);
-        let expiry = create_expired_container_error(key.container).message;
         // An earlier container's commit was published with its seal.
         if receipt.container == key.container {
             match self.publish_version(receipt.version).await {
@@ -106,10 +106,8 @@ impl Leadership {
                 }
                 Ok(_) => {}
                 // An earlier call, or another leader, may have published the commit before the drop.
-                Err(error) if error.message == create_dropped_table_error(key.table).message => {
-                    is_dropped = true
-                }
-                Err(error) if error.message == expiry => is_expired = true,
+                Err(error) if error.code == Some(ErrorCode::TableDropped) => is_dropped = true,
+                Err(error) if error.code == Some(ErrorCode::ContainerExpired) => is_expired = true,
                 Err(error) => return Err(report_unknown_outcome(error)),
             }
         }
@@ -125,6 +123,7 @@ impl Leadership {
             }
             None if is_dropped => Err(create_uncommitted_error(&table)),
             None if is_expired => {
+                let expiry = create_expired_container_error(key.container);
                 let error = Error::conflict(format!("{expiry}, and nothing was committed"));
                 let state = self.replica.storage.state.read();
                 let is_append = state.iter_append_records(None).any(|append| append.receipt == receipt);

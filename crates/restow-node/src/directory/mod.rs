@@ -241,7 +241,10 @@ impl DirectoryService {
             let placement = self
                 .get_replica()?
                 .read_applied(|state| state.get_placement(GroupId::Container(key)).cloned());
-            Ok(placement.ok_or_else(|| Error::invalid_input(format!("{key} has been dropped")))?)
+            Ok(placement.ok_or_else(|| {
+                Error::invalid_input(format!("{key} has been dropped"))
+                    .with_code(restow_types::ErrorCode::TableDropped)
+            })?)
         };
         try_join_all(request.containers.iter().cloned().map(place_container)).await
     }

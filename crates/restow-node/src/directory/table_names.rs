@@ -18,7 +18,7 @@ use restow_protocol::{Access, Authenticated, HandlerError, Right, Router};
 use restow_state::directory::{
     DirectoryCommand, DirectoryState, NameChange, NameCommand, NodeState, RequestId,
 };
-use restow_types::{Error, GroupId, NodeId, Result, TableId, TableVersion};
+use restow_types::{Error, ErrorCode, GroupId, NodeId, Result, TableId, TableVersion};
 use tokio::time::{sleep, timeout};
 
 use crate::directory::DirectoryService;
@@ -88,9 +88,15 @@ impl DirectoryService {
     }
 
     async fn publish_table(self: Arc<Self>, request: PublishTable) -> Result<(), HandlerError> {
-        let PublishTable { table, name, replaces, request_id } = request;
-        let command = NameCommand::PublishTable { table, name, replaces };
-        self.change_name(request_id, command, NameChange::Replace { successor: table }).await
+        let PublishTable { table, name, replaces, source, request_id } = request;
+        let Some((source, contents_hash)) = source.filter(|_| replaces) else {
+            let command = NameCommand::PublishTable { table, name, replaces };
+            return self.change_name(request_id, command, NameChange::Replace { successor: table }).await;
+        };
+        let change_id = request_id.nonce;
+        let command = NameCommand::ReplaceSource { table, name, source, contents_hash, change_id };
+        let change = NameChange::ReplaceUnchanged { successor: table, contents_hash, change_id };
+        self.change_name(request_id, command, change).await
     }
 
     async fn find_published_table(
@@ -221,8 +227,21 @@ impl Coordinator {
                 DirectoryCommand::ChangeName(NameCommand::FinishRename { table, change_id })
             }
             NameChange::Replace { .. } | NameChange::Drop { .. } => {
-                pool.call_leader(group, &replicas, &DropTable { table }, deadline).await?;
+                pool.call_leader(group, &replicas, &DropTable { table, contents_hash: None }, deadline)
+                    .await?;
                 DirectoryCommand::DropTable { table }
+            }
+            NameChange::ReplaceUnchanged { contents_hash, change_id, .. } => {
+                let request = DropTable { table, contents_hash: Some(contents_hash) };
+                match pool.call_leader(group, &replicas, &request, deadline).await {
+                    Err(error) if error.code == Some(ErrorCode::TableChanged) => {
+                        DirectoryCommand::ChangeName(NameCommand::AbortReplacement {
+                            source: table,
+                            change_id,
+                        })
+                    }
+                    result => result.map(|_| DirectoryCommand::DropTable { table })?,
+                }
             }
         };
         self.directory.propose(&command).await

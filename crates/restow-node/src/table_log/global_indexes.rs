@@ -145,11 +145,7 @@ impl TableLogService {
         Authenticated { caller, request }: Authenticated<ClaimOrganizerLease>,
     ) -> Result<LeaseOutcome, HandlerError> {
         if self.is_dropped(request.table) {
-            return Err(restow_types::Error::invalid_input(format!(
-                "table {} has been dropped",
-                request.table
-            ))
-            .into());
+            return Err(restow_types::table::create_dropped_table_error(request.table).into());
         }
         self.get_log(request.table)?.check_leadership()?;
         Ok(self.organizer_leases.claim_lease(

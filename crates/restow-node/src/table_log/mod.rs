@@ -339,9 +339,12 @@ impl TableLogService {
         self.propose_if_current(table, base_version, TableCommand::SetLayout(layout)).await
     }
 
-    async fn drop_table(self: Arc<Self>, DropTable { table }: DropTable) -> Result<(), HandlerError> {
+    async fn drop_table(self: Arc<Self>, request: DropTable) -> Result<(), HandlerError> {
+        let DropTable { table, contents_hash } = request;
         if !self.is_dropped(table) {
-            self.get_log(table)?.propose(&TableCommand::Drop).await?;
+            let command = contents_hash
+                .map_or(TableCommand::Drop, |contents_hash| TableCommand::DropUnchanged { contents_hash });
+            self.get_log(table)?.propose(&command).await?;
         }
         Ok(())
     }

@@ -25,7 +25,7 @@ use crate::security::{AcceptedStream, ClientTls, ServerTls, TokenRejection, is_c
 use crate::{AccessSnapshot, Authenticator, Caller, ClusterConfig, ClusterFile, Token};
 
 /// Every release that changes a message has a new one. The hello's length and `OTHER_VERSION` never change.
-const PROTOCOL_VERSION: u8 = 4;
+const PROTOCOL_VERSION: u8 = 5;
 /// A node of this version closes the connection of any other without a status.
 const NO_MISMATCH_REPLY_VERSION: u8 = 2;
 const MAGIC_BYTES: usize = 8;

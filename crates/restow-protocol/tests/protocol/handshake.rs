@@ -90,13 +90,13 @@ async fn a_server_tells_a_caller_of_another_protocol_version_its_own() {
     stream.write_all(&[&b"RESTOW\x00\x02"[..], &[0; 32]].concat()).await.unwrap();
     let mut reply = Vec::new();
     stream.read_to_end(&mut reply).await.unwrap();
-    assert_eq!(reply, [5, 4]);
+    assert_eq!(reply, [5, 5]);
 }
 
 #[tokio::test]
 async fn a_caller_names_both_protocol_versions_at_once() {
     // Version 2 answers only its own hellos.
-    for (version, reply_to_own_version, reply_to_others) in [(2, &[3][..], &[][..]), (5, &[], &[5, 5])] {
+    for (version, reply_to_own_version, reply_to_others) in [(2, &[3][..], &[][..]), (6, &[], &[5, 6])] {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let mut server = start_server(&CONFIG).await;
         server.entry.address = listener.local_addr().unwrap().to_string();
@@ -115,7 +115,7 @@ async fn a_caller_names_both_protocol_versions_at_once() {
         let error =
             pool.call_leader(GroupId::Directory, &[NodeId(1)], &Echo(()), deadline).await.unwrap_err();
         assert_eq!(error.kind, ErrorKind::InvalidInput);
-        let expected = format!("protocol version {version}, and this program speaks version 4");
+        let expected = format!("protocol version {version}, and this program speaks version 5");
         assert!(error.message.contains(&expected), "{error}");
     }
 }

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::sync::OnceLock;
 
 use arrow::array::ArrayRef;
-use restow_types::{ColumnType, Error, ErrorKind, Result};
+use restow_types::{ColumnType, Error, ErrorCode, ErrorKind, Result};
 
 use crate::interruption::check_interruption;
 
@@ -74,10 +74,10 @@ impl WorkBudget {
 }
 
 pub(crate) fn create_work_limit_error() -> Error {
-    Error::invalid_input(WORK_LIMIT_MESSAGE)
+    Error::invalid_input(WORK_LIMIT_MESSAGE).with_code(ErrorCode::WorkLimit)
 }
 
 /// Whether a batch reaches the limit depends on the layout, so a client scans such a page itself, without a limit.
 pub fn is_work_limit_error(error: &Error) -> bool {
-    error.kind == ErrorKind::InvalidInput && error.message.ends_with(WORK_LIMIT_MESSAGE)
+    error.is_rejection(ErrorCode::WorkLimit)
 }

@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use restow_types::{ContainerKey, GroupId, Lineage, NodeId, Record, Result, TableId, deserialize};
+use restow_types::{ContainerKey, ErrorCode, GroupId, Lineage, NodeId, Record, Result, TableId, deserialize};
 use serde::Deserialize;
 
 use super::names::NameState;
 use super::recovery::DiskEntry;
+use super::requests::{RejectedRequest, RequestLog};
 use super::{
     Assignment, DirectoryCommand, DirectoryState, NodeEntry, Placement, TableEntry, TokenList, Topology,
 };
@@ -18,6 +19,10 @@ impl Record for DirectoryState {
 
     fn deserialize_v2(body: &[u8]) -> Result<Self> {
         deserialize::<DirectoryStateV2>(body).map(Into::into)
+    }
+
+    fn deserialize_v3(body: &[u8]) -> Result<Self> {
+        deserialize::<DirectoryStateV3>(body).map(Into::into)
     }
 }
 
@@ -59,6 +64,40 @@ impl From<DirectoryStateV2> for DirectoryState {
             drop_token_versions: Default::default(),
         }
     }
+}
+
+/// Postcard encodes a nested structure as the sequence of its fields.
+#[derive(Deserialize)]
+struct DirectoryStateV3 {
+    earlier_fields: DirectoryStateV2,
+    discarded_outcome_count: u64,
+    outcomes: Vec<(u64, Result<(), String>)>,
+    drop_token_versions: BTreeMap<usize, u64>,
+}
+
+impl From<DirectoryStateV3> for DirectoryState {
+    fn from(old: DirectoryStateV3) -> Self {
+        let outcomes =
+            old.outcomes.into_iter().map(|(nonce, outcome)| (nonce, outcome.map_err(convert_rejection)));
+        Self {
+            requests: RequestLog {
+                discarded_count: old.discarded_outcome_count,
+                outcomes: outcomes.collect(),
+            },
+            drop_token_versions: old.drop_token_versions,
+            ..old.earlier_fields.into()
+        }
+    }
+}
+
+/// Version 3 stored only the message, with these endings.
+fn convert_rejection(message: String) -> RejectedRequest {
+    let codes = [
+        (" already exists; drop it or use another name", ErrorCode::TableExists),
+        (" does not exist; create it with CREATE TABLE or append --create", ErrorCode::TableMissing),
+    ];
+    let code = codes.into_iter().find_map(|(ending, code)| message.ends_with(ending).then_some(code));
+    RejectedRequest { code, message }
 }
 
 impl Record for DirectoryCommand {

@@ -6,7 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use restow_types::{Error, Result, TableId, TableSchema};
+use restow_types::table::create_changed_table_error;
+use restow_types::{ContentHash, Error, Result, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -30,6 +31,17 @@ pub enum NameCommand {
     /// Begins the drop of the table that has `name`, which the release of its name finishes. With `table`, any other
     /// table counts as missing.
     DropTable { name: String, table: Option<TableId>, change_id: u64 },
+    /// [`Self::PublishTable`] for a table whose rows come from `source`, which must still have the name. The log of
+    /// `source` decides whether it still has `contents_hash`.
+    ReplaceSource {
+        table: TableId,
+        name: String,
+        source: TableId,
+        contents_hash: ContentHash,
+        change_id: u64,
+    },
+    /// Follows the rejection of that replacement by the log of `source`, and discards the new table.
+    AbortReplacement { source: TableId, change_id: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,6 +49,17 @@ pub enum NameChange {
     Rename { new_name: String, change_id: u64 },
     Replace { successor: TableId },
     Drop { change_id: u64 },
+    ReplaceUnchanged { successor: TableId, contents_hash: ContentHash, change_id: u64 },
+}
+
+impl NameChange {
+    /// Returns the table that gets the name when its holder is dropped.
+    pub(super) fn get_successor(&self) -> Option<TableId> {
+        match self {
+            Self::Replace { successor } | Self::ReplaceUnchanged { successor, .. } => Some(*successor),
+            Self::Rename { .. } | Self::Drop { .. } => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,8 +127,18 @@ impl DirectoryState {
             }
             NameCommand::FinishRename { table, change_id } => self.finish_rename(table, change_id),
             NameCommand::PublishTable { table, name, replaces } => {
-                self.publish_table(table, &name, replaces)?
+                self.publish_table(table, &name, |holder| match holder {
+                    Some(_) if !replaces => Err(create_duplicate_name_error(&name)),
+                    _ => Ok(NameChange::Replace { successor: table }),
+                })?
             }
+            NameCommand::ReplaceSource { table, name, source, contents_hash, change_id } => {
+                let change = NameChange::ReplaceUnchanged { successor: table, contents_hash, change_id };
+                self.publish_table(table, &name, |holder| {
+                    (holder == Some(source)).then_some(change).ok_or_else(create_changed_table_error)
+                })?
+            }
+            NameCommand::AbortReplacement { source, change_id } => self.abort_replacement(source, change_id),
             NameCommand::DiscardTable { table } => {
                 if self.names.staged_tables.contains(&table) {
                     self.drop_table(table);
@@ -140,12 +173,12 @@ impl DirectoryState {
             self.table_ids.remove(&key);
         }
         let change = self.names.pending_changes.remove(&table);
-        if matches!(change, Some(NameChange::Replace { .. } | NameChange::Drop { .. })) {
+        if !matches!(change, None | Some(NameChange::Rename { .. })) {
             // The entry stays forever, and a table can be replaced every minute.
             entry.initial_schema = TableSchema { columns: Vec::new() };
         }
         match change {
-            Some(NameChange::Replace { successor })
+            Some(NameChange::Replace { successor } | NameChange::ReplaceUnchanged { successor, .. })
                 if self.get_table(successor).is_some_and(|successor| !successor.is_dropped) =>
             {
                 self.table_ids.insert(key, successor);
@@ -199,7 +232,28 @@ impl DirectoryState {
         }
     }
 
-    fn publish_table(&mut self, table: TableId, name: &str, replaces: bool) -> Result<()> {
+    fn abort_replacement(&mut self, source: TableId, aborted_id: u64) {
+        if let Some(&NameChange::ReplaceUnchanged { successor, change_id, .. }) =
+            self.names.pending_changes.get(&source)
+            && change_id == aborted_id
+        {
+            self.names.pending_changes.remove(&source);
+            self.requests.reject_request(change_id, create_changed_table_error());
+            if self.get_table(successor).is_some_and(|entry| !entry.is_dropped) {
+                // It has never had the name.
+                self.names.staged_tables.insert(successor);
+                self.drop_table(successor);
+            }
+        }
+    }
+
+    /// `plan_change` gets the table that has `name`, if any, and returns the change of that table.
+    fn publish_table(
+        &mut self,
+        table: TableId,
+        name: &str,
+        plan_change: impl FnOnce(Option<TableId>) -> Result<NameChange>,
+    ) -> Result<()> {
         if !self.names.staged_tables.contains(&table) {
             return self.check_not_discarded(table);
         }
@@ -208,9 +262,10 @@ impl DirectoryState {
                 "table {table} was not staged under the name {name:?}"
             )));
         }
-        match self.find_table(name).map(|holder| holder.id) {
-            Some(_) if !replaces => return Err(create_duplicate_name_error(name)),
-            Some(holder) => self.begin_name_change(holder, name, NameChange::Replace { successor: table })?,
+        let holder = self.find_table(name).map(|holder| holder.id);
+        let change = plan_change(holder)?;
+        match holder {
+            Some(holder) => self.begin_name_change(holder, name, change)?,
             None => _ = self.table_ids.insert(name.to_ascii_lowercase(), table),
         }
         self.names.staged_tables.remove(&table);

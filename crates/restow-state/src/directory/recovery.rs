@@ -256,11 +256,7 @@ impl DirectoryState {
     /// a lost entry then wins, and the other table gets a suffix.
     fn rebuild_table_names(&mut self, known_count: usize) {
         let mut nameless_tables = self.names.staged_tables.clone();
-        for change in self.names.pending_changes.values() {
-            if let NameChange::Replace { successor } = change {
-                nameless_tables.insert(*successor);
-            }
-        }
+        nameless_tables.extend(self.names.pending_changes.values().filter_map(NameChange::get_successor));
         let tables = self.tables.get_entries().iter().enumerate();
         let tables = tables.filter(|(_, it)| !it.is_dropped && !nameless_tables.contains(&it.id));
         let mut claims = Vec::from_iter(tables.map(|(index, entry)| {

@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use restow_types::{Error, ErrorKind, Result};
+use restow_types::{Error, ErrorCode, ErrorKind, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{DirectoryCommand, DirectoryState, NameCommand, RequestId, create_duplicate_name_error};
@@ -16,24 +16,41 @@ const MAX_MESSAGE_BYTES: usize = 2048;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct RequestLog {
-    discarded_count: u64,
-    /// By nonce, oldest first. A rejection is of kind `InvalidInput`, and has its message here.
-    outcomes: VecDeque<(u64, Result<(), String>)>,
+    pub discarded_count: u64,
+    /// By nonce, oldest first.
+    pub outcomes: VecDeque<(u64, Result<(), RejectedRequest>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct RejectedRequest {
+    pub code: Option<ErrorCode>,
+    pub message: String,
+}
+
+impl From<Error> for RejectedRequest {
+    fn from(Error { code, message, .. }: Error) -> Self {
+        Self { code, message: message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].to_owned() }
+    }
+}
+
+impl From<RejectedRequest> for Error {
+    fn from(RejectedRequest { code, message }: RejectedRequest) -> Self {
+        let kind =
+            if code == Some(ErrorCode::TableChanged) { ErrorKind::Conflict } else { ErrorKind::InvalidInput };
+        Self { kind, code, message }
+    }
 }
 
 impl RequestLog {
     /// Changes the outcome of a request whose pending change has failed.
     pub fn reject_request(&mut self, nonce: u64, error: Error) {
         if let Some((_, outcome)) = self.outcomes.iter_mut().rfind(|(other, _)| *other == nonce) {
-            *outcome = Err(error.message);
+            *outcome = Err(error.into());
         }
     }
 
     fn record_outcome(&mut self, nonce: u64, outcome: &Result<()>) {
-        let truncate_message = |Error { message, .. }: Error| {
-            message[..message.floor_char_boundary(MAX_MESSAGE_BYTES)].to_owned()
-        };
-        self.outcomes.push_back((nonce, outcome.clone().map_err(truncate_message)));
+        self.outcomes.push_back((nonce, outcome.clone().map_err(Into::into)));
         if self.outcomes.len() > MAX_OUTCOME_COUNT {
             self.outcomes.pop_front();
             self.discarded_count += 1;
@@ -51,7 +68,7 @@ impl DirectoryState {
     pub fn find_outcome(&self, id: RequestId) -> Option<Result<()>> {
         let RequestLog { discarded_count, outcomes } = &self.requests;
         match outcomes.iter().rfind(|(nonce, _)| *nonce == id.nonce) {
-            Some((_, outcome)) => Some(outcome.clone().map_err(Error::invalid_input)),
+            Some((_, outcome)) => Some(outcome.clone().map_err(Into::into)),
             None if (*discarded_count..=self.count_requests()).contains(&id.base_count) => None,
             None => Some(Err(Error::outcome_unknown(
                 "the directory no longer has the request's outcome; check whether it took effect",
@@ -67,7 +84,9 @@ impl DirectoryState {
             self.drop_token_versions.entry(self.dropped_tables.len()).or_insert(self.tokens.get_version());
         }
         let published_table = match command {
-            DirectoryCommand::ChangeName(NameCommand::PublishTable { table, .. }) => Some(table),
+            DirectoryCommand::ChangeName(
+                NameCommand::PublishTable { table, .. } | NameCommand::ReplaceSource { table, .. },
+            ) => Some(table),
             _ => None,
         };
         let outcome = self.check_names(&command).and_then(|()| self.apply(command));
@@ -90,9 +109,9 @@ impl DirectoryState {
                 self.check_name_settled(name)?;
                 self.find_table(name).map_or(Ok(()), |_| Err(create_duplicate_name_error(name)))
             }
-            DirectoryCommand::ChangeName(NameCommand::PublishTable { name, .. }) => {
-                self.check_name_settled(name)
-            }
+            DirectoryCommand::ChangeName(
+                NameCommand::PublishTable { name, .. } | NameCommand::ReplaceSource { name, .. },
+            ) => self.check_name_settled(name),
             _ => Ok(()),
         }
     }

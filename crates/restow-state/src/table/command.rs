@@ -121,4 +121,8 @@ pub enum TableCommand {
         position: LogPosition,
         appends: Vec<AppendRecord>,
     },
+    /// [`Self::Drop`], unless the table no longer has `contents_hash`. No later copy of it can then take effect.
+    DropUnchanged {
+        contents_hash: ContentHash,
+    },
 }

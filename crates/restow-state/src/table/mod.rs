@@ -100,7 +100,7 @@ impl TableState {
 
     /// Applies a committed log entry, and returns the first table version that includes its effect.
     pub fn apply(&mut self, command: TableCommand) -> Result<TableVersion> {
-        if self.is_dropped && command != TableCommand::Drop {
+        if self.is_dropped && !matches!(command, TableCommand::Drop | TableCommand::DropUnchanged { .. }) {
             return Err(create_dropped_table_error(self.snapshot.id));
         }
         match command {
@@ -186,6 +186,12 @@ impl TableState {
                 return self.apply_if_current(base_version, *command);
             }
             TableCommand::Drop => self.is_dropped = true,
+            TableCommand::DropUnchanged { contents_hash } => {
+                if !self.is_dropped && self.snapshot.compute_contents_hash() != contents_hash {
+                    return Err(create_changed_table_error());
+                }
+                self.is_dropped = true;
+            }
             TableCommand::SealEarly { container } => {
                 self.check_early_seal(container)?;
                 self.seal_container(container);

@@ -87,12 +87,9 @@ fn change_of_global_indexes_conflicts_with_a_rename_unless_it_has_committed() {
 }
 
 /// Only a confirmed table keeps its name if a forced recovery of the directory loses its publication.
-#[test]
-fn replacement_is_confirmed_without_a_second_request() {
-    let mut directory = create_directory(3);
-    let name = directory.get_table(TableId(0)).unwrap().name.clone();
+fn stage_table(directory: &mut DirectoryState, name: &str) -> TableId {
     let creation = DirectoryCommand::CreateTable {
-        name: name.clone(),
+        name: name.to_owned(),
         schema: create_schema(),
         options: Default::default(),
         request_id: 1,
@@ -102,7 +99,46 @@ fn replacement_is_confirmed_without_a_second_request() {
         is_staged: true,
     };
     directory.apply(creation).unwrap();
-    let table = *directory.get_staged_tables().first().unwrap();
+    *directory.get_staged_tables().first().unwrap()
+}
+
+#[test]
+fn an_aborted_replacement_keeps_the_source_and_reports_a_conflict_to_every_copy() {
+    let mut directory = create_directory(3);
+    let source = TableId(0);
+    let name = directory.get_table(source).unwrap().name.clone();
+    let table = stage_table(&mut directory, &name);
+    let create_replacement = |directory: &DirectoryState, source| {
+        let command = NameCommand::ReplaceSource {
+            table,
+            name: name.clone(),
+            source,
+            contents_hash: Default::default(),
+            change_id: directory.count_requests(),
+        };
+        create_request(directory, DirectoryCommand::ChangeName(command))
+    };
+    let other_source = create_replacement(&directory, TableId(7));
+    assert_eq!(directory.apply(other_source).unwrap_err().kind, ErrorKind::Conflict);
+
+    let change_id = directory.count_requests();
+    let replacement = create_replacement(&directory, source);
+    directory.apply(replacement.clone()).unwrap();
+    let create_abort =
+        |change_id| DirectoryCommand::ChangeName(NameCommand::AbortReplacement { source, change_id });
+    directory.apply(create_abort(change_id + 1)).unwrap();
+    assert!(directory.is_name_changing(&name));
+    directory.apply(create_abort(change_id)).unwrap();
+    assert_eq!(directory.apply(replacement).unwrap_err().kind, ErrorKind::Conflict);
+    assert_eq!(directory.find_table(&name).unwrap().id, source);
+    assert!(!directory.is_name_changing(&name) && directory.check_not_discarded(table).is_err());
+}
+
+#[test]
+fn replacement_is_confirmed_without_a_second_request() {
+    let mut directory = create_directory(3);
+    let name = directory.get_table(TableId(0)).unwrap().name.clone();
+    let table = stage_table(&mut directory, &name);
     assert!(!directory.is_table_confirmed(table));
     let publication = NameCommand::PublishTable { table, name: name.clone(), replaces: true };
     directory.apply(create_request(&directory, DirectoryCommand::ChangeName(publication))).unwrap();

@@ -131,6 +131,11 @@ pub enum RacingStatement {
     Select {
         name: usize,
     },
+    /// Replaces the table with its own rows and `value`.
+    Rebuild {
+        name: usize,
+        value: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

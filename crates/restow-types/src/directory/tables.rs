@@ -148,10 +148,12 @@ pub fn validate_table_name(name: &str) -> Result<()> {
 
 pub fn create_duplicate_name_error(name: &str) -> Error {
     Error::invalid_input(format!("table {name:?} already exists; drop it or use another name"))
+        .with_code(crate::ErrorCode::TableExists)
 }
 
 pub fn create_missing_table_error(name: &str) -> Error {
     Error::invalid_input(format!(
         "table {name:?} does not exist; create it with CREATE TABLE or append --create"
     ))
+    .with_code(crate::ErrorCode::TableMissing)
 }

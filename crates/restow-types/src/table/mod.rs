@@ -17,5 +17,5 @@ pub use outline::{OutlineUpdate, TableOutline, VersionSummary};
 pub use segment::{ChunkLocation, Segment};
 pub use snapshot::{
     ContainerEntry, MIN_AUTOMATIC_ROWS, Publication, TableDelta, TableOptions, TableSnapshot,
-    create_dropped_table_error, create_expired_container_error, is_dropped_table_error,
+    create_changed_table_error, create_dropped_table_error, create_expired_container_error,
 };

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, GlobalIndexes, Lineage, NodeId, Result,
-    RowIdSet, Statistics, StoredSize, TableId, TableLayout, TableSchema, TableVersion,
+    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, ErrorCode, GlobalIndexes, Lineage,
+    NodeId, Result, RowIdSet, Statistics, StoredSize, TableId, TableLayout, TableSchema, TableVersion,
 };
 
 use super::ContainerList;
@@ -174,6 +174,22 @@ impl TableSnapshot {
         }
     }
 
+    /// Identifies the table's rows and columns. A reorganization or a seal keeps the hash, and no later version returns
+    /// to an earlier one's.
+    pub fn compute_contents_hash(&self) -> ContentHash {
+        let row_counts =
+            self.containers.iter().map(|it| (it.definition.id, it.publication.statistics.row_count));
+        let row_counts = Vec::from_iter(row_counts.filter(|(_, row_count)| *row_count > 0));
+        // Without it, rows that come and expire would leave no trace.
+        let expired_count = self.containers.get_id_count() - self.containers.count_entries();
+        ContentHash::compute(&crate::serialize(&(
+            self.lineage,
+            self.schema_version,
+            expired_count,
+            row_counts,
+        )))
+    }
+
     /// Returns `None` for a container that does not exist yet, or has expired.
     pub fn get_container(&self, id: ContainerId) -> Option<&Arc<ContainerEntry>> {
         self.containers.get(id)
@@ -266,14 +282,18 @@ impl TableSnapshot {
 
 /// What a table's log answers to a change after the table's drop.
 pub fn create_dropped_table_error(table: TableId) -> Error {
-    Error::invalid_input(format!("table {table} has been dropped"))
+    Error::invalid_input(format!("table {table} has been dropped")).with_code(ErrorCode::TableDropped)
 }
 
 pub fn create_expired_container_error(container: ContainerId) -> Error {
     Error::invalid_input(format!("container {container} has passed the table's retention"))
+        .with_code(ErrorCode::ContainerExpired)
 }
 
-/// Also matches the errors that give the table's name in place of its id.
-pub fn is_dropped_table_error(error: &Error) -> bool {
-    error.kind == crate::ErrorKind::InvalidInput && error.message.ends_with(" has been dropped")
+pub fn create_changed_table_error() -> Error {
+    Error::conflict(
+        "conflict: the table has changed since the statement read it, so it was not replaced; pause its writers and \
+         run the statement again",
+    )
+    .with_code(ErrorCode::TableChanged)
 }

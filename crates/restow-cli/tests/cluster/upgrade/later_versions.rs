@@ -10,7 +10,7 @@ use restow_types::{ContainerId, ContainerKey, GroupId, NodeId, Result, TableId};
 use super::*;
 use crate::values::{append_batches, assert_values, create_table};
 
-const BOTH_VERSIONS: &str = "format version 4, and this program reads up to version 3";
+const BOTH_VERSIONS: &str = "format version 5, and this program reads up to version 4";
 /// Backups and exports have their own version.
 const BOTH_FILE_VERSIONS: &str = "format version 3, and this program reads up to version 2";
 
@@ -43,7 +43,7 @@ async fn a_later_json_file_stops_the_node() {
     let mut cluster = start_stopped_node().await;
     for name in ["identity.json", "raft/disk.json", "replicas/table-0-log.json"] {
         let path = cluster.get_data_directory(0).join(name);
-        let original = write_later_json(&path, 4);
+        let original = write_later_json(&path, 5);
         assert_node_stops(&mut cluster, BOTH_VERSIONS).await;
         std::fs::write(path, original).unwrap();
     }
@@ -76,7 +76,7 @@ impl StateMachine for LaterRelease {
 async fn a_later_or_unknown_command_stops_the_node_at_every_start() {
     let container = GroupId::Container(ContainerKey { table: TableId(0), container: ContainerId(0) });
     for (group, command, expected_message) in [
-        (GroupId::Table(TableId(0)), &[0x80, 0, 4, 0], BOTH_VERSIONS),
+        (GroupId::Table(TableId(0)), &[0x80, 0, 5, 0], BOTH_VERSIONS),
         (container, &[0x80, 0, 2, 99], "the container's command is not valid in format version 2"),
     ] {
         let mut cluster = start_stopped_node().await;

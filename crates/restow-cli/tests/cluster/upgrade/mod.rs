@@ -26,7 +26,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test
 struct Fixture(TempDir);
 
 impl Fixture {
-    /// Release 0.1.0 wrote format 1, and 0.2.0 format 2.
+    /// Release 0.1.0 wrote format 1, 0.2.0 format 2, and commit f1f3d9e format 3.
     fn extract(format_version: u8) -> Self {
         let directory = TempDir::with_prefix("restow-").unwrap();
         let archive_path = format!("{FIXTURE_DIRECTORY}/format-{format_version}.tar.xz");

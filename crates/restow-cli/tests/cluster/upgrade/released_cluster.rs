@@ -36,6 +36,11 @@ async fn every_row_append_id_and_token_survives_the_upgrade_from_format_2() {
     assert_contents_survive(Fixture::extract(2), false).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn every_row_append_id_and_token_survives_the_upgrade_from_format_3() {
+    assert_contents_survive(Fixture::extract(3), false).await;
+}
+
 async fn assert_contents_survive(fixture: Fixture, has_learned_indexes: bool) {
     let cluster = fixture.start_cluster().await;
     let client = cluster.create_client();
@@ -79,6 +84,11 @@ async fn an_upgraded_cluster_appends_seals_reorganizes_restarts_and_rebuilds_a_n
 #[tokio::test(flavor = "multi_thread")]
 async fn an_upgraded_cluster_appends_seals_reorganizes_restarts_and_rebuilds_a_node_from_format_2() {
     assert_cluster_works(Fixture::extract(2)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_upgraded_cluster_appends_seals_reorganizes_restarts_and_rebuilds_a_node_from_format_3() {
+    assert_cluster_works(Fixture::extract(3)).await;
 }
 
 async fn assert_cluster_works(fixture: Fixture) {

@@ -17,6 +17,11 @@ async fn an_export_and_backups_load_into_a_new_cluster_from_format_2() {
     assert_files_load(Fixture::extract(2)).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_export_and_backups_load_into_a_new_cluster_from_format_3() {
+    assert_files_load(Fixture::extract(3)).await;
+}
+
 async fn assert_files_load(fixture: Fixture) {
     let cluster = start_cluster().await;
     for (backup, table) in [("indexed", "indexed"), ("expired", "restored")] {
@@ -32,8 +37,11 @@ async fn assert_files_load(fixture: Fixture) {
     let imported = drop_row_ids(read_table(&cluster, "imported", &[]).await);
     assert_same_rows(&imported, &drop_row_ids(fixture.read_expected_rows("indexed")));
 
-    for file in ["export/container-0000001.restow", "cluster/node1/containers/1-1.restow"] {
-        run_restow_json(&cluster, &["inspect", &fixture.get_argument(file)]).await;
+    let replica_files = std::fs::read_dir(fixture.get_path("cluster/node1/containers")).unwrap();
+    let replica_files = replica_files.map(|entry| entry.unwrap().path().to_str().unwrap().to_owned());
+    let replica_file = replica_files.filter(|path| path.ends_with("-1.restow")).min().unwrap();
+    for file in [fixture.get_argument("export/container-0000001.restow"), replica_file] {
+        run_restow_json(&cluster, &["inspect", &file]).await;
     }
     for table in ["indexed", "imported"] {
         run_restow_json(&cluster, &["append", table, &fixture.get_input("indexed", 5)]).await;

@@ -71,28 +71,31 @@ fn logs_of_format_2_replay_to_their_checkpoints() {
     assert_logs_replay(&Fixture::extract(2), expected_variants);
 }
 
+#[test]
+fn logs_of_format_3_replay_to_their_checkpoints() {
+    let expected_variants = [
+        vec![1, 3, 4, 6, 8, 9, 10, 12, 13, 14],
+        vec![1, 2, 3, 6, 7, 12, 14, 16, 17, 19, 20, 21],
+        vec![0, 1, 2, 4, 5, 7, 10, 14],
+    ];
+    assert_logs_replay(&Fixture::extract(3), expected_variants);
+}
+
 /// `expected_variants` has the commands of the directory, the table logs and the containers. Returns the number of
 /// compacted logs, whose replay starts at their checkpoint.
 fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) -> usize {
     let config = fixture.read_config();
     let [mut directories, mut tables, mut containers] = std::array::from_fn(|_| Coverage::default());
-    let mut groups = vec![GroupId::Directory];
-    for table in (0..12).map(TableId) {
-        groups.push(GroupId::Table(table));
-        groups
-            .extend((0..8).map(|id| GroupId::Container(ContainerKey { table, container: ContainerId(id) })));
-    }
     for node in &config.cluster.nodes {
         let path = fixture.get_path("cluster").join(&node.name);
-        let logs = read_stored_groups(&path.join("raft"), &groups).unwrap();
-        let read_log = |group| logs[groups.iter().position(|candidate| *candidate == group).unwrap()].clone();
+        let read_logs = |groups: &[GroupId]| read_stored_groups(&path.join("raft"), groups).unwrap();
         let founders = config.cluster.iter_founders().cloned().map(|founder| NodeInfo {
             id: founder.id,
             name: founder.name,
             address: founder.address,
             rack: founder.rack,
         });
-        let log = read_log(GroupId::Directory);
+        let log = read_logs(&[GroupId::Directory]).remove(0);
         let directory = directories.replay_log(
             DirectoryState::new(founders),
             &log,
@@ -100,7 +103,20 @@ fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) -> usi
             |state, _, command| state.apply(command),
         );
 
-        for entry in (0..).map_while(|id| directory.get_table(TableId(id))) {
+        // From format 3 on, ids can be random.
+        let consecutive_ids = (0..).map(TableId).take_while(|id| directory.get_table(*id).is_some());
+        let table_ids =
+            BTreeSet::from_iter(consecutive_ids.chain(directory.iter_tables().map(|entry| entry.id)));
+        let mut groups = Vec::new();
+        for &table in &table_ids {
+            groups.push(GroupId::Table(table));
+            groups.extend(
+                (0..8).map(|id| GroupId::Container(ContainerKey { table, container: ContainerId(id) })),
+            );
+        }
+        let logs = read_logs(&groups);
+        let read_log = |group| logs[groups.iter().position(|candidate| *candidate == group).unwrap()].clone();
+        for entry in table_ids.iter().map(|id| directory.get_table(*id).unwrap()) {
             let log = read_log(GroupId::Table(entry.id));
             let state = TableState::new(entry.id, entry.initial_schema.clone(), entry.options)
                 .with_lineage(entry.initial_lineage);

@@ -14,9 +14,9 @@ pub(super) fn check_races(operations: &[Operation], verdict: &mut Verdict) {
     let mut rounds: BTreeMap<u64, Vec<_>> = BTreeMap::new();
     for operation in operations {
         let Request::Race { round, statement } = *operation.request else { continue };
-        // An insertion is also rejected if its table loses the name while it runs.
-        let is_informative_rejection =
-            is_rejected(operation) && !matches!(statement, RacingStatement::Insert { .. });
+        // A statement with rows is also rejected if its table loses the name while it runs.
+        let is_informative_rejection = is_rejected(operation)
+            && !matches!(statement, RacingStatement::Insert { .. } | RacingStatement::Rebuild { .. });
         if operation.may_have_committed() || is_informative_rejection {
             rounds.entry(round).or_default().push((statement, operation));
         }
@@ -77,7 +77,7 @@ fn apply_statement(tables: &mut Tables, statement: RacingStatement) -> bool {
             tables[name] = Some([value].into());
             true
         }
-        RacingStatement::Insert { name, value } => {
+        RacingStatement::Insert { name, value } | RacingStatement::Rebuild { name, value } => {
             tables[name].as_mut().is_some_and(|rows| rows.insert(value))
         }
         RacingStatement::Rename { name } if tables[name].is_none() || tables[1 - name].is_some() => false,
