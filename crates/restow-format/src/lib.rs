@@ -21,7 +21,7 @@ pub use container_file::{ContainerFile, RunningReads, StoredBlock, raise_open_fi
 pub use data_block::*;
 pub use encoding::{
     Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,
-    convert_to_strings, write_signed, write_unsigned,
+    convert_to_strings, read_wire_array, write_signed, write_unsigned, write_wire_array,
 };
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,

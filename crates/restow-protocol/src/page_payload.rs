@@ -1,152 +1,104 @@
-//! The rows of a page on the wire: the Arrow buffers of each batch, without a schema, which both sides derive from
-//! the plan. Arrow IPC's metadata took longer to write and to verify than a typical page's rows take to copy.
+//! The rows of a page on the wire, without a schema, which both sides derive from the plan.
 //!
-//! A batch is its row count, then for each column the validity bits (empty without nulls), the offsets of a string
-//! or binary column, and the values. A buffer is its length, padding to [`ALIGNMENT`], and its bytes. Counts and
-//! lengths are little-endian 32-bit integers.
+//! A batch is its row count, its decoded size and the length of its columns, as little-endian 32-bit integers, and then
+//! each column as [`write_wire_array`] packs it.
 
-use arrow::array::{Array, ArrayData, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
-use arrow::buffer::{Buffer, OffsetBuffer};
-use arrow::datatypes::{DataType, SchemaRef, ToByteSlice};
-use bytes::{BufMut, Bytes};
-use restow_types::{Error, Result};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, SchemaRef};
+use bytes::Bytes;
+use restow_format::{read_wire_array, write_wire_array};
+use restow_types::{ColumnType, Error, ErrorKind, Result};
 
-/// That of the widest value, a decimal.
-const ALIGNMENT: usize = 16;
-const MAX_BUFFERS_PER_COLUMN: usize = 3;
+type Header = [[u8; 4]; 3];
 
-/// Every column must have the Arrow type of a [`restow_types::ColumnType`].
+/// Room for the headers of a column, and for the whole vectors that its encoder writes.
+const SPARE_BYTES_PER_COLUMN: usize = 96;
+
+/// Every column must have the Arrow type of a [`ColumnType`].
 pub fn encode_batches(batches: &[RecordBatch]) -> Result<Bytes> {
-    let estimate_bytes =
-        |column: &ArrayRef| column.get_buffer_memory_size() + (MAX_BUFFERS_PER_COLUMN + 1) * 2 * ALIGNMENT;
+    let columns = batches.iter().flat_map(RecordBatch::columns);
     let mut output =
-        Vec::with_capacity(batches.iter().flat_map(RecordBatch::columns).map(estimate_bytes).sum());
+        Vec::with_capacity(columns.map(|it| measure_column(it) / 2 + SPARE_BYTES_PER_COLUMN).sum());
     for batch in batches {
-        write_count(&mut output, batch.num_rows())?;
-        for column in batch.columns() {
-            write_column(&mut output, column)?;
+        let header = output.len()..output.len() + size_of::<Header>();
+        output.resize(header.end, 0);
+        batch.columns().iter().try_for_each(|column| write_wire_array(&mut output, column))?;
+        let counts =
+            [batch.num_rows(), batch.columns().iter().map(measure_column).sum(), output.len() - header.end];
+        for (field, count) in output[header].as_chunks_mut().0.iter_mut().zip(counts) {
+            let count =
+                u32::try_from(count).map_err(|_| Error::internal(format!("a page has a count of {count}")));
+            *field = count?.to_le_bytes();
         }
     }
+    // Budgets count the length of a payload, which may wait long for its reader.
+    output.shrink_to_fit();
     Ok(output.into())
 }
 
-fn write_column(output: &mut Vec<u8>, column: &ArrayRef) -> Result<()> {
-    let validity = column.nulls().filter(|nulls| nulls.null_count() > 0).map(|nulls| nulls.inner().sliced());
-    write_buffer(output, validity.as_deref().unwrap_or_default())?;
-    match column.data_type() {
-        DataType::Boolean => write_buffer(output, &column.as_boolean().values().sliced()),
-        DataType::Utf8 => {
-            let strings = column.as_string::<i32>();
-            write_byte_strings(output, strings.offsets(), strings.values())
-        }
-        DataType::Binary => {
-            let strings = column.as_binary::<i32>();
-            write_byte_strings(output, strings.offsets(), strings.values())
-        }
-        data_type if data_type.is_primitive() => write_buffer(output, &column.to_data().buffers()[0]),
-        data_type => Err(Error::internal(format!("a page cannot hold a column of type {data_type}"))),
-    }
+fn measure_column(column: &ArrayRef) -> usize {
+    let offsets = match column.data_type() {
+        DataType::Utf8 => column.as_string::<i32>().value_offsets(),
+        DataType::Binary => column.as_binary::<i32>().value_offsets(),
+        data_type => return column.len() * data_type.primitive_width().unwrap_or(1),
+    };
+    column.len() * size_of::<i32>() + (offsets[column.len()] - offsets[0]) as usize
 }
 
-fn write_byte_strings(output: &mut Vec<u8>, offsets: &OffsetBuffer<i32>, values: &[u8]) -> Result<()> {
-    let (start, end) = (offsets[0], offsets[offsets.len() - 1]);
-    if start == 0 {
-        write_buffer(output, offsets.inner().inner())?;
-    } else {
-        write_buffer(
-            output,
-            offsets.iter().map(|offset| offset - start).collect::<Vec<_>>().to_byte_slice(),
-        )?;
-    }
-    write_buffer(output, &values[start as usize..end as usize])
+struct EncodedBatch<'a> {
+    row_count: usize,
+    decoded_size: usize,
+    columns: &'a [u8],
 }
 
-fn write_count(output: &mut Vec<u8>, count: usize) -> Result<()> {
-    output
-        .put_u32_le(count.try_into().map_err(|_| Error::internal(format!("a page has a count of {count}")))?);
-    Ok(())
+/// Removes the first batch from `payload`. Returns `None` if there is none, or if it is truncated.
+fn split_batch<'a>(payload: &mut &'a [u8]) -> Option<EncodedBatch<'a>> {
+    let (header, rest) = payload.split_at_checked(size_of::<Header>())?;
+    let get_count = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]) as usize;
+    let (columns, rest) = rest.split_at_checked(get_count(2))?;
+    *payload = rest;
+    Some(EncodedBatch { row_count: get_count(0), decoded_size: get_count(1), columns })
 }
 
-fn write_buffer(output: &mut Vec<u8>, bytes: &[u8]) -> Result<()> {
-    write_count(output, bytes.len())?;
-    output.resize(output.len().next_multiple_of(ALIGNMENT), 0);
-    output.extend_from_slice(bytes);
-    Ok(())
+/// Returns about the memory that [`decode_batches`] needs, which can be hundreds of times the length of `payload`.
+pub fn get_decoded_size(mut payload: &[u8]) -> usize {
+    std::iter::from_fn(|| split_batch(&mut payload)).map(|batch| batch.decoded_size).sum()
 }
 
-/// Validates and decodes the output of [`encode_batches`]. The batches share the memory of `payload`.
+/// Validates and decodes the output of [`encode_batches`], or several such outputs in a row.
 pub fn decode_batches(schema: &SchemaRef, payload: Bytes) -> Result<Vec<RecordBatch>> {
-    let mut reader = PayloadReader { payload, position: 0 };
-    let mut batches = Vec::new();
-    while reader.position < reader.payload.len() {
-        let row_count = reader.read_count()?;
-        let columns = schema.fields().iter().map(|field| reader.read_column(field.data_type(), row_count));
-        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
-        batches.push(RecordBatch::try_new_with_options(
-            schema.clone(),
-            columns.collect::<Result<_>>()?,
-            &options,
-        )?);
+    let mut remaining = &payload[..];
+    let batches = std::iter::from_fn(|| split_batch(&mut remaining)).map(|batch| decode_batch(schema, batch));
+    let batches = batches.collect::<Result<_>>().map_err(|error| error.with_kind(ErrorKind::Internal))?;
+    if !remaining.is_empty() {
+        return Err(Error::internal(format!("a page of {} bytes is truncated", payload.len())));
     }
     Ok(batches)
 }
 
-struct PayloadReader {
-    payload: Bytes,
-    position: usize,
-}
-
-impl PayloadReader {
-    fn read_count(&mut self) -> Result<usize> {
-        let bytes =
-            self.payload[self.position..].first_chunk().ok_or_else(|| self.create_truncation_error())?;
-        self.position += bytes.len();
-        Ok(u32::from_le_bytes(*bytes) as usize)
+fn decode_batch(schema: &SchemaRef, mut batch: EncodedBatch) -> Result<RecordBatch> {
+    let mut columns = Vec::with_capacity(schema.fields().len());
+    for field in schema.fields() {
+        let column_type = ColumnType::from_arrow(field.data_type()).ok_or_else(|| {
+            Error::internal(format!("a page cannot hold a column of type {}", field.data_type()))
+        })?;
+        columns.push(read_wire_array(&mut batch.columns, &column_type, batch.row_count)?);
     }
-
-    fn read_buffer(&mut self) -> Result<Buffer> {
-        let length = self.read_count()?;
-        let start = self.position.next_multiple_of(ALIGNMENT);
-        if start.saturating_add(length) > self.payload.len() {
-            return Err(self.create_truncation_error());
-        }
-        self.position = start + length;
-        // A slice of a `Buffer` would report the whole page as its size, which a join adds up for each batch.
-        Ok(self.payload.slice(start..self.position).into())
+    if !batch.columns.is_empty() {
+        return Err(Error::internal(format!(
+            "a batch has {} bytes after its last column",
+            batch.columns.len()
+        )));
     }
-
-    fn read_column(&mut self, data_type: &DataType, row_count: usize) -> Result<ArrayRef> {
-        let validity = Some(self.read_buffer()?).filter(|bits| !bits.is_empty());
-        if validity.as_ref().is_some_and(|bits| bits.len() < row_count.div_ceil(8)) {
-            return Err(self.create_truncation_error());
-        }
-        let stored_type = if *data_type == DataType::Utf8 { &DataType::Binary } else { data_type };
-        let mut builder = ArrayData::builder(stored_type.clone()).len(row_count).null_bit_buffer(validity);
-        if *stored_type == DataType::Binary {
-            builder = builder.add_buffer(self.read_buffer()?);
-        }
-        let data = builder.add_buffer(self.read_buffer()?).align_buffers(true).build()?;
-        Ok(if stored_type == data_type {
-            make_array(data)
-        } else {
-            std::sync::Arc::new(restow_format::convert_to_strings(data.into())?)
-        })
-    }
-
-    fn create_truncation_error(&self) -> Error {
-        Error::internal(format!(
-            "a page of {} bytes is truncated at byte {}",
-            self.payload.len(),
-            self.position
-        ))
-    }
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.row_count));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }
 
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;
 
-    use arrow::array::{BinaryArray, BooleanArray, Decimal128Array, Int8Array, StringArray};
+    use arrow::array::{ArrayRef, BinaryArray, BooleanArray, Decimal128Array, Int8Array, StringArray};
 
     use super::*;
 
@@ -170,6 +122,16 @@ mod tests {
             let batches = [batch.clone(), batch.slice(3, 17), batch.slice(9, 0), batch.slice(2, 3)];
             assert_eq!(decode_batches(&batch.schema(), encode_batches(&batches).unwrap()).unwrap(), batches);
         }
+    }
+
+    #[test]
+    fn the_decoded_size_counts_the_rows_of_each_slice_however_well_they_pack() {
+        let numbers: ArrayRef = Arc::new(Int8Array::from(vec![7; 5000]));
+        let texts: ArrayRef = Arc::new(StringArray::from(vec!["constant"; 5000]));
+        let batch = RecordBatch::try_from_iter([("a", numbers), ("b", texts)]).unwrap();
+        let payload = encode_batches(&[batch.slice(100, 1000), batch]).unwrap();
+        assert!(payload.len() < 200);
+        assert_eq!(get_decoded_size(&payload), 6000 * (1 + 4 + 8));
     }
 
     #[test]

@@ -15,7 +15,7 @@ use restow_protocol::messages::global_index::{
     MAX_PARTITION_RESULT_BYTES, MAX_SCANNED_PARTITIONS, PartitionCoverage, PartitionOutcome, RequestedRows,
     ScanPartitions,
 };
-use restow_protocol::page_payload::decode_batches;
+use restow_protocol::page_payload::{decode_batches, get_decoded_size};
 use restow_protocol::{Attempt, Backoff, CallError, FailoverPolicy, Hedge, NodeOrder, RetryState};
 use restow_scan::{CompiledScan, ResultMerger, ScanSummary};
 use restow_types::{Error, ErrorKind, NodeId, Partition, ReadView, Result, TableVersion};
@@ -152,7 +152,7 @@ impl IndexScan<'_> {
                     .retain(|partition| !reply.partitions.iter().any(|covered| covered.id == partition.id));
                 replies.push(reply);
             }
-            if replies.iter().map(|reply| reply.payload.len() as u64).sum::<u64>()
+            if replies.iter().map(|reply| get_decoded_size(&reply.payload) as u64).sum::<u64>()
                 > 4 * MAX_PARTITION_RESULT_BYTES
             {
                 return Err(Interruption::Outcome(IndexScanOutcome::Unsuitable));

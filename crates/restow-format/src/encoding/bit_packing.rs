@@ -45,9 +45,16 @@ pub(super) fn get_packed_size(count: usize, width: usize) -> usize {
 /// Writes `width`, then `codes`, each of which must fit in `width` bits.
 pub(super) fn write_codes(output: &mut Vec<u8>, codes: &[u64], width: usize) {
     output.push(width as u8);
-    if width == 0 {
-        return;
+    match width {
+        0 => {}
+        64 => output.extend_from_slice(codes.to_byte_slice()),
+        #[cfg(target_arch = "x86_64")]
+        _ if x86_kernels::pack_codes(output, codes, width) => {}
+        _ => pack_codes_portably(output, codes, width),
     }
+}
+
+fn pack_codes_portably(output: &mut Vec<u8>, codes: &[u64], width: usize) {
     let size = get_packed_size(codes.len(), width);
     let mut words = vec![0u64; size / 8 + 2];
     let mut word = 0;
@@ -204,6 +211,9 @@ mod tests {
                 let mut bytes = Vec::new();
                 write_codes(&mut bytes, &codes, width);
                 assert_eq!(bytes.len(), 1 + (count * width).div_ceil(8));
+                let mut portable_bytes = vec![width as u8];
+                pack_codes_portably(&mut portable_bytes, &codes, width);
+                assert_eq!(bytes, portable_bytes, "width {width}");
 
                 let packed = PackedCodes::parse(&mut Cursor(&bytes), count).unwrap();
                 check_unpacking::<u64>(packed, &codes);

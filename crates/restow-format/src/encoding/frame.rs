@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use multiversion::multiversion;
 use restow_types::Result;
 use smallvec::SmallVec;
 
@@ -22,10 +23,15 @@ pub(super) struct FramePlan {
 
 impl FramePlan {
     pub fn new(values: &[i64]) -> Self {
+        Self::with_max_step(values, None)
+    }
+
+    /// The step divides `max_step`, which is at least 1.
+    pub fn with_max_step(values: &[i64], max_step: Option<u64>) -> Self {
         let (base, max) = find_key_bounds(values, |value| value).unwrap_or_default();
         let mut codes = collect_mapped(values, move |value| value.wrapping_sub(base) as u64);
         let span = max.wrapping_sub(base) as u64;
-        let step = find_common_divisor(&codes, span);
+        let step = find_common_divisor(&codes, max_step.unwrap_or(span.max(1)));
         if step > 1 {
             let divisor = ExactDivisor::new(step);
             codes = collect_mapped(&codes, move |code| divisor.divide(code));
@@ -41,19 +47,35 @@ impl FramePlan {
 }
 
 /// Timestamps often have a coarser resolution than their unit, which a common divisor removes.
-fn find_common_divisor(codes: &[u64], span: u64) -> u64 {
-    let mut divisor = span.max(1);
-    let mut codes = codes.iter();
+fn find_common_divisor(mut codes: &[u64], mut divisor: u64) -> u64 {
     while divisor > 1 {
-        let exact = ExactDivisor::new(divisor);
-        let max_quotient = u64::MAX / divisor;
-        let Some(code) = codes.find(|code| exact.divide(**code) > max_quotient) else { break };
-        let mut remainder = code % divisor;
+        let Some(index) = find_indivisible_code(codes, ExactDivisor::new(divisor), u64::MAX / divisor) else {
+            break;
+        };
+        let mut remainder = codes[index] % divisor;
         while remainder != 0 {
             (divisor, remainder) = (remainder, divisor % remainder);
         }
+        codes = &codes[index + 1..];
     }
     divisor
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
+fn find_indivisible_code(codes: &[u64], divisor: ExactDivisor, max_quotient: u64) -> Option<usize> {
+    let mut start = 0;
+    // A loop without an early exit vectorizes.
+    for group in codes.as_chunks::<64>().0 {
+        let mut greatest = 0;
+        for code in group {
+            greatest = divisor.divide(*code).max(greatest);
+        }
+        if greatest > max_quotient {
+            break;
+        }
+        start += group.len();
+    }
+    (start..codes.len()).find(|index| divisor.divide(codes[*index]) > max_quotient)
 }
 
 /// Divides with one multiplication, by the inverse of the divisor's odd part modulo 2^64.

@@ -37,6 +37,7 @@ mod string_list;
 mod strings;
 mod validity;
 mod vector_loops;
+mod wire;
 #[cfg(target_arch = "x86_64")]
 mod x86_kernels;
 
@@ -54,6 +55,7 @@ pub use shared_dictionary::EncodedDictionary;
 pub(crate) use shared_dictionary::{decode_shared_dictionary, share_dictionary};
 pub use vector_loops::{collect_mapped, collect_zipped};
 pub(crate) use vector_loops::{prefetch_address, prefetch_bytes};
+pub use wire::{read_wire_array, write_wire_array};
 
 /// The rows of a chunk to decode, or its stored values. The two differ if null rows have no stored value.
 #[derive(Clone, Copy)]

@@ -1,5 +1,7 @@
 //! Strings and binary values, stored directly or as codes into a dictionary.
 
+use std::ops::Range;
+
 use restow_types::{ColumnType, Result};
 
 use super::Selection;
@@ -13,21 +15,33 @@ use super::vector_loops::collect_mapped;
 use crate::ValueSet;
 use crate::values::{PrefixKey, StringBuffers};
 
+/// Like [`build_dictionary`], for the strings at `ranges` of `bytes`.
+pub(super) fn build_string_dictionary(
+    bytes: &[u8],
+    ranges: impl ExactSizeIterator<Item = Range<usize>> + Clone,
+    max_entries: usize,
+) -> Option<(Vec<&[u8]>, Vec<i64>)> {
+    if ranges.clone().any(|range| range.len() > PrefixKey::MAX_EXACT_BYTES) {
+        return build_dictionary(ranges.map(|range| &bytes[range]), max_entries);
+    }
+    // Hashing and comparing integers avoids a call and a branch on the length for each string.
+    let (keys, codes) =
+        build_dictionary(ranges.clone().map(|range| PrefixKey::new(bytes, range)), max_entries)?;
+    let mut entries = Vec::with_capacity(keys.len());
+    for (code, range) in codes.iter().zip(ranges) {
+        if entries.len() == keys.len() {
+            break;
+        } else if *code as usize == entries.len() {
+            entries.push(&bytes[range]);
+        }
+    }
+    Some((entries, codes))
+}
+
 pub(super) fn write_strings(output: &mut Vec<u8>, buffers: &StringBuffers, fsst: &mut FsstEncoder) {
     let ranges: Vec<_> = buffers.iter_non_null().collect();
     let strings = || ranges.iter().map(|range| &buffers.bytes[range.clone()]);
-    let max_entries = ranges.len() * 2 / 3;
-    let dictionary = if ranges.iter().all(|range| range.len() <= PrefixKey::MAX_EXACT_BYTES) {
-        // Hashing and comparing integers avoids a call and a branch on the length for each string.
-        let keys = ranges.iter().map(|range| PrefixKey::new(buffers.bytes, range.clone()));
-        build_dictionary(keys, max_entries).map(|(keys, codes)| {
-            let mut entries = vec![&[][..]; keys.len()];
-            codes.iter().zip(strings()).for_each(|(code, string)| entries[*code as usize] = string);
-            (entries, codes)
-        })
-    } else {
-        build_dictionary(strings(), max_entries)
-    };
+    let dictionary = build_string_dictionary(buffers.bytes, ranges.iter().cloned(), ranges.len() * 2 / 3);
     match dictionary {
         Some((entries, codes)) => {
             write_unsigned(output, entries.len() as u64);

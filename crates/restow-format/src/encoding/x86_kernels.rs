@@ -8,11 +8,30 @@ use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
 use super::Selection;
-use super::bit_packing::{Lane, PackedCodes, get_max_code};
+use super::bit_packing::{Lane, PackedCodes, get_max_code, get_packed_size};
 use super::bitmask::Bitmask;
 
 /// Selected codes pass through a buffer on the stack, this many words of a selection at a time.
 const TILE_WORDS: usize = 16;
+
+/// A code of this width still fits its lane when it is shifted to its position in a byte.
+const MAX_PACKED_WIDTH: usize = 56;
+/// For each width from 8 and each byte of 8 packed codes, the bytes of the shifted lanes with its first and last bits.
+static PACKING_INDEXES: [[[u8; 64]; 2]; MAX_PACKED_WIDTH + 1] = {
+    let mut indexes = [[[0; 64]; 2]; MAX_PACKED_WIDTH + 1];
+    let mut width = 8;
+    while width <= MAX_PACKED_WIDTH {
+        let mut position = 0;
+        while position < 2 * width {
+            let byte = position / 2;
+            let lane = (8 * byte + 7 * (position % 2)) / width;
+            indexes[width][position % 2][byte] = (8 * lane + byte - lane * width / 8) as u8;
+            position += 1;
+        }
+        width += 1;
+    }
+    indexes
+};
 
 #[inline]
 fn has_avx512() -> bool {
@@ -47,6 +66,19 @@ pub(super) fn filter_codes(packed: PackedCodes, ranges: &[(u64, u64)]) -> Option
             filter_lanes::<u64>(packed, ranges)
         }
     })
+}
+
+/// `width` is at least 1, and each code fits in it.
+pub(super) fn pack_codes(output: &mut Vec<u8>, codes: &[u64], width: usize) -> bool {
+    let is_supported = width <= MAX_PACKED_WIDTH
+        && has_avx512()
+        && is_x86_feature_detected!("avx512vbmi")
+        && is_x86_feature_detected!("bmi2");
+    if is_supported {
+        // SAFETY: the CPU has the features.
+        unsafe { pack_vectors(output, codes, width) };
+    }
+    is_supported
 }
 
 pub(super) fn accumulate_deltas(values: &mut [[i64; 8]], sum: i64) -> bool {
@@ -248,6 +280,40 @@ fn accumulate_vectors(values: &mut [[i64; 8]], sum: i64) {
         // SAFETY: `values` has 64 bytes.
         unsafe { _mm512_storeu_si512(values.as_mut_ptr().cast(), _mm512_add_epi64(sums, carry)) };
         carry = _mm512_add_epi64(carry, _mm512_permutexvar_epi64(last_lane, sums));
+    }
+}
+
+/// Packs each 8 codes into `width` bytes.
+#[target_feature(enable = "avx512vbmi,bmi2")]
+fn pack_vectors(output: &mut Vec<u8>, codes: &[u64], width: usize) {
+    let size = get_packed_size(codes.len(), width);
+    output.reserve(size + 64);
+    let destination = output.spare_capacity_mut().as_mut_ptr();
+    let offsets =
+        _mm512_mullo_epi32(_mm512_setr_epi64(0, 1, 2, 3, 4, 5, 6, 7), _mm512_set1_epi64(width as i64));
+    let shifts = _mm512_and_si512(offsets, _mm512_set1_epi64(7));
+    let [first_indexes, last_indexes] = &PACKING_INDEXES[width];
+    let byte_masks = get_max_code(width.min(8)) * 0x0101_0101_0101_0101;
+    // SAFETY: each row of indexes has 64 bytes. A masked load covers only the codes that remain. Each store starts
+    // below `size`, after which 64 bytes are reserved, and together they initialize `size` bytes.
+    unsafe {
+        let first_indexes = _mm512_loadu_si512(first_indexes.as_ptr().cast());
+        let last_indexes = _mm512_loadu_si512(last_indexes.as_ptr().cast());
+        let mut address = destination;
+        for group in codes.chunks(8) {
+            let vector = _mm512_maskz_loadu_epi64(u8::MAX >> (8 - group.len()), group.as_ptr().cast());
+            if width < 8 {
+                let bytes = _mm_cvtsi128_si64(_mm512_cvtepi64_epi8(vector)) as u64;
+                address.cast::<u64>().write_unaligned(_pext_u64(bytes, byte_masks));
+            } else {
+                let shifted = _mm512_sllv_epi64(vector, shifts);
+                let first_bits = _mm512_permutexvar_epi8(first_indexes, shifted);
+                let last_bits = _mm512_permutexvar_epi8(last_indexes, shifted);
+                address.cast::<__m512i>().write_unaligned(_mm512_or_si512(first_bits, last_bits));
+            }
+            address = address.add(width);
+        }
+        output.set_len(output.len() + size);
     }
 }
 

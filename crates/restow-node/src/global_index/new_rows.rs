@@ -12,7 +12,7 @@ use restow_protocol::messages::index_feed::{
     EncodedPartitionRows, ExtractedRows, ExtractionCursor, ExtractionTarget, MAX_ROW_SOURCES, NewRows,
     RowSource,
 };
-use restow_protocol::page_payload::{decode_batches, encode_batches};
+use restow_protocol::page_payload::{decode_batches, encode_batches, get_decoded_size};
 use restow_types::{Error, GlobalIndexId, PartitionId, Result, RowIdSet};
 
 use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy};
@@ -81,7 +81,7 @@ impl IndexFollower {
                     0 => (create_empty_page(&targets), Bytes::new()),
                     _ => self.service.fetch_rows(self.table, source, &targets, position).await?,
                 };
-                total_bytes.fetch_add(payload.len(), Ordering::Relaxed);
+                total_bytes.fetch_add(get_decoded_size(&payload), Ordering::Relaxed);
                 for ((index, ids), (length, row_counts)) in partitions.iter().zip(page.batches) {
                     let row_counts = ids.iter().copied().zip(row_counts).collect();
                     batches.push(EncodedPartitionRows {

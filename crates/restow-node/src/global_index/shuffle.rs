@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use restow_protocol::Authenticated;
 use restow_protocol::messages::index_feed::{ExtractRows, ExtractionCursor, ExtractionTarget, RowSource};
 use restow_protocol::messages::index_shuffle::{ShuffleId, ShuffleRows, ShuffledRows};
+use restow_protocol::page_payload::get_decoded_size;
 use restow_types::{ContainerId, NodeId, Result, TableId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -316,7 +317,7 @@ impl GlobalIndexService {
                 Err(error) if response.finished_source_count == 0 => return Err(error),
                 Ok(None) | Err(_) => break,
             };
-            byte_count += page.sum_bytes();
+            byte_count += page.batches.iter().map(|batch| get_decoded_size(batch)).sum::<usize>();
             batches.extend(page.batches);
             response.finished_source_count += usize::from(page.next_cursor.is_none());
             response.cursor = page.next_cursor.unwrap_or_default();

@@ -1,0 +1,173 @@
+//! Scans fixed contents of partitions, and packs the result.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use restow_partition::{PartitionContents, Segment, compute_region};
+use restow_protocol::Caller;
+use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
+use restow_protocol::page_payload::encode_batches;
+use restow_scan::{CompiledScan, PageOptions, ScanCursor, ScanStatistics, ScanTarget};
+use restow_scheduler::read_thread_cpu_time;
+use restow_types::{ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet};
+
+use super::response_budget::Charge;
+use super::{QueryService, compile_scan, limit_page_options};
+use crate::global_index::{PartitionCopy, run_while_ok};
+use crate::process::metrics::metric;
+
+/// A longer scan is left to the containers, which divide it among many cores.
+const MAX_SERVICE_TIME: Duration = Duration::from_millis(500);
+/// A result of this size that exceeds the response budget is left to the containers, which return it page by page.
+const MIN_PAGED_RESULT_BYTES: u64 = 1 << 20;
+
+/// A scan of fixed contents. It runs page by page, so that it shares the threads as a scan of containers does.
+struct PartitionScan {
+    request: ScanPartitions,
+    copies: Vec<(Arc<PartitionCopy>, Arc<PartitionContents>)>,
+    row_ids: RowIdSet,
+    compiled: Option<CompiledScan>,
+    /// The segments that remain.
+    segments: Vec<(Segment, ScanCursor)>,
+    batches: Vec<RecordBatch>,
+    /// For `batches`, between pages.
+    charge: Option<Charge>,
+    statistics: ScanStatistics,
+    service_time: Duration,
+}
+
+pub(super) struct ScannedRows {
+    pub payload: Bytes,
+    pub statistics: ScanStatistics,
+    pub service_time: Duration,
+}
+
+impl QueryService {
+    /// Scans the rows of `copies` that have one of `row_ids`. Returns `None` if the scan or its result is too large.
+    pub(super) async fn run_partition_scan(
+        self: &Arc<Self>,
+        caller: &Caller,
+        request: ScanPartitions,
+        copies: Vec<(Arc<PartitionCopy>, Arc<PartitionContents>)>,
+        row_ids: RowIdSet,
+        arrival_time: Instant,
+    ) -> Result<Option<ScannedRows>> {
+        let timeout = request.timeout;
+        let mut scan = Box::new(PartitionScan {
+            request,
+            copies,
+            row_ids,
+            compiled: None,
+            segments: Vec::new(),
+            batches: Vec::new(),
+            charge: None,
+            statistics: ScanStatistics::default(),
+            service_time: Duration::ZERO,
+        });
+        let check_reads = || self.global_indexes.check_disk_reads();
+        loop {
+            check_reads()?;
+            let (pool, options) = self.admit_job(caller, scan.service_time, timeout, false, arrival_time)?;
+            let service = self.clone();
+            let connection_id = caller.connection_id;
+            let job =
+                pool.run_job_with(&options, move || Ok((scan.scan_page(&service, connection_id), scan)));
+            let result;
+            (result, scan) = run_while_ok(job, check_reads).await??;
+            match result {
+                Ok(Some(payload)) => {
+                    metric!(
+                        IntCounterVec,
+                        "restow_partition_scans_total",
+                        "Scans of global index partitions"
+                    )
+                    .inc();
+                    let PartitionScan { statistics, service_time, .. } = *scan;
+                    return Ok(Some(ScannedRows { payload, statistics, service_time }));
+                }
+                Ok(None) if scan.is_too_large() => return Ok(None),
+                Ok(None) => {}
+                Err(error)
+                    if error.kind == ErrorKind::Overloaded && scan.sum_bytes() >= MIN_PAGED_RESULT_BYTES =>
+                {
+                    return Ok(None);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+impl PartitionScan {
+    fn sum_bytes(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.get_array_memory_size() as u64).sum()
+    }
+
+    fn is_too_large(&self) -> bool {
+        self.sum_bytes() > MAX_PARTITION_RESULT_BYTES || self.service_time > MAX_SERVICE_TIME
+    }
+
+    /// Returns the payload after the last page.
+    fn scan_page(&mut self, service: &QueryService, connection_id: u64) -> Result<Option<Bytes>> {
+        let start_cpu_time = read_thread_cpu_time();
+        let options =
+            PageOptions { use_filter_cache: self.request.use_filter_cache, ..PageOptions::default() };
+        let options = limit_page_options(
+            &options,
+            std::time::Duration::ZERO,
+            service.responses.get_allowance(connection_id)?,
+        );
+        let compiled = match self.compiled.take() {
+            Some(compiled) => compiled,
+            None => self.prepare_scan()?,
+        };
+        let targets = self.segments.iter().map(|(Segment { row_ids, blocks }, cursor)| {
+            let is_visible =
+                self.row_ids.contains_set(row_ids) || InjectedBug::PartitionReadsPastVersion.is_active();
+            ScanTarget {
+                cursor: *cursor,
+                visible_row_ids: (!is_visible).then_some(&self.row_ids),
+                ..ScanTarget::new(ContainerId(0), &blocks.manifest, blocks.store.as_ref())
+            }
+        });
+        let page = compiled.scan_page(&Vec::from_iter(targets), &service.cache, &options)?;
+        let remaining = std::mem::take(&mut self.segments).into_iter().zip(page.cursors);
+        self.segments = remaining.filter_map(|((segment, _), cursor)| Some((segment, cursor?))).collect();
+        self.batches.extend(page.batches);
+        self.statistics += page.statistics;
+        let payload = self.segments.is_empty().then(|| encode_batches(&self.batches)).transpose()?;
+        self.service_time += read_thread_cpu_time().saturating_sub(start_cpu_time);
+        for (copy, _) in self.copies.iter().filter(|_| payload.is_some()) {
+            let describe_query =
+                || compute_region(&copy.store.layout.axes, |id| compiled.find_column_ranges(id));
+            copy.record_query(self.service_time / self.copies.len() as u32, describe_query);
+        }
+        self.compiled = Some(compiled);
+        self.charge =
+            payload.is_none().then(|| service.responses.charge_bytes(connection_id, self.sum_bytes()));
+        Ok(payload.map(|payload| service.responses.charge_payload(connection_id, payload)))
+    }
+
+    fn prepare_scan(&mut self) -> Result<CompiledScan> {
+        let compiled = compile_scan(&self.request.plan, &self.request.programs)?;
+        for (copy, contents) in &self.copies {
+            let is_stored = |id: &&_| copy.store.layout.columns.iter().any(|column| column.id == **id);
+            if let Some(id) = compiled.get_read_columns().iter().find(|id| !is_stored(id)) {
+                return Err(Error::invalid_input(format!(
+                    "partition {} does not store column id {id}",
+                    copy.id
+                )));
+            }
+            let tail = copy.store.encode_tail_selection(contents, |id| compiled.find_column_ranges(id))?;
+            let segments = contents.get_segments().iter().chain([&tail]);
+            let segments = segments
+                .filter(|it| it.blocks.manifest.row_count > 0 && self.row_ids.overlaps_set(&it.row_ids));
+            self.segments.extend(segments.map(|segment| (segment.clone(), ScanCursor::default())));
+        }
+        // Top-k queries mostly want the newest rows, whose bound then prunes the others.
+        self.segments.reverse();
+        Ok(compiled)
+    }
+}
