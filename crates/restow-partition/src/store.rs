@@ -13,20 +13,22 @@ use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use parking_lot::Mutex;
-use restow_format::{BlockStreamWriter, DEFAULT_ZONE_ROWS, ValueRange};
-use restow_types::{ColumnId, InjectedBug, KeyCell, PartitionSize, Result, RowIdSet};
+use restow_format::DEFAULT_ZONE_ROWS;
+use restow_types::{InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet};
 
 use crate::merge::{MIN_GROWTH_FACTOR, choose_merge, sample_keys, write_merged_segment};
 use crate::tail::{MIN_TAIL_BATCH_BYTES, RowSlice, Tail};
-use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentBlocks, SegmentWriter};
+use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
 
 /// A tail that queries seldom read grows to this size, which spares its rows the smallest merges.
 pub const MAX_TAIL_BYTES: usize = 1 << 20;
-/// The costs of a row of the tail: a query's test of its keys, its encoding for a query, and its flush with the merges
-/// that an early flush adds. A tail is flushed once its queries have cost as much as that.
-const ROW_TEST_COST: usize = 1;
-const ROW_ENCODING_COST: usize = 8;
-const ROW_FLUSH_COST: usize = 32;
+/// A query tests this many rows of a tail in the time that it needs for one more segment.
+const SEGMENT_QUERY_COST_ROWS: usize = 4096;
+/// Testing a string takes as long as testing this many numbers.
+const STRING_TEST_COST: usize = 4;
+/// Flushing a row, with the merges that an early flush adds, costs as much as this many tests of it. A tail is flushed
+/// once that would have saved its queries as much.
+const ROW_FLUSH_COST: usize = 512;
 /// Queries in a k-d order skip whole segments by their bounds, so larger ones gain only in a partition with hundreds.
 const MAX_ORDERED_SEGMENT_BYTES: u64 = 32 << 20;
 const ORDERED_SEGMENT_DIVISOR: u64 = 256;
@@ -52,6 +54,11 @@ impl PartitionContents {
 
     pub fn get_tail_row_ids(&self) -> &RowIdSet {
         &self.tail_row_ids
+    }
+
+    /// Returns the rows of the tail, newest first, as parts of batches that a scan takes as its zones.
+    pub fn list_tail_zones(&self) -> Vec<(&RecordBatch, Range<usize>)> {
+        self.tail.list_zones()
     }
 
     /// Leaves out the tail.
@@ -101,9 +108,7 @@ pub struct PartitionStore {
     contents: Mutex<Arc<PartitionContents>>,
     /// Held during a flush, which alone removes rows from the tail.
     flush_lock: Mutex<()>,
-    /// Kept between queries, because a new writer's search for encodings costs more than encoding their rows.
-    tail_writer: Mutex<Option<BlockStreamWriter>>,
-    /// What queries have spent on the tail since its last flush, in the unit of [`ROW_TEST_COST`].
+    /// The tests of rows that a flush would have spared the queries since the last one.
     tail_query_cost: AtomicUsize,
 }
 
@@ -122,7 +127,6 @@ impl PartitionStore {
             directory,
             contents: Mutex::default(),
             flush_lock: Mutex::default(),
-            tail_writer: Mutex::default(),
             tail_query_cost: AtomicUsize::new(0),
         }
     }
@@ -212,39 +216,21 @@ impl PartitionStore {
 
     /// Returns the tail of `contents` as a segment.
     pub fn encode_tail(&self, contents: &PartitionContents) -> Result<Segment> {
-        let blocks = contents.tail.encoded.get_or_init(|| self.encode_rows(&contents.tail.list_batches()?));
-        Ok(Segment { row_ids: contents.tail_row_ids.clone(), blocks: blocks.clone()? })
-    }
-
-    /// Like [`Self::encode_tail`], but it may leave out the rows outside the ranges to which a query limits each column.
-    /// Most queries match few rows of a tail, and the next append discards its encoded form.
-    pub fn encode_tail_selection<'a>(
-        &self,
-        contents: &PartitionContents,
-        find_ranges: impl Fn(ColumnId) -> Option<&'a [ValueRange]>,
-    ) -> Result<Segment> {
-        let tail = &contents.tail;
-        if tail.encoded.get().is_some() {
-            return self.encode_tail(contents);
-        }
-        let batches = Vec::from_iter(tail.select_rows(&self.layout, find_ranges)?);
-        let selected_count: usize = batches.iter().map(RecordBatch::num_rows).sum();
-        let cost = tail.count_rows() * ROW_TEST_COST + selected_count * ROW_ENCODING_COST;
-        self.tail_query_cost.fetch_add(cost, Ordering::Relaxed);
-        if 2 * selected_count >= tail.count_rows() {
-            return self.encode_tail(contents);
-        }
-        Ok(Segment { row_ids: contents.tail_row_ids.clone(), blocks: self.encode_rows(&batches)? })
-    }
-
-    fn encode_rows(&self, batches: &[RecordBatch]) -> Result<Arc<SegmentBlocks>> {
-        let block_writer = self.tail_writer.lock().take();
-        let mut block_writer =
-            block_writer.unwrap_or_else(|| self.layout.create_block_writer(DEFAULT_ZONE_ROWS));
         let mut writer = self.create_writer();
-        writer.write_unordered_rows(batches, &mut block_writer)?;
-        *self.tail_writer.lock() = Some(block_writer);
-        Ok(writer.assemble_segment(RowIdSet::default())?.blocks)
+        let mut block_writer = self.layout.create_block_writer(DEFAULT_ZONE_ROWS);
+        writer.write_unordered_rows(&contents.tail.list_batches()?, &mut block_writer)?;
+        writer.assemble_segment(contents.tail_row_ids.clone())
+    }
+
+    /// Counts a query of `contents` toward a flush.
+    pub fn record_tail_scan(&self, contents: &PartitionContents) {
+        let is_string = |axis: &KeyAxis| {
+            self.layout.columns.iter().any(|it| it.id == axis.column && it.column_type.has_bytes())
+        };
+        let row_cost = if self.layout.axes.iter().any(is_string) { STRING_TEST_COST } else { 1 };
+        if let cost @ 1.. = (contents.tail.count_rows() * row_cost).saturating_sub(SEGMENT_QUERY_COST_ROWS) {
+            self.tail_query_cost.fetch_add(cost, Ordering::Relaxed);
+        }
     }
 
     pub fn get_tail_bytes(&self) -> usize {

@@ -1,20 +1,20 @@
 //! The newest rows of a partition, unsorted and not encoded.
 
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat_batches, interleave_record_batch};
-use restow_format::ValueRange;
-use restow_types::{ColumnId, KeyAxis, KeyInterval, KeyRegion, Result};
+use restow_format::MAX_ZONE_ROWS;
+use restow_types::Result;
 
 use crate::segment_writer::measure_batch;
-use crate::{IndexLayout, SegmentBlocks, compute_keys, compute_region};
 
 /// Appended rows are copied out of their shared batches once they have this size, or this many slices.
 pub(crate) const MIN_TAIL_BATCH_BYTES: usize = 32 << 10;
-const MAX_SLICE_COUNT: usize = 32;
+const MAX_SLICE_COUNT: usize = 8;
+/// Each batch has a fixed cost for a query, so smaller ones are joined.
+const MAX_JOINED_BATCH_BYTES: usize = 256 << 10;
 /// A slice of a larger batch is copied at once, so that a few rows do not keep it in memory.
 const MAX_SHARED_BATCH_BYTES: usize = 1 << 20;
 
@@ -70,7 +70,6 @@ pub(crate) struct Tail {
     batch_bytes: usize,
     /// The rows after those of `batches`.
     slices: Vec<RowSlice>,
-    pub encoded: OnceLock<Result<Arc<SegmentBlocks>>>,
 }
 
 impl Tail {
@@ -98,7 +97,7 @@ impl Tail {
     pub fn with_rows(&self, rows: Vec<RowSlice>) -> Result<Arc<Self>> {
         let has_large_batch = rows.iter().any(|slice| slice.batch_bytes > MAX_SHARED_BATCH_BYTES);
         let slices = self.slices.iter().cloned().chain(rows).collect();
-        let mut tail = Self { batches: self.batches.clone(), slices, encoded: OnceLock::new(), ..*self };
+        let mut tail = Self { batches: self.batches.clone(), slices, ..*self };
         if has_large_batch
             || tail.slices.len() >= MAX_SLICE_COUNT
             || tail.estimate_bytes() - tail.batch_bytes >= MIN_TAIL_BATCH_BYTES
@@ -106,9 +105,10 @@ impl Tail {
             let mut batches = tail.list_batches()?;
             tail.slices.clear();
             tail.batch_bytes += batches.last().map_or(0, measure_batch);
-            // Many small appends must not make many batches.
-            if let [.., previous, last] = &batches[..]
-                && measure_batch(previous) < MIN_TAIL_BATCH_BYTES
+            // The sizes halve toward the end, so the batches and the copies of each row are both few.
+            while let [.., previous, last] = &batches[..]
+                && previous.num_rows() < 2 * last.num_rows()
+                && measure_batch(previous) + measure_batch(last) <= MAX_JOINED_BATCH_BYTES
             {
                 let joined = concat_batches(last.schema_ref(), [previous, last])?;
                 batches.splice(batches.len() - 2.., [joined]);
@@ -134,63 +134,14 @@ impl Tail {
         Arc::new(Self { slices: slices.collect(), ..Self::from_batches(batches) })
     }
 
-    /// Returns at least the rows that are within the ranges of `find_ranges`; see [`compute_region`].
-    pub fn select_rows<'a>(
-        &self,
-        layout: &IndexLayout,
-        find_ranges: impl Fn(ColumnId) -> Option<&'a [ValueRange]>,
-    ) -> Result<Option<RecordBatch>> {
-        let mut axis_tests = Vec::new();
-        let mut other_tests = Vec::new();
-        for (position, column) in layout.columns.iter().enumerate() {
-            let (axis, tests) = match layout.axes.iter().find(|axis| axis.column == column.id) {
-                Some(axis) => (*axis, &mut axis_tests),
-                None => (KeyAxis { column: column.id, is_hashed: false }, &mut other_tests),
-            };
-            tests.extend(compute_region(&[axis], &find_ranges).map(|region| (position, axis, region)));
-        }
+    pub fn list_zones(&self) -> Vec<(&RecordBatch, Range<usize>)> {
         let batches = self.batches.iter().map(|batch| (batch, 0..batch.num_rows()));
         let slices = self.slices.iter().map(|slice| (&*slice.batch, slice.rows.clone()));
-        // The axes exclude most rows of most queries, so the other columns are tested on what remains.
-        match gather_matching_rows(batches.chain(slices), &axis_tests)? {
-            Some(rows) if !other_tests.is_empty() => {
-                gather_matching_rows([(&rows, 0..rows.num_rows())], &other_tests)
-            }
-            rows => Ok(rows),
-        }
-    }
-}
-
-/// Each test is a column's position, its axis and a region of that axis alone. Returns `None` if no row passes all.
-fn gather_matching_rows<'a>(
-    parts: impl IntoIterator<Item = (&'a RecordBatch, Range<usize>)>,
-    tests: &[(usize, KeyAxis, KeyRegion)],
-) -> Result<Option<RecordBatch>> {
-    let mut batches = Vec::new();
-    let mut positions = Vec::new();
-    'parts: for (batch, rows) in parts {
-        let mut mask = BooleanBuffer::new_set(rows.len());
-        for (position, axis, region) in tests {
-            let keys = compute_keys(*axis, &batch.column(*position).slice(rows.start, rows.len()))?;
-            mask = &mask & &test_keys(&keys, region);
-            if mask.count_set_bits() == 0 {
-                continue 'parts;
-            }
-        }
-        positions.extend(mask.set_indices().map(|row| (batches.len(), rows.start + row)));
-        batches.push(batch);
-    }
-    Ok((!batches.is_empty()).then(|| interleave_record_batch(&batches, &positions)).transpose()?)
-}
-
-/// `region` has one axis.
-fn test_keys(keys: &[i64], region: &KeyRegion) -> BooleanBuffer {
-    match region.0[0][..] {
-        [KeyInterval { min, max }] => {
-            BooleanBuffer::collect_bool(keys.len(), |row| (min <= keys[row]) & (keys[row] <= max))
-        }
-        _ => BooleanBuffer::collect_bool(keys.len(), |row| {
-            region.overlaps_interval(0, KeyInterval { min: keys[row], max: keys[row] })
-        }),
+        let zones = batches.chain(slices).flat_map(|(batch, Range { start, end })| {
+            (start..end)
+                .step_by(MAX_ZONE_ROWS)
+                .map(move |start| (batch, start..end.min(start + MAX_ZONE_ROWS)))
+        });
+        zones.rev().collect()
     }
 }

@@ -1,11 +1,15 @@
-//! The columns of one block while it is being scanned: loads their chunks, tests them and decodes them.
+//! The columns of one block, or of one [`ArrayTarget`], while it is being scanned: loads their chunks, tests them and
+//! decodes them.
 
-use arrow::array::{AsArray, Int64Array};
+use std::ops::Range;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DictionaryChunk};
 use restow_types::{Column, ColumnId, ColumnType, Error, Result};
 use smallvec::SmallVec;
 
+use crate::ArrayTarget;
 use crate::columns::{ROW_ID_SLOT, Slot};
 use crate::predicate::{ColumnTest, Predicate};
 use crate::zone::{Zone, ZoneIndexes};
@@ -14,13 +18,21 @@ use crate::zone::{Zone, ZoneIndexes};
 const MAX_PREFETCH_BYTES: usize = 4096;
 /// Decoding one string and testing it costs about as much as testing this many rows of an encoded chunk.
 const MIN_ROWS_PER_DECODED_STRING: usize = 256;
+/// The same for a value of an array.
+const MIN_ROWS_PER_GATHERED_VALUE: usize = 32;
+
+enum Source<'a> {
+    Block(&'a DataBlockReader),
+    /// With the position of each slot's array in a batch.
+    Arrays(&'a [(&'a RecordBatch, Range<usize>)], Vec<Option<usize>>),
+}
 
 pub(crate) struct BlockColumns<'a> {
-    reader: &'a DataBlockReader,
+    source: Source<'a>,
     columns: &'a [Column],
     /// Added to a local row offset, gives `_row_id`.
-    row_id_base: i64,
-    /// Indexed by slot. `None` if no chunk has been loaded, or if the block lacks the column.
+    pub row_id_base: i64,
+    /// Indexed by slot, and empty for arrays. `None` if no chunk has been loaded, or if the block lacks the column.
     readers: Vec<Option<ColumnReader<'a>>>,
     /// The columns and zones to prefetch from the disk once a chunk is not cached.
     read_ahead: Option<(&'a [ColumnId], ZoneIndexes)>,
@@ -28,13 +40,49 @@ pub(crate) struct BlockColumns<'a> {
 
 impl<'a> BlockColumns<'a> {
     pub fn new(reader: &'a DataBlockReader, columns: &'a [Column], row_id_base: i64) -> Self {
-        Self {
-            reader,
-            columns,
-            row_id_base,
-            readers: columns.iter().map(|_| None).collect(),
-            read_ahead: None,
+        Self { source: Source::Block(reader), columns, row_id_base, readers: Vec::new(), read_ahead: None }
+    }
+
+    pub fn for_arrays(target: &ArrayTarget<'a>, columns: &'a [Column]) -> Result<Self> {
+        let find_position = |column: &Column| {
+            let position = target.columns.iter().position(|stored| stored.id == column.id);
+            position
+                .map(|it| check_stored_type(column, &target.columns[it].column_type).map(|()| it))
+                .transpose()
+        };
+        let positions = columns.iter().map(find_position).collect::<Result<Vec<_>>>()?;
+        assert!(positions[ROW_ID_SLOT].is_some(), "the columns of an array target include _row_id");
+        let source = Source::Arrays(target.zones, positions);
+        Ok(Self { source, columns, row_id_base: 0, readers: Vec::new(), read_ahead: None })
+    }
+
+    /// Returns `None` for arrays.
+    pub fn get_reader(&self) -> Option<&'a DataBlockReader> {
+        if let Source::Block(reader) = self.source { Some(reader) } else { None }
+    }
+
+    pub fn get_zone_count(&self) -> usize {
+        match &self.source {
+            Source::Block(reader) => reader.get_zone_count(),
+            Source::Arrays(zones, _) => zones.len(),
         }
+    }
+
+    /// Returns the positions of the rows of `zone` in its block or batch.
+    pub fn get_zone_rows(&self, zone: usize) -> Range<usize> {
+        match &self.source {
+            Source::Block(reader) => reader.get_zone_rows(zone),
+            Source::Arrays(zones, _) => zones[zone].1.clone(),
+        }
+    }
+
+    fn find_array(&self, slot: Slot, zone: &Zone) -> Option<&'a ArrayRef> {
+        let Source::Arrays(zones, positions) = &self.source else { return None };
+        Some(zones[zone.index].0.column(positions[slot]?))
+    }
+
+    fn find_reader(&self, slot: Slot) -> Option<&ColumnReader<'a>> {
+        self.readers.get(slot)?.as_ref()
     }
 
     /// The steps of a scan read one column after another. Requesting them together lets the disk work on them all.
@@ -44,21 +92,22 @@ impl<'a> BlockColumns<'a> {
 
     /// Loads the chunks of `slots` in `zones`, with at most one read. The other methods need their chunks loaded.
     pub fn load_chunks(&mut self, slots: &[Slot], zones: &[usize]) -> Result<()> {
-        if slots.is_empty() || zones.is_empty() {
+        let Some(block) = self.get_reader().filter(|_| !slots.is_empty() && !zones.is_empty()) else {
             return Ok(());
-        }
+        };
+        self.readers.resize_with(self.columns.len(), || None);
         let mut readers = SmallVec::<[_; 8]>::new();
         for (slot, reader) in self.readers.iter_mut().enumerate().filter(|(slot, _)| slots.contains(slot)) {
             if reader.is_none() {
-                *reader = open_column(self.reader, &self.columns[slot])?;
+                *reader = open_column(block, &self.columns[slot])?;
             }
             readers.extend(reader);
         }
-        self.reader.load_chunks_with(&mut readers, zones, || {
+        block.load_chunks_with(&mut readers, zones, || {
             if let Some((columns, planned_zones)) = self.read_ahead.take() {
                 let remaining_zones =
                     &planned_zones[planned_zones.partition_point(|zone| *zone < zones[0])..];
-                columns.iter().for_each(|column| self.reader.prefetch_zones(*column, remaining_zones));
+                columns.iter().for_each(|column| block.prefetch_zones(*column, remaining_zones));
             }
         })
     }
@@ -70,13 +119,16 @@ impl<'a> BlockColumns<'a> {
 
     /// Starts loading the chunks of `slots` in `zone` into the CPU's caches.
     pub fn prefetch_chunks(&self, slots: &[Slot], zone: usize) {
-        let readers = slots.iter().filter_map(|slot| self.readers[*slot].as_ref());
+        let readers = slots.iter().filter_map(|slot| self.find_reader(*slot));
         readers.for_each(|reader| reader.prefetch_chunk(zone, MAX_PREFETCH_BYTES));
     }
 
     /// Returns one bit per row of `zone`. Those of rows that are not selected have no meaning.
     pub fn evaluate_predicate(&mut self, predicate: &Predicate, zone: &Zone) -> Result<Bitmask> {
         predicate.combine_masks(zone.positions.len(), &mut |test| {
+            if let Some(array) = self.find_array(test.slot, zone) {
+                return self.filter_array(test, array, zone);
+            }
             let is_sparse = zone.get_selected_count() * MIN_ROWS_PER_DECODED_STRING <= zone.positions.len();
             if is_sparse
                 && matches!(self.columns[test.slot].column_type, ColumnType::String | ColumnType::Binary)
@@ -86,7 +138,7 @@ impl<'a> BlockColumns<'a> {
             if test.slot != ROW_ID_SLOT {
                 return filter_chunk(
                     test,
-                    self.readers[test.slot].as_mut(),
+                    self.readers.get_mut(test.slot).and_then(Option::as_mut),
                     zone.index,
                     zone.positions.len(),
                 );
@@ -96,6 +148,19 @@ impl<'a> BlockColumns<'a> {
                 &test.set.filter_array(&Int64Array::from(self.decode_row_ids(&whole_zone)?))?,
             ))
         })
+    }
+
+    fn filter_array(&self, test: &ColumnTest, array: &ArrayRef, zone: &Zone) -> Result<Bitmask> {
+        let Range { start, end } = zone.positions;
+        if zone.get_selected_count() * MIN_ROWS_PER_GATHERED_VALUE <= end - start {
+            return self.test_selected_rows(test, zone);
+        }
+        let mut matches =
+            test.set.filter_positions(array, &self.columns[test.slot].column_type, start..end)?;
+        if let Some(nulls) = array.nulls().filter(|_| test.matches_null) {
+            matches.unite_with(&Bitmask::from_buffer(&!&nulls.inner().slice(start, end - start)));
+        }
+        Ok(matches)
     }
 
     fn test_selected_rows(&self, test: &ColumnTest, zone: &Zone) -> Result<Bitmask> {
@@ -114,7 +179,7 @@ impl<'a> BlockColumns<'a> {
 
     /// Returns the `_row_id` of each selected row.
     pub fn decode_row_ids(&self, zone: &Zone) -> Result<Vec<i64>> {
-        if self.readers[ROW_ID_SLOT].is_none() {
+        if self.get_reader().is_some() && self.find_reader(ROW_ID_SLOT).is_none() {
             let first_row_id = self.row_id_base + zone.positions.start as i64;
             return Ok(zone.map_selected_rows(|row| first_row_id + row as i64));
         }
@@ -135,7 +200,10 @@ impl<'a> BlockColumns<'a> {
 
     /// Appends the stored values of the selected rows.
     pub fn append_values(&self, slot: Slot, zone: &Zone, builder: &mut ColumnBuilder) -> Result<()> {
-        match &self.readers[slot] {
+        if let Some(array) = self.find_array(slot, zone) {
+            return builder.append_array(array, zone.positions.clone(), zone.get_selection());
+        }
+        match self.find_reader(slot) {
             Some(reader) => builder.append_chunk(reader.get_chunk(zone.index)?, zone.get_selection()),
             None => builder.append_nulls(zone.get_selected_count()),
         }
@@ -143,24 +211,25 @@ impl<'a> BlockColumns<'a> {
 
     /// Returns the codes of the selected rows, if the chunk has a dictionary that is worth decoding.
     pub fn decode_dictionary(&self, slot: Slot, zone: &Zone) -> Result<Option<DictionaryChunk>> {
-        let Some(reader) = &self.readers[slot] else { return Ok(None) };
+        let Some(reader) = self.find_reader(slot) else { return Ok(None) };
         reader.get_chunk(zone.index)?.decode_dictionary(zone.get_selection())
     }
 }
 
-/// Checks that the plan has the stored type.
 fn open_column<'a>(reader: &'a DataBlockReader, column: &Column) -> Result<Option<ColumnReader<'a>>> {
-    match reader.open_column(column.id)? {
-        Some(stored) if *stored.get_column_type() != column.column_type => {
-            Err(Error::invalid_input(format!(
-                "the scan plan gives column {:?} the type {}, but it is stored as {}",
-                column.name,
-                column.column_type,
-                stored.get_column_type()
-            )))
-        }
-        stored => Ok(stored),
+    let stored = reader.open_column(column.id)?;
+    stored.iter().try_for_each(|stored| check_stored_type(column, stored.get_column_type()))?;
+    Ok(stored)
+}
+
+fn check_stored_type(column: &Column, stored_type: &ColumnType) -> Result<()> {
+    if *stored_type != column.column_type {
+        return Err(Error::invalid_input(format!(
+            "the scan plan gives column {:?} the type {}, but it is stored as {stored_type}",
+            column.name, column.column_type
+        )));
     }
+    Ok(())
 }
 
 /// Returns the rows of `zone` that pass `test`. An absent `column` is all null.

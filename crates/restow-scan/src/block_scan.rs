@@ -1,4 +1,4 @@
-//! Scans the zones of one data block or covering index block.
+//! Scans the zones of one data block, covering index block or [`crate::ArrayTarget`].
 //!
 //! Zones are processed in groups, one step at a time: each predicate, the residual conjuncts, then the
 //! output. A step loads, with one call to the source, only the chunks of zones that still have selected rows.
@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use restow_format::{Bitmask, DataBlockReader};
+use restow_format::Bitmask;
 use restow_types::{ContentHash, Result};
 
 use crate::CompiledScan;
@@ -29,9 +29,6 @@ const MAX_SPECULATIVE_ZONES: usize = 16;
 
 pub(crate) struct BlockScan<'a> {
     pub scan: &'a CompiledScan,
-    pub reader: &'a DataBlockReader,
-    /// Added to a local row offset, gives `_row_id`.
-    row_id_base: i64,
     pub predicates: Vec<&'a Predicate>,
     /// With the hash of the block.
     filter_cache: Option<(&'a FilterCache, ContentHash)>,
@@ -42,13 +39,11 @@ pub(crate) struct BlockScan<'a> {
 impl<'a> BlockScan<'a> {
     pub fn new(
         scan: &'a CompiledScan,
-        reader: &'a DataBlockReader,
-        row_id_base: i64,
+        columns: BlockColumns<'a>,
         predicates: Vec<&'a Predicate>,
         filter_cache: Option<(&'a FilterCache, ContentHash)>,
     ) -> Self {
-        let columns = BlockColumns::new(reader, &scan.columns, row_id_base);
-        Self { scan, reader, row_id_base, predicates, filter_cache, indexed_rows: None, columns }
+        Self { scan, predicates, filter_cache, indexed_rows: None, columns }
     }
 
     /// The index already skips the zones that the filter cache would.
@@ -64,7 +59,7 @@ impl<'a> BlockScan<'a> {
     }
 
     pub fn create_zone(&self, index: usize, list_position: usize) -> Zone {
-        let mut zone = Zone::new(index, list_position, self.reader.get_zone_rows(index));
+        let mut zone = Zone::new(index, list_position, self.columns.get_zone_rows(index));
         if let Some(rows) = self.indexed_rows
             && let Some(selection) = rows.find_selection(index, zone.positions.len())
         {
@@ -79,19 +74,21 @@ impl<'a> BlockScan<'a> {
     pub fn scan_zones(mut self, start_position: usize, page: &mut PageState) -> Result<Option<usize>> {
         let zones = self.list_zones()?;
         if start_position == 0 && !page.is_inside_zone() {
-            page.statistics.zones_pruned += (self.reader.get_zone_count() - zones.len()) as u64;
+            page.statistics.zones_pruned += (self.columns.get_zone_count() - zones.len()) as u64;
         }
         if zones.is_empty() {
             return Ok(None);
         }
-        self.reader.load_chunk_locations(&self.scan.read_columns)?;
+        if let Some(reader) = self.columns.get_reader() {
+            reader.load_chunk_locations(&self.scan.read_columns)?;
+        }
         if page.row_index.is_some() {
             return self.scan_zones_in_slices(&zones, start_position, page);
         }
         let empty_zones = self.find_empty_zones(zones.len());
         self.plan_read_ahead(zones.get(start_position..).unwrap_or_default());
         let mut position = start_position;
-        let max_length = (MAX_GROUP_ROWS / self.reader.get_zone_rows(zones[0]).len()).min(MAX_GROUP_ZONES);
+        let max_length = (MAX_GROUP_ROWS / self.columns.get_zone_rows(zones[0]).len()).min(MAX_GROUP_ZONES);
         // The first zones of a top-k scan tighten the bound that prunes the others.
         let mut group_length = if self.scan.get_prunable_top_k().is_some() { 1 } else { max_length };
         while position < zones.len() {
@@ -111,7 +108,7 @@ impl<'a> BlockScan<'a> {
     fn plan_read_ahead(&mut self, zones: &[usize]) {
         let scan = self.scan;
         // A top-k scan skips most of its zones, and the only zone of a block is about one disk request.
-        if scan.get_prunable_top_k().is_none() && self.reader.get_zone_count() > 1 {
+        if scan.get_prunable_top_k().is_none() && self.columns.get_zone_count() > 1 {
             let is_output_likely = zones.len() <= MAX_SPECULATIVE_ZONES || scan.filter_columns.is_empty();
             self.columns.plan_read_ahead(
                 if is_output_likely { &scan.read_columns } else { &scan.filter_columns },
@@ -125,32 +122,34 @@ impl<'a> BlockScan<'a> {
         if listed_zone_count < MIN_CACHED_ZONE_COUNT && self.scan.residual.is_empty() {
             return None;
         }
-        let key = (self.scan.filter_identity.as_ref()?.get_hash(), block_hash, self.row_id_base);
-        Some(cache.get_or_create(key, self.reader.get_zone_count()))
+        let key = (self.scan.filter_identity.as_ref()?.get_hash(), block_hash, self.columns.row_id_base);
+        Some(cache.get_or_create(key, self.columns.get_zone_count()))
     }
 
     /// Returns the zones to scan, and orders the predicates by the share of the zones that they exclude.
     ///
     /// Cursors refer to this list, so it does not depend on the top-k bound.
     fn list_zones(&mut self) -> Result<Vec<usize>> {
-        let zone_count = self.reader.get_zone_count();
+        let zone_count = self.columns.get_zone_count();
+        let row_id_base = self.columns.row_id_base;
         // The only zone of a block has the bounds of the block, which the access path has tested.
-        if !self.scan.use_pruning || zone_count == 1 {
+        let Some(reader) = self.columns.get_reader().filter(|_| self.scan.use_pruning && zone_count > 1)
+        else {
             return Ok((0..zone_count).collect());
-        }
+        };
         let mut candidates = Bitmask::new_filled(zone_count, self.indexed_rows.is_none());
         match self.indexed_rows {
             Some(IndexedRows { rows, .. }) => {
                 let zones = rows.iter().map(|source| source.zone as usize);
                 zones.filter(|zone| *zone < zone_count).for_each(|zone| candidates.set_bit(zone, true));
             }
-            None => self.reader.load_columns(&self.scan.filter_columns)?,
+            None => reader.load_columns(&self.scan.filter_columns)?,
         }
         let mut candidate_count = candidates.count_set_bits();
         let mut ranked_predicates = Vec::with_capacity(self.predicates.len());
         for predicate in &self.predicates {
             if !self.is_indexed_test(predicate) {
-                retain_zones(self.reader, self.row_id_base, predicate, &mut candidates)?;
+                retain_zones(reader, row_id_base, predicate, &mut candidates)?;
             }
             let tested_count = std::mem::replace(&mut candidate_count, candidates.count_set_bits());
             if candidate_count == 0 {
@@ -162,7 +161,7 @@ impl<'a> BlockScan<'a> {
         self.predicates = ranked_predicates.into_iter().map(|(_, predicate)| predicate).collect();
         let mut zones = candidates.map_set_bits(|zone| zone);
         if let Some(top_k) = self.scan.get_prunable_top_k() {
-            let bounds = ZoneBounds::load(self.reader, top_k.get_first_column(), self.row_id_base)?;
+            let bounds = ZoneBounds::load(reader, top_k.get_first_column(), row_id_base)?;
             zones.sort_by_cached_key(|zone| top_k.rank_statistics(&bounds.get_statistics(*zone)));
         }
         Ok(zones)
@@ -178,9 +177,9 @@ impl<'a> BlockScan<'a> {
     ) -> Result<usize> {
         let bound = page.output.get_bound_predicate().cloned();
         let mut bound_zones = None;
-        if let Some(bound) = &bound {
-            let candidates = bound_zones.insert(Bitmask::new_filled(self.reader.get_zone_count(), true));
-            retain_zones(self.reader, self.row_id_base, bound, candidates)?;
+        if let Some((bound, reader)) = bound.as_ref().zip(self.columns.get_reader()) {
+            let candidates = bound_zones.insert(Bitmask::new_filled(reader.get_zone_count(), true));
+            retain_zones(reader, self.columns.row_id_base, bound, candidates)?;
         }
         let mut zones = Vec::with_capacity(zone_list.len() - start);
         let mut read_flags = [false; MAX_GROUP_ZONES];
@@ -217,7 +216,7 @@ impl<'a> BlockScan<'a> {
         for (zone, is_read) in zone_list[start..end].iter().zip(read_flags) {
             if is_read {
                 page.statistics.zones_read += 1;
-                page.statistics.rows_scanned += self.reader.get_zone_rows(*zone).len() as u64;
+                page.statistics.rows_scanned += self.columns.get_zone_rows(*zone).len() as u64;
             } else {
                 page.statistics.zones_pruned += 1;
             }
@@ -238,8 +237,8 @@ impl<'a> BlockScan<'a> {
         if undecided.is_empty() {
             return Ok(());
         }
-        if self.scan.use_pruning {
-            retain_undecided_zones(self.reader, self.row_id_base, predicate, &mut undecided)?;
+        if let Some(reader) = self.columns.get_reader().filter(|_| self.scan.use_pruning) {
+            retain_undecided_zones(reader, self.columns.row_id_base, predicate, &mut undecided)?;
         }
         let slots = predicate.list_slots();
         self.columns.load_chunks(&slots, &undecided)?;

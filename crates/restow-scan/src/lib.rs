@@ -48,7 +48,7 @@ pub use expression::{
 pub use interruption::{CancellationFlag, CancellationSource, LimitGuard};
 pub use order::{canonicalize_floats, compare_arrays};
 pub use output::ResultMerger;
-pub use page::{Page, ScanTarget};
+pub use page::{ArrayTarget, Page, ScanTarget};
 pub use plan::{
     Aggregate, AggregateFunction, GroupLimit, MAX_TOP_K_ROWS, ScanOutput, ScanPlan, SortField, SortKey, TopK,
 };

@@ -1,10 +1,11 @@
 //! The inputs and outputs of one page of a scan.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use restow_format::BlockStore;
-use restow_types::{ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe};
+use restow_types::{Column, ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe};
 
 /// The part of one container that a page reads.
 #[derive(Clone, Copy)]
@@ -38,6 +39,18 @@ impl<'a> ScanTarget<'a> {
     pub fn with_range(self, stripe: Stripe, cursor: ScanCursor, row_count_limit: Option<u64>) -> Self {
         Self { stripe, cursor, row_count_limit, ..self }
     }
+}
+
+/// Rows that are not encoded, and have no statistics.
+#[derive(Clone, Copy)]
+pub struct ArrayTarget<'a> {
+    /// Those of each batch, with `_row_id`. Other columns read as null.
+    pub columns: &'a [Column],
+    /// Each is 1 to [`restow_format::MAX_ZONE_ROWS`] rows of a batch.
+    pub zones: &'a [(&'a RecordBatch, Range<usize>)],
+    pub cursor: ScanCursor,
+    /// `None` reads every row.
+    pub visible_row_ids: Option<&'a RowIdSet>,
 }
 
 #[derive(Debug)]

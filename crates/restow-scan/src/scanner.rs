@@ -8,13 +8,16 @@ use restow_scheduler::read_thread_cpu_time;
 use restow_types::{ColumnId, ColumnType, ContainerId, Error, Result, RowIdSet, Value};
 
 use crate::access_path::{AccessPath, Step, plan_container};
+use crate::block_columns::BlockColumns;
 use crate::block_scan::BlockScan;
 use crate::columns::ROW_ID_SLOT;
 use crate::interruption::{LimitGuard, limit_page_time};
 use crate::output::{OutputBuffer, OutputKind};
 use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
 use crate::row_builder::RowBuilder;
-use crate::{CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatistics, ScanTarget};
+use crate::{
+    ArrayTarget, CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatistics, ScanTarget,
+};
 
 /// A page that waits for a core or for the disk may last this many times its `max_duration`.
 const MAX_WALL_TIME_FACTOR: u32 = 5;
@@ -96,8 +99,19 @@ impl CompiledScan {
         cache: &ScanCache,
         options: &PageOptions,
     ) -> Result<Page> {
-        let scan_targets = |row_index| self.scan_targets(targets, cache, options, row_index);
-        if targets.iter().any(|target| target.cursor.row_index.is_some()) {
+        self.scan_page_with_arrays(&[], targets, cache, options)
+    }
+
+    /// Like [`Self::scan_page`], with `arrays` as the first targets.
+    pub fn scan_page_with_arrays(
+        &self,
+        arrays: &[ArrayTarget],
+        targets: &[ScanTarget],
+        cache: &ScanCache,
+        options: &PageOptions,
+    ) -> Result<Page> {
+        let scan_targets = |row_index| self.scan_targets(arrays, targets, cache, options, row_index);
+        if iter_cursors(arrays, targets).any(|cursor| cursor.row_index.is_some()) {
             return scan_targets(Some(0));
         }
         restow_sandbox::run_unless_slow(|| scan_targets(None)).unwrap_or_else(|| scan_targets(Some(0)))
@@ -105,6 +119,7 @@ impl CompiledScan {
 
     fn scan_targets(
         &self,
+        arrays: &[ArrayTarget],
         targets: &[ScanTarget],
         cache: &ScanCache,
         options: &PageOptions,
@@ -128,11 +143,14 @@ impl CompiledScan {
             is_set_up: false,
             limit_guard: None,
         };
-        let mut cursors: Vec<_> = targets.iter().map(|target| Some(target.cursor)).collect();
-        let mut target_row_counts = Vec::with_capacity(targets.len());
-        for (target, cursor) in targets.iter().zip(&mut cursors) {
+        let mut cursors: Vec<_> = iter_cursors(arrays, targets).map(Some).collect();
+        let mut target_row_counts = Vec::with_capacity(cursors.len());
+        for (index, cursor) in cursors.iter_mut().enumerate() {
             let ScanStatistics { rows_scanned, rows_matched, .. } = page.statistics;
-            *cursor = self.scan_target(target, cache, &mut page)?;
+            *cursor = match arrays.get(index) {
+                Some(target) => self.scan_arrays(target, &mut page)?,
+                None => self.scan_target(&targets[index - arrays.len()], cache, &mut page)?,
+            };
             target_row_counts.push((
                 page.statistics.rows_scanned - rows_scanned,
                 page.statistics.rows_matched - rows_matched,
@@ -144,6 +162,23 @@ impl CompiledScan {
         let batches =
             if page.statistics.rows_matched > 0 { page.output.into_page_batches()? } else { Vec::new() };
         Ok(Page { batches, cursors, statistics: page.statistics, target_row_counts })
+    }
+
+    fn scan_arrays(&self, target: &ArrayTarget, page: &mut PageState) -> Result<Option<ScanCursor>> {
+        let row_limit = target.visible_row_ids.map(create_row_id_predicate).transpose()?;
+        let mut predicates = Vec::from_iter(&self.predicates);
+        // No statistics tell which predicate rejects the most rows. A list usually does, and strings cost the most.
+        predicates.sort_by_key(|predicate| {
+            let test = predicate.as_test();
+            test.map_or((true, true), |it| (!it.set.is_list(), self.columns[it.slot].column_type.has_bytes()))
+        });
+        predicates.extend(&row_limit);
+        page.finish_setup(self);
+        page.row_index = page.row_index.map(|_| target.cursor.row_index.unwrap_or(0));
+        let block_scan =
+            BlockScan::new(self, BlockColumns::for_arrays(target, &self.columns)?, predicates, None);
+        let position = block_scan.scan_zones(target.cursor.zone_index as usize, page)?;
+        Ok(position.map(|it| ScanCursor { step_index: 0, zone_index: it as u32, row_index: page.row_index }))
     }
 
     fn scan_target(
@@ -244,8 +279,8 @@ impl StepScan<'_> {
         let bound = page.output.get_bound_predicate();
         if let AccessPath::Covering { reader, source_test } = &step.path {
             predicates.extend(source_test);
-            return BlockScan::new(scan, reader, first_row_id, predicates, None)
-                .scan_zones(zone_position, page);
+            let columns = BlockColumns::new(reader, &scan.columns, first_row_id);
+            return BlockScan::new(scan, columns, predicates, None).scan_zones(zone_position, page);
         }
         let data = block
             .as_data()
@@ -267,7 +302,8 @@ impl StepScan<'_> {
         let row_id_base = first_row_id + data.row_offset_base as i64;
         let filter_cache =
             page.options.use_filter_cache.then_some((&self.cache.filters, block.fingerprint.hash));
-        let mut block_scan = BlockScan::new(scan, reader, row_id_base, predicates, filter_cache);
+        let columns = BlockColumns::new(reader, &scan.columns, row_id_base);
+        let mut block_scan = BlockScan::new(scan, columns, predicates, filter_cache);
         if let AccessPath::Lookup(rows) = &step.path {
             block_scan.restrict_to_rows(rows);
         }
@@ -275,18 +311,25 @@ impl StepScan<'_> {
     }
 }
 
+fn iter_cursors(arrays: &[ArrayTarget], targets: &[ScanTarget]) -> impl Iterator<Item = ScanCursor> {
+    arrays.iter().map(|target| target.cursor).chain(targets.iter().map(|target| target.cursor))
+}
+
 /// Appends only add rows, so the rows of an old version are those with the lowest row offsets.
 fn create_row_limit_predicate(target: &ScanTarget) -> Result<Option<Predicate>> {
     let limit = target.row_count_limit.filter(|limit| *limit < target.manifest.row_count);
     let first_rows = limit.map(|limit| RowIdSet::for_container(target.container, 0..limit));
-    let Some(row_ids) = target.visible_row_ids.or(first_rows.as_ref()) else { return Ok(None) };
+    target.visible_row_ids.or(first_rows.as_ref()).map(create_row_id_predicate).transpose()
+}
+
+fn create_row_id_predicate(row_ids: &RowIdSet) -> Result<Predicate> {
     let get_bound = |row_id: u64| Included(Value::Int(row_id as i64));
     let ranges = row_ids.get_ranges().iter().map(|range| (get_bound(range.start), get_bound(range.end - 1)));
     let set = ValueSet::from_ranges(&ColumnType::Int64, ranges)?;
-    Ok(Some(Predicate::Test(ColumnTest {
+    Ok(Predicate::Test(ColumnTest {
         slot: ROW_ID_SLOT,
         column: ColumnId::ROW_ID,
         set: set.into(),
         matches_null: false,
-    })))
+    }))
 }

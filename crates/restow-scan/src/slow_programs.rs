@@ -32,7 +32,7 @@ impl BlockScan<'_> {
             if has_advanced && page.is_full() {
                 return Ok(Some(position));
             }
-            let row_count = self.reader.get_zone_rows(index).len();
+            let row_count = self.columns.get_zone_rows(index).len();
             let mut zones = vec![self.create_zone(index, position)];
             self.columns.release_chunks(index);
             self.apply_predicates(&mut zones)?;

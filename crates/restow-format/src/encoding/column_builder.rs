@@ -1,9 +1,10 @@
 //! Decodes selected rows of many chunks into one array, so that a chunk costs no array of its own.
 
 use std::mem::{discriminant, take};
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, Decimal128Array, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, StringArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::Decimal128Type;
 use restow_types::{ColumnType, Error, Result};
@@ -51,6 +52,32 @@ impl ColumnBuilder {
     pub(super) fn append_selection(&mut self, chunk: ChunkView, rows: Selection) -> Result<()> {
         let (validity, values) = chunk.parse()?;
         validity.select_rows(rows, |selection, validity| self.append_rows(values, selection, validity))
+    }
+
+    /// Like [`Self::append_chunk`], for the rows at `positions` of an array of the builder's type.
+    pub fn append_array(
+        &mut self,
+        array: &dyn Array,
+        positions: Range<usize>,
+        rows: Option<&Bitmask>,
+    ) -> Result<()> {
+        if *array.data_type() != self.column_type.to_arrow() {
+            return Err(Error::internal(format!(
+                "an array has the type {}, expected {}",
+                array.data_type(),
+                self.column_type
+            )));
+        }
+        let get_position = |row| positions.start + row;
+        let positions =
+            rows.map_or_else(|| positions.clone().collect(), |rows| rows.map_set_bits(get_position));
+        self.values.append_array(array, &positions)?;
+        if let Some(nulls) = array.nulls().filter(|nulls| positions.iter().any(|it| nulls.is_null(*it))) {
+            self.fill_validity();
+            self.validity.append_bits(&Bitmask::from_values(&positions, |position| nulls.is_valid(position)));
+        }
+        self.row_count += positions.len();
+        Ok(())
     }
 
     pub fn append_nulls(&mut self, row_count: usize) -> Result<()> {
@@ -111,6 +138,7 @@ trait ValueBuffer: Send {
         validity: &Validity,
         column_type: &ColumnType,
     ) -> Result<()>;
+    fn append_array(&mut self, array: &dyn Array, positions: &[usize]) -> Result<()>;
     fn reserve_rows(&mut self, _row_count: usize) {}
     fn get_byte_count(&self) -> usize;
     fn take_array(&mut self, nulls: Option<NullBuffer>, column_type: &ColumnType) -> ArrayRef;
@@ -141,6 +169,12 @@ impl<T: Number> ValueBuffer for NumberBuffer<T> {
                     .append_rows(&mut self.0, T::default(), |output| gather_values(output, &entries, &codes));
             }
         }
+        Ok(())
+    }
+
+    fn append_array(&mut self, array: &dyn Array, positions: &[usize]) -> Result<()> {
+        let values = T::get_values(array);
+        self.0.extend(positions.iter().map(|position| values[*position]));
         Ok(())
     }
 
@@ -180,6 +214,12 @@ impl ValueBuffer for Vec<i128> {
         Ok(())
     }
 
+    fn append_array(&mut self, array: &dyn Array, positions: &[usize]) -> Result<()> {
+        let values = array.as_primitive::<Decimal128Type>().values();
+        self.extend(positions.iter().map(|position| values[*position]));
+        Ok(())
+    }
+
     fn get_byte_count(&self) -> usize {
         size_of_val(&self[..])
     }
@@ -208,6 +248,16 @@ impl ValueBuffer for DecodedStrings {
             }
         };
         strings.offsets = validity.expand_offsets(strings.offsets);
+        self.append_strings(strings)
+    }
+
+    fn append_array(&mut self, array: &dyn Array, positions: &[usize]) -> Result<()> {
+        let source = StringBuffers::new(array);
+        let mut strings = Self::default();
+        for position in positions {
+            strings.bytes.extend_from_slice(&source.bytes[source.get_range(*position)]);
+            strings.offsets.push(strings.bytes.len() as i32);
+        }
         self.append_strings(strings)
     }
 

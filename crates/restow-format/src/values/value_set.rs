@@ -1,7 +1,7 @@
 //! Sets of values: what a range, equality, `IN` or prefix predicate on one column accepts.
 
 use std::mem::{Discriminant, discriminant};
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Range, RangeInclusive};
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
@@ -239,7 +239,7 @@ impl ValueSet {
     }
 
     /// Returns whether each range is one value.
-    pub(crate) fn is_list(&self) -> bool {
+    pub fn is_list(&self) -> bool {
         self.is_list
     }
 
@@ -253,20 +253,30 @@ impl ValueSet {
 
     /// Returns one bit per row, set if the row is non-null and in the set.
     pub fn filter_array(&self, array: &dyn Array) -> Result<BooleanBuffer> {
-        let column_type = get_column_type(array)?;
-        self.check_type(&column_type)?;
-        let matches = match_column_type!(column_type,
-            T => self.filter_numbers::<T>(&T::get_values(array)),
-            decimal => self.filter_decimals(array.as_primitive::<Decimal128Type>().values()),
+        Ok(self.filter_positions(array, &get_column_type(array)?, 0..array.len())?.into_buffer())
+    }
+
+    /// Like [`Self::filter_array`], for the rows at `positions` of an array that has the Arrow type of `column_type`.
+    pub fn filter_positions(
+        &self,
+        array: &dyn Array,
+        column_type: &ColumnType,
+        positions: Range<usize>,
+    ) -> Result<Bitmask> {
+        self.check_type(column_type)?;
+        let Range { start, end } = positions;
+        let mut matches = match_column_type!(column_type,
+            T => self.filter_numbers::<T>(&T::get_values(array)[start..end]),
+            decimal => self.filter_decimals(&array.as_primitive::<Decimal128Type>().values()[start..end]),
             bytes => {
                 let strings = StringBuffers::new(array);
-                self.filter_strings(strings.offsets, strings.bytes)
+                self.filter_strings(&strings.offsets[start..=end], strings.bytes)
             },
         );
-        Ok(match array.nulls() {
-            Some(nulls) => &matches.into_buffer() & nulls.inner(),
-            None => matches.into_buffer(),
-        })
+        if let Some(nulls) = array.nulls() {
+            matches.intersect_with(&Bitmask::from_buffer(&nulls.inner().slice(start, end - start)));
+        }
+        Ok(matches)
     }
 
     fn filter_numbers<T: Number>(&self, values: &[T]) -> Bitmask {

@@ -9,7 +9,7 @@ use restow_partition::{PartitionContents, Segment, compute_region};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
 use restow_protocol::page_payload::encode_batches;
-use restow_scan::{CompiledScan, PageOptions, ScanCursor, ScanStatistics, ScanTarget};
+use restow_scan::{ArrayTarget, CompiledScan, PageOptions, ScanCursor, ScanStatistics, ScanTarget};
 use restow_scheduler::read_thread_cpu_time;
 use restow_types::{ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet};
 
@@ -29,7 +29,8 @@ struct PartitionScan {
     copies: Vec<(Arc<PartitionCopy>, Arc<PartitionContents>)>,
     row_ids: RowIdSet,
     compiled: Option<CompiledScan>,
-    /// The segments that remain.
+    /// The tails that remain, by the index of their copy, and the segments that remain.
+    tails: Vec<(usize, ScanCursor)>,
     segments: Vec<(Segment, ScanCursor)>,
     batches: Vec<RecordBatch>,
     /// For `batches`, between pages.
@@ -60,6 +61,7 @@ impl QueryService {
             copies,
             row_ids,
             compiled: None,
+            tails: Vec::new(),
             segments: Vec::new(),
             batches: Vec::new(),
             charge: None,
@@ -123,21 +125,34 @@ impl PartitionScan {
             Some(compiled) => compiled,
             None => self.prepare_scan()?,
         };
-        let targets = self.segments.iter().map(|(Segment { row_ids, blocks }, cursor)| {
+        let get_visible_row_ids = |row_ids: &RowIdSet| {
             let is_visible =
                 self.row_ids.contains_set(row_ids) || InjectedBug::PartitionReadsPastVersion.is_active();
-            ScanTarget {
+            (!is_visible).then_some(&self.row_ids)
+        };
+        let tail_zones =
+            Vec::from_iter(self.tails.iter().map(|(index, _)| self.copies[*index].1.list_tail_zones()));
+        let tails = Vec::from_iter(self.tails.iter().zip(&tail_zones).map(|((index, cursor), zones)| {
+            let (copy, contents) = &self.copies[*index];
+            let visible_row_ids = get_visible_row_ids(contents.get_tail_row_ids());
+            ArrayTarget { columns: &copy.store.layout.columns, zones, cursor: *cursor, visible_row_ids }
+        }));
+        let targets =
+            Vec::from_iter(self.segments.iter().map(|(Segment { row_ids, blocks }, cursor)| ScanTarget {
                 cursor: *cursor,
-                visible_row_ids: (!is_visible).then_some(&self.row_ids),
+                visible_row_ids: get_visible_row_ids(row_ids),
                 ..ScanTarget::new(ContainerId(0), &blocks.manifest, blocks.store.as_ref())
-            }
-        });
-        let page = compiled.scan_page(&Vec::from_iter(targets), &service.cache, &options)?;
-        let remaining = std::mem::take(&mut self.segments).into_iter().zip(page.cursors);
-        self.segments = remaining.filter_map(|((segment, _), cursor)| Some((segment, cursor?))).collect();
+            }));
+        let page = compiled.scan_page_with_arrays(&tails, &targets, &service.cache, &options)?;
+        let mut cursors = page.cursors.into_iter();
+        let mut advance_cursor =
+            |cursor: &mut ScanCursor| cursors.next().flatten().map(|it| *cursor = it).is_some();
+        self.tails.retain_mut(|(_, cursor)| advance_cursor(cursor));
+        self.segments.retain_mut(|(_, cursor)| advance_cursor(cursor));
         self.batches.extend(page.batches);
         self.statistics += page.statistics;
-        let payload = self.segments.is_empty().then(|| encode_batches(&self.batches)).transpose()?;
+        let is_finished = self.tails.is_empty() && self.segments.is_empty();
+        let payload = is_finished.then(|| encode_batches(&self.batches)).transpose()?;
         self.service_time += read_thread_cpu_time().saturating_sub(start_cpu_time);
         for (copy, _) in self.copies.iter().filter(|_| payload.is_some()) {
             let describe_query =
@@ -152,7 +167,7 @@ impl PartitionScan {
 
     fn prepare_scan(&mut self) -> Result<CompiledScan> {
         let compiled = compile_scan(&self.request.plan, &self.request.programs)?;
-        for (copy, contents) in &self.copies {
+        for (index, (copy, contents)) in self.copies.iter().enumerate() {
             let is_stored = |id: &&_| copy.store.layout.columns.iter().any(|column| column.id == **id);
             if let Some(id) = compiled.get_read_columns().iter().find(|id| !is_stored(id)) {
                 return Err(Error::invalid_input(format!(
@@ -160,9 +175,13 @@ impl PartitionScan {
                     copy.id
                 )));
             }
-            let tail = copy.store.encode_tail_selection(contents, |id| compiled.find_column_ranges(id))?;
-            let segments = contents.get_segments().iter().chain([&tail]);
-            let segments = segments
+            if self.row_ids.overlaps_set(contents.get_tail_row_ids()) {
+                copy.store.record_tail_scan(contents);
+                self.tails.push((index, ScanCursor::default()));
+            }
+            let segments = contents
+                .get_segments()
+                .iter()
                 .filter(|it| it.blocks.manifest.row_count > 0 && self.row_ids.overlaps_set(&it.row_ids));
             self.segments.extend(segments.map(|segment| (segment.clone(), ScanCursor::default())));
         }

@@ -1,6 +1,5 @@
 //! Under any sequence of operations, a store holds exactly the rows of its cell that it claims to cover.
 
-use std::ops::Bound::Included;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -9,10 +8,11 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use restow_partition::{IndexLayout, PartitionFingerprint, PartitionStore, RowExtractor, RowSlice, Segment};
+use restow_format::MAX_ZONE_ROWS;
+use restow_partition::{IndexLayout, PartitionFingerprint, PartitionStore, RowExtractor, RowSlice};
 use restow_types::{
-    ColumnId, GlobalIndexDefinition, KdTreeLayout, KeyAxis, KeyCell, KeyInterval, Lineage,
-    MAX_CONTAINER_ROWS, RowIdSet, SplitPoint, TableId, TableSchema, Value,
+    ColumnId, GlobalIndexDefinition, KdTreeLayout, KeyAxis, KeyCell, Lineage, MAX_CONTAINER_ROWS, RowIdSet,
+    SplitPoint, TableId, TableSchema,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -217,21 +217,24 @@ fn a_segment_file_of_another_table_lineage_index_or_cell_is_deleted_at_load() {
 }
 
 #[test]
-fn a_tail_is_flushed_early_only_if_queries_keep_encoding_it() {
-    let count_appends_before_flush = |is_queried: bool| {
+fn a_tail_is_flushed_early_only_if_queries_keep_testing_many_rows() {
+    let count_queries_before_flush = |row_count: i64| {
         let directory = tempfile::tempdir().unwrap();
         let store = create_store(directory.path(), true);
-        let append_rows = |index: u64| {
-            let row_ids = RowIdSet::from_iter(std::iter::once(index * 30..(index + 1) * 30));
-            store.append_rows(&row_ids, vec![create_rows(&store, &list_cell_rows(&row_ids))]).unwrap();
-            if is_queried {
-                store.encode_tail_selection(&store.get_contents(), |_| None).unwrap();
-            }
-            store.is_flush_due()
-        };
-        (0..1000).position(append_rows).unwrap()
+        let ids: ArrayRef = Arc::new(Int64Array::from_iter_values(0..row_count));
+        let payloads = Arc::new(BinaryArray::from_iter_values((0..row_count).map(|_| [])));
+        let rows =
+            RecordBatch::try_new(store.layout.create_schema(), vec![ids.clone(), ids, payloads]).unwrap();
+        store.append_rows(&RowIdSet::from_iter(std::iter::once(0..row_count as u64)), vec![rows]).unwrap();
+        (0..10_000).position(|_| {
+            let is_due = store.is_flush_due();
+            store.record_tail_scan(&store.get_contents());
+            is_due
+        })
     };
-    assert!(4 * count_appends_before_flush(true) < count_appends_before_flush(false));
+    assert_eq!(count_queries_before_flush(3000), None);
+    assert!(count_queries_before_flush(20_000).is_some_and(|count| count > 100));
+    assert_eq!(count_queries_before_flush(60_000), Some(0));
 }
 
 #[test]
@@ -248,39 +251,32 @@ fn a_tail_takes_only_its_slices_of_shared_batches() {
         store.append_rows(&row_ids, vec![rows.split_first_rows(ids.len()).unwrap()]).unwrap();
         assert!(rows.split_first_rows(2).is_none());
         expected_ids.extend(ids);
-        let tail = store.encode_tail_selection(&store.get_contents(), |_| None).unwrap();
-        assert_eq!(read_ids(&store, &tail, &store.cell), expected_ids);
+        assert_eq!(read_tail_ids(&store), expected_ids);
     }
 }
 
-fn read_ids(store: &PartitionStore, segment: &Segment, cell: &KeyCell) -> Vec<i64> {
-    let all_ids = RowIdSet::from_iter(std::iter::once(0..u64::MAX));
-    Vec::from_iter(segment.blocks.manifest.blocks.iter().flat_map(|block| {
-        let source = segment.blocks.open_block(block).unwrap();
-        let rows = RowExtractor::read_cell(&store.layout, cell, &source, &all_ids).unwrap();
-        rows.column(0).as_primitive::<Int64Type>().values().to_vec()
-    }))
+fn read_tail_ids(store: &PartitionStore) -> Vec<i64> {
+    let contents = store.get_contents();
+    let zones = contents.list_tail_zones().into_iter().rev();
+    zones
+        .flat_map(|(batch, rows)| batch.column(0).as_primitive::<Int64Type>().values()[rows].to_vec())
+        .collect()
 }
 
 #[test]
-fn a_tail_selection_has_every_row_in_the_ranges() {
+fn the_zones_of_a_tail_have_every_row_and_are_few_and_short() {
     let directory = tempfile::tempdir().unwrap();
     let store = create_store(directory.path(), true);
-    for start in (0..900).step_by(300) {
-        let row_ids = RowIdSet::from_iter(std::iter::once(start..start + 300));
+    let append_range = |range: std::ops::Range<u64>| {
+        let row_ids = RowIdSet::from_iter([range]);
         store.append_rows(&row_ids, vec![create_rows(&store, &list_cell_rows(&row_ids))]).unwrap();
+    };
+    for start in (0..1500).step_by(3) {
+        append_range(start..start + 3);
+        assert!(store.get_contents().list_tail_zones().len() <= 16);
     }
+    append_range(1500..20_000);
     let contents = store.get_contents();
-    let intervals = [(6, 6), (6, i64::MAX), (5, 5)].map(|(min, max)| KeyInterval { min, max });
-    let segments = intervals.map(|KeyInterval { min, max }| {
-        let ranges = [(Included(Value::Int(min)), Included(Value::Int(max)))];
-        let find_ranges = |id| (id == store.layout.axes[0].column).then_some(&ranges[..]);
-        store.encode_tail_selection(&contents, find_ranges).unwrap()
-    });
-    let whole_tail = store.encode_tail(&contents).unwrap();
-    for (interval, segment) in intervals.into_iter().zip(segments) {
-        let expected_ids = read_ids(&store, &whole_tail, &KeyCell(vec![interval]));
-        assert_eq!(expected_ids.is_empty(), interval.max == 6);
-        assert_eq!(read_ids(&store, &segment, &store.cell), expected_ids);
-    }
+    assert!(contents.list_tail_zones().iter().all(|(_, rows)| (1..=MAX_ZONE_ROWS).contains(&rows.len())));
+    assert_eq!(read_tail_ids(&store), list_cell_rows(contents.get_coverage()));
 }

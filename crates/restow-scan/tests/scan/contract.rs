@@ -3,14 +3,15 @@
 use restow_scan::{ScanPlan, ScanStatistics};
 use restow_types::ErrorKind;
 
-use crate::fixture::{Container, RunOptions, RunResult, convert_to_comparable, run_scan};
+use crate::fixture::{Container, RunOptions, RunResult, convert_to_comparable, run_array_scan, run_scan};
 use crate::generator::Generator;
 use crate::model::compute_result;
 
-/// Checks `plan` with and without pruning. Returns the result with pruning, or `None` if the plan must fail.
+/// Checks `plan` on arrays, and with and without pruning. Returns the result with pruning, or `None` if the plan must fail.
 pub fn check_plan(containers: &[Container], plan: &ScanPlan, options: &RunOptions) -> Option<RunResult> {
     let expected = compute_result(containers, plan, options.row_count_limit);
-    let [_, result] = [false, true].map(|use_pruning| {
+    let [.., result] = [(true, true), (false, false), (false, true)].map(|(uses_arrays, use_pruning)| {
+        let run_scan = if uses_arrays { run_array_scan } else { run_scan };
         let plan = ScanPlan { use_pruning, ..plan.clone() };
         match (run_scan(containers, &plan, options), &expected) {
             (Ok(result), Ok(expected))
@@ -20,7 +21,7 @@ pub fn check_plan(containers: &[Container], plan: &ScanPlan, options: &RunOption
             }
             (Err(error), Err(_)) if error.kind == ErrorKind::InvalidInput => None,
             (result, _) => panic!(
-                "{plan:?}\n{options:?}\nexpected {:.2000}\nfound {:.2000}",
+                "{plan:?}\n{options:?}, uses_arrays={uses_arrays}\nexpected {:.2000}\nfound {:.2000}",
                 format!("{expected:?}"),
                 format!("{result:?}")
             ),

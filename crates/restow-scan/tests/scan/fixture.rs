@@ -263,6 +263,48 @@ pub fn run_scan(containers: &[Container], plan: &ScanPlan, options: &RunOptions)
     Ok(result)
 }
 
+/// Scans the same rows as arrays, in zones of several lengths that share one batch.
+pub fn run_array_scan(containers: &[Container], plan: &ScanPlan, options: &RunOptions) -> Result<RunResult> {
+    let scan = compile_plan(plan)?;
+    let cache = ScanCache::new(Arc::new(BlockCache::new(1)));
+    let mut merger = ResultMerger::new(&scan)?;
+    let mut batches = Vec::new();
+    for container in containers {
+        let columns = [&[Column::for_row_id()], &container.schema.columns[..]].concat();
+        let row_count = container.rows.len();
+        let build_column = |column: &Column| {
+            let values = Vec::from_iter((0..row_count).map(|offset| container.get_value(offset, column.id)));
+            ("", build_array(&column.column_type, values.iter().map(Option::as_ref)).unwrap())
+        };
+        let batch = RecordBatch::try_from_iter(columns.iter().map(build_column)).unwrap();
+        let mut end = 0;
+        let zones = Vec::from_iter([1, 70, 700, 3].into_iter().cycle().map_while(|length| {
+            let start = end;
+            end = row_count.min(start + length);
+            (start < end).then_some((&batch, start..end))
+        }));
+        let visible_row_ids = options.row_count_limit.map(|it| RowIdSet::for_container(container.id, 0..it));
+        let mut next_cursor = Some(ScanCursor::default());
+        while let Some(cursor) = next_cursor {
+            let target = ArrayTarget {
+                columns: &columns,
+                zones: &zones,
+                cursor,
+                visible_row_ids: visible_row_ids.as_ref(),
+            };
+            let page_options = PageOptions { top_k_bound: merger.get_top_k_bound(), ..options.page.clone() };
+            let page = scan.scan_page_with_arrays(&[target], &[], &cache, &page_options)?;
+            next_cursor = page.cursors[0];
+            assert!(next_cursor.is_none_or(|next| next > cursor), "the page did not advance");
+            for batch in page.batches {
+                batches.extend(merger.add_batch(batch)?);
+            }
+        }
+    }
+    batches.extend(merger.finish()?);
+    Ok(RunResult { rows: batches.iter().flat_map(convert_to_rows).collect(), ..RunResult::default() })
+}
+
 fn convert_to_rows(batch: &RecordBatch) -> impl Iterator<Item = Row> {
     (0..batch.num_rows())
         .map(|row| batch.columns().iter().map(|column| get_array_value(column, row).unwrap()).collect())
