@@ -1,0 +1,83 @@
+# Where the time goes at full size
+
+The main job is run at full size before a choice of what to speed up, and again after each big change. Each run gets one section here.
+
+Full size is 120 servers with 2 cores and 8 GiB in 10 racks, and 24 load generators with 6 cores, over TLS with a round trip of 2 ms.
+`restow-bench scale` runs with its defaults: a billion rows in 4,000 containers, 600 clients, 58 appends a second and no hints. The data fits in
+memory. These are virtual machines on shared hosts, and a userspace tunnel carries their traffic on their own cores. Repeats differ by up to a
+factor of two, and every figure is from one run.
+
+## Commit f1f3d9e
+
+All 6.1 million answers were checked, and none was wrong. The shares of time come from each machine's kernel counters, read every 5 s. The hosts
+took 8 to 18% of the servers' CPU time, and up to 75% of one generator's. Such a generator misses its share of the queries whatever the servers do.
+
+### The limit
+
+A query needs at least one call. The limit is therefore the rate of plain TCP calls to random servers, with no TLS and no work, on the same machines.
+
+| Response | Concurrent calls | Calls/s | p50; p99, ms | Server CPU per call, ms |
+|---|---|---|---|---|
+| 80 KB, the mix's mean result | 96 | 17,800 | 3.9; 26 | |
+| 80 KB | 1,512 | **79,600** | 15; 89 | 0.60 |
+| 28 KB, the same rows bit-packed | 1,512 | **125,000** | 6.4; 60 | 0.42 |
+| 400 bytes | 1,512 | 208,000 | 5.4; 35 | 0.31 |
+
+The percentiles are means over the generators. These calls used about a quarter of the servers' cores, so the servers alone could do more.
+
+### Phases
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | 1,354 s | 10 s, for three copies (66 GB) at the 6.3 GB/s of the plain calls | Not applicable: containers filled one at a time | Idle 91%, busy 4%, stolen 5% | They waited. There is one write stream, and the generators took turns at it. A container took 380 ms, of which its three blocks, sent in sequence, took 260. |
+| First index builds, beside 600 concurrent queries | 140 s until queries were fast. Before that: 41 to 451 queries/s, 969 failures, and appends of up to 21 s. | 9 s, for the builds' 2,200 core-seconds on 240 cores | About 140; 150; 170 s, within 10 s | Scans without the index 41%, tunnel and kernel 15%, network threads 8%, builds 6%, stolen 11%, idle 16% | They waited. A build runs in rounds, and an index serves nothing until all of it exists. The machines that delayed a round were not identified. |
+| 600 concurrent queries for 150 s, organized | 12,470 queries/s | 79,600 to 125,000 | A query: p50 42 ms, p99 163 ms | Tunnel and kernel 9%, scans 5%, network threads 4%, other threads 3%, disk wait 0.4%, stolen 11%, **idle 68%** | They waited for the table version. |
+| Checking a trial | 55 to 90 s | Not counted | Not recorded | Not recorded | More work than needed: every generator regenerated the whole table. |
+
+Loading and checking together took more than half of the machines' time.
+
+A partition scan stayed 34 ms on its node:
+
+| Stage | ms |
+|---|---|
+| The node's call to its relay | 27 |
+| Within that call, the relay's read of the table log | 5 |
+| Within that call, the relay's fetch of new rows | 11 |
+| Waiting for a core | 0.7 |
+| Scanning | 0.9 |
+
+The remainder, inside and outside that call, is the pacing of the reads.
+
+### Rates
+
+| Load | Answered/s | p50; p99, ms | Failed | Append p50; p99, ms | Node CPU per query, ms |
+|---|---|---|---|---|---|
+| 2,000/s | 1,998 | 43; 163 | 0 | 45; 274 | 6.5 |
+| 10,000/s, outside one generator's stall | 9,900 | 53; 363 to 502 | 0 | 75; 455 to 962 | 3.0 |
+| 25,000/s, with some generators starved | 23,338 | 94; timeout | 1% | 391; 15,893 | 2.3 |
+| 1,500 concurrent, from cold clients | 14,697 | 61; 644 | 0 | 134; 774 | 2.3 |
+| 1,500 concurrent, no appends | 33,997, and 42,000 in the last 10 s | 36; 213, and 93 to 100 in the last 15 s | 0 | | 1.3 |
+| 2,000/s, no appends | 2,000 | 44; 268 | 0 | | 3.7 |
+
+Beside appends, no rate had a p99 within 100 ms. Their 23 MB/s became 160 MB/s between nodes at 2,000 queries a second. At 600 concurrent queries,
+with the balancer's copies, nodes exchanged 330 MB/s and wrote 210 MB/s to disk.
+
+### Past the main job
+
+| Load or fault | Result |
+|---|---|
+| 1.3 million rows/s offered beside 5,000 queries/s, with a seal every 250,000 rows | 0.54 million rows/s committed, with the median server a quarter busy. Appends took 20 to 43 s; queries 183 ms, and 1,004 at p99. |
+| 2.6 million rows/s offered to one container without indexes, with a lookup after each append | 1.2 million rows/s committed by three saturated servers. Appends took up to 68 s, and 272,027 attempts failed. |
+| A rack of 12 cut off for 30 s, at 10,000 queries/s | 2,635 queries timed out, appends waited up to 23 s, and `node.probe_peer` reached 8,000 calls a second. One generator was starved throughout. |
+| 100 ms of delay on one relay | The p99 of the worst 5 s rose from 235 to 1,375 ms. |
+| Power loss of the table log's leader | No failure; p99 610 ms |
+| `GROUP BY carrier` over 1.2 billion rows | 0.5 s |
+| `count(DISTINCT shipment_id)` | 41 s, and 9.5 GB sent to the client |
+| `lag` over one day | 48 s and 1.8 GB |
+| The top 10 shipments; each device's latest row; the top 10 of device and hour; `lag` over the table | Each was stopped after 50 s. |
+| 1,000 node processes on the 120 servers, 100 million rows, 240 concurrent queries | Ready in 14 s, but after 3.5 minutes only 153 of 5,196 index copies existed. About 200 queries/s, and appends of up to 88 s. Network threads used 41 cores, and the build 7. |
+
+### What follows from it
+
+The machines mostly waited, in every phase, and each time for one serial step: the single write stream, the complete index, or the paced version
+reads. So coordination changes first, and CPU time per query second.
