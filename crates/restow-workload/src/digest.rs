@@ -6,6 +6,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use multiversion::multiversion;
 use restow_types::{Error, Result};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::workload::QueryKind;
@@ -44,7 +45,7 @@ pub fn convert_to_tenths(value: f64) -> i64 {
 }
 
 /// The number of rows and the sum of their hashes. Unlike XOR, a sum notices a repeated pair of rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     pub row_count: u64,
     hash_sum: u64,
@@ -63,6 +64,16 @@ impl Digest {
         self.merge(Self { row_count: 1, hash_sum: hash.0 });
     }
 
+    /// Has no branch, so that a loop over rows is vectorized.
+    #[inline(always)]
+    pub fn add_row_if(&mut self, is_match: bool, hash: RowHash) {
+        self.merge(Self {
+            row_count: u64::from(is_match),
+            hash_sum: hash.0 & u64::from(is_match).wrapping_neg(),
+        });
+    }
+
+    #[inline(always)]
     pub fn merge(&mut self, other: Self) {
         self.row_count += other.row_count;
         self.hash_sum = self.hash_sum.wrapping_add(other.hash_sum);

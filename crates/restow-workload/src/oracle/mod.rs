@@ -1,7 +1,8 @@
 //! Checks recorded answers against the generator's rows, with no code of the system under test.
 //!
 //! The table is regenerated one segment at a time, so memory does not grow with its size. Each segment adds
-//! its share to every expected answer. A workload supplies only its [`Segment`], which evaluates its queries.
+//! its share to every expected answer. `telemetry` does that for the main job, whose generator it can invert.
+//! Another workload supplies only its [`Segment`], which evaluates its queries.
 
 mod partial_answer;
 mod telemetry;
@@ -17,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::digest::Digest;
 use crate::workload::{Query, Routing};
 pub use partial_answer::PartialAnswer;
-pub use telemetry::verify_history;
+pub use telemetry::{count_scan_matches, verify_history, verify_scan_counts};
 
 const SEGMENT_ROWS: u64 = 1 << 18;
 const MAX_REPORTED_PROBLEMS: usize = 10;
@@ -39,7 +40,7 @@ impl AppendRecord {
     }
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct AnswerRecord<Q = Query> {
     pub query: Q,
     /// The greatest version that had been acknowledged when the query was sent.
@@ -69,6 +70,12 @@ pub struct Verification {
 }
 
 impl Verification {
+    fn new(checked_count: usize, mut problems: Vec<String>) -> Self {
+        let wrong_count = problems.len();
+        problems.truncate(MAX_REPORTED_PROBLEMS);
+        Self { checked_count, wrong_count, problems }
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.checked_count += other.checked_count;
         self.wrong_count += other.wrong_count;
@@ -137,9 +144,7 @@ pub fn verify_answers<S: Segment>(
         problems.extend(describe_problem(answer, &digests));
         container_counts.push(candidates[0].count_containers());
     }
-    let wrong_count = problems.len();
-    problems.truncate(MAX_REPORTED_PROBLEMS);
-    Ok((Verification { checked_count: answers.len(), wrong_count, problems }, container_counts))
+    Ok((Verification::new(answers.len(), problems), container_counts))
 }
 
 fn describe_problem(answer: &AnswerRecord<impl Debug>, expected: &[Digest]) -> Option<String> {

@@ -5,6 +5,7 @@
 //! out for delivery. A row is a pure function of the options and its index, so any range of rows can be
 //! generated on any machine.
 
+mod device;
 mod hubs;
 mod random;
 mod reading;
@@ -14,6 +15,8 @@ use std::ops::Range;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 
+use device::Device;
+pub(crate) use device::MAX_POSITION_ERROR;
 use hubs::{CONTINENT_COUNT, HUBS, HUBS_PER_CONTINENT};
 use random::{KeyedRandom, ZipfTable};
 pub use reading::Reading;
@@ -25,9 +28,14 @@ const REPORTS_PER_DAY: u64 = 86_400_000 / REPORT_INTERVAL_MS;
 const DEFAULT_DAY_COUNT: u64 = 30;
 const MIN_DEFAULT_DEVICE_COUNT: u64 = 50;
 const CUSTOMER_COUNT: u16 = 5000;
-const CARRIERS: [&str; 8] =
+pub(crate) const CARRIERS: [&str; 8] =
     ["northwind", "bluefin", "meridian", "kestrel", "polar_link", "transalpine", "sunline", "harbor_express"];
 const SHIPMENT_ID_BITS: u32 = 44;
+const SHIPMENT_ID_FACTORS: [u64; 2] = [0x9e37_79b9_7f4a_7c15, 0xbf58_476d_1ce4_e5b9];
+/// The longest time for which a device buffers a reading.
+const MAX_DELAY_MS: u64 = 86_400_000;
+/// The most times that a device sends one row again.
+const MAX_DUPLICATE_COUNT: u64 = 16;
 
 /// Separates the random numbers drawn for different purposes.
 const DEVICE_STREAM: u64 = u64::MAX;
@@ -119,49 +127,35 @@ impl TelemetryGenerator {
         reading::convert_readings(&row_indexes.map(|index| self.generate_reading(index)).collect::<Vec<_>>())
     }
 
-    pub fn generate_reading(&self, mut row_index: u64) -> Reading {
-        let seed = self.options.seed;
-        let device_count = self.get_device_count();
-        // A device that missed an acknowledgement sends its previous row again.
-        while row_index >= device_count
-            && KeyedRandom::new(seed, [DUPLICATE_STREAM, row_index]).next_one_in(500)
-        {
-            row_index -= device_count;
-        }
-        let device = row_index % device_count;
-        let mut device_random = KeyedRandom::new(seed, [DEVICE_STREAM, device]);
-        let report_count = 150 + device_random.next_below(300);
-        let report_index = row_index / device_count + device_random.next_below(report_count);
-        let shipment = self.create_shipment(device, report_index / report_count, report_count);
+    pub fn generate_reading(&self, row_index: u64) -> Reading {
+        let round = row_index / self.get_device_count();
+        Device::new(self, row_index % self.get_device_count(), round).generate_reading(round)
+    }
 
-        let mut random = KeyedRandom::new(seed, [READING_STREAM, row_index]);
-        let elapsed_ms = (report_index % report_count) * REPORT_INTERVAL_MS;
-        // One reading in a hundred was buffered without coverage, for up to a day.
-        let max_delay_ms = if random.next_one_in(100) { 86_400_000 } else { 2000 };
-        let delay_ms = random.next_below(max_delay_ms.min(elapsed_ms) + 1);
-        let progress = (elapsed_ms - delay_ms) as f64 / (report_count * REPORT_INTERVAL_MS) as f64;
+    /// Returns the device whose rows have the index `round * device_count + device_index`.
+    pub(crate) fn open_device(&self, device_index: u64) -> Device<'_> {
+        Device::new(self, device_index, 0)
+    }
 
-        let (status, position, speed_kmh) = shipment.locate(progress, &mut random);
-        let door_open = speed_kmh == 0.0 && random.next_one_in(8);
-        let warming_c = ((progress - shipment.failure_progress) * 60.0).clamp(0.0, 20.0);
-        let temperature_c = shipment.set_point_c
-            + warming_c
-            + if door_open { 2.5 } else { 0.0 }
-            + 2.0 * random.next_deviation();
-        Reading {
-            ts: self.get_arrival_time(row_index) - delay_ms as i64 * 1000,
-            shipment_id: shipment.id,
-            customer_id: shipment.customer_id,
-            device_id: device as i32,
-            carrier: shipment.carrier,
-            status,
-            position: (!random.next_one_in(300)).then(|| self.round_position(position)),
-            speed_kmh: round_to_multiple(speed_kmh, 10.0) as f32,
-            temperature_c: (!random.next_one_in(50)).then(|| round_to_multiple(temperature_c, 10.0)),
-            humidity_pct: shipment.humidity_pct.map(|mean| (mean + 8.0 * random.next_deviation()) as i16),
-            battery_pct: (100.0 - progress * report_count as f64 / 5.0) as i16,
-            door_open,
-        }
+    /// Returns a time that is not after the `ts` of any row from `row_index` on.
+    pub(crate) fn get_earliest_time(&self, row_index: u64) -> i64 {
+        let original_index = row_index.saturating_sub(MAX_DUPLICATE_COUNT * self.get_device_count());
+        self.get_arrival_time(original_index) - MAX_DELAY_MS as i64 * 1000
+    }
+
+    /// Returns the index and the reading of every row of a shipment among `row_indexes`.
+    pub(crate) fn iter_shipment_rows(
+        &self,
+        shipment_id: i64,
+        row_indexes: Range<u64>,
+    ) -> impl Iterator<Item = (u64, Reading)> {
+        let sequence_index = unscramble_id(shipment_id).saturating_sub(1);
+        let mut device = self.open_device(sequence_index % self.get_device_count());
+        let rounds = device.get_shipment_rounds(sequence_index / self.get_device_count());
+        let limits = device.find_rounds(&row_indexes);
+        (rounds.start.max(limits.start)..limits.end.min(rounds.end + MAX_DUPLICATE_COUNT))
+            .map(move |round| (device.get_row_index(round), device.generate_reading(round)))
+            .filter(move |(_, reading)| reading.shipment_id == shipment_id)
     }
 
     fn create_shipment(&self, device: u64, shipment_index: u64, report_count: u64) -> Shipment {
@@ -204,6 +198,7 @@ impl TelemetryGenerator {
 
 impl Shipment {
     /// Returns the status, position and speed at `progress`, which runs from 0 to 1.
+    #[inline(always)]
     fn locate(&self, progress: f64, random: &mut KeyedRandom) -> (&'static str, Point, f64) {
         const DEPARTURE: f64 = 0.08;
         const ARRIVAL: f64 = 0.80;
@@ -257,9 +252,23 @@ fn wrap_longitude(lon: f64) -> f64 {
 
 /// Permutes the `SHIPMENT_ID_BITS`-bit integers, so that ids, like tracking numbers, reveal no order.
 fn scramble_id(sequence_number: u64) -> i64 {
+    permute_id_bits(sequence_number, SHIPMENT_ID_FACTORS) as i64
+}
+
+fn unscramble_id(shipment_id: i64) -> u64 {
+    // Each step of Newton's method doubles the number of correct bits of an odd factor's modular inverse.
+    let invert = |factor: u64| {
+        (0..5)
+            .fold(factor, |inverse, _| inverse.wrapping_mul(2u64.wrapping_sub(factor.wrapping_mul(inverse))))
+    };
+    let [first, second] = SHIPMENT_ID_FACTORS.map(invert);
+    permute_id_bits(shipment_id as u64, [second, first])
+}
+
+fn permute_id_bits(bits: u64, factors: [u64; 2]) -> u64 {
     let mask = (1 << SHIPMENT_ID_BITS) - 1;
-    let bits = sequence_number.wrapping_mul(0x9e37_79b9_7f4a_7c15) & mask;
-    ((bits ^ (bits >> (SHIPMENT_ID_BITS / 2))).wrapping_mul(0xbf58_476d_1ce4_e5b9) & mask) as i64
+    let bits = bits.wrapping_mul(factors[0]) & mask;
+    (bits ^ (bits >> (SHIPMENT_ID_BITS / 2))).wrapping_mul(factors[1]) & mask
 }
 
 #[cfg(test)]

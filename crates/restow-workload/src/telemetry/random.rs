@@ -8,12 +8,14 @@ const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 pub struct KeyedRandom(u64);
 
 impl KeyedRandom {
+    #[inline]
     pub fn new(seed: u64, key: [u64; 2]) -> Self {
         key.iter().fold(Self(seed), |mut random, part| {
             Self(random.next_u64() ^ part.wrapping_mul(GOLDEN_RATIO).rotate_left(32))
         })
     }
 
+    #[inline]
     pub fn next_u64(&mut self) -> u64 {
         self.0 = self.0.wrapping_add(GOLDEN_RATIO);
         let bits = (self.0 ^ (self.0 >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
@@ -22,16 +24,19 @@ impl KeyedRandom {
     }
 
     /// Returns a uniform integer in `0..limit`.
+    #[inline]
     pub fn next_below(&mut self, limit: u64) -> u64 {
         ((u128::from(self.next_u64()) * u128::from(limit)) >> 64) as u64
     }
 
     /// Returns true once in `period` calls on average.
+    #[inline]
     pub fn next_one_in(&mut self, period: u64) -> bool {
         self.next_below(period) == 0
     }
 
     /// Returns a number in `-1.0..1.0` with a triangular distribution.
+    #[inline]
     pub fn next_deviation(&mut self) -> f64 {
         let bits = self.next_u64();
         (f64::from(bits as u32) - f64::from((bits >> 32) as u32)) / 4_294_967_296.0

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use chrono::{DateTime, SecondsFormat};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// The name by which queries call `examples/programs/cold_chain.wat`.
 pub const PROGRAM_NAME: &str = "cold_chain";
@@ -38,7 +38,7 @@ impl fmt::Display for QueryKind {
 }
 
 /// A box on the map, with its edges, and the microseconds `start_time..end_time`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Window {
     pub min_lat: f64,
     pub max_lat: f64,
@@ -48,7 +48,7 @@ pub struct Window {
     pub end_time: i64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Query {
     Region(Window),

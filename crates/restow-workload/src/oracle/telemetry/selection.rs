@@ -1,66 +1,80 @@
-//! The rows that some answer can depend on. A segment indexes no others.
+//! The parts of the map that some window covers. No other row is generated in full.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 
-use super::AnswerRecord;
-use super::segment::get_strip;
-use crate::workload::Query;
+use crate::telemetry::MAX_POSITION_ERROR;
+use crate::workload::Window;
 
-const SHIPMENT_FILTER_LENGTH: usize = 1 << 20;
+const CELLS_PER_DEGREE: f64 = 4.0;
+const COLUMN_COUNT: usize = 360 * CELLS_PER_DEGREE as usize + 1;
+const ROW_COUNT: usize = 180 * CELLS_PER_DEGREE as usize + 1;
 
-pub struct RowSelection {
-    /// For each strip of latitude, disjoint and ordered ranges of longitude, with their ends.
-    strips: Vec<Vec<(f64, f64)>>,
-    /// By the low bits of a shipment id.
-    has_shipment: Vec<bool>,
-    pub has_table_scan: bool,
+#[derive(Clone, Copy)]
+struct Area {
+    min_lat: f64,
+    max_lat: f64,
+    min_lon: f64,
+    max_lon: f64,
 }
 
-impl RowSelection {
-    pub fn new(answers: &[AnswerRecord]) -> Self {
-        let mut ranges = BTreeMap::<_, Vec<_>>::new();
-        let mut selection = Self {
-            strips: vec![Vec::new(); get_strip(90.0) as usize + 1],
-            has_shipment: vec![false; SHIPMENT_FILTER_LENGTH],
-            has_table_scan: false,
-        };
-        for answer in answers {
-            match answer.query {
-                Query::Region(window) | Query::Aggregate(window) | Query::Program { window, .. } => {
-                    for strip in get_strip(window.min_lat)..=get_strip(window.max_lat) {
-                        let ranges = ranges.entry(strip).or_default();
-                        add_range(ranges, (window.min_lon, window.max_lon));
-                    }
-                }
-                Query::Lookup { shipment_id } => {
-                    selection.has_shipment[shipment_id as usize % SHIPMENT_FILTER_LENGTH] = true;
-                }
-                Query::TableScan { .. } => selection.has_table_scan = true,
-            }
+pub struct Selection {
+    /// For each cell of a grid, an index into `area_lists`.
+    cells: Vec<u32>,
+    /// The areas that overlap a cell. The first list is empty.
+    area_lists: Vec<Vec<Area>>,
+}
+
+/// The conversion saturates at 0, so every latitude has a row and the rows keep their order.
+fn find_row(lat: f64) -> usize {
+    (((lat + 90.0) * CELLS_PER_DEGREE) as u32 as usize).min(ROW_COUNT - 1)
+}
+
+fn find_column(lon: f64) -> usize {
+    (((lon + 180.0) * CELLS_PER_DEGREE) as u32 as usize).min(COLUMN_COUNT - 1)
+}
+
+/// Returns a key that is equal only for windows of a similar size and position.
+pub fn compute_area_key(window: &Window) -> (i64, i64, i32) {
+    let side = (window.max_lat - window.min_lat).max(window.max_lon - window.min_lon);
+    let level = side.max(MAX_POSITION_ERROR).log2().floor();
+    let quantize = |min: f64, max: f64| ((min + max) / 2.0 / level.exp2()).floor() as i64;
+    (quantize(window.min_lat, window.max_lat), quantize(window.min_lon, window.max_lon), level as i32)
+}
+
+impl Selection {
+    /// Windows with the same key are merged into their bounding box.
+    pub fn new<'a>(windows: impl Iterator<Item = ((i64, i64, i32), &'a Window)>) -> Self {
+        let mut areas = HashMap::<_, Area>::new();
+        for (key, &Window { min_lat, max_lat, min_lon, max_lon, .. }) in windows {
+            let area = areas.entry(key).or_insert(Area { min_lat, max_lat, min_lon, max_lon });
+            area.min_lat = area.min_lat.min(min_lat - MAX_POSITION_ERROR);
+            area.max_lat = area.max_lat.max(max_lat + MAX_POSITION_ERROR);
+            area.min_lon = area.min_lon.min(min_lon - MAX_POSITION_ERROR);
+            area.max_lon = area.max_lon.max(max_lon + MAX_POSITION_ERROR);
         }
-        for (strip, mut unordered) in ranges {
-            unordered.sort_unstable_by(|left, right| left.0.total_cmp(&right.0));
-            unordered.into_iter().for_each(|range| add_range(&mut selection.strips[strip as usize], range));
+        let mut selection = Self { cells: vec![0; ROW_COUNT * COLUMN_COUNT], area_lists: vec![Vec::new()] };
+        for area in areas.into_values() {
+            for row in find_row(area.min_lat)..=find_row(area.max_lat) {
+                for column in find_column(area.min_lon)..=find_column(area.max_lon) {
+                    let list_index = &mut selection.cells[row * COLUMN_COUNT + column];
+                    if *list_index == 0 {
+                        *list_index = selection.area_lists.len() as u32;
+                        selection.area_lists.push(Vec::new());
+                    }
+                    selection.area_lists[*list_index as usize].push(area);
+                }
+            }
         }
         selection
     }
 
-    pub fn may_contain_position(&self, (lat, lon): (f64, f64)) -> bool {
-        let ranges = &self.strips[get_strip(lat) as usize];
-        ranges.get(ranges.partition_point(|range| range.1 < lon)).is_some_and(|range| range.0 <= lon)
-    }
-
-    pub fn may_contain_shipment(&self, shipment_id: i64) -> bool {
-        self.has_shipment[shipment_id as usize % SHIPMENT_FILTER_LENGTH]
-    }
-}
-
-/// Extends the last range if `added` overlaps it.
-fn add_range(ranges: &mut Vec<(f64, f64)>, added: (f64, f64)) {
-    match ranges.last_mut() {
-        Some(last) if added.0 <= last.1 && last.0 <= added.1 => {
-            *last = (last.0.min(added.0), last.1.max(added.1))
-        }
-        _ => ranges.push(added),
+    /// Returns whether a row with this estimated position can be in one of the windows.
+    #[inline(always)]
+    pub fn may_contain(&self, (lat, lon): (f64, f64)) -> bool {
+        let list_index = self.cells[find_row(lat) * COLUMN_COUNT + find_column(lon)];
+        list_index != 0
+            && self.area_lists[list_index as usize].iter().any(|area| {
+                (area.min_lat <= lat) & (lat <= area.max_lat) & (area.min_lon <= lon) & (lon <= area.max_lon)
+            })
     }
 }

@@ -1,13 +1,18 @@
+use std::collections::BTreeMap;
+use std::time::Instant;
+
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
+use rand::Rng;
 
+use super::windows::MIN_SEGMENT_ROWS;
 use super::*;
 use crate::TelemetryOptions;
-use crate::digest::Digest;
-use crate::oracle::{AppendRecord, SEGMENT_ROWS};
-use crate::workload::{QueryKind, Window};
+use crate::digest::convert_to_tenths;
+use crate::oracle::AppendRecord;
+use crate::workload::{DEFAULT_MIX, QueryKind, Routing, RoutingKind, Window, Workload};
 
-const LOADED_ROWS: u64 = SEGMENT_ROWS + 1000;
+const LOADED_ROWS: u64 = MIN_SEGMENT_ROWS + 1000;
 const TOTAL_ROWS: u64 = LOADED_ROWS + 20_000;
 const ROW_COLUMNS: [usize; 5] = [0, 1, 6, 7, 9];
 
@@ -21,7 +26,7 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let generator = TelemetryGenerator::new(TelemetryOptions::for_row_count(3, TOTAL_ROWS));
-        let start_time = generator.get_arrival_time(SEGMENT_ROWS - 20_000);
+        let start_time = generator.get_arrival_time(MIN_SEGMENT_ROWS - 20_000);
         // The depot of the busiest hub is on a corner.
         let window = Window {
             min_lat: 45.0,
@@ -102,4 +107,132 @@ fn an_answer_with_an_uncertain_version_must_equal_one_of_its_candidates() {
     };
     assert_eq!([count_wrong(&old_rows, 3), count_wrong(&new_rows, 3)], [0, 0]);
     assert_eq!([count_wrong(&new_rows, 1), count_wrong(&new_rows[..new_rows.len() - 1], 3)], [1, 1]);
+}
+
+/// Evaluates `query` by its definition, one row at a time.
+fn compute_reference_digest<'a>(query: Query, readings: impl Iterator<Item = &'a Reading>) -> Digest {
+    let is_inside = |window: Window, reading: &Reading| {
+        (window.start_time..window.end_time).contains(&reading.ts)
+            && reading.position.is_some_and(|(lat, lon)| {
+                (window.min_lat..=window.max_lat).contains(&lat)
+                    && (window.min_lon..=window.max_lon).contains(&lon)
+            })
+    };
+    let matches = readings.filter(|reading| {
+        let values = reading.temperature_c.zip(reading.humidity_pct.map(f64::from));
+        match query {
+            Query::Region(window) | Query::Aggregate(window) => is_inside(window, reading),
+            Query::Lookup { shipment_id } => reading.shipment_id == shipment_id,
+            Query::Program { window, tolerance_c } => {
+                is_inside(window, reading)
+                    && values.is_some_and(|(temperature, humidity)| {
+                        (temperature - 5.0).abs() > tolerance_c || humidity > 90.0
+                    })
+            }
+            Query::TableScan { humidity_weight, threshold } => {
+                values.is_some_and(|(temperature, humidity)| {
+                    temperature + humidity * humidity_weight - f64::from(reading.battery_pct) > threshold
+                })
+            }
+        }
+    });
+    let mut digest = Digest::default();
+    match query {
+        Query::Region(_) | Query::Program { .. } => matches.for_each(|row| digest.add_row(hash_reading(row))),
+        Query::Lookup { .. } => {
+            matches.for_each(|row| digest.add_row(hash_reading(row).add_string(Some(row.status))));
+        }
+        Query::TableScan { .. } => digest = compute_count_digest(matches.count() as i64),
+        Query::Aggregate(_) => {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            matches.for_each(|row| {
+                groups.entry(row.carrier).or_default().push(row.temperature_c.map(convert_to_tenths))
+            });
+            for (carrier, values) in groups {
+                let present = values.iter().flatten().copied();
+                let hash =
+                    RowHash::default().add_string(Some(carrier)).add_integer(Some(values.len() as i64));
+                digest.add_row(
+                    hash.add_integer(present.clone().reduce(|sum, it| sum + it)).add_integer(present.max()),
+                );
+            }
+        }
+    }
+    digest
+}
+
+#[test]
+fn every_kind_of_query_agrees_with_a_scan_of_all_rows() {
+    const APPEND_ROWS: u64 = 7001;
+    let row_count = APPEND_ROWS * 90;
+    let workload = Workload::new(TelemetryOptions::for_period(5, row_count, 9), &DEFAULT_MIX, 1000).unwrap();
+    let generator = &workload.generator;
+    let routing = Routing::new(RoutingKind::Region, 2, generator);
+    let mut random = workload.create_random_stream(0);
+    // The appends have versions in any order, some are routed, and some are missing.
+    let appends = Vec::from_iter((0..90).filter(|index| index % 13 != 0).map(|index| AppendRecord {
+        row_indexes: index * APPEND_ROWS..(index + 1) * APPEND_ROWS,
+        version: random.random_range(0..10),
+        partition_versions: (0..index % 2 * 2).map(|_| random.random_range(0..10)).collect(),
+    }));
+    let rows = Vec::from_iter(appends.iter().flat_map(|append| {
+        append.row_indexes.clone().map(|index| generator.generate_reading(index)).map(|reading| {
+            let partition = routing.route_row(reading.position, reading.shipment_id);
+            (*append.partition_versions.get(partition).unwrap_or(&append.version), reading)
+        })
+    }));
+    let mut queries = Vec::from_iter((0..400).map(|_| workload.draw_query(&mut random, row_count)));
+    queries.extend([0, -1, i64::MAX].map(|shipment_id| Query::Lookup { shipment_id }));
+    // Each of these windows is the one point and microsecond of a row.
+    queries.extend(rows.iter().step_by(9973).filter_map(|(_, reading)| {
+        let (lat, lon) = reading.position?;
+        let start_time = reading.ts;
+        Some(Query::Region(Window {
+            min_lat: lat,
+            max_lat: lat,
+            min_lon: lon,
+            max_lon: lon,
+            start_time,
+            end_time: start_time + 1,
+        }))
+    }));
+    let first_scan = queries.len();
+    queries.extend((0..3).map(|_| Workload::draw_table_scan(&mut random)));
+    let answers = Vec::from_iter(queries.into_iter().map(|query| {
+        let version = random.random_range(5..12);
+        let digest =
+            compute_reference_digest(query, rows.iter().filter(|row| row.0 <= version).map(|row| &row.1));
+        AnswerRecord { query, min_version: 0, version, later_version_count: 0, digest }
+    }));
+    assert!(answers.iter().filter(|answer| answer.digest.row_count > 0).count() > 400);
+    let mut history = History { appends, answers, routing: Some(routing) };
+    verify_history(generator, &history).unwrap().check_answers().unwrap();
+
+    history.answers.drain(..first_scan);
+    let shares = [0..100, 100..generator.get_device_count()]
+        .map(|it| count_scan_matches(generator, &history, it).unwrap());
+    assert_eq!(verify_scan_counts(&history.answers, &shares).wrong_count, 0);
+    assert_eq!(verify_scan_counts(&history.answers, &shares[1..]).wrong_count, 3);
+}
+
+/// One of 24 generators' share of 60,000 queries a second for 5 minutes, at full size.
+#[test]
+#[ignore = "a measurement, for a release build"]
+fn measure_check_of_full_size_trial() {
+    let row_count = 1_000_000_000;
+    let workload = Workload::new(TelemetryOptions::for_period(1, row_count, 45), &DEFAULT_MIX, 3000).unwrap();
+    let mut appends = vec![AppendRecord::new(0..row_count, 0)];
+    let starts = (0..17_400).map(|index| (row_count + index * 4560, index + 1));
+    appends.extend(starts.map(|(start, version)| AppendRecord::new(start..start + 4560, version)));
+    let mut random = workload.create_random_stream(0);
+    let answers = Vec::from_iter((0..750_000).map(|index| {
+        let version = index * 17_400 / 750_000;
+        let query = workload.draw_query(&mut random, row_count + version * 4560);
+        AnswerRecord { query, min_version: 0, version, later_version_count: 0, digest: Digest::default() }
+    }));
+    let start = Instant::now();
+    let verification =
+        verify_history(&workload.generator, &History { appends, answers, routing: None }).unwrap();
+    println!("checked {} answers in {:.1?}", verification.checked_count, start.elapsed());
+    assert!(verification.wrong_count > 740_000, "the answers are empty");
 }
