@@ -42,6 +42,8 @@ enum Command {
     Organize(organize::Options),
     /// Run the main job on a large cluster, as one of several load generators
     Scale(Box<scale::Options>),
+    /// Report this machine's counters to `scale`, and answer its bare calls
+    ScaleAgent(scale::AgentOptions),
     /// Measure what a large cluster, an idle node and a full container cost
     #[command(subcommand)]
     Sizing(restow_bench::sizing::Command),
@@ -92,6 +94,7 @@ async fn run_command(command: Command) -> Result<()> {
             write_report(&report, report.options.json.as_deref())?;
             report.check_outcome()
         }
+        Command::ScaleAgent(options) => scale::Agent::bind(options.listen)?.serve().await,
         Command::Organize(options) => {
             write_report(&organize::run_benchmark(&options).await?, options.json.as_deref())
         }

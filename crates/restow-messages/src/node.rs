@@ -38,6 +38,22 @@ impl Request for ProbePeer {
     }
 }
 
+/// Asks which of `nodes` the node does not know to be down. It answers at once, and pings them for the next request.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListReachablePeers {
+    pub nodes: Vec<NodeId>,
+}
+
+impl Request for ListReachablePeers {
+    const METHOD: &'static str = "node.list_reachable_peers";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<NodeId>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::AnyToken
+    }
+}
+
 /// Asks which of the node's links to `nodes` are cut.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CheckLinks {
@@ -74,6 +90,30 @@ impl Request for TestDisk {
 
     fn get_required_access(&self) -> Access<'_> {
         Access::AnyToken
+    }
+}
+
+/// Reads the counters and histograms that `/metrics` exports.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct GetMetrics;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct MetricSeries {
+    /// A counter's value, or the number of a histogram's observations.
+    pub count: f64,
+    pub sum: f64,
+    /// Each upper bound of a histogram, and the number of observations up to it.
+    pub buckets: Vec<(f64, u64)>,
+}
+
+impl Request for GetMetrics {
+    const METHOD: &'static str = "node.get_metrics";
+    const IS_READ_ONLY: bool = true;
+    /// By the metric's name and its label values, joined by spaces.
+    type Response = BTreeMap<String, MetricSeries>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Monitor
     }
 }
 

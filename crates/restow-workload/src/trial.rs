@@ -55,6 +55,8 @@ pub struct Trial {
 pub struct QueryOutcome {
     pub kind: QueryKind,
     pub send_time: Instant,
+    /// How long after `send_time` the generator started the query. It is part of the latency.
+    pub start_delay: Duration,
     pub end_time: Instant,
     pub result: Result<Sample>,
 }
@@ -120,8 +122,9 @@ impl Trial {
     }
 
     async fn run_query(&self, query: Query, send_time: Instant, timeout: Duration) -> QueryOutcome {
+        let start_delay = send_time.elapsed();
         let result = self.harness.run_query(&*self.system, query, send_time, timeout).await;
-        QueryOutcome { kind: query.get_kind(), send_time, end_time: Instant::now(), result }
+        QueryOutcome { kind: query.get_kind(), send_time, start_delay, end_time: Instant::now(), result }
     }
 
     fn draw_query(&self, random: &mut ChaCha8Rng, only_kind: Option<QueryKind>) -> Query {
@@ -171,6 +174,7 @@ impl Trial {
                     QueryOutcome {
                         kind: query.get_kind(),
                         send_time,
+                        start_delay: send_time.elapsed(),
                         end_time: send_time,
                         result: Err(error),
                     }

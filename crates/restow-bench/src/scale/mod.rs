@@ -3,13 +3,19 @@
 //! Each generator has its share of the clients and of the appends. Generators exchange receipts and results through a
 //! second table, so they need no address but the cluster's.
 
+mod agent;
 mod appends;
+mod bare_calls;
+mod check;
 mod distribution;
 mod exchange;
 mod load;
+mod machine;
 mod nodes;
 mod options;
+mod phase;
 mod report;
+mod stages;
 mod stress;
 mod system;
 
@@ -25,12 +31,13 @@ use tokio::time::{sleep, sleep_until};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::harness::Harness;
-use crate::oracle::Verification;
 use crate::print_progress;
 use crate::report::write_json;
 use crate::systems::System;
 use crate::trial::{BackgroundLoad, Pacing, Trial};
 use crate::workload::{QueryKind, Routing, Workload};
+use agent::Agents;
+pub use agent::{Agent, AgentOptions};
 use appends::AppendPlan;
 use exchange::Exchange;
 use nodes::ClusterUsage;
@@ -49,6 +56,7 @@ struct Generator {
     harness: Arc<Harness>,
     system: Arc<ScaleSystem>,
     exchange: Exchange,
+    agents: Arc<Agents>,
 }
 
 #[derive(Clone, Copy)]
@@ -63,9 +71,16 @@ struct TrialPlan {
 /// Runs one generator. Each returns the report of all. A wrong answer is in the report, and is not an error.
 pub async fn run_benchmark(options: Options) -> Result<Report> {
     let generator = Generator::connect(options).await?;
-    generator.prepare_table().await?;
+    let load = generator.prepare_table().await?;
     let snapshot = generator.client.get_table_snapshot(&generator.options.table).await?;
-    let mut report = Report::new(generator.options.clone(), snapshot.containers.count_entries());
+    let mut report = Report::new(generator.options.clone(), snapshot.containers.count_entries(), load);
+    for &concurrency in &generator.options.bare_calls {
+        let calls = generator.measure_bare_calls(concurrency).await?;
+        if generator.is_first() {
+            print_progress(&calls);
+        }
+        report.bare_calls.push(calls);
+    }
 
     let ((), stress) = tokio::try_join!(generator.run_trials(&mut report), generator.run_stress().map(Ok))?;
     if generator.options.stress_delay.is_some() {
@@ -89,16 +104,19 @@ impl Generator {
 
         let cluster = ClusterFile::read(&options.cluster)?;
         let client = Client::with_options(cluster.clone(), ClientOptions::without_organizing());
+        let defaults = TableOptions::default();
         let table_options = TableOptions {
             container_rows: options.container_rows,
-            write_streams: options.get_stream_count() as u32,
-            ..TableOptions::default()
+            write_streams: options.routing.map_or(defaults.write_streams, |_| options.partitions as u32),
+            ..defaults
         };
         let schema = TableSchema::from_arrow(&TelemetryGenerator::get_schema())?;
         client.create_table_if_missing(&options.table, schema, table_options).await?;
         let exchange = Exchange::open(client.clone(), &options).await?;
         let system = Arc::new(ScaleSystem::new(cluster, harness.clone(), routing, &options)?);
-        Ok(Self { options, client, harness, system, exchange })
+        let nodes = client.get_pool().list_nodes();
+        let agents = Agents::new(nodes.iter().map(|node| node.address.as_str()), options.agent_port);
+        Ok(Self { options, client, harness, system, exchange, agents })
     }
 
     /// Only one generator prints, reads the nodes' status and scans the whole table.
@@ -160,15 +178,18 @@ impl Generator {
         let append_plan = AppendPlan::for_trial(options, self.harness.get_row_count());
         self.publish_plan(step, &append_plan).await?;
         let status_before = read_status().await;
-        let start_time = self.wait_for_common_start(step).await?;
 
         let earlier_failure_count = self.harness.get_append_failure_count();
-        let start = Instant::now();
-        let ((outcome, usage), appends, ()) = tokio::try_join!(
-            trial.measure(plan.only_kind),
-            self.run_appends(&append_plan, start),
-            self.run_events(start, plan.has_events)
-        )?;
+        let send_load = async || {
+            let start = Instant::now();
+            let outcomes = tokio::try_join!(
+                trial.measure(plan.only_kind),
+                self.run_appends(&append_plan, start),
+                self.run_events(start, plan.has_events)
+            )?;
+            Ok((start, outcomes))
+        };
+        let ((start, ((outcome, usage), appends, ())), phase) = self.run_phase(step, send_load).await?;
         self.harness.workload.set_hot_point(false);
         let status_after = read_status().await;
         let cluster_usage = match self.is_first() {
@@ -180,7 +201,9 @@ impl Generator {
         let failed_append_count = self.harness.get_append_failure_count() - earlier_failure_count;
         let result =
             GeneratorTrial::new(start, &outcome, usage, &appends, failed_append_count, cluster_usage);
-        let results = self.exchange.gather(&format!("{step}/result"), &result).await?;
+        let mut results =
+            self.exchange.gather(&format!("{step}/result"), &(options.generator_index, result)).await?;
+        results.sort_by_key(|result| result.0);
 
         let verification_start = Instant::now();
         self.share_receipts(step, append_plan.rows.start).await?;
@@ -188,19 +211,20 @@ impl Generator {
         Ok(ClusterTrial::new(
             plan,
             options.duration,
-            start_time,
-            results,
+            SystemTime::now() - start.elapsed(),
+            results.into_iter().map(|result| result.1).collect(),
+            phase,
             verification,
             verification_start.elapsed(),
         ))
     }
 
     /// The generators' clocks only align their timelines. No check depends on them.
-    async fn wait_for_common_start(&self, step: &str) -> Result<SystemTime> {
+    async fn wait_for_common_start(&self, step: &str) -> Result<()> {
         let ready_times = self.exchange.gather(&format!("{step}/ready"), &SystemTime::now()).await?;
         let start_time = ready_times.into_iter().max().unwrap_or_else(SystemTime::now) + START_DELAY;
         sleep(start_time.duration_since(SystemTime::now()).unwrap_or_default().min(START_DELAY)).await;
-        Ok(SystemTime::now())
+        Ok(())
     }
 
     async fn run_events(&self, start: Instant, has_events: bool) -> Result<()> {
@@ -226,15 +250,5 @@ impl Generator {
             run_event(options.hot_point_at, &start_hot_point)
         )
         .map(drop)
-    }
-
-    /// Checks the answers since the last call, and returns the result of all generators.
-    async fn verify_answers(&self, step: &str) -> Result<Verification> {
-        let own = self.harness.verify_and_discard_answers().await?;
-        let mut total = Verification::default();
-        for verification in self.exchange.gather(&format!("{step}/verification"), &own).await? {
-            total.merge(verification);
-        }
-        Ok(total)
     }
 }

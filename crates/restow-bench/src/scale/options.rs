@@ -8,6 +8,7 @@ use clap::value_parser;
 use restow_types::{Error, Result};
 use serde::Serialize;
 
+use super::agent::MAX_RESPONSE_BYTES;
 use crate::options::{get_value_name, parse_duration, parse_rate, serialize_duration};
 use crate::workload::{DEFAULT_MIX, DEFAULT_REGION_ROWS, RoutingKind};
 
@@ -47,7 +48,10 @@ pub struct Options {
     /// The row count that seals a container
     #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 250_000, value_parser = value_parser!(u64).range(1..=1 << 30))]
     pub container_rows: u64,
-    /// Divide the rows among write streams by hand, for comparison [default: one stream and no routing key]
+    /// The appends in flight during the load, over all generators. Each fills one container
+    #[arg(long, value_name = "N", help_heading = "Data", default_value_t = 96, value_parser = value_parser!(u64).range(1..=4096))]
+    pub load_concurrency: u64,
+    /// Divide the rows among write streams by hand, for comparison [default: no routing key]
     #[arg(long, value_enum, help_heading = "Data")]
     pub routing: Option<RoutingKind>,
     /// The number of write streams with --routing
@@ -94,6 +98,21 @@ pub struct Options {
     #[serde(serialize_with = "serialize_duration")]
     pub scan_duration: Duration,
 
+    /// The port of `restow-bench scale-agent` on every node's machine, which adds the machines' counters to the report
+    #[arg(long, value_name = "PORT", help_heading = "Measurement")]
+    pub agent_port: Option<u16>,
+    /// Before the trials, measure bare calls to the agents with each of these numbers in flight, over all generators
+    #[arg(
+        long,
+        value_name = "N,...",
+        help_heading = "Measurement",
+        value_delimiter = ',',
+        requires = "agent_port"
+    )]
+    pub bare_calls: Vec<usize>,
+    /// The size of a bare call's response. The default is the mix's mean result, bit-packed
+    #[arg(long, value_name = "BYTES", help_heading = "Measurement", default_value_t = 28_000, value_parser = value_parser!(u32).range(1..=i64::from(MAX_RESPONSE_BYTES)))]
+    pub bare_call_bytes: u32,
     /// Run one closed-loop trial with each of these numbers of concurrent queries, over all generators
     #[arg(long, value_name = "N,...", help_heading = "Measurement", value_delimiter = ',')]
     pub concurrency: Vec<usize>,

@@ -8,10 +8,12 @@ use restow_types::Result;
 use serde::{Deserialize, Serialize};
 
 use super::appends::AppendOutcome;
+use super::bare_calls::BareCalls;
 use super::distribution::Distribution;
 use super::nodes::{ClusterUsage, NodeUsage, StoredBytes};
+use super::phase::Phase;
 use super::{Options, StressReport, TrialPlan};
-use crate::harness::Usage;
+use crate::harness::{Sample, Usage};
 use crate::oracle::Verification;
 use crate::report::Summary;
 use crate::systems::ReorganizationCost;
@@ -19,6 +21,8 @@ use crate::trial::{Pacing, TrialOutcome};
 use crate::workload::QueryKind;
 
 const WINDOW_DURATION: Duration = Duration::from_secs(5);
+/// A generator has not kept its schedule if it started over 1% of its queries this late: a quarter of the latency limit.
+const MAX_START_DELAY_MS: f64 = 25.0;
 const PRINTED_METHOD_COUNT: usize = 5;
 const PRINTED_ERROR_LENGTH: usize = 160;
 
@@ -35,6 +39,8 @@ pub struct GeneratorTrial {
     answered_rate: f64,
     client_cpu_seconds: f64,
     interactive: Distribution,
+    /// From the scheduled send time of each interactive query until the generator started it.
+    start_delays: Distribution,
     operations: BTreeMap<String, Distribution>,
     windows: BTreeMap<u32, Window>,
     reorganization: ReorganizationCost,
@@ -66,6 +72,9 @@ impl GeneratorTrial {
             kinds.entry(query.kind).or_default().add_sample(sample);
             if query.kind != QueryKind::TableScan {
                 trial.interactive.add_sample(sample);
+                trial
+                    .start_delays
+                    .add_sample(Some(&Sample { latency: query.start_delay, ..Sample::default() }));
                 trial.windows.entry(find_window(query.end_time)).or_default().queries.add_sample(sample);
             }
         }
@@ -95,6 +104,7 @@ impl GeneratorTrial {
         self.answered_rate += other.answered_rate;
         self.client_cpu_seconds += other.client_cpu_seconds;
         self.interactive.merge(&other.interactive);
+        self.start_delays.merge(&other.start_delays);
         for (name, distribution) in other.operations {
             self.operations.entry(name).or_default().merge(&distribution);
         }
@@ -117,6 +127,27 @@ pub struct WindowSummary {
     pub append_p99_ms: f64,
 }
 
+#[derive(Debug, Serialize)]
+pub struct GeneratorSummary {
+    pub answered_rate: f64,
+    pub queries: Summary,
+    pub start_delay_p99_ms: f64,
+    /// If so, its latencies and misses still count, but say more about the generator than about the cluster.
+    pub is_behind_schedule: bool,
+}
+
+impl GeneratorSummary {
+    fn new(trial: &GeneratorTrial) -> Self {
+        let start_delay_p99_ms = trial.start_delays.summarize().p99_ms;
+        Self {
+            answered_rate: trial.answered_rate,
+            queries: trial.interactive.summarize(),
+            start_delay_p99_ms,
+            is_behind_schedule: start_delay_p99_ms > MAX_START_DELAY_MS,
+        }
+    }
+}
+
 /// One trial of all generators.
 #[derive(Debug, Serialize)]
 pub struct ClusterTrial {
@@ -126,6 +157,10 @@ pub struct ClusterTrial {
     seconds: f64,
     pub answered_rate: f64,
     pub interactive: Summary,
+    start_delays: Summary,
+    /// By index.
+    pub generators: Vec<GeneratorSummary>,
+    phase: Phase,
     pub operations: BTreeMap<String, Summary>,
     /// One entry for each 5 seconds. The last also has the queries that ended after the trial.
     pub timeline: Vec<WindowSummary>,
@@ -148,9 +183,11 @@ impl ClusterTrial {
         duration: Duration,
         start_time: SystemTime,
         results: Vec<GeneratorTrial>,
+        phase: Phase,
         verification: Verification,
         verification_duration: Duration,
     ) -> Self {
+        let generators = results.iter().map(GeneratorSummary::new).collect();
         let mut total = GeneratorTrial::default();
         results.into_iter().for_each(|result| total.merge(result));
         let window_count = duration.div_duration_f64(WINDOW_DURATION).ceil() as u32;
@@ -183,6 +220,9 @@ impl ClusterTrial {
             answered_rate: total.answered_rate,
             requests_per_query: request_count as f64 / (interactive.count - interactive.miss_count) as f64,
             interactive,
+            start_delays: total.start_delays.summarize(),
+            generators,
+            phase,
             operations: total.operations.into_iter().map(|(name, it)| (name, it.summarize())).collect(),
             timeline,
             client_cpu_seconds: total.client_cpu_seconds,
@@ -220,6 +260,33 @@ impl ClusterTrial {
             }
         }
         Ok(())
+    }
+
+    fn write_generators(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Summary { p50_ms, p99_ms, .. } = self.start_delays;
+        write!(
+            formatter,
+            "\n  start delay p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms; mean result {:.0} bytes\n  each generator, \
+             rate/p99/start delay p99/% busy/% stolen:",
+            self.interactive.mean_bytes_received
+        )?;
+        for (summary, phase) in self.generators.iter().zip(&self.phase.generators) {
+            let GeneratorSummary { answered_rate, queries, start_delay_p99_ms, .. } = summary;
+            let machine = &phase.machine;
+            let [busy, stolen] =
+                [machine.busy_seconds, machine.stolen_seconds].map(|it| machine.to_percent(it));
+            let p99_ms = queries.p99_ms;
+            write!(
+                formatter,
+                " {answered_rate:.0}/{p99_ms:.0}/{start_delay_p99_ms:.0}/{busy:.0}/{stolen:.0}"
+            )?;
+        }
+        let late_indexes =
+            Vec::from_iter((0..self.generators.len()).filter(|it| self.generators[*it].is_behind_schedule));
+        match late_indexes.is_empty() {
+            true => Ok(()),
+            false => write!(formatter, "\n  generators {late_indexes:?} DID NOT KEEP THEIR SCHEDULE"),
+        }
     }
 
     fn write_usage(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -280,7 +347,9 @@ impl fmt::Display for ClusterTrial {
             self.start_unix_seconds, self.answered_rate, self.verification_seconds
         )?;
         self.write_operations(formatter)?;
+        self.write_generators(formatter)?;
         self.write_usage(formatter)?;
+        write!(formatter, "\n{}", self.phase)?;
         for (kind, message) in &self.first_errors {
             write!(formatter, "\n  first {kind}: {message:.PRINTED_ERROR_LENGTH$}")?;
         }
@@ -293,6 +362,8 @@ pub struct Report {
     pub options: Options,
     /// Before the trials.
     pub container_count: usize,
+    load: Option<Phase>,
+    pub bare_calls: Vec<BareCalls>,
     pub trials: Vec<ClusterTrial>,
     pub stress: Vec<StressReport>,
     pub verification: Verification,
@@ -308,9 +379,17 @@ impl Report {
         })
     }
 
-    pub(super) fn new(options: Options, container_count: usize) -> Self {
+    pub(super) fn new(options: Options, container_count: usize, load: Option<Phase>) -> Self {
         let verification = Verification::default();
-        Self { options, container_count, trials: Vec::new(), stress: Vec::new(), verification }
+        Self {
+            options,
+            container_count,
+            load,
+            bare_calls: Vec::new(),
+            trials: Vec::new(),
+            stress: Vec::new(),
+            verification,
+        }
     }
 
     pub(super) fn add_trial(&mut self, trial: ClusterTrial) {

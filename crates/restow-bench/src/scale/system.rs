@@ -91,7 +91,7 @@ impl ScaleSystem {
     }
 
     /// Returns one append per write stream.
-    pub fn divide_batch(&self, id: &str, rows: RecordBatch) -> Result<Vec<(AppendOptions, RecordBatch)>> {
+    fn divide_batch(&self, id: &str, rows: RecordBatch) -> Result<Vec<(AppendOptions, RecordBatch)>> {
         let row_partitions = self.routing.as_ref().map(|routing| routing.route_batch(&rows));
         let select_rows = |(partition, options)| {
             let Some(row_partitions) = &row_partitions else { return Ok((options, rows.clone())) };

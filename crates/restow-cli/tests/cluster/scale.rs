@@ -4,7 +4,7 @@ use std::path::Path;
 
 use clap::Parser;
 use futures::future::{join_all, select_all};
-use restow_bench::scale::{Options, Report, StressReport, run_benchmark};
+use restow_bench::scale::{Agent, Options, Report, StressReport, run_benchmark};
 use restow_client::{Client, ClientOptions};
 use restow_types::Result;
 
@@ -22,8 +22,7 @@ async fn run_generator(cluster_file: &Path, index: usize, arguments: &str) -> Re
 async fn two_generators_get_exact_answers_from_routed_partitions() {
     let cluster = start_cluster().await;
     let cluster_file = cluster.get_directory().join("cluster.json");
-    let arguments =
-        "--generators 2 --routing region --partitions 3 --duration 2s --stress-delay 0s --scan-duration 2s";
+    let arguments = "--generators 2 --load-concurrency 1 --routing region --partitions 3 --duration 2s --stress-delay 0s --scan-duration 2s";
     for report in join_all([0, 1].map(|index| run_generator(&cluster_file, index, arguments))).await {
         let report = report.unwrap();
         report.verification.check_answers().unwrap();
@@ -53,7 +52,7 @@ async fn a_run_with_fewer_generators_continues_after_a_killed_run() {
         .await;
     };
     // One generator ends early, so the table lacks every third batch after that.
-    let arguments = "--generators 3 --run killed --duration 1h --scan-rate 0";
+    let arguments = "--generators 3 --load-concurrency 1 --run killed --duration 1h --scan-rate 0";
     let mut generators =
         Vec::from_iter((0..3).map(|index| Box::pin(run_generator(&cluster_file, index, arguments))));
     for row_count in [201_000, 203_000] {
@@ -77,4 +76,30 @@ async fn a_run_with_fewer_generators_continues_after_a_killed_run() {
             assert_eq!(trial.operations["append"].count, 12, "{trial}");
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_concurrent_load_is_exact_and_the_report_has_bare_calls_and_each_generator() {
+    let cluster = start_cluster().await;
+    let cluster_file = cluster.get_directory().join("cluster.json");
+    let agent = Agent::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let port = agent.get_port().unwrap();
+    let agent = tokio::spawn(agent.serve());
+    let arguments =
+        format!("--generators 2 --load-concurrency 6 --duration 2s --agent-port {} --bare-calls 4", port);
+    for (index, report) in
+        join_all([0, 1].map(|index| run_generator(&cluster_file, index, &arguments))).await.iter().enumerate()
+    {
+        let report = report.as_ref().unwrap();
+        report.verification.check_answers().unwrap();
+        assert!(report.bare_calls[0].latencies.count >= 4, "{}", report.bare_calls[0]);
+        let trial = &report.trials[0];
+        assert_eq!(trial.operations["table scan"].count, 1, "{trial}");
+        let query_counts = Vec::from_iter(trial.generators.iter().map(|generator| generator.queries.count));
+        assert!(query_counts.len() == 2 && query_counts.iter().sum::<usize>() == trial.interactive.count);
+        // Only the first generator reads the servers' counters.
+        let text = trial.to_string();
+        assert_eq!(text.contains("1 servers:"), index == 0, "{text}");
+    }
+    agent.abort();
 }

@@ -10,8 +10,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use prometheus::core::{Atomic, Collector, GenericCounterVec, GenericGaugeVec};
+use prometheus::proto::MetricType;
 use prometheus::{HistogramOpts, HistogramVec, Opts};
 use restow_protocol::HandlerError;
+use restow_protocol::messages::node::MetricSeries;
 
 const DURATION_BUCKETS: [f64; 12] = [1e-4, 3e-4, 1e-3, 3e-3, 0.01, 0.03, 0.1, 0.3, 1.0, 3.0, 10.0, 30.0];
 
@@ -66,6 +68,30 @@ pub(crate) fn count_requests() -> BTreeMap<String, u64> {
             (series.get_label()[0].get_value().to_owned(), series.get_histogram().get_sample_count())
         })
         .collect()
+}
+
+/// Returns the counters and histograms, by name and label values.
+pub(crate) fn collect_series() -> BTreeMap<String, MetricSeries> {
+    let mut all_series = BTreeMap::new();
+    for family in prometheus::gather() {
+        for metric in family.get_metric() {
+            let histogram = metric.get_histogram();
+            let buckets =
+                histogram.get_bucket().iter().map(|it| (it.get_upper_bound(), it.get_cumulative_count()));
+            let count = match family.get_field_type() {
+                MetricType::COUNTER => metric.get_counter().get_value(),
+                MetricType::HISTOGRAM => histogram.get_sample_count() as f64,
+                _ => continue,
+            };
+            let labels = metric.get_label().iter().map(|label| label.get_value());
+            let name = Vec::from_iter(std::iter::once(family.get_name()).chain(labels)).join(" ");
+            all_series.insert(
+                name,
+                MetricSeries { count, sum: histogram.get_sample_sum(), buckets: buckets.collect() },
+            );
+        }
+    }
+    all_series
 }
 
 /// Records a call that ran to its end. A cancelled read is not counted.

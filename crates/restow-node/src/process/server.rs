@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::FutureExt;
 use restow_consensus::{Consensus, ConsensusConfig, MessageSender};
-use restow_protocol::messages::node::{GetNodeStatus, NodeStatus, TestDisk};
+use restow_protocol::messages::node::{GetMetrics, GetNodeStatus, NodeStatus, TestDisk};
 use restow_protocol::{
     Authenticator, ClusterConfig, ConnectionPool, Credentials, Delivery, Router, ServerIdentity,
 };
@@ -194,6 +194,9 @@ async fn start_services(
         containers,
     });
     router.register(&status, async |status, _: GetNodeStatus| Result::<_>::Ok(status.get_status()));
+    router.register(&status, async |_, _: GetMetrics| {
+        Result::<_>::Ok(crate::process::metrics::collect_series())
+    });
     let get_status = move || {
         let status = Arc::clone(&status);
         async move { status.replicas.confirm_status(|| status.get_status()).await }.boxed()

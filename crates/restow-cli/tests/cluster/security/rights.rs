@@ -13,6 +13,7 @@ use crate::support::wait_until;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Level {
     AnyToken,
+    Monitor,
     Table(Right),
     /// A right on the name of the table with id 0, which does not extend to that id.
     TableName(Right),
@@ -73,7 +74,7 @@ async fn each_request_needs_exactly_its_right() {
 
     let fixture = Fixture::start(|_| {}).await;
     let mut grants = vec![
-        (Level::AnyToken, Permissions { can_monitor: true, ..Permissions::default() }),
+        (Level::Monitor, Permissions { can_monitor: true, ..Permissions::default() }),
         (Level::AnyToken, Permissions::default().with_table(OTHER_TABLE, Admin)),
         (Level::ClusterAdmin, Permissions::for_all_tables(Admin)),
     ];
@@ -131,7 +132,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     }
     check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables, directory::CountRequests,
         token::DescribeCaller, placement::GetTopology, placement::GetPlacement, placement::DescribeCluster,
-        node::CheckLinks, node::ProbePeer, node::TestDisk);
+        node::CheckLinks, node::ProbePeer, node::ListReachablePeers, node::TestDisk);
     check_requests!(Level::Table(Reader);
         query::ReadManifest, query::ReadBlockRanges, query::ListHeldContainers,
         table::ReadTable, table::ReadTableCut, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
@@ -167,6 +168,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken, table::ReadContainerEntry,
         placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery, placement::Resynchronize,
         recovery::ExchangeNodes, recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
+    check_requests!(Level::Monitor; node::GetMetrics);
     check_requests!(Level::Node; recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
         recovery::ConfirmTable, recovery::ReconcileTable, recovery::ReadContainerState, recovery::ReadIdArchive,
         recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ConfirmCommit, recovery::RemoveLostReplica,
