@@ -113,6 +113,8 @@ impl Client {
         organizer: Option<BackgroundOrganizer>,
         use_filter_cache: bool,
     ) -> Self {
+        // A client holds up to three connections to each of up to 1,000 nodes.
+        restow_format::raise_open_file_limit();
         let allows_node_organizing = organizer.is_some();
         let shared = SharedState {
             scan_resources: ScanResources::new(pool.get_load_config()),

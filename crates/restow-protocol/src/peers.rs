@@ -1,23 +1,30 @@
 //! The connections of a pool, and what it knows about the node behind each.
 
 use std::collections::HashMap;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
-use restow_types::{Error, NodeId};
+use restow_types::{Error, NodeId, Result};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 
 use crate::probe::Probe;
-use crate::routing::Route;
+use crate::routing::{PollSchedule, Route};
 use crate::transport::{Connection, open_stream};
 use crate::{Channel, Credentials, NodeEntry};
 
 /// Calls fail at once for this long after their connection failed.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
+/// A node that no call needs is reconnected after this fraction of its outage so far, up to the limits below.
+const OUTAGE_DIVISOR: u32 = 8;
+const MAX_CLIENT_RECONNECT_DELAY: Duration = Duration::from_secs(1);
+const MAX_NODE_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// With glibc's defaults, each unresponsive name server adds 5 s to a lookup.
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// In a saturated cluster most nodes miss a ping now and then, and a search for each would add to the load.
 const MAX_SEARCH_COUNT: usize = 3;
 /// The responses of more scans could delay a ping on their connection past its timeout.
@@ -33,13 +40,16 @@ pub(crate) struct Peers {
     pub new_failure: Notify,
     /// Limits the searches for a forwarder.
     pub search_permits: Arc<Semaphore>,
+    pub poll_schedule: Mutex<PollSchedule>,
     pub consensus_failure_handler: OnceLock<Box<dyn Fn(NodeId) + Send + Sync>>,
 }
 
 pub(crate) struct Peer {
     pub entry: NodeEntry,
-    /// Set when a connection fails, and cleared when one is established.
-    pub failed_channel: Mutex<Option<Channel>>,
+    /// What `entry.address` resolved to. It is locked during a lookup, and cleared when a connection cannot be opened.
+    addresses: tokio::sync::Mutex<Option<Arc<[SocketAddr]>>>,
+    /// Set when a connection fails, and cleared when one is established. It has the time of the first failure.
+    pub failed_channel: Mutex<Option<(Channel, Instant)>>,
     pub probe: Probe,
     pub route: Mutex<Route>,
     /// Whether a user of the pool has needed the node since its route was last checked. A check makes other nodes
@@ -56,12 +66,28 @@ impl Peer {
     fn new(entry: NodeEntry) -> Arc<Self> {
         Arc::new(Self {
             entry,
+            addresses: Default::default(),
             failed_channel: Mutex::default(),
             probe: Probe::default(),
             route: Mutex::default(),
             is_needed: AtomicBool::new(false),
             connections: Default::default(),
         })
+    }
+
+    pub async fn resolve_address(&self) -> Result<Arc<[SocketAddr]>> {
+        let look_up = async {
+            let mut cached = self.addresses.lock().await;
+            if let Some(addresses) = &*cached {
+                return Ok(Arc::clone(addresses));
+            }
+            let addresses = tokio::net::lookup_host(&self.entry.address).await.map_err(Error::unavailable)?;
+            Ok(Arc::clone(cached.insert(addresses.collect())))
+        };
+        let result = tokio::time::timeout(RESOLUTION_TIMEOUT, look_up).await;
+        result.map_err(|_| {
+            Error::unavailable(format!("the name was not resolved within {RESOLUTION_TIMEOUT:?}"))
+        })?
     }
 
     pub fn has_failed(&self) -> bool {
@@ -112,6 +138,7 @@ impl Peers {
             by_id: RwLock::new(nodes.iter().map(|entry| (entry.id, Peer::new(entry.clone()))).collect()),
             new_failure: Notify::new(),
             search_permits: Arc::new(Semaphore::new(MAX_SEARCH_COUNT)),
+            poll_schedule: Mutex::default(),
             consensus_failure_handler: OnceLock::new(),
         })
     }
@@ -131,10 +158,18 @@ impl Peers {
 
     /// Returns whether a connection has failed or a ping is overdue, and in the first case reconnects.
     pub fn is_suspected(self: &Arc<Self>, peer: &Arc<Peer>) -> bool {
-        let Some(channel) = *peer.failed_channel.lock() else { return peer.probe.is_unresponsive() };
+        let Some((channel, failure_time)) = *peer.failed_channel.lock() else {
+            return peer.probe.is_unresponsive();
+        };
         // Only a new connection ends the suspicion, and the other channels may be open: after a power loss, an idle
         // connection fails long after they have been reopened.
-        self.get_connection(peer, channel);
+        let max_delay =
+            if self.credentials.is_client() { MAX_CLIENT_RECONNECT_DELAY } else { MAX_NODE_RECONNECT_DELAY };
+        self.reconnect_after(
+            peer,
+            channel,
+            (failure_time.elapsed() / OUTAGE_DIVISOR).clamp(RECONNECT_DELAY, max_delay),
+        );
         true
     }
 
@@ -158,16 +193,29 @@ impl Peers {
             let peers = Arc::downgrade(self);
             self.runtime.spawn(async move {
                 let check_route = || drop(peers.upgrade().inspect(|peers| peers.request_route_check(&peer)));
-                peer.probe.send_ping(connection, check_route).await
+                peer.probe.send_ping(connection, check_route).await;
+                if !peer.has_failed() {
+                    peer.route.lock().is_down = false;
+                }
             });
         }
         Some(peer)
     }
 
     pub fn get_connection(self: &Arc<Self>, peer: &Arc<Peer>, channel: Channel) -> Arc<Connection> {
+        self.reconnect_after(peer, channel, RECONNECT_DELAY)
+    }
+
+    /// Returns the latest connection, or a new one if that failed at least `delay` ago.
+    fn reconnect_after(
+        self: &Arc<Self>,
+        peer: &Arc<Peer>,
+        channel: Channel,
+        delay: Duration,
+    ) -> Arc<Connection> {
         let mut slot = peer.connections[channel as usize].lock();
         if let Some((connection, _)) = &*slot
-            && connection.get_failure_time().is_none_or(|time| time.elapsed() < RECONNECT_DELAY)
+            && connection.get_failure_time().is_none_or(|time| time.elapsed() < delay)
         {
             return Arc::clone(connection);
         }
@@ -193,16 +241,18 @@ async fn run_connection(
     credentials: Arc<Credentials>,
 ) {
     let NodeEntry { id, name, address, .. } = &peer.entry;
+    let forwarder = peer.get_forwarder();
+    let first_hop = forwarder.as_ref().unwrap_or(&peer);
+    // A slow name server says nothing about the node, so the lookup precedes the connection's timeout.
+    let resolution = first_hop.resolve_address().await;
+    let is_established = AtomicBool::new(false);
     let connect = async {
-        let forwarder = peer.get_forwarder();
-        let stream = open_stream(
-            &peer.entry,
-            forwarder.as_ref().map(|it| &it.entry),
-            &credentials,
-            channel == Channel::SingleScan,
-        )
-        .await?;
+        resolution?;
+        let stream =
+            open_stream(&peer, forwarder.as_deref(), &credentials, channel == Channel::SingleScan).await?;
+        is_established.store(true, Ordering::Relaxed);
         *peer.failed_channel.lock() = None;
+        peer.route.lock().is_down = false;
         Ok(stream)
     };
     let probe_peer = || drop(peers.upgrade().map(|peers| peers.probe_node(*id)));
@@ -212,13 +262,20 @@ async fn run_connection(
         Arc::strong_count(&connection) <= 2 && !connection.is_waiting() && slot.take().is_some()
     };
     let Some(cause) = connection.run(connect, probe_peer, try_retire).await else { return };
+    if !is_established.into_inner()
+        && let Ok(mut addresses) = first_hop.addresses.try_lock()
+    {
+        *addresses = None;
+    }
     let is_new_failure = {
         // After a change of the route, the failure says nothing about the new one.
         let slot = peer.connections[channel as usize].lock();
         if !slot.as_ref().is_some_and(|(current, _)| Arc::ptr_eq(current, &connection)) {
             return;
         }
-        peer.failed_channel.lock().replace(channel).is_none()
+        let mut failed_channel = peer.failed_channel.lock();
+        let failure_time = failed_channel.map_or_else(Instant::now, |(_, time)| time);
+        failed_channel.replace((channel, failure_time)).is_none()
     };
     connection.close(cause.with_context(format_args!("node {name} at {address}")));
     let Some(peers) = peers.upgrade() else { return };

@@ -3,6 +3,9 @@
 //! Every call and every consensus message uses the route, so no layer above has to handle a partial partition.
 //! The route changes only if another node reaches the peer while neither a new direct connection nor any open one
 //! gets an answer. A dead, paused or overloaded peer therefore keeps its direct route.
+//!
+//! A peer that no other node reaches either is down. It gets no further search until a node reports it as reachable,
+//! and one request asks that for all such peers. So a lost rack costs a process what one lost node does.
 
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
@@ -15,13 +18,15 @@ use futures::stream::FuturesUnordered;
 use restow_types::{NodeId, Result};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::messages::node::{CheckLinks, LinkFault, Ping, ProbePeer};
+use crate::messages::node::{CheckLinks, LinkFault, ListReachablePeers, Ping, ProbePeer};
 use crate::peers::{Peer, Peers};
 use crate::transport::open_stream;
-use crate::{Channel, ConnectionPool, Router};
+use crate::{Backoff, Channel, ConnectionPool, Router};
 
 /// The route to one peer is checked at most this often, and exactly this often while it is forwarded.
 const CHECK_INTERVAL: Duration = Duration::from_millis(700);
+/// Between the requests about the peers that are down. It starts again when another peer goes down.
+const POLL_BACKOFF: Backoff = Backoff::new(CHECK_INTERVAL, Duration::from_secs(8));
 /// A client searches for a forwarder only if a ping stays overdue this long. A search costs up to four handshakes, and
 /// in a load spike hundreds of clients have late pings.
 const CLIENT_SEARCH_DELAY: Duration = Duration::from_millis(400);
@@ -38,9 +43,33 @@ const MAX_CHECKED_LINK_COUNT: usize = 16;
 #[derive(Default)]
 pub(crate) struct Route {
     pub forwarder: Option<Arc<Peer>>,
+    /// Whether the last search found no node that reaches the peer, and the peer has not answered since.
+    pub is_down: bool,
     is_task_running: bool,
     is_check_requested: bool,
     is_check_running: bool,
+}
+
+/// When a process may next ask about its peers that are down.
+pub(crate) struct PollSchedule {
+    next_time: Instant,
+    backoff: Backoff,
+}
+
+impl Default for PollSchedule {
+    fn default() -> Self {
+        Self { next_time: Instant::now(), backoff: POLL_BACKOFF }
+    }
+}
+
+impl PollSchedule {
+    fn claim_poll(&mut self) -> bool {
+        let is_due = Instant::now() >= self.next_time;
+        if is_due {
+            self.next_time = Instant::now() + self.backoff.take_delay();
+        }
+        is_due
+    }
 }
 
 impl Peers {
@@ -58,6 +87,12 @@ impl Peers {
 
     async fn check_route(self: &Arc<Self>, peer: &Arc<Peer>) {
         peer.is_needed.store(false, Ordering::Relaxed);
+        if peer.route.lock().is_down {
+            self.poll_down_peers().await;
+            if peer.route.lock().is_down {
+                return;
+            }
+        }
         let start_time = Instant::now();
         let response_count = peer.count_responses();
         let current = peer.get_forwarder();
@@ -65,6 +100,10 @@ impl Peers {
             Some(current) if !peer.has_failed() => Some(Arc::clone(current)),
             _ => timeout(FORWARDER_SEARCH_TIMEOUT, self.find_forwarder(peer)).await.ok().flatten(),
         };
+        if forwarder.is_none() && peer.has_failed() {
+            peer.route.lock().is_down = true;
+            *self.poll_schedule.lock() = PollSchedule::default();
+        }
         if let Some(candidate) = &forwarder {
             let confirm_timeout = async {
                 sleep(MIN_HANDSHAKE_TIMEOUT + start_time.elapsed() * HANDSHAKE_TIMEOUT_FACTOR).await;
@@ -80,7 +119,7 @@ impl Peers {
             };
             let is_link_cut = tokio::select! {
                 biased;
-                result = open_stream(&peer.entry, None, &self.credentials, false) => result.is_err(),
+                result = open_stream(peer, None, &self.credentials, false) => result.is_err(),
                 is_confirmed = confirm_timeout => {
                     // The responses may have been the last ones, and an overdue ping is reported only once.
                     peer.route.lock().is_check_requested |= !is_confirmed && peer.probe.is_unresponsive();
@@ -112,13 +151,39 @@ impl Peers {
             && matches!(connection.call(&request, Bytes::new()).await, Ok((true, _)))
     }
 
-    /// Returns the first of a few nodes that reaches `peer`. Those with an open connection cost no handshake.
-    async fn find_forwarder(self: &Arc<Self>, peer: &Peer) -> Option<Arc<Peer>> {
+    /// Asks one node about all peers that are down, unless that was done lately. Those that it may reach are down no longer.
+    async fn poll_down_peers(self: &Arc<Self>) {
+        if !self.poll_schedule.lock().claim_poll() {
+            return;
+        }
+        let mut peers = self.list_peers();
+        peers.retain(|peer| peer.route.lock().is_down);
+        let request = ListReachablePeers { nodes: peers.iter().map(|peer| peer.entry.id).collect() };
+        let Some(witness) = self.list_candidates(&request.nodes).into_iter().next() else { return };
+        let connection = self.get_connection(&witness, Channel::Small);
+        let call = async {
+            connection.wait_until_established().await?;
+            connection.call(&request, Bytes::new()).await
+        };
+        if let Ok(Ok((reachable, _))) = timeout(FORWARDER_SEARCH_TIMEOUT, call).await {
+            peers.retain(|peer| reachable.contains(&peer.entry.id));
+            peers.iter().for_each(|peer| peer.route.lock().is_down = false);
+        }
+    }
+
+    /// Lists the nodes to ask about `targets`, the best first. Those with an open connection cost no handshake.
+    fn list_candidates(&self, targets: &[NodeId]) -> Vec<Arc<Peer>> {
         let mut candidates = self.list_peers();
-        candidates.retain(|other| other.entry.id != peer.entry.id && other.get_forwarder().is_none());
+        candidates.retain(|other| !targets.contains(&other.entry.id) && other.get_forwarder().is_none());
         candidates.sort_by_cached_key(|other| {
             (other.has_failed(), !other.has_connection(Channel::Small), rand::random::<u32>())
         });
+        candidates
+    }
+
+    /// Returns the first of a few nodes that reaches `peer`.
+    async fn find_forwarder(self: &Arc<Self>, peer: &Peer) -> Option<Arc<Peer>> {
+        let candidates = self.list_candidates(&[peer.entry.id]);
         let ask_candidate =
             async |candidate: Arc<Peer>| self.ask_forwarder(&candidate, peer).await.then_some(candidate);
         let mut answers: FuturesUnordered<_> =
@@ -182,6 +247,12 @@ impl ConnectionPool {
         router.register(self, async |_, _: Ping| Result::<()>::Ok(()));
         router.register(self, async |pool: Arc<Self>, request: ProbePeer| {
             Result::<_>::Ok(pool.is_directly_reachable(request.node).await)
+        });
+        router.register(self, async |pool: Arc<Self>, ListReachablePeers { mut nodes }| {
+            nodes.retain(|node| {
+                pool.peers.probe_node(*node).is_some_and(|peer| !pool.peers.is_suspected(&peer))
+            });
+            Result::<_>::Ok(nodes)
         });
         router.register(self, async |pool: Arc<Self>, request: CheckLinks| {
             Result::<_>::Ok(pool.check_links(&request.nodes).await)

@@ -14,7 +14,8 @@ use super::connection_thread::THREAD_REQUEST;
 use super::handshake::{self, Protocol, Stream};
 use super::server::HANDSHAKE_TIMEOUT;
 use super::{Credentials, ServerIdentity};
-use crate::{NodeEntry, Router};
+use crate::Router;
+use crate::peers::Peer;
 
 /// These take the position of the first frame's kind. The target's id follows the first, and a handshake the second.
 const FORWARD: u8 = 0xf0;
@@ -22,8 +23,8 @@ const FORWARDED: u8 = 0xf1;
 
 /// Connects to `target`, directly or through `forwarder`.
 pub(crate) async fn open_stream(
-    target: &NodeEntry,
-    forwarder: Option<&NodeEntry>,
+    target: &Peer,
+    forwarder: Option<&Peer>,
     credentials: &Credentials,
     requests_thread: bool,
 ) -> Result<Stream> {
@@ -38,14 +39,16 @@ pub(crate) async fn open_stream(
 }
 
 async fn try_open_stream(
-    target: &NodeEntry,
-    forwarder: Option<&NodeEntry>,
+    target: &Peer,
+    forwarder: Option<&Peer>,
     credentials: &Credentials,
     requests_thread: bool,
 ) -> Result<Stream> {
-    let first_hop = forwarder.unwrap_or(target);
+    let addresses = forwarder.unwrap_or(target).resolve_address().await?;
+    let first_hop = &forwarder.unwrap_or(target).entry;
+    let target = &target.entry;
     let prefix = if requests_thread && forwarder.is_none() { &[THREAD_REQUEST][..] } else { &[] };
-    let mut stream = handshake::connect(&first_hop.address, first_hop.id, credentials, prefix).await?;
+    let mut stream = handshake::connect(&addresses, first_hop.id, credentials, prefix).await?;
     if forwarder.is_some() {
         let request = [&[FORWARD][..], &target.id.0.to_le_bytes()].concat();
         stream.writer.write_all(&request).await.map_err(Error::unavailable)?;
@@ -75,7 +78,7 @@ pub(super) async fn resolve_forwarding(
             let connect = async {
                 let target = NodeId(stream.reader.read_u32_le().await?);
                 let peer = pool.peers.find_peer(target).ok_or(io::ErrorKind::NotFound)?;
-                let outgoing = open_stream(&peer.entry, None, &pool.peers.credentials, false).await;
+                let outgoing = open_stream(&peer, None, &pool.peers.credentials, false).await;
                 let mut outgoing = outgoing.map_err(io::Error::other)?;
                 outgoing.writer.write_u8(FORWARDED).await?;
                 io::Result::Ok(outgoing)

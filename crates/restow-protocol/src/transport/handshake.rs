@@ -12,6 +12,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::{Arc, Once};
 
 use bytes::{Buf, BufMut};
@@ -21,6 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::delegation::HandshakeTokens;
+use super::socket_limits::ClientConnections;
 use crate::security::{AcceptedStream, ClientTls, ServerTls, TokenRejection, is_client_key_valid};
 use crate::{AccessSnapshot, Authenticator, Caller, ClusterConfig, ClusterFile, Token};
 
@@ -130,6 +132,7 @@ pub struct ServerIdentity {
     pub authenticator: Arc<Authenticator>,
     /// The nodes that have authenticated themselves.
     pub connected_nodes: Arc<Mutex<BTreeSet<NodeId>>>,
+    pub(super) client_connections: ClientConnections,
     tls: ServerTls,
 }
 
@@ -142,6 +145,7 @@ impl ServerIdentity {
             id,
             authenticator: Arc::new(Authenticator::new(&config.cluster.token, &config.node_token, snapshot)),
             connected_nodes: Arc::default(),
+            client_connections: ClientConnections::default(),
             tls: ServerTls::new(&config.ca_key, id, host.as_slice(), config.cluster.tls.tls_on_loopback)?,
         })
     }
@@ -155,20 +159,20 @@ fn apply_mask(bytes: [u8; 32], mask: blake3::Hash) -> [u8; 32] {
     std::array::from_fn(|index| bytes[index] ^ mask.as_bytes()[index])
 }
 
-/// Connects to node `target` at `address`, authenticates it, and then authenticates to it.
+/// Connects to node `target` at one of `addresses`, authenticates it, and then authenticates to it.
 /// `prefix` is sent before TLS and the handshake.
 pub async fn connect(
-    address: &str,
+    addresses: &[SocketAddr],
     target: NodeId,
     credentials: &Credentials,
     prefix: &[u8],
 ) -> Result<Stream> {
-    let mut stream = open_stream(address, target, credentials, prefix).await?;
+    let mut stream = open_stream(addresses, target, credentials, prefix).await?;
     match authenticate_server(&mut stream, target, credentials).await {
         Ok(result) => result.map(|()| stream),
         Err(error)
             if error.kind() == io::ErrorKind::UnexpectedEof
-                && Box::pin(has_no_mismatch_reply_version(address, target, credentials)).await =>
+                && Box::pin(has_no_mismatch_reply_version(addresses, target, credentials)).await =>
         {
             Err(describe_version_mismatch(target, NO_MISMATCH_REPLY_VERSION))
         }
@@ -177,12 +181,12 @@ pub async fn connect(
 }
 
 async fn open_stream(
-    address: &str,
+    addresses: &[SocketAddr],
     target: NodeId,
     credentials: &Credentials,
     prefix: &[u8],
 ) -> Result<Stream> {
-    let mut socket = TcpStream::connect(address).await.map_err(Error::unavailable)?;
+    let mut socket = TcpStream::connect(addresses).await.map_err(Error::unavailable)?;
     socket.set_nodelay(true).map_err(Error::unavailable)?;
     socket.write_all(prefix).await.map_err(Error::unavailable)?;
     Ok(if credentials.tls.is_required(&socket).map_err(Error::unavailable)? {
@@ -193,8 +197,12 @@ async fn open_stream(
 }
 
 /// Tells a node of [`NO_MISMATCH_REPLY_VERSION`] from one that has crashed, with a hello of that version for node 0.
-async fn has_no_mismatch_reply_version(address: &str, target: NodeId, credentials: &Credentials) -> bool {
-    let Ok(mut stream) = open_stream(address, target, credentials, &[]).await else { return false };
+async fn has_no_mismatch_reply_version(
+    addresses: &[SocketAddr],
+    target: NodeId,
+    credentials: &Credentials,
+) -> bool {
+    let Ok(mut stream) = open_stream(addresses, target, credentials, &[]).await else { return false };
     stream.send(&create_probe_hello()).await.is_ok() && matches!(stream.receive().await, Ok([WRONG_NODE]))
 }
 

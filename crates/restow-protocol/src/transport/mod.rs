@@ -19,6 +19,7 @@ mod request_body;
 mod request_budget;
 mod response;
 mod server;
+mod socket_limits;
 #[cfg(test)]
 mod tests;
 

@@ -27,13 +27,13 @@ use super::handshake::{Protocol, Stream};
 use super::outbox::{Delivery, Outbox};
 use super::request_body::read_request_body;
 use super::response::{LargeMessage, Part, ResponseMessage};
+use super::socket_limits::{MAX_CONNECTIONS, limit_unsent_bytes};
 use super::{
     IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, STALL_TIMEOUT, ServerIdentity, create_heartbeat_timer, handshake,
 };
 use crate::router::Route;
 use crate::{Authenticator, Caller, Channel, HandlerError, Router};
 
-const MAX_CONNECTIONS: usize = 32_768;
 pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ABANDONMENT_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_mul(10);
 /// With a heartbeat in every tick, a node with a long queue sent several for each page; see journal/scaling.md.
@@ -76,6 +76,7 @@ async fn serve_connection(
     identity: Arc<ServerIdentity>,
     router: Arc<Router>,
 ) -> io::Result<()> {
+    limit_unsent_bytes(&socket)?;
     if timeout(HANDSHAKE_TIMEOUT, read_thread_request(&mut socket)).await?? {
         let thread_permits = router.connection_thread_permits.clone();
         return Box::pin(serve_on_thread(socket, thread_permits, |socket| {
@@ -107,6 +108,8 @@ pub(super) async fn serve_stream(
         let serve_http = router.http_handler.as_ref().ok_or(io::ErrorKind::Unsupported)?;
         return serve_http(stream).await;
     };
+    let _connection =
+        caller.node.is_none().then(|| identity.client_connections.add_connection()).transpose()?;
     let read_half = stream.reader;
     let write_half = stream.writer;
     let session = Arc::new(Session {

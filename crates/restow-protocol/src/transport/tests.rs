@@ -49,7 +49,7 @@ async fn connect_to_new_server() -> Stream {
         }
     });
     tokio::spawn(serve(listener, identity, router));
-    handshake::connect(&address, NodeId(1), &credentials, &[]).await.unwrap()
+    handshake::connect(&[address.parse().unwrap()], NodeId(1), &credentials, &[]).await.unwrap()
 }
 
 fn encode_requests(call_ids: impl IntoIterator<Item = u64>, message: &[u8]) -> Vec<u8> {

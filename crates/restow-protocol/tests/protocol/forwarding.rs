@@ -79,6 +79,43 @@ async fn a_forwarded_client_has_its_own_rights_and_not_those_of_the_forwarder() 
 }
 
 #[tokio::test]
+async fn many_dead_nodes_get_one_search_each_and_a_node_that_returns_behind_a_cut_link_gets_a_route() {
+    static SEARCH_CALL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    static POLL_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let create_router = || {
+        let mut router = Router::default();
+        router.set_call_observer(|method, _, _| {
+            SEARCH_CALL_COUNT.fetch_add(usize::from(method == "node.probe_peer"), Ordering::Relaxed);
+            POLL_COUNT.fetch_add(usize::from(method == "node.list_reachable_peers"), Ordering::Relaxed);
+        });
+        router
+    };
+    let mut ports = Vec::from_iter((0..6).map(|_| bind_closed_port()));
+    let dead_nodes =
+        Vec::from_iter(ports.iter().zip(2..).map(|(port, id)| create_entry(id, port.local_addr().unwrap())));
+    let mut entries = start_nodes(&CONFIG, 1, &dead_nodes, create_router).await;
+    let cut_port = bind_closed_port();
+    entries[6] = create_entry(7, cut_port.local_addr().unwrap());
+    let pool = ConnectionPool::new(Credentials::for_client(&CONFIG.cluster), &entries);
+    for node in &dead_nodes {
+        pool.call(node.id, &Echo(())).await.unwrap_err();
+    }
+    let count_suspected = || dead_nodes.iter().filter(|node| pool.is_suspected(node.id)).count();
+    wait_until(|| count_suspected() == 6 && POLL_COUNT.load(Ordering::Relaxed) > 0).await;
+    // In four intervals of the check, repeated searches would make 24 calls. One that timed out is repeated once.
+    let end_time = tokio::time::Instant::now() + Duration::from_millis(2800);
+    wait_until(|| count_suspected() == 6 && tokio::time::Instant::now() > end_time).await;
+    assert!(SEARCH_CALL_COUNT.load(Ordering::Relaxed) <= 12);
+
+    let mut router = Router::default();
+    Arc::new(ConnectionPool::new(Credentials::for_node(&CONFIG, NodeId(7)), &entries))
+        .register_forwarding(&mut router);
+    let identity = ServerIdentity::new(&CONFIG, NodeId(7), AccessSnapshot::default()).unwrap();
+    tokio::spawn(serve(ports.pop().unwrap().listen(16).unwrap(), identity, router));
+    wait_until(|| count_suspected() == 5 && pool.get_forwarder(NodeId(7)) == Some(NodeId(1))).await;
+}
+
+#[tokio::test]
 async fn the_search_for_a_route_to_a_dead_node_does_not_spread_to_the_nodes_that_it_asks() {
     static PROBE_COUNT: AtomicUsize = AtomicUsize::new(0);
     let create_router = || {

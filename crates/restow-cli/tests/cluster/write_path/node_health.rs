@@ -326,6 +326,25 @@ async fn new_clients_are_served_while_a_leader_has_no_file_descriptor() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn clients_hold_at_most_three_quarters_of_the_file_descriptors_of_a_node() {
+    let fixture = start_with_one_container(3, None).await;
+    fixture.cluster.limit_open_files(0, Some(400)).unwrap();
+    let mut cluster_file =
+        restow_client::ClusterFile::read(&fixture.cluster.get_directory().join("cluster.json")).unwrap();
+    cluster_file.nodes.truncate(1);
+    let mut clients = Vec::new();
+    for _ in 0..400 {
+        let options = restow_client::ClientOptions::without_organizing();
+        let client = restow_client::Client::with_options(cluster_file.clone(), options);
+        if client.get_pool().call(cluster_file.nodes[0].id, &GetNodeStatus).await.is_ok() {
+            clients.push(client);
+        }
+    }
+    assert!((280..=300).contains(&clients.len()), "{} clients are connected", clients.len());
+    fixture.append_rows("second", 1000..1100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_leader_without_file_descriptors_hands_over_although_a_voter_is_dead() {
     let mut fixture = start_with_one_container(3, None).await;
     let leader = fixture.find_leader().await;
