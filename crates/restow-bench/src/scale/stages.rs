@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
-const PRINTED_SERIES_COUNT: usize = 16;
+const PRINTED_SERIES_COUNT: usize = 20;
 
 /// The counters and histograms of each node that answered.
 pub type NodeMetrics = BTreeMap<NodeId, BTreeMap<String, MetricSeries>>;
@@ -58,6 +58,9 @@ impl Stages {
     pub fn write_rates(&self, formatter: &mut fmt::Formatter<'_>, seconds: f64) -> fmt::Result {
         let (mut counters, mut histograms): (Vec<_>, Vec<_>) =
             self.0.iter().partition(|(_, series)| series.buckets.is_empty());
+        histograms.retain(|(name, _)| {
+            name.contains("_seconds") && (name.starts_with("restow_") || name.contains("sync"))
+        });
         histograms.sort_by(|left, right| right.1.sum.total_cmp(&left.1.sum));
         counters.sort_by(|left, right| right.1.count.total_cmp(&left.1.count));
         let shorten = |name: &str| name.replace("restow_", "").replace("request_duration_seconds ", "");

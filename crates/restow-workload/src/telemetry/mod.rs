@@ -15,8 +15,7 @@ use std::ops::Range;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 
-use device::Device;
-pub(crate) use device::MAX_POSITION_ERROR;
+pub(crate) use device::{Device, MAX_POSITION_ERROR};
 use hubs::{CONTINENT_COUNT, HUBS, HUBS_PER_CONTINENT};
 use random::{KeyedRandom, ZipfTable};
 pub use reading::Reading;

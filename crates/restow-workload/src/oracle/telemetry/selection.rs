@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use crate::telemetry::MAX_POSITION_ERROR;
 use crate::workload::Window;
 
+pub const CHUNK_ROWS: usize = 256;
 const CELLS_PER_DEGREE: f64 = 4.0;
 const COLUMN_COUNT: usize = 360 * CELLS_PER_DEGREE as usize + 1;
 const ROW_COUNT: usize = 180 * CELLS_PER_DEGREE as usize + 1;
@@ -68,13 +69,31 @@ impl Selection {
         selection
     }
 
-    /// Returns whether a row with this estimated position can be in one of the windows.
-    #[inline(always)]
-    pub fn may_contain(&self, (lat, lon): (f64, f64)) -> bool {
-        let list_index = self.cells[find_row(lat) * COLUMN_COUNT + find_column(lon)];
-        list_index != 0
-            && self.area_lists[list_index as usize].iter().any(|area| {
-                (area.min_lat <= lat) & (lat <= area.max_lat) & (area.min_lon <= lon) & (lon <= area.max_lon)
-            })
+    /// Yields the index of each of up to [`CHUNK_ROWS`] estimated positions whose row can be in one of the windows.
+    pub fn iter_selected(&self, positions: &[(f64, f64)]) -> impl Iterator<Item = usize> {
+        // This loop has no branch, so its cache misses overlap.
+        let mut candidates = [(0, 0); CHUNK_ROWS];
+        let mut candidate_count = 0;
+        for (index, &(lat, lon)) in positions.iter().enumerate() {
+            let list_index = self.cells[find_row(lat) * COLUMN_COUNT + find_column(lon)];
+            candidates[candidate_count % CHUNK_ROWS] = (index as u32, list_index);
+            candidate_count += usize::from(list_index != 0);
+        }
+        // A device stays at a depot for many rounds, and depots are in the cells with the most areas.
+        let mut previous_position = (f64::NAN, f64::NAN);
+        let mut is_selected = false;
+        candidates.into_iter().take(candidate_count).filter_map(move |(index, list_index)| {
+            let (lat, lon) = positions[index as usize];
+            if (lat, lon) != previous_position {
+                previous_position = (lat, lon);
+                is_selected = self.area_lists[list_index as usize].iter().any(|area| {
+                    (area.min_lat <= lat)
+                        & (lat <= area.max_lat)
+                        & (area.min_lon <= lon)
+                        & (lon <= area.max_lon)
+                });
+            }
+            is_selected.then_some(index as usize)
+        })
     }
 }

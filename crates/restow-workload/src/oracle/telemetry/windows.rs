@@ -5,11 +5,11 @@ use std::ops::Range;
 use multiversion::multiversion;
 use rayon::prelude::*;
 
-use super::selection::{Selection, compute_area_key};
+use super::selection::{CHUNK_ROWS, Selection, compute_area_key};
 use super::versions::RowVersions;
 use super::{Case, hash_reading};
 use crate::digest::{Digest, RowHash, convert_to_tenths};
-use crate::telemetry::CARRIERS;
+use crate::telemetry::{CARRIERS, Device};
 use crate::workload::{Query, Window};
 use crate::{Reading, TelemetryGenerator};
 
@@ -101,16 +101,13 @@ fn generate_rows(
 ) -> Vec<Row> {
     let add_device = |mut rows: Vec<Row>, device_index| {
         let mut device = generator.open_device(device_index);
-        // A device stays at a depot for many rounds, and depots are in the cells with the most areas.
-        let mut previous_position = (f64::NAN, f64::NAN);
-        let mut is_selected = false;
-        for round in device.find_rounds(row_indexes) {
-            let position = device.estimate_position(round);
-            if position != previous_position {
-                previous_position = position;
-                is_selected = selection.may_contain(position);
-            }
-            if is_selected {
+        let rounds = device.find_rounds(row_indexes);
+        let mut positions = [(0.0, 0.0); CHUNK_ROWS];
+        for first_round in rounds.clone().step_by(CHUNK_ROWS) {
+            let positions = &mut positions[..CHUNK_ROWS.min((rounds.end - first_round) as usize)];
+            estimate_positions(&mut device, first_round, positions);
+            for index in selection.iter_selected(positions) {
+                let round = first_round + index as u64;
                 let reading = device.generate_reading(round);
                 let version = versions.find_version(device.get_row_index(round), &reading);
                 rows.extend(version.and_then(|version| Row::new(&reading, version)));
@@ -119,6 +116,14 @@ fn generate_rows(
         rows
     };
     (0..generator.get_device_count()).into_par_iter().fold(Vec::new, add_device).flatten_iter().collect()
+}
+
+#[allow(unsafe_code)]
+#[multiversion(targets = "simd")]
+fn estimate_positions(device: &mut Device<'_>, first_round: u64, positions: &mut [(f64, f64)]) {
+    for (position, round) in positions.iter_mut().zip(first_round..) {
+        *position = device.estimate_position(round);
+    }
 }
 
 fn divide_into_strips(mut rows: Vec<Row>) -> Vec<Strip> {
@@ -226,7 +231,6 @@ impl Evaluation {
 #[allow(unsafe_code)]
 #[multiversion(targets = "simd")]
 fn add_rows(evaluation: &mut Evaluation, strip: &Strip, range: Range<usize>) {
-    const CHUNK_ROWS: usize = 256;
     let Window { min_lat, max_lat, start_time, end_time, .. } = evaluation.window;
     let max_version = evaluation.version;
     let mut matches = [false; CHUNK_ROWS];
