@@ -1,5 +1,6 @@
 //! Ids, errors, schemas, values and block descriptors shared by every Restow crate.
 
+mod added_fields;
 mod block;
 mod codec;
 mod column_statistics_list;
@@ -22,6 +23,7 @@ mod value;
 mod witness;
 mod workload;
 
+pub use added_fields::{deserialize_since_v4, read_as_version};
 pub use block::{
     BlockContent, BlockDescriptor, BlockFingerprint, ContentHash, DataBlockInfo, IndexBlockInfo,
     IndexDefinition, IndexPartInfo,

@@ -5,7 +5,7 @@ use std::ops::Range;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{Error, ErrorKind, Result, deserialize};
+use crate::{Error, ErrorKind, Result, deserialize, read_as_version};
 
 /// The version of the data directory and of the records in it.
 pub const STORAGE_FORMAT_VERSION: u8 = 4;
@@ -65,12 +65,12 @@ pub fn deserialize_record<T: Record>(bytes: &[u8]) -> Result<T> {
         _ => (1, bytes),
     };
     check_record_version::<T>(version.into())?;
-    let record = match version {
+    let record = read_as_version(version, || match version {
         1 => deserialize::<T::V1>(body).map(Into::into),
         2 => T::deserialize_v2(body),
         3 => T::deserialize_v3(body),
         _ => deserialize(body),
-    };
+    });
     record.map_err(|error| {
         let context = format!("{} is not valid in format version {version}", T::NAME);
         error.with_context(context).with_kind(ErrorKind::Corruption)

@@ -12,7 +12,7 @@ pub mod container;
 pub mod directory;
 pub mod table;
 
-use restow_types::{deserialize, serialize};
+use restow_types::{deserialize, read_as_version, serialize};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,7 +25,9 @@ macro_rules! define_stored_types {
 }
 use define_stored_types;
 
-/// Converts `value` to a current type that still has its encoding, apart from enum variants added at the end.
+/// Converts `value` to a current type that still has its encoding, apart from enum variants added at the end
+/// and fields that decode with [`restow_types::deserialize_since_v4`].
 pub(crate) fn convert_unchanged<T: DeserializeOwned>(value: impl Serialize) -> T {
-    deserialize(&serialize(&value)).expect("a type whose encoding has changed needs its own conversion")
+    read_as_version(1, || deserialize(&serialize(&value)))
+        .expect("a type whose encoding has changed needs its own conversion")
 }
