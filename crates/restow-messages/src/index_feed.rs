@@ -155,7 +155,7 @@ pub struct ExtractionTarget {
 }
 
 /// A position in a manifest. The default is its start.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ExtractionCursor {
     pub block_index: usize,
     pub zone_index: usize,

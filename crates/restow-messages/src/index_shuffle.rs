@@ -1,12 +1,13 @@
 //! The request with which a node builds partitions of a global index from the containers.
 
-use restow_types::{GlobalIndexId, Lineage, TableId, TableVersion};
+use restow_types::{ContainerId, GlobalIndexId, Lineage, TableId, TableVersion};
 use serde::{Deserialize, Serialize};
 
 use super::index_feed::{ExtractionCursor, ExtractionTarget, RowSource};
+use super::query::ManifestReference;
 use crate::{Access, Channel, Request};
 
-/// The first build of one index, in which all its nodes ask for the same containers in the same order.
+/// The first build of one index, in which all its nodes ask the same replicas for the same containers, the newest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShuffleId {
     pub lineage: Lineage,
@@ -27,18 +28,19 @@ pub struct ShuffleRows {
     pub cursor: ExtractionCursor,
     /// The response ends with the page that brings it to this size.
     pub max_bytes: usize,
-    /// Whether these are the caller's last sources on the receiver. Nodes that started later have newer ones too.
-    pub has_last_sources: bool,
+    /// The receiver need not buffer later containers for the caller.
+    pub newest_needed_container: ContainerId,
 }
 
-/// It has no rows if the receiver waits for other nodes to read the earlier pages.
+/// It has no rows if the receiver is still extracting them, or waits for other nodes to read the earlier pages.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct ShuffledRows {
     /// For each page, the payload has one batch from `page_payload` for each cell. These are their lengths.
     pub batch_lengths: Vec<usize>,
     pub finished_source_count: usize,
-    /// The position in the first source that is not finished.
-    pub cursor: ExtractionCursor,
+    /// Where the last page ended, if not at the end of its source. A first page may be of another version of its
+    /// container than the requested one.
+    pub position: Option<(ManifestReference, ExtractionCursor)>,
 }
 
 impl Request for ShuffleRows {

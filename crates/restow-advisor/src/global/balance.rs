@@ -9,7 +9,7 @@ use restow_types::{
     TableVersion,
 };
 
-use super::design::{MIN_PARTITION_ROWS, PARTITIONS_PER_NODE};
+use super::design::{MIN_PARTITION_ROWS, count_partitions};
 use super::node_load::NodeLoads;
 
 /// One copy may be lost without a fallback to the containers.
@@ -425,7 +425,7 @@ impl Review<'_> {
         let of_index =
             || self.partitions.iter().filter(|it| it.index.id == index.id && it.partition.is_readable());
         let total_rows: u64 = of_index().map(|partition| partition.row_count).sum();
-        let mean_rows = total_rows / (PARTITIONS_PER_NODE * self.nodes.len()).max(1) as u64;
+        let mean_rows = total_rows / count_partitions(total_rows, self.nodes.len()) as u64;
         let candidates = of_index().filter(|partition| {
             partition.is_serving()
                 && partition.is_settled

@@ -24,7 +24,11 @@ const MATCH_SECONDS_PER_ROW: f64 = 10e-9;
 /// Queries that match more are long scans, for which asking many nodes is a gain.
 const MAX_MEAN_MATCHES: f64 = 200_000.0;
 /// Several partitions on each node let copies even out the load. More would make queries cross more cells.
-pub(super) const PARTITIONS_PER_NODE: usize = 3;
+const PARTITIONS_PER_NODE: usize = 3;
+/// A first build connects each of its nodes to each source. It uses no more nodes than give a pair this many rows, so
+/// that its calls grow with its bytes. A small cluster uses all its nodes.
+const MIN_ROWS_PER_NODE_PAIR: u64 = 1 << 13;
+const ALWAYS_USED_NODE_COUNT: usize = 16;
 pub(super) const MIN_PARTITION_ROWS: u64 = 1 << 12;
 /// A column that fewer of the class's queries read is left out.
 const MIN_COLUMN_SHARE: f64 = 0.03;
@@ -148,8 +152,19 @@ impl IndexDesign {
 }
 
 /// Gives each partition one of `nodes`, and neighbours the same one. Further copies are made from the first.
-pub fn place_index(design: IndexDesign, nodes: &[NodeId]) -> GlobalIndexChange {
+///
+/// An index that needs only some of `nodes` takes those with the fewest copies of `indexes`.
+pub fn place_index(design: IndexDesign, nodes: &[NodeId], indexes: &GlobalIndexes) -> GlobalIndexChange {
     let leaf_count = design.tree.leaves.len();
+    let mut copy_counts = BTreeMap::from_iter(nodes.iter().map(|node| (*node, 0)));
+    for node in indexes.iter_partitions().flat_map(|(_, partition)| &partition.nodes) {
+        copy_counts.entry(*node).and_modify(|count| *count += 1);
+    }
+    let mut nodes = nodes.to_vec();
+    // Neighbouring ids often share a host or a rack.
+    nodes.sort_by_key(|node| (copy_counts[node], node.0.wrapping_mul(0x9E37_79B9)));
+    nodes.truncate(leaf_count.div_ceil(PARTITIONS_PER_NODE).max(ALWAYS_USED_NODE_COUNT));
+    nodes.sort_unstable();
     let mut leaf_indexes = 0..;
     let tree = design.tree.nodes.into_iter().map(|point| match point {
         Some(point) => PartitionTreeNode::Split(point),
@@ -160,7 +175,9 @@ pub fn place_index(design: IndexDesign, nodes: &[NodeId]) -> GlobalIndexChange {
     GlobalIndexChange::Create { definition: design.definition, tree: tree.collect() }
 }
 
-fn count_partitions(row_count: u64, node_count: usize) -> usize {
+pub(super) fn count_partitions(row_count: u64, node_count: usize) -> usize {
+    let node_count =
+        node_count.min(((row_count / MIN_ROWS_PER_NODE_PAIR).isqrt() as usize).max(ALWAYS_USED_NODE_COUNT));
     (node_count * PARTITIONS_PER_NODE).min((row_count / MIN_PARTITION_ROWS) as usize).max(2)
 }
 

@@ -67,7 +67,7 @@ impl Client {
             .sample_table(snapshot, &Vec::from_iter(definition.axes.iter().map(|axis| axis.column)))
             .await?;
         let design = IndexDesign::for_definition(definition, &sample, snapshot.get_row_count(), nodes.len())?;
-        Ok(place_index(design, &nodes))
+        Ok(place_index(design, &nodes, &snapshot.global_indexes))
     }
 
     /// Returns a split of `partition` into halves of equal size, or with `isolates_queries` one that separates most

@@ -83,7 +83,6 @@ impl IndexReviewer {
             }
         }
         let indexes = &snapshot.global_indexes;
-        // Nodes build indexes in the order of their creation, so a further one delays no other.
         let may_create = indexes.indexes.len() < MAX_GLOBAL_INDEX_COUNT;
         let reports = self.client.read_index_reports(&snapshot, may_create).await;
         let max_share = self.options.max_index_share;
@@ -167,6 +166,6 @@ impl IndexReviewer {
         if design.is_none() {
             self.rejected_classes.insert(class.tested_columns, class.cpu_seconds);
         }
-        Ok(design.map(|design| place_index(design, &nodes)))
+        Ok(design.map(|design| place_index(design, &nodes, indexes)))
     }
 }

@@ -10,6 +10,7 @@ use restow_partition::{IndexLayout, RowExtractor, SourceBlock};
 use restow_protocol::messages::index_feed::{
     ExtractRows, ExtractedRows, ExtractionCursor, ExtractionTarget, RowSource,
 };
+use restow_protocol::messages::query::ManifestReference;
 use restow_protocol::page_payload::encode_batches;
 use restow_protocol::{FailoverPolicy, Hedge};
 use restow_scheduler::WorkerPool;
@@ -17,16 +18,23 @@ use restow_types::{ContainerKey, Error, Manifest, Result, RowIdSet, TableId};
 
 use super::GlobalIndexService;
 
-/// A response ends with the zone that brings its distinct rows to this size.
-const PAGE_BYTES: usize = 2 << 20;
-/// A response also ends with the block that brings it to this duration, however few rows it has found.
-const PAGE_DURATION: Duration = Duration::from_millis(200);
+const NEW_ROWS_PAGE_LIMIT: PageLimit =
+    PageLimit { byte_count: 2 << 20, duration: Duration::from_millis(200) };
 pub(super) const MAX_LAG_WAIT: Duration = Duration::from_millis(100);
 /// Several times the usual duration of a call for new rows.
 const HEDGE_DELAY: Duration = Duration::from_millis(30);
 
+/// A page ends with the zones that bring its distinct rows to this size, or that bring it to this duration.
+#[derive(Clone, Copy)]
+struct PageLimit {
+    byte_count: usize,
+    duration: Duration,
+}
+
 /// One batch from `page_payload` for each cell of each target.
+#[derive(Clone)]
 pub(super) struct ExtractedPage {
+    pub manifest: ManifestReference,
     pub batches: Vec<Bytes>,
     pub next_cursor: Option<ExtractionCursor>,
 }
@@ -70,7 +78,7 @@ impl GlobalIndexService {
             Ok((encode_batches(&[rows])?, row_counts))
         };
         let (batches, next_cursor) =
-            self.run_extraction(request, PAGE_BYTES, &self.urgent_workers, encode_rows).await?;
+            self.run_extraction(request, NEW_ROWS_PAGE_LIMIT, &self.urgent_workers, encode_rows).await?;
         let payload = Vec::from_iter(batches.iter().map(|(bytes, _)| &bytes[..])).concat();
         let batches = batches.into_iter().map(|(bytes, row_counts)| (bytes.len(), row_counts)).collect();
         Ok((ExtractedRows { batches, next_cursor }, payload.into()))
@@ -79,8 +87,10 @@ impl GlobalIndexService {
     pub(super) async fn extract_build_page(
         &self,
         request: ExtractRows,
-        page_bytes: usize,
+        duration: Duration,
     ) -> Result<ExtractedPage> {
+        let manifest = request.manifest;
+        let limit = PageLimit { byte_count: self.build_bytes / super::shuffle::PAGE_DIVISOR, duration };
         let encode_rows = |extractor: RowExtractor| {
             let encode_cell = |rows: RecordBatch| match rows.num_rows() {
                 0 => Ok(Bytes::new()),
@@ -89,16 +99,15 @@ impl GlobalIndexService {
             extractor.finish()?.into_iter().map(encode_cell).collect::<Result<Vec<_>>>()
         };
         let (batches, next_cursor) =
-            self.run_extraction(request, page_bytes, &self.source_workers, encode_rows).await?;
-        Ok(ExtractedPage { batches: batches.concat(), next_cursor })
+            self.run_extraction(request, limit, &self.source_workers, encode_rows).await?;
+        Ok(ExtractedPage { manifest, batches: batches.concat(), next_cursor })
     }
 
-    /// The page ends with the zones that bring its distinct rows to `page_bytes`.
     /// Returns the output of `encode_rows` for each target, and the position of the next page.
     async fn run_extraction<T: Send + 'static>(
         &self,
         request: ExtractRows,
-        page_bytes: usize,
+        limit: PageLimit,
         workers: &WorkerPool,
         encode_rows: fn(RowExtractor) -> Result<T>,
     ) -> Result<(Vec<T>, Option<ExtractionCursor>)> {
@@ -108,7 +117,7 @@ impl GlobalIndexService {
         let deadline = Instant::now() + MAX_LAG_WAIT;
         let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
         self.run_read_job(workers, replica, move |replica| {
-            extract_page(&request, page_bytes, &manifest, replica, encode_rows)
+            extract_page(&request, limit, &manifest, replica, encode_rows)
         })
         .await
     }
@@ -116,7 +125,7 @@ impl GlobalIndexService {
 
 fn extract_page<T>(
     request: &ExtractRows,
-    page_bytes: usize,
+    limit: PageLimit,
     manifest: &Manifest,
     store: &dyn BlockStore,
     encode_rows: fn(RowExtractor) -> Result<T>,
@@ -148,7 +157,9 @@ fn extract_page<T>(
         for zones in source.iter_zone_groups(first_zone) {
             let position = ExtractionCursor { block_index, zone_index: zones.start };
             let byte_count: usize = extractors.iter().map(RowExtractor::get_byte_count).sum();
-            if position != *cursor && (byte_count >= page_bytes || start_time.elapsed() >= PAGE_DURATION) {
+            if position != *cursor
+                && (byte_count >= limit.byte_count || start_time.elapsed() >= limit.duration)
+            {
                 next_cursor = Some(position);
                 break 'blocks;
             }

@@ -162,9 +162,7 @@ impl Fill {
         self.bypass_copies();
         let service = &self.follower.service;
         if let Some(shuffle) = self.find_shuffle() {
-            self.wait_for_earlier_shuffles(shuffle).await;
-            let _permit = service.build_permit.acquire().await;
-            return self.read_containers(&self.copies, Some(shuffle)).await;
+            return self.read_containers(&self.copies, Some(shuffle), &service.build_permits).await;
         }
         if is_catch_up {
             return self.catch_up().await;
@@ -178,8 +176,7 @@ impl Fill {
         if lacking_copies.is_empty() {
             return Ok(());
         }
-        let _permit = service.build_permit.acquire().await;
-        self.read_containers(&lacking_copies, None).await
+        self.read_containers(&lacking_copies, None, &service.build_permits).await
     }
 
     /// Sends the queries of the copies elsewhere, until they lack no row.
@@ -189,8 +186,7 @@ impl Fill {
     }
 
     async fn catch_up(&self) -> Result<()> {
-        let _permit = self.follower.service.catch_up_permit.acquire().await;
-        self.read_containers(&self.copies, None).await
+        self.read_containers(&self.copies, None, &self.follower.service.catch_up_permits).await
     }
 
     /// Queries wait for this, so it takes no permit and writes no segment.
@@ -296,7 +292,7 @@ impl Fill {
         let is_verbatim = partition.id == copy.id && row_ids == header.row_ids;
         // The newest segments overlap the rows that the copy has been fed, and must not wait for another copy's build.
         let is_small = header.decoded_bytes <= service.build_bytes as u64 / SMALL_MERGE_DIVISOR;
-        let _permit = if is_verbatim || is_small { None } else { Some(service.build_permit.acquire().await) };
+        let _permit = if is_verbatim || is_small { None } else { service.acquire_build_memory().await };
         let mut writer = copy.store.create_writer();
         for descriptor in &header.manifest.blocks {
             self.check_writable(descriptor.fingerprint.length as usize)?;

@@ -42,7 +42,12 @@ impl IndexFollower {
             }
             join_all(state.copies.values().map(|copy| self.maintain_copy(copy))).await;
             let max_bytes = self.service.build_bytes as u64;
-            let mut copies = state.copies.values().filter(|copy| copy.is_built() && large_merges.is_empty());
+            // A first build gains more from the cores and the memory than a merge does.
+            let is_in_first_build = state.outline.global_indexes.indexes.iter().any(|index| {
+                !index.is_readable() && state.copies.values().any(|it| it.index == index.id && !it.is_built())
+            });
+            let may_merge = large_merges.is_empty() && !is_in_first_build;
+            let mut copies = state.copies.values().filter(|copy| copy.is_built() && may_merge);
             let sizes = max_bytes / SMALL_MERGE_DIVISOR..max_bytes;
             let choose_inputs = |copy: &PartitionCopy| {
                 copy.store.choose_merge(sizes.clone()).or_else(|| {
@@ -65,7 +70,7 @@ impl IndexFollower {
                     let is_streaming = sum_bytes(&inputs, |it| it.decoded_bytes) > max_bytes;
                     let (_permit, max_bytes) = match is_streaming {
                         true => (None, max_bytes / STREAMING_MERGE_DIVISOR),
-                        false => (Some(follower.service.build_permit.acquire().await), max_bytes),
+                        false => (follower.service.acquire_build_memory().await, max_bytes),
                     };
                     follower
                         .run_maintenance(&follower.service.build_workers, &copy, move |copy| {

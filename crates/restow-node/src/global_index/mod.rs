@@ -17,7 +17,10 @@ mod new_rows;
 mod pacing;
 mod relay;
 mod sample;
+mod shared_page;
 mod shuffle;
+mod shuffle_buffer;
+mod slices;
 mod verification;
 
 use std::collections::HashMap;
@@ -38,7 +41,7 @@ use restow_types::{
     Error, ErrorKind, GroupId, NodeId, NodeIndexReport, PartitionId, PartitionSample, Result, SegmentHeader,
     TableId, TableVersion,
 };
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Node;
 use crate::container::ContainerService;
@@ -71,10 +74,10 @@ pub struct GlobalIndexService {
     build_workers: WorkerPool,
     /// For flushes and small merges. Each query pays for a backlog of them, so they wait for no build.
     maintenance_workers: WorkerPool,
-    /// Held by the one build or merge that may hold `build_bytes` of decoded rows.
-    build_permit: Semaphore,
+    /// All of them together allow builds and merges to hold `build_bytes` of decoded rows.
+    build_permits: Semaphore,
     /// The same for the fills of copies that have fallen behind.
-    catch_up_permit: Semaphore,
+    catch_up_permits: Semaphore,
     build_bytes: usize,
     /// The limit of one fetch of new rows, and of the rows that wait for a flush.
     new_row_bytes: usize,
@@ -93,8 +96,9 @@ impl GlobalIndexService {
     ) -> Arc<Self> {
         let thread_count = node.memory_limit.limit_thread_count(get_core_count());
         let share_bytes = node.memory_limit.get_share(MemoryUse::PartitionBuilds);
+        let build_bytes = (share_bytes - ZONE_RESERVE_BYTES) as usize;
         let service = Arc::new(Self {
-            build_bytes: (share_bytes - ZONE_RESERVE_BYTES) as usize,
+            build_bytes,
             new_row_bytes: share_bytes as usize,
             pacer: pacing::CallPacer::new(count_nodes_on_host(&node.config, node.id), get_core_count()),
             node,
@@ -103,7 +107,7 @@ impl GlobalIndexService {
             directory,
             followers: RwLock::default(),
             fan_out: FanOutRecords::default(),
-            shuffles: shuffle::Shuffles::default(),
+            shuffles: shuffle::Shuffles::new(build_bytes, thread_count),
             urgent_workers: WorkerPool::new("new rows", Priority::Normal, thread_count),
             source_workers: WorkerPool::new("extraction", Priority::Low, thread_count),
             build_workers: WorkerPool::new("partition build", Priority::Low, thread_count),
@@ -112,8 +116,8 @@ impl GlobalIndexService {
                 Priority::Low,
                 thread_count.div_ceil(2),
             ),
-            build_permit: Semaphore::new(1),
-            catch_up_permit: Semaphore::new(1),
+            build_permits: Semaphore::new(build::CONCURRENT_SLICE_COUNT as usize),
+            catch_up_permits: Semaphore::new(build::CONCURRENT_SLICE_COUNT as usize),
             fill_rejection_time: Mutex::default(),
         });
         for entry in std::fs::read_dir(&service.directory).into_iter().flatten().flatten() {
@@ -149,6 +153,11 @@ impl GlobalIndexService {
                 .or_insert_with(|| IndexFollower::start(self.clone(), table))
                 .clone()
         })
+    }
+
+    /// Reserves all of `build_bytes`.
+    async fn acquire_build_memory(&self) -> Option<SemaphorePermit<'_>> {
+        self.build_permits.acquire_many(build::CONCURRENT_SLICE_COUNT).await.ok()
     }
 
     fn find_follower(&self, table: TableId) -> Option<Arc<IndexFollower>> {
