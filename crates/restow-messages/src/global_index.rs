@@ -7,7 +7,7 @@ use bytes::Bytes;
 use restow_types::table::{GlobalIndexChange, TableOutline};
 use restow_types::{
     Column, GlobalIndexes, KeyCell, Lineage, NodeIndexReport, PartitionId, PartitionSample, ReadView, Result,
-    ScanStatistics, TableId, TableVersion,
+    RowIdSet, ScanStatistics, TableId, TableVersion,
 };
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +69,10 @@ pub struct ScanPartitions {
     pub lineage: Lineage,
     pub partitions: Vec<PartitionId>,
     pub rows: RequestedRows,
+    /// Whole containers that the client reads elsewhere.
+    pub skipped_row_ids: RowIdSet,
+    /// Lets a copy that is still being built answer for the containers that it has.
+    pub accepts_unbuilt_copies: bool,
     /// As in [`super::query::ScanPage`].
     pub plan: Bytes,
     pub programs: Vec<Bytes>,
@@ -80,11 +84,13 @@ pub struct ScanPartitions {
     pub accepts_indexes: bool,
 }
 
-/// What a reply covers: every row that is in one of `cells` and in `view` (invariant I12).
+/// What a reply covers: every row that is in one of `cells` and in `view`, except `uncovered_row_ids` (invariant I12).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartitionCoverage {
     pub cells: Vec<KeyCell>,
     pub view: ReadView,
+    /// Whole containers, of which the reply has no row. They include the request's `skipped_row_ids`.
+    pub uncovered_row_ids: RowIdSet,
     pub statistics: ScanStatistics,
 }
 
@@ -93,6 +99,8 @@ pub enum PartitionOutcome {
     Scanned(PartitionCoverage),
     /// The result exceeds [`MAX_PARTITION_RESULT_BYTES`], or takes too long for one thread.
     TooLarge,
+    /// The query needs containers too, so it must read a version and list them first.
+    NeedsContainers,
     /// The table has been dropped, or has another schema or lineage. Read its version, and plan again.
     Outdated,
 }

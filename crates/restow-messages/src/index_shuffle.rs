@@ -7,13 +7,13 @@ use super::index_feed::{ExtractionCursor, ExtractionTarget, RowSource};
 use super::query::ManifestReference;
 use crate::{Access, Channel, Request};
 
-/// The first build of one index, in which all its nodes ask the same replicas for the same containers, the newest first.
+/// The first build of one index, or an extension of its coverage, in which all its nodes ask the same replicas for the same containers, the newest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShuffleId {
     pub lineage: Lineage,
     pub index: GlobalIndexId,
-    /// The table version that created the index.
-    pub created_at: TableVersion,
+    /// The table version that created the index, or that extended it.
+    pub version: TableVersion,
 }
 
 /// Reads the rows of some cells from the receiver's replicas of `sources`, in that order, until the response is full.

@@ -1,4 +1,4 @@
-//! Global indexes: copies of some columns of all of a table's rows, partitioned by value across the nodes.
+//! Global indexes: copies of some columns of a table's rows, partitioned by value across the nodes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -112,7 +112,7 @@ pub struct GlobalIndexDefinition {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PartitionState {
     Serving,
-    /// Its nodes are filling it, and no query reads it.
+    /// Its nodes are filling it. Queries read it only in the first build of its index.
     Building(PartitionId),
     /// It serves until the partitions that replace it are built.
     Retiring(PartitionId),
@@ -142,10 +142,27 @@ pub struct GlobalIndex {
     pub created_at: TableVersion,
     /// Neighbours in key space are mostly neighbours here.
     pub partitions: Vec<Partition>,
+    /// Whole, sealed containers that its copies need not hold. No answer depends on it: replies state what they cover.
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub excluded_row_ids: RowIdSet,
+    /// The version that last changed `excluded_row_ids`.
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub coverage_changed_at: TableVersion,
 }
 
 impl GlobalIndex {
-    /// Returns false until the first build has ended.
+    /// Returns an index that covers the whole table.
+    pub fn new(
+        id: GlobalIndexId,
+        definition: Arc<GlobalIndexDefinition>,
+        created_at: TableVersion,
+        partitions: Vec<Partition>,
+    ) -> Self {
+        let excluded_row_ids = RowIdSet::default();
+        Self { id, definition, created_at, partitions, excluded_row_ids, coverage_changed_at: created_at }
+    }
+
+    /// Returns false until the first build has ended. Until then, queries read the slices that are built.
     pub fn is_readable(&self) -> bool {
         self.partitions.iter().any(Partition::is_readable)
     }
@@ -175,6 +192,7 @@ pub enum IndexChangeKind {
     SetNodes,
     Activate,
     Drop,
+    SetCoverage,
 }
 
 /// One request that has committed. It is small, since every client receives the latest ones.

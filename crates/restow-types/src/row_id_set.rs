@@ -53,6 +53,12 @@ impl RowIdSet {
         std::iter::once(get_row_id(row_offsets.start)..get_row_id(row_offsets.end)).collect()
     }
 
+    /// Returns all the ids of `containers`.
+    pub fn for_containers(containers: impl IntoIterator<Item = ContainerId>) -> Self {
+        let first_row_ids = containers.into_iter().map(|container| container.get_first_row_id() as u64);
+        first_row_ids.map(|row_id| row_id..row_id + MAX_CONTAINER_ROWS).collect()
+    }
+
     pub fn get_ranges(&self) -> &[Range<u64>] {
         &self.0
     }
@@ -91,7 +97,21 @@ impl RowIdSet {
     }
 
     pub fn to_difference(&self, other: &Self) -> Self {
+        if other.is_empty() {
+            return self.clone();
+        }
+        if other.contains_set(self) {
+            return Self::default();
+        }
         self.to_complement().to_union(other).to_complement()
+    }
+
+    /// Returns all the ids of each container that has one of these.
+    pub fn to_whole_containers(&self) -> Self {
+        let widen_range = |range: &Range<u64>| {
+            range.start - range.start % MAX_CONTAINER_ROWS..range.end.next_multiple_of(MAX_CONTAINER_ROWS)
+        };
+        self.0.iter().map(widen_range).collect()
     }
 
     /// Returns the ranges split at the boundaries between containers, as row offsets.
@@ -147,6 +167,7 @@ mod tests {
             .map(|(container, row_offsets)| RowIdSet::for_container(ContainerId(container), row_offsets));
         let set = RowIdSet::from_iter(&parts);
         assert_eq!(set.get_ranges().len(), 1);
+        assert_eq!(set.to_whole_containers(), RowIdSet::for_containers([3, 4, 5].map(ContainerId)));
         let expected = [(3, 5..MAX_CONTAINER_ROWS), (4, 0..MAX_CONTAINER_ROWS), (5, 0..9)];
         assert!(set.iter_container_ranges().map(|(container, range)| (container.0, range)).eq(expected));
     }

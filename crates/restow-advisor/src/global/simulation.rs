@@ -61,6 +61,8 @@ impl Simulation {
                 order: None,
             }),
             created_at: TableVersion(0),
+            excluded_row_ids: Default::default(),
+            coverage_changed_at: TableVersion(0),
             partitions: (0..PARTITION_COUNT)
                 .filter(|it| (it % 6 == 1) == is_hashed)
                 .map(create_partition)

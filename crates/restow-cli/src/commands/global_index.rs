@@ -184,5 +184,8 @@ pub(super) fn describe_change(change: &GlobalIndexChange) -> String {
         }
         GlobalIndexChange::Activate { partition } => format!("activate the partitions from {partition} on"),
         GlobalIndexChange::Drop { index } => format!("drop index {index}"),
+        GlobalIndexChange::SetCoverage { index, first_container } => {
+            format!("make index {index} cover the containers from {first_container} on")
+        }
     }
 }

@@ -125,7 +125,7 @@ mod tests {
             (node, Some(NodeIndexReport { copies, has_space, is_above_reserve: true, ..Default::default() }))
         }));
         let definition = Arc::new(GlobalIndexDefinition { axes: vec![], columns: vec![], order: None });
-        let index = GlobalIndex { id: GlobalIndexId(0), definition, created_at: TableVersion(0), partitions };
+        let index = GlobalIndex::new(GlobalIndexId(0), definition, TableVersion(0), partitions);
         let indexes = GlobalIndexes { indexes: vec![index], ..Default::default() };
         let move_count = plan_moves(&indexes, &reports, &BTreeMap::new()).len();
         assert!(move_count <= 3, "node 3 gets more partitions than any node has rejected: {move_count}");

@@ -45,9 +45,11 @@ impl TableRoutes {
     }
 
     /// Returns the fewest partitions of one index that together hold every row that `scan` can match.
+    ///
+    /// They are not readable only if no index serves the scan but one in its first build.
     pub fn choose_partitions(&self, scan: &CompiledScan) -> Option<Vec<&Partition>> {
-        let indexes = self.indexes.indexes.iter();
-        indexes.filter_map(|index| list_partitions(index, scan)).min_by_key(Vec::len)
+        let choices = self.indexes.indexes.iter().filter_map(|index| list_partitions(index, scan));
+        choices.min_by_key(|partitions| (!partitions[0].is_readable(), partitions.len()))
     }
 }
 
@@ -58,14 +60,15 @@ fn list_partitions<'a>(index: &'a GlobalIndex, scan: &CompiledScan) -> Option<Ve
     if !columns.all(|id| *id == restow_types::ColumnId::ROW_ID || definition.columns.contains(id)) {
         return None;
     }
-    let partitions = index.partitions.iter().filter(|it| it.is_readable() && region.overlaps_cell(&it.cell));
-    let partitions = Vec::from_iter(partitions);
+    let is_readable = index.is_readable();
+    let partitions = index.partitions.iter().filter(|it| it.is_readable() == is_readable);
+    let partitions = Vec::from_iter(partitions.filter(|it| region.overlaps_cell(&it.cell)));
     let is_selective = definition.order.is_none()
         || partitions.len() <= ALWAYS_ROUTED_PARTITION_COUNT.max(index.partitions.len() / 4);
     (is_selective && !partitions.is_empty()).then_some(partitions)
 }
 
-/// The routes of the tables that have a readable global index.
+/// The routes of the tables that have a global index.
 #[derive(Default)]
 pub(crate) struct RouteCache {
     routes: RwLock<HashMap<TableId, Arc<TableRoutes>>>,
@@ -95,7 +98,7 @@ impl RouteCache {
     }
 
     pub fn replace_routes(&self, routes: TableRoutes) -> Option<Arc<TableRoutes>> {
-        if !routes.indexes.indexes.iter().any(GlobalIndex::is_readable) {
+        if routes.indexes.indexes.is_empty() {
             self.remove_routes(routes.table);
             return None;
         }

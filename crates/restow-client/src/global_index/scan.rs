@@ -1,8 +1,9 @@
 //! Runs a scan on the partitions of a global index.
 //!
 //! The first reply fixes the query's rows, unless its caller has. Every reply must cover exactly the cells that were
-//! asked for and those rows (invariant I12). Nothing is returned until all have arrived, so after any failure the
-//! query can start again, on other copies or on the containers, with no duplicate and no gap.
+//! asked for and those rows, except the same containers, which the caller then reads itself (invariant I12). Nothing is
+//! returned until all have arrived, so after any failure the query can start again, on other copies or on the
+//! containers, with no duplicate and no gap.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use restow_protocol::messages::global_index::{
 use restow_protocol::page_payload::{decode_batches, get_decoded_size};
 use restow_protocol::{Attempt, Backoff, CallError, FailoverPolicy, Hedge, NodeOrder, RetryState};
 use restow_scan::{CompiledScan, ResultMerger, ScanSummary};
-use restow_types::{Error, ErrorKind, NodeId, Partition, ReadView, Result, TableVersion};
+use restow_types::{Error, ErrorKind, NodeId, Partition, ReadView, Result, RowIdSet, TableVersion};
 
 use super::routes::TableRoutes;
 use crate::Client;
@@ -38,11 +39,33 @@ pub(crate) struct IndexScan<'a> {
     pub plan: &'a Bytes,
     pub programs: &'a [Bytes],
     pub summary: &'a Mutex<ScanSummary>,
+    /// Returns the containers that the scan can match. Without it, the scan needs replies that cover all its rows.
+    pub list_matching_rows: Option<&'a (dyn Fn() -> RowIdSet + Sync)>,
+}
+
+/// Why partitions have left some containers to the caller.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CoverageGap {
+    /// The index leaves them out.
+    Excluded,
+    FirstBuild,
+    /// The only copy that answers is being built again.
+    LostCopy,
+}
+
+pub(crate) struct PartialResult {
+    /// Those of pages, for a [`ResultMerger`].
+    pub batches: Vec<RecordBatch>,
+    /// The containers of which `batches` have no row, and that the scan can match.
+    pub remaining_row_ids: RowIdSet,
+    pub gap: CoverageGap,
 }
 
 pub(crate) enum IndexScanOutcome {
     /// The final rows, with their version.
     Complete(Vec<RecordBatch>, Option<TableVersion>),
+    /// The caller must scan some containers too. It is `None` without [`IndexScan::list_matching_rows`].
+    Partial(Option<PartialResult>),
     /// No index serves the query, or its result is too large for one.
     Unsuitable,
     /// The client's schema or lineage is outdated.
@@ -55,6 +78,13 @@ pub(crate) enum IndexScanOutcome {
 enum Interruption {
     Outcome(IndexScanOutcome),
     Error(Error),
+}
+
+/// What the requests of one attempt ask for.
+struct Selection<'a> {
+    rows: RequestedRows,
+    skipped_row_ids: &'a RowIdSet,
+    accepts_unbuilt_copies: bool,
 }
 
 struct Reply<'a> {
@@ -75,19 +105,27 @@ impl IndexScan<'_> {
         let mut retry_deadline = None;
         let mut backoff = RETRY_BACKOFF;
         let mut reroute_count = 0;
+        let mut gap = CoverageGap::Excluded;
         loop {
             let Some(partitions) = routes.choose_partitions(self.compiled) else {
                 return Ok(IndexScanOutcome::Unsuitable);
             };
+            if !partitions[0].is_readable() {
+                gap = CoverageGap::FirstBuild;
+            }
             let pool = self.client.get_pool();
             if partitions.iter().any(|it| matches!(it.nodes[..], [node] if pool.is_suspected(node))) {
-                return Ok(IndexScanOutcome::Unavailable);
+                return Ok(self.create_failure_outcome(gap));
             }
             let slot = self.client.acquire_scan_slot().await?;
-            let result = self.read_partitions(&routes, partitions.clone(), view).await;
+            let result = self.read_partitions(&routes, partitions.clone(), view, gap).await;
             slot.release(matches!(&result, Err(Interruption::Error(it)) if it.kind == ErrorKind::Overloaded));
             let error = match result {
-                Ok(replies) => return self.merge_replies(replies).await,
+                Ok((replies, remaining_row_ids)) if remaining_row_ids.is_empty() => return self.merge_replies(replies),
+                Ok((replies, remaining_row_ids)) => {
+                    let batches = self.decode_replies(replies)?;
+                    return Ok(IndexScanOutcome::Partial(Some(PartialResult { batches, remaining_row_ids, gap })));
+                }
                 Err(Interruption::Outcome(outcome)) => return Ok(outcome),
                 Err(Interruption::Error(error)) => error,
             };
@@ -110,17 +148,28 @@ impl IndexScan<'_> {
                         ..TableRoutes::clone(&routes)
                     });
                     reroute_count += 1;
+                    gap = CoverageGap::Excluded;
                 }
+                (ErrorKind::Unavailable, _) if gap == CoverageGap::Excluded => gap = CoverageGap::LostCopy,
                 (ErrorKind::Unavailable, _)
-                    if Instant::now() < *retry_deadline.get_or_insert(Instant::now() + RETRY_PERIOD) =>
+                    if gap == CoverageGap::LostCopy && Instant::now() < *retry_deadline.get_or_insert(Instant::now() + RETRY_PERIOD) =>
                 {
                     backoff.wait_before_retry().await
                 }
-                (ErrorKind::Unavailable, _) => return Ok(IndexScanOutcome::Unavailable),
+                (ErrorKind::Unavailable, _) => return Ok(self.create_failure_outcome(gap)),
                 _ if restow_scan::is_work_limit_error(&error) => return Ok(IndexScanOutcome::Unsuitable),
                 _ => return Err(error),
             }
         }
+    }
+
+    /// No query depends on an index in its first build, so the containers then answer at once.
+    fn create_failure_outcome(&self, gap: CoverageGap) -> IndexScanOutcome {
+        if gap != CoverageGap::FirstBuild {
+            return IndexScanOutcome::Unavailable;
+        }
+        let create_result = |list_rows: &(dyn Fn() -> RowIdSet + Sync)| PartialResult { batches: Vec::new(), remaining_row_ids: list_rows(), gap };
+        IndexScanOutcome::Partial(self.list_matching_rows.map(create_result))
     }
 
     /// Returns the wait at the least busy copy of the busiest of `partitions`, as their nodes have reported it.
@@ -130,13 +179,16 @@ impl IndexScan<'_> {
         partitions.iter().filter_map(|it| it.nodes.iter().map(get_wait).min()).max().unwrap_or_default()
     }
 
+    /// Also returns the containers that the scan can match and that the replies leave out.
     async fn read_partitions<'a>(
         &self,
         routes: &TableRoutes,
         mut pending: Vec<&'a Partition>,
         view: Option<&ReadView>,
-    ) -> Result<Vec<Reply<'a>>, Interruption> {
+        gap: CoverageGap,
+    ) -> Result<(Vec<Reply<'a>>, RowIdSet), Interruption> {
         let mut replies: Vec<Reply> = Vec::new();
+        let mut skipped_row_ids = RowIdSet::default();
         while !pending.is_empty() {
             let mut groups = self.group_by_node(&pending);
             let rows = match view.or(replies.first().map(|reply| &reply.coverage.view)) {
@@ -146,11 +198,25 @@ impl IndexScan<'_> {
                     RequestedRows::Current { schema_version: routes.schema_version }
                 }
             };
-            let calls = groups.iter().map(|(node, group)| self.read_group(routes, *node, group, &rows));
+            let accepts_unbuilt_copies = gap != CoverageGap::Excluded;
+            let selection = Selection { rows, skipped_row_ids: &skipped_row_ids, accepts_unbuilt_copies };
+            let calls = groups.iter().map(|(node, group)| self.read_group(routes, *node, group, &selection));
             for reply in try_join_all(Vec::from_iter(calls)).await? {
                 pending
                     .retain(|partition| !reply.partitions.iter().any(|covered| covered.id == partition.id));
                 replies.push(reply);
+            }
+            if replies.iter().any(|reply| !reply.coverage.uncovered_row_ids.is_empty()) {
+                let list_rows = self.list_matching_rows.ok_or(Interruption::Outcome(IndexScanOutcome::Partial(None)))?;
+                let matching_row_ids = list_rows();
+                let list_gap = |reply: &Reply| reply.coverage.uncovered_row_ids.to_intersection(&matching_row_ids);
+                skipped_row_ids = replies.iter().fold(skipped_row_ids, |total, it| total.to_union(&list_gap(it)));
+                if !skipped_row_ids.is_empty() && skipped_row_ids == matching_row_ids {
+                    return Ok((Vec::new(), skipped_row_ids));
+                }
+                // These have rows of containers that another reply lacks, so they are asked again without them.
+                let overlapping = replies.extract_if(.., |reply| list_gap(reply) != skipped_row_ids);
+                pending.extend(overlapping.flat_map(|reply| reply.partitions));
             }
             if replies.iter().map(|reply| get_decoded_size(&reply.payload) as u64).sum::<u64>()
                 > 4 * MAX_PARTITION_RESULT_BYTES
@@ -158,7 +224,7 @@ impl IndexScan<'_> {
                 return Err(Interruption::Outcome(IndexScanOutcome::Unsuitable));
             }
         }
-        Ok(replies)
+        Ok((replies, skipped_row_ids))
     }
 
     /// A partition joins a request to any of its nodes before it starts a new one.
@@ -193,7 +259,7 @@ impl IndexScan<'_> {
         routes: &TableRoutes,
         preferred_node: Option<NodeId>,
         group: &[&'a Partition],
-        rows: &RequestedRows,
+        selection: &Selection<'_>,
     ) -> Result<Reply<'a>, Interruption> {
         let pool = self.client.get_pool();
         let nodes = &group[0].nodes;
@@ -208,7 +274,7 @@ impl IndexScan<'_> {
         let send_request = async |attempt: Attempt| {
             let partitions =
                 Vec::from_iter(group.iter().copied().filter(|it| it.nodes.contains(&attempt.node)));
-            let (outcome, payload) = self.call_node(routes, attempt, &partitions, rows).await?;
+            let (outcome, payload) = self.call_node(routes, attempt, &partitions, selection).await?;
             Ok((partitions, outcome, payload))
         };
         let result = pool.run_with_failover(policy, |_| nodes.clone(), send_request).await;
@@ -216,13 +282,14 @@ impl IndexScan<'_> {
         let coverage = match outcome {
             PartitionOutcome::Scanned(coverage) => coverage,
             PartitionOutcome::TooLarge => return Err(Interruption::Outcome(IndexScanOutcome::Unsuitable)),
+            PartitionOutcome::NeedsContainers => return Err(Interruption::Outcome(IndexScanOutcome::Partial(None))),
             PartitionOutcome::Outdated => return Err(Interruption::Outcome(IndexScanOutcome::Outdated)),
         };
-        let has_expected_rows = match rows {
+        let has_expected_rows = match &selection.rows {
             RequestedRows::Current { .. } => coverage.view.lineage == routes.lineage,
             RequestedRows::Exactly(view) => coverage.view == *view,
         };
-        if !has_expected_rows || !coverage.cells.iter().eq(partitions.iter().map(|partition| &partition.cell))
+        if !has_expected_rows || !coverage.uncovered_row_ids.contains_set(selection.skipped_row_ids) || !coverage.cells.iter().eq(partitions.iter().map(|partition| &partition.cell))
         {
             return Err(Interruption::Outcome(IndexScanOutcome::Outdated));
         }
@@ -234,7 +301,7 @@ impl IndexScan<'_> {
         routes: &TableRoutes,
         Attempt { node, is_hedge }: Attempt,
         partitions: &[&Partition],
-        rows: &RequestedRows,
+        selection: &Selection<'_>,
     ) -> Result<(PartitionOutcome, Bytes), CallError> {
         let client = self.client;
         let send_time = Instant::now();
@@ -242,7 +309,9 @@ impl IndexScan<'_> {
             table: routes.table,
             lineage: routes.lineage,
             partitions: partitions.iter().map(|partition| partition.id).collect(),
-            rows: rows.clone(),
+            rows: selection.rows.clone(),
+            skipped_row_ids: selection.skipped_row_ids.clone(),
+            accepts_unbuilt_copies: selection.accepts_unbuilt_copies,
             plan: self.plan.clone(),
             programs: self.programs.to_vec(),
             use_filter_cache: client.shared.use_filter_cache,
@@ -270,9 +339,7 @@ impl IndexScan<'_> {
         Ok((outcome.map_err(CallError::Failed)?, payload))
     }
 
-    async fn merge_replies(&self, replies: Vec<Reply<'_>>) -> Result<IndexScanOutcome> {
-        let version = replies.first().map(|reply| reply.coverage.view.version);
-        let mut merger = ResultMerger::new(self.compiled)?;
+    fn decode_replies(&self, replies: Vec<Reply<'_>>) -> Result<Vec<RecordBatch>> {
         let mut batches = Vec::new();
         for Reply { partitions, coverage, payload } in replies {
             let mut summary = self.summary.lock();
@@ -280,9 +347,17 @@ impl IndexScan<'_> {
             summary.bytes_received += payload.len() as u64;
             summary.partitions_scanned += partitions.len() as u64;
             drop(summary);
-            for batch in decode_batches(self.compiled.get_page_schema(), payload)? {
-                batches.extend(merger.add_batch(batch)?);
-            }
+            batches.extend(decode_batches(self.compiled.get_page_schema(), payload)?);
+        }
+        Ok(batches)
+    }
+
+    fn merge_replies(&self, replies: Vec<Reply<'_>>) -> Result<IndexScanOutcome> {
+        let version = replies.first().map(|reply| reply.coverage.view.version);
+        let mut merger = ResultMerger::new(self.compiled)?;
+        let mut batches = Vec::new();
+        for batch in self.decode_replies(replies)? {
+            batches.extend(merger.add_batch(batch)?);
         }
         while let Some(merged) = merger.take_batches()? {
             batches.extend(merged);

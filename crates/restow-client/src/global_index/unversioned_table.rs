@@ -64,7 +64,7 @@ impl UnversionedTable {
         summary: &parking_lot::Mutex<restow_scan::ScanSummary>,
     ) -> Result<Vec<arrow::array::RecordBatch>> {
         let PreparedScan { compiled, plan, program_binaries } = &scan;
-        let scan = IndexScan { client: &self.client, compiled, plan, programs: program_binaries, summary };
+        let scan = IndexScan { client: &self.client, compiled, plan, programs: program_binaries, summary, list_matching_rows: None };
         match scan.run_scan(self.routes.clone(), None).await? {
             IndexScanOutcome::Complete(batches, Some(version)) => {
                 self.version.get_or_init(|| version);
@@ -73,7 +73,7 @@ impl UnversionedTable {
             }
             IndexScanOutcome::Unsuitable => self.skips_global_indexes.store(true, Ordering::Relaxed),
             IndexScanOutcome::Outdated => self.client.shared.routes.remove_routes(self.routes.table),
-            IndexScanOutcome::Complete(..) | IndexScanOutcome::Unavailable => {}
+            IndexScanOutcome::Complete(..) | IndexScanOutcome::Partial(_) | IndexScanOutcome::Unavailable => {}
         }
         Err(Error::unavailable("no global index can answer the query"))
     }

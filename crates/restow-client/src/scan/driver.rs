@@ -19,13 +19,13 @@ use restow_protocol::messages::query::{
 };
 use restow_scan::{PageOptions, ResultMerger};
 use restow_scheduler::get_core_count;
-use restow_types::{Error, ErrorKind, NodeId, Result};
+use restow_types::{Error, ErrorKind, NodeId, Result, RowIdSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::ScanSummary;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::throttle::ScanSlot;
-use crate::global_index::{IndexScan, IndexScanOutcome, TableRoutes};
+use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, TableRoutes};
 
 const MAX_RUNNING_REQUESTS: usize = 256;
 /// The same for a scan that a global index could not answer. Every client may have one when a partition is lost.
@@ -54,6 +54,8 @@ pub(super) struct ScanDriver {
     /// Those of the global indexes to try first.
     routes: Option<Arc<TableRoutes>>,
     fallback_permit: Option<OwnedSemaphorePermit>,
+    /// The pages of the containers that a global index covers. They are merged last, since output ends the permit.
+    index_batches: Vec<RecordBatch>,
     /// Held until the first response. A scan that is rejected before its first page needs another.
     slot: Option<ScanSlot>,
     needs_slot: bool,
@@ -85,6 +87,7 @@ impl ScanDriver {
             is_started: false,
             routes,
             fallback_permit: None,
+            index_batches: Vec::new(),
             slot: None,
             needs_slot: true,
             merger: Some(ResultMerger::new(&reader.compiled)?),
@@ -102,40 +105,56 @@ impl ScanDriver {
         })
     }
 
-    /// Returns the whole result if a global index gives it.
-    async fn scan_global_index(&mut self, routes: Arc<TableRoutes>) -> Result<Option<Vec<RecordBatch>>> {
-        let PageReader { client, view, compiled, plan, program_binaries, .. } = &*self.reader;
-        let scan = IndexScan { client, compiled, plan, programs: program_binaries, summary: &self.summary };
-        if routes.choose_partitions(compiled).is_none() {
-            return Ok(None);
-        }
+    /// Reads what a global index has. Returns the containers that remain, or `None` if the result is complete.
+    async fn scan_global_index(&mut self, routes: Arc<TableRoutes>) -> Result<Option<Vec<ScanTask>>> {
+        let reader = &*self.reader;
+        let PageReader { client, view, compiled, plan, program_binaries, .. } = reader;
+        let tasks = LazyLock::new(|| reader.select_containers());
+        let list_rows = || RowIdSet::for_containers(tasks.iter().map(|task| task.manifest.container));
+        let summary = &self.summary;
+        let scan = IndexScan { client, compiled, plan, programs: program_binaries, summary, list_matching_rows: Some(&list_rows) };
         let read_view = view.to_read_view();
-        loop {
-            match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await? {
-                IndexScanOutcome::Complete(batches, _) => return Ok(Some(batches)),
-                IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => return Ok(None),
-                IndexScanOutcome::Unavailable => {}
-            }
+        let partial = loop {
+            let partial = match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await? {
+                IndexScanOutcome::Complete(batches, _) => {
+                    self.merger = None;
+                    self.output = batches.into();
+                    return Ok(None);
+                }
+                IndexScanOutcome::Partial(Some(partial)) if partial.gap == CoverageGap::LostCopy => Some(partial),
+                IndexScanOutcome::Partial(partial) => break partial,
+                IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => break None,
+                IndexScanOutcome::Unavailable => None,
+            };
             // Until it has the permit, the query keeps trying the index, which may be repaired meanwhile.
             let acquire_permit = client.shared.scan_resources.index_fallback.clone().acquire_owned();
             if let Ok(permit) = tokio::time::timeout(INDEX_RETRY_DELAY, acquire_permit).await {
                 self.fallback_permit = permit.ok();
-                // Nodes queue it behind the interactive queries.
-                self.service_time = LONG_SCAN_SERVICE_TIME;
-                return Ok(None);
+                break partial;
             }
+        };
+        if self.fallback_permit.is_some() || partial.as_ref().is_some_and(|it| it.gap == CoverageGap::FirstBuild) {
+            // Nodes queue it behind the interactive queries, and behind the build that makes it unnecessary.
+            self.service_time = LONG_SCAN_SERVICE_TIME;
+            // Organizing the containers for it would spend the space that the copies need.
+            reader.fan_out.get_or_init(|| 0);
         }
+        let mut tasks = tasks.to_vec();
+        if let Some(partial) = partial {
+            let remaining = &partial.remaining_row_ids;
+            tasks.retain(|task| remaining.contains_row(task.manifest.container.get_first_row_id() as u64));
+            self.index_batches = partial.batches;
+        }
+        Ok(Some(tasks))
     }
 
     async fn start_scan(&mut self) -> Result<()> {
-        if let Some(routes) = self.routes.take()
-            && let Some(batches) = Box::pin(self.scan_global_index(routes)).await?
-        {
-            self.merger = None;
-            self.output = batches.into();
-            return Ok(());
-        }
-        let tasks = self.reader.select_containers();
+        let routes = self.routes.take().filter(|it| it.choose_partitions(&self.reader.compiled).is_some());
+        let tasks = match routes {
+            Some(routes) => Box::pin(self.scan_global_index(routes)).await?,
+            None => Some(self.reader.select_containers()),
+        };
+        let Some(tasks) = tasks else { return Ok(()) };
         let PageReader { view, compiled, is_local, .. } = &*self.reader;
         if !is_local && tasks.len() < LONG_SCAN_PARALLELISM && compiled.reads_most_rows() {
             let row_counts = tasks.iter().map(|task| view.get_entry(task).publication.statistics.row_count);
@@ -147,9 +166,7 @@ impl ScanDriver {
             (self.reader.view.get_snapshot().containers.count_entries() - tasks.len()) as u64;
         drop(summary);
         self.queue_tasks(tasks, RetryState::default())?;
-        // Organizing the containers for a lost partition would spend the space that its copies need.
-        let fan_out = if self.fallback_permit.is_some() { 0 } else { self.queued_requests.len() as u32 };
-        self.reader.fan_out.get_or_init(|| fan_out);
+        self.reader.fan_out.get_or_init(|| self.queued_requests.len() as u32);
         Ok(())
     }
 
@@ -208,6 +225,9 @@ impl ScanDriver {
 
     async fn take_merged_batches(&mut self) -> Result<()> {
         let Some(mut merger) = self.merger.take() else { return Ok(()) };
+        for batch in std::mem::take(&mut self.index_batches) {
+            self.output.extend(merger.add_batch(batch)?);
+        }
         let is_long = merger.has_deferred_work();
         let take_batches = move || merger.take_batches().map(|part| part.map(|batches| (merger, batches)));
         let part = match is_long {

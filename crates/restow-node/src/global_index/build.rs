@@ -67,17 +67,14 @@ impl Fill {
     /// Returns whether `copy` lacks this fill's rows in most of the table's containers.
     pub(super) fn lacks_most_containers(&self, copy: &PartitionCopy) -> bool {
         let missing = self.row_ids.to_difference(copy.store.get_contents().get_coverage());
-        2 * missing.iter_container_ranges().count()
-            > self.state.outline.summary.row_ids.iter_container_ranges().count()
+        2 * missing.iter_container_ranges().count() > self.state.list_indexed_rows(copy).iter_container_ranges().count()
     }
 
     /// Returns the shuffle that this fill takes part in, if any.
     pub(super) fn find_shuffle(&self) -> Option<ShuffleId> {
-        let outline = &self.state.outline;
-        let index = outline.global_indexes.indexes.iter().find(|index| index.id == self.copies[0].index)?;
-        let id =
-            ShuffleId { lineage: outline.summary.lineage, index: index.id, created_at: index.created_at };
-        (!index.is_readable() && self.lacks_most_containers(&self.copies[0])).then_some(id)
+        let index = self.state.find_index(&self.copies[0])?;
+        let is_first_build = !index.is_readable() && self.lacks_most_containers(&self.copies[0]);
+        is_first_build.then(|| self.state.create_shuffle_id(index))
     }
 
     /// Adds the fill's rows to `copies`. Each slice takes one of `permits`, so that concurrent builds take turns.

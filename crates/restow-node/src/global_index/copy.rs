@@ -17,6 +17,10 @@ pub struct PartitionCopy {
     pub(super) schema: SchemaRef,
     /// The row ids that running fills will add.
     pub(super) claimed_row_ids: Mutex<RowIdSet>,
+    /// The rows that its index leaves out, or left out until lately. Queries do not wait for them.
+    pub(super) optional_row_ids: Mutex<RowIdSet>,
+    /// Whether a fill is adding some of those.
+    pub(super) is_extending: AtomicBool,
     pub(super) are_files_loaded: AtomicBool,
     /// Set by a scan that meets corruption, and cleared once the corrupt segments are removed.
     pub(super) is_suspect: AtomicBool,
@@ -34,6 +38,8 @@ impl PartitionCopy {
             schema: store.layout.create_schema(),
             store,
             claimed_row_ids: Mutex::default(),
+            optional_row_ids: Mutex::default(),
+            is_extending: AtomicBool::new(false),
             are_files_loaded: AtomicBool::new(false),
             is_suspect: AtomicBool::new(false),
             is_built: AtomicBool::new(false),

@@ -33,7 +33,7 @@ const MAX_AWAITED_ROWS: u64 = 1 << 23;
 /// They wait at most this long for one fill, whatever delays it.
 const MAX_AWAITED_TIME: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(50);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A block has at most 24 MiB.
 const BLOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -66,7 +66,7 @@ impl IndexFollower {
                     let copy = copy.clone();
                     _ = tokio::task::spawn_blocking(move || copy.store.load_files()).await;
                 }
-                let row_ids = &state.outline.summary.row_ids;
+                let row_ids = &state.select_required_rows(copy, &state.outline.summary.row_ids);
                 let mut claimed = copy.claimed_row_ids.lock();
                 let contents = copy.store.get_contents();
                 if copy.is_built() && contents.get_coverage().contains_set(row_ids) {
@@ -90,6 +90,7 @@ impl IndexFollower {
                     groups.entry((copy.index, unclaimed)).or_default().push(copy.clone());
                 }
             }
+            self.extend_coverage(&state, &mut fills);
             for ((_, row_ids), copies) in groups {
                 fills
                     .spawn(Fill { follower: self.clone(), state: state.clone(), copies, row_ids }.run_fill());

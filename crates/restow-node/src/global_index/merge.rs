@@ -54,7 +54,7 @@ impl IndexFollower {
                     // The state is read second, so that no new row looks expired.
                     let contents = copy.store.get_contents();
                     let latest = self.get_state()?;
-                    Some(vec![contents.choose_mostly_expired_segment(&latest.outline.summary.row_ids)?])
+                    Some(vec![contents.choose_mostly_expired_segment(&latest.list_indexed_rows(copy))?])
                 })
             };
             // A merge that fills the disk would lose its inputs.
@@ -96,7 +96,8 @@ impl IndexFollower {
         let contents = copy.store.get_contents();
         let mut expired = contents.get_segments().to_vec();
         let Some(state) = self.get_state() else { return };
-        expired.retain(|segment| !state.outline.summary.row_ids.overlaps_set(&segment.row_ids));
+        let indexed_row_ids = state.list_indexed_rows(copy);
+        expired.retain(|segment| !indexed_row_ids.overlaps_set(&segment.row_ids));
         if !expired.is_empty() {
             self.run_maintenance(workers, copy, move |copy| {
                 copy.store.remove_segments(&expired);
@@ -107,7 +108,7 @@ impl IndexFollower {
         // Small segments stay in memory, so without merges only the limit on tails bounds it.
         // Expired rows are removed only from segments.
         if (copy.store.is_flush_due() && self.service.check_disk().is_ok())
-            || !state.outline.summary.row_ids.contains_set(contents.get_tail_row_ids())
+            || !indexed_row_ids.contains_set(contents.get_tail_row_ids())
         {
             self.run_maintenance(workers, copy, |copy| copy.store.flush_tail()).await;
             self.merge_wakeup.notify_one();

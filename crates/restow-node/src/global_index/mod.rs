@@ -6,6 +6,7 @@
 
 mod build;
 mod copy;
+mod coverage;
 mod disk_health;
 mod extraction;
 mod fan_out;
@@ -49,6 +50,7 @@ use crate::node::CALL_TIMEOUT;
 use crate::organize::workload::WorkloadService;
 use crate::process::memory::{MemoryUse, count_nodes_on_host};
 pub use copy::PartitionCopy;
+pub use coverage::list_uncovered_rows;
 pub use disk_health::run_while_ok;
 pub use fan_out::FanOutRecords;
 pub use follower::{FollowerState, IndexFollower};

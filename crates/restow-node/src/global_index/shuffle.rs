@@ -203,7 +203,7 @@ impl GlobalIndexService {
         if let Some(shuffle) = self.shuffles.shuffles.lock().get(&(table, id)) {
             return Ok(Some(shuffle.clone()));
         }
-        let state = self.read_state(table, Some(id.created_at)).await?;
+        let state = self.read_state(table, Some(id.version)).await?;
         let Some(state) = state.filter(|state| state.outline.summary.lineage == id.lineage) else {
             return Ok(None);
         };

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use restow_advisor::global::{FanOutPage, MIN_INDEXED_FAN_OUT};
+use restow_advisor::global::FanOutPage;
 use restow_format::BlockStore;
 use restow_protocol::messages::query::{
-    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
+    MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
 };
 use restow_protocol::page_payload::encode_batches;
 use restow_protocol::{Authenticated, Caller};
@@ -73,11 +73,7 @@ impl QueryService {
         request: ScanPage,
         arrival_time: Instant,
     ) -> Result<(ScanPageResponse, Bytes)> {
-        let ScanPage { table, mut service_time, timeout, ref read_cache_sources, .. } = request;
-        // Such scans would otherwise take the CPU time from the build of the index that ends them.
-        if request.fan_out >= MIN_INDEXED_FAN_OUT && self.workload.is_suspended(table) {
-            service_time = service_time.max(LONG_SCAN_SERVICE_TIME);
-        }
+        let ScanPage { table, service_time, timeout, ref read_cache_sources, .. } = request;
         let uses_read_cache = !read_cache_sources.is_empty();
         let mut versions = Vec::with_capacity(request.tasks.len());
         for task in &request.tasks {

@@ -14,7 +14,7 @@ use restow_types::{Error, ErrorKind, ReadView, Result, RowIdSet};
 
 use super::partition_pages::ScannedRows;
 use super::{MAX_PROGRAM_COUNT, QueryService, check_limit};
-use crate::global_index::{FollowerState, IndexFollower, PartitionCopy};
+use crate::global_index::{FollowerState, IndexFollower, PartitionCopy, list_uncovered_rows};
 
 /// A query waits this long for a copy that lacks a few rows, and then goes to another.
 const MAX_FILL_WAIT: Duration = Duration::from_millis(300);
@@ -65,9 +65,18 @@ impl QueryService {
         };
         *busy_time = arrival_time.elapsed();
         let copies = self.wait_for_coverage(follower, &state, &request, &view.row_ids).await?;
+        let uncovered_row_ids = list_uncovered_rows(&copies, &view.row_ids, &request.skipped_row_ids);
+        let row_ids = view.row_ids.to_difference(&uncovered_row_ids);
+        if !uncovered_row_ids.is_empty() {
+            if row_ids.is_empty() && copies.iter().any(|(copy, _)| !copy.is_built()) {
+                return Err(self.global_indexes.create_missing_copy_error(request.partitions[0]));
+            }
+            if matches!(request.rows, RequestedRows::Current { .. }) {
+                return Ok((PartitionOutcome::NeedsContainers, Bytes::new()));
+            }
+        }
         let queue_time = Instant::now();
-        let scan =
-            self.run_partition_scan(caller, request, copies.clone(), view.row_ids.clone(), arrival_time);
+        let scan = self.run_partition_scan(caller, request, copies.clone(), row_ids, arrival_time);
         let ScannedRows { payload, statistics, service_time } = match scan.await {
             Ok(Some(rows)) => rows,
             Ok(None) => return Ok((PartitionOutcome::TooLarge, Bytes::new())),
@@ -81,7 +90,7 @@ impl QueryService {
         follower.record_scan_wait(queue_time.elapsed().saturating_sub(service_time));
         copies.iter().for_each(|(copy, _)| follower.flush_tail_if_due(copy));
         let cells = copies.iter().map(|(copy, _)| copy.store.cell.clone()).collect();
-        Ok((PartitionOutcome::Scanned(PartitionCoverage { cells, view, statistics }), payload))
+        Ok((PartitionOutcome::Scanned(PartitionCoverage { cells, view, uncovered_row_ids, statistics }), payload))
     }
 
     async fn wait_for_coverage(
@@ -100,9 +109,12 @@ impl QueryService {
             let mut contents = copy.store.get_contents();
             while !contents.get_coverage().contains_set(row_ids) {
                 // No fill brings back rows that have expired since the query's version.
-                let is_expected = copy.is_built() && state.outline.summary.row_ids.contains_set(row_ids);
-                if !is_expected {
+                let is_built = copy.is_built();
+                if !(is_built || request.accepts_unbuilt_copies) || !state.outline.summary.row_ids.contains_set(row_ids) {
                     return Err(create_error());
+                }
+                if !is_built || contents.get_coverage().contains_set(&state.select_required_rows(copy, row_ids)) {
+                    break;
                 }
                 // After `Unavailable` the client would scan the containers, which delays the rows even more.
                 if tokio::time::timeout_at(deadline, changes.changed()).await.is_err() {

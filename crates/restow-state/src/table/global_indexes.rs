@@ -7,13 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use restow_types::{
-    Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, IndexChangeRecord, KeyCell,
+    ContainerId, RowIdSet, Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, IndexChangeRecord, KeyCell,
     MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition, PartitionId, PartitionState, Result,
     TableSchema, TableVersion, serialize,
 };
 
 use super::{
-    GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode, TableState,
+    GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode, TableSnapshot, TableState,
 };
 
 /// Every client that queries the table receives the list of copies.
@@ -53,7 +53,7 @@ impl TableState {
         changes.iter().for_each(|change| *counts.entry(change.get_kind()).or_default() += 1);
         let mut editor =
             Editor { indexes: GlobalIndexes::clone(&snapshot.global_indexes), base_version, version };
-        changes.into_iter().try_for_each(|change| editor.apply_change(change, &snapshot.schema))?;
+        changes.into_iter().try_for_each(|change| editor.apply_change(change, snapshot))?;
         let mut indexes = editor.indexes;
         let copy_count: usize = indexes.iter_partitions().map(|(_, partition)| partition.nodes.len()).sum();
         if copy_count > MAX_PARTITION_COPY_COUNT {
@@ -78,9 +78,9 @@ struct Editor {
 }
 
 impl Editor {
-    fn apply_change(&mut self, change: GlobalIndexChange, schema: &TableSchema) -> Result<()> {
+    fn apply_change(&mut self, change: GlobalIndexChange, table: &TableSnapshot) -> Result<()> {
         match change {
-            GlobalIndexChange::Create { definition, tree } => self.create_index(definition, tree, schema),
+            GlobalIndexChange::Create { definition, tree } => self.create_index(definition, tree, &table.schema),
             GlobalIndexChange::Split { partition, point } => {
                 let (index, parent) = self.find_serving_partition(partition)?;
                 let halves = parent.cell.split_at(point).ok_or_else(|| {
@@ -117,7 +117,27 @@ impl Editor {
                 let index = self.indexes.indexes.remove(position);
                 index.partitions.iter().try_for_each(|partition| self.check_unchanged(partition))
             }
+            GlobalIndexChange::SetCoverage { index, first_container } => {
+                self.set_coverage(index, first_container, table)
+            }
         }
+    }
+
+    fn set_coverage(&mut self, id: GlobalIndexId, first_container: ContainerId, table: &TableSnapshot) -> Result<()> {
+        let index = self.indexes.indexes.iter_mut().find(|index| index.id == id);
+        let index = index.ok_or_else(|| Error::conflict(format!("global index {id} does not exist")))?;
+        let changed_at = index.created_at.max(index.coverage_changed_at);
+        if changed_at > self.base_version && index.created_at != self.version {
+            return Err(Error::conflict(format!(
+                "version {changed_at} changed the coverage of global index {id}, after base version {}",
+                self.base_version
+            )));
+        }
+        let older = table.containers.iter().take_while(|entry| entry.definition.id < first_container);
+        let sealed = older.filter(|entry| entry.publication.is_sealed);
+        index.excluded_row_ids = RowIdSet::for_containers(sealed.map(|entry| entry.definition.id));
+        index.coverage_changed_at = self.version;
+        Ok(())
     }
 
     fn create_index(
@@ -161,7 +181,7 @@ impl Editor {
             return Err(create_tree_error());
         }
         let definition = Arc::new(definition);
-        self.indexes.indexes.push(GlobalIndex { id, definition, created_at: self.version, partitions });
+        self.indexes.indexes.push(GlobalIndex::new(id, definition, self.version, partitions));
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ColumnId, ColumnType, GlobalIndexDefinition, GlobalIndexId, IndexChangeKind, LogPosition, NodeId,
+    ColumnId, ColumnType, ContainerId, GlobalIndexDefinition, GlobalIndexId, IndexChangeKind, LogPosition, NodeId,
     PartitionId, SplitPoint,
 };
 
@@ -78,6 +78,12 @@ pub enum GlobalIndexChange {
     Drop {
         index: GlobalIndexId,
     },
+    /// Makes the index leave out the sealed containers before `first_container`, and cover all others. It touches no
+    /// partition, and may follow the `Create` of its index in one request.
+    SetCoverage {
+        index: GlobalIndexId,
+        first_container: ContainerId,
+    },
 }
 
 impl GlobalIndexChange {
@@ -89,6 +95,7 @@ impl GlobalIndexChange {
             Self::SetNodes { .. } => IndexChangeKind::SetNodes,
             Self::Activate { .. } => IndexChangeKind::Activate,
             Self::Drop { .. } => IndexChangeKind::Drop,
+            Self::SetCoverage { .. } => IndexChangeKind::SetCoverage,
         }
     }
 }
