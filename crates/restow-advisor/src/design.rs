@@ -128,10 +128,10 @@ impl<'a> Designer<'a> {
         let mut chosen: Vec<_> = (0..required_count).collect();
         let mut least_score = self.compute_score(&create_design(&chosen));
         loop {
-            let neighbors =
-                list_neighbors(&chosen, required_count, &useful).into_iter().filter(|it| is_allowed(it));
+            let neighbors = iter_neighbors(&chosen, required_count, &useful).filter(|it| is_allowed(it));
             let scored = neighbors.map(|neighbor| (self.compute_score(&create_design(&neighbor)), neighbor));
-            match scored.min_by(|left, right| left.0.total_cmp(&right.0)) {
+            let best = scored.min_by(|left, right| left.0.total_cmp(&right.0));
+            match best {
                 Some((score, neighbor)) if score < least_score => (least_score, chosen) = (score, neighbor),
                 _ => return create_design(&chosen),
             }
@@ -141,19 +141,24 @@ impl<'a> Designer<'a> {
 
 /// Returns the choices that differ from `chosen` by removing up to two and adding one, or by removing up to one and
 /// adding two. The first `required_count` stay.
-fn list_neighbors(chosen: &[usize], required_count: usize, options: &[usize]) -> Vec<Vec<usize>> {
-    let list_pairs = |items: &[usize]| -> Vec<Vec<usize>> {
-        let pairs = (0..items.len())
-            .flat_map(|first| (0..first).map(move |second| vec![items[first], items[second]]));
-        std::iter::once(Vec::new()).chain(items.iter().map(|item| vec![*item])).chain(pairs).collect()
-    };
-    let additions =
-        list_pairs(&Vec::from_iter(options.iter().copied().filter(|option| !chosen.contains(option))));
-    let mut neighbors = Vec::new();
-    for removed in list_pairs(&chosen[required_count..]) {
-        for added in additions.iter().filter(|added| added.len() + removed.len() < 4) {
-            neighbors.push(chosen.iter().filter(|it| !removed.contains(it)).chain(added).copied().collect());
-        }
-    }
-    neighbors
+fn iter_neighbors(
+    chosen: &[usize],
+    required_count: usize,
+    options: &[usize],
+) -> impl Iterator<Item = Vec<usize>> {
+    let unchosen = Vec::from_iter(options.iter().copied().filter(|option| !chosen.contains(option)));
+    iter_subsets(chosen[required_count..].to_vec()).flat_map(move |removed| {
+        let kept = Vec::from_iter(chosen.iter().copied().filter(|it| !removed.contains(it)));
+        let additions =
+            iter_subsets(unchosen.clone()).take_while(move |added| added.len() + removed.len() < 4);
+        additions.map(move |added| [&kept[..], &added].concat())
+    })
+}
+
+/// Returns the subsets with up to two of `items`, the smallest first. Hundreds of items have too many to hold.
+fn iter_subsets(items: Vec<usize>) -> impl Iterator<Item = Vec<usize>> {
+    let singles = items.clone().into_iter().map(|item| vec![item]);
+    let positions = (0..items.len()).flat_map(|first| (0..first).map(move |second| (first, second)));
+    let pairs = positions.map(move |(first, second)| vec![items[first], items[second]]);
+    std::iter::once(Vec::new()).chain(singles).chain(pairs)
 }

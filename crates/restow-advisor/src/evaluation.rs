@@ -335,7 +335,7 @@ impl Evaluator<'_> {
             index_styles: design
                 .indexes
                 .iter()
-                .map(|index| (index.definition.clone(), index.style.clone()))
+                .map(|index| (index.definition.clone(), index.style.as_ref().clone()))
                 .collect(),
             max_index_share: Some(
                 design.base.index_budget_bytes / INDEX_BUDGET_MARGIN / design.base.data_bytes,

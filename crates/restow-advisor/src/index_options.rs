@@ -1,6 +1,7 @@
 //! Lists the indexes that some blocks could have, with their sizes and what each query would read through them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use restow_format::{get_index_key, normalize_index_definition};
 use restow_rewrite::IndexStyle;
@@ -55,13 +56,13 @@ enum IndexUse {
 #[derive(Clone)]
 pub(crate) struct IndexOption {
     pub definition: IndexDefinition,
-    pub style: IndexStyle,
+    pub style: Arc<IndexStyle>,
     /// Over all the rows. See [`Self::to_sized`] for a new secondary index.
     pub byte_count: f64,
     /// The share of the rows for which it must be written.
     pub missing_share: f64,
-    /// One for each query.
-    uses: Vec<Option<IndexUse>>,
+    /// One for each query. Like `style`, the copies of an option for each order of the data share it.
+    uses: Arc<[Option<IndexUse>]>,
 }
 
 impl IndexOption {
@@ -70,7 +71,7 @@ impl IndexOption {
         let scale = (row_count / index.covered_rows).max(1.0);
         Self {
             definition: definition.clone(),
-            style: IndexStyle::default(),
+            style: Arc::default(),
             byte_count: index.byte_count * scale,
             missing_share: 1.0 - 1.0 / scale,
             uses: index.work.iter().map(|work| work.map(|work| IndexUse::Answer(work * scale))).collect(),
@@ -87,7 +88,7 @@ impl IndexOption {
                 IndexUse::Search(new) => IndexUse::Search(new + work),
             })
         };
-        let uses = self.uses.iter().zip(&existing.uses).map(add_existing).collect();
+        let uses = self.uses.iter().zip(&*existing.uses).map(add_existing).collect();
         Self { missing_share: existing.missing_share, uses, ..self.clone() }
     }
 
@@ -226,7 +227,7 @@ impl IndexPlanner<'_> {
                 + Work::for_entries(query, zone_count, zone_count * SMALL_ZONE_ROWS as f64);
             Some(IndexUse::Search(probe + search * search_share))
         };
-        let uses: Vec<_> = self.queries.iter().zip(self.matches).enumerate().map(find_use).collect();
+        let uses: Arc<[_]> = self.queries.iter().zip(self.matches).enumerate().map(find_use).collect();
         // Only a query that the index does not cover follows an entry to its row.
         let omits_positions = !uses.iter().any(|it| matches!(it, Some(IndexUse::Search(_))));
         let is_secondary = definition.get_secondary_key().is_some();
@@ -234,7 +235,7 @@ impl IndexPlanner<'_> {
             * self.row_count;
         IndexOption {
             definition,
-            style: IndexStyle { kd_tree, omits_positions },
+            style: Arc::new(IndexStyle { kd_tree, omits_positions }),
             byte_count,
             missing_share: 1.0,
             uses,

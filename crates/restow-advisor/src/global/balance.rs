@@ -1,15 +1,16 @@
 //! Keeps the copies of partitions where the load is, within the space budget.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES};
 use restow_types::{
-    CopyReport, GlobalIndex, GlobalIndexes, NodeId, NodeIndexReport, Partition, PartitionId, PartitionState,
-    TableVersion,
+    CopyReport, GlobalIndex, GlobalIndexId, GlobalIndexes, NodeId, NodeIndexReport, Partition, PartitionId,
+    PartitionState, TableVersion,
 };
 
 use super::design::{MIN_PARTITION_ROWS, count_partitions};
+use super::excess_load::ExcessLoads;
 use super::node_load::NodeLoads;
 
 /// One copy may be lost without a fallback to the containers.
@@ -51,13 +52,17 @@ pub struct BalancePlan {
     pub oversized_partitions: Vec<PartitionId>,
     /// To be split where that separates the queries from most rows.
     pub hot_partitions: Vec<PartitionId>,
-    /// The bytes of one copy of each partition that queries read.
-    pub single_copy_bytes: u64,
+    /// For each readable index, the bytes of one copy of each of its partitions.
+    pub single_copy_bytes: HashMap<GlobalIndexId, u64>,
 }
 
 /// What one organizer remembers between its reviews of a table.
 #[derive(Default)]
 pub struct Balancer {
+    /// Those of the nodes that have one.
+    pub racks: HashMap<NodeId, String>,
+    node_excesses: ExcessLoads<NodeId>,
+    partition_excesses: ExcessLoads<PartitionId>,
     missed_review_counts: HashMap<NodeId, u32>,
     node_loads: NodeLoads,
     /// Each node's latest report of its copies. Without it, a missed report would look like free space.
@@ -86,6 +91,8 @@ struct PlannedPartition<'a> {
     /// Whether each of its nodes has answered this review. A silent one may have served the latest query.
     has_all_reports: bool,
     is_settled: bool,
+    /// The further copies that its load has paid for.
+    earned_copy_count: usize,
     /// Whether a change other than that of its nodes touches it.
     is_taken: bool,
 }
@@ -114,6 +121,8 @@ struct PlannedNode {
     load: f64,
     byte_count: u64,
     takes_copies: bool,
+    /// Equal for the nodes of one rack.
+    rack: Option<usize>,
 }
 
 struct Review<'a> {
@@ -140,9 +149,10 @@ impl Balancer {
         review.drop_indexes(indexes);
         review.activate_partitions(&mut self.built_partitions);
         review.replace_failed_nodes();
+        review.charge_hot_partitions(&mut self.partition_excesses, now);
         review.remove_copies();
         review.add_copies();
-        review.level_nodes();
+        review.level_nodes(&mut self.node_excesses, now);
         indexes.indexes.iter().for_each(|index| review.reshape_partitions(index));
         review.finish()
     }
@@ -157,6 +167,7 @@ impl Balancer {
         let mut nodes = BTreeMap::new();
         self.node_loads.add_reports(reports, now);
         let other_loads = self.node_loads.estimate_other_loads();
+        let rack_names = Vec::from_iter(BTreeSet::from_iter(self.racks.values()));
         let missing_node_count = reports.values().filter(|report| report.is_none()).count() as u32;
         let max_missed_count = (MISSED_REVIEWS_PER_NODE * missing_node_count).clamp(1, MAX_MISSED_REVIEWS);
         for (node, report) in reports {
@@ -165,8 +176,9 @@ impl Balancer {
             if *missed_count < max_missed_count {
                 let takes_copies =
                     report.as_ref().is_some_and(|report| report.has_space && !report.is_impaired);
+                let rack = self.racks.get(node).and_then(|rack| rack_names.binary_search(&rack).ok());
                 let load = other_loads.get(node).copied().unwrap_or(0.0);
-                nodes.insert(*node, PlannedNode { load, byte_count: 0, takes_copies });
+                nodes.insert(*node, PlannedNode { load, byte_count: 0, takes_copies, rack });
             }
             self.reported_copies.extend(report.as_ref().map(|report| (*node, report.copies.clone())));
         }
@@ -204,6 +216,7 @@ impl Balancer {
                 idle_time: reports().map(|copy| copy.idle_time).min().unwrap_or_default(),
                 has_all_reports,
                 is_settled: now >= change_time + SETTLING_TIME,
+                earned_copy_count: 0,
                 is_taken: false,
             }
         }));
@@ -222,6 +235,7 @@ impl Review<'_> {
             let is_replaced = indexes.indexes.iter().any(|other| {
                 other.id > index.id
                     && other.is_readable()
+                    && index.excluded_row_ids.contains_set(&other.excluded_row_ids)
                     && other.definition.axes == index.definition.axes
                     && index.definition.columns.iter().all(|id| other.definition.columns.contains(id))
             });
@@ -283,17 +297,42 @@ impl Review<'_> {
 
     /// Leaves out the second copy that only guards against a failure.
     fn count_copies_for_load(&self, load: f64) -> usize {
-        let max_copy_load = (self.mean_load * MAX_COPY_LOAD_SHARE).max(MIN_COPY_LOAD);
-        ((load / max_copy_load).ceil() as usize).min(self.nodes.len()).max(1)
+        ((load / self.get_max_copy_load()).ceil() as usize).min(self.nodes.len()).max(1)
+    }
+
+    fn get_max_copy_load(&self) -> f64 {
+        (self.mean_load * MAX_COPY_LOAD_SHARE).max(MIN_COPY_LOAD)
+    }
+
+    fn charge_hot_partitions(&mut self, excesses: &mut ExcessLoads<PartitionId>, now: Instant) {
+        let max_copy_load = self.get_max_copy_load();
+        let get_excess =
+            |it: &PlannedPartition| (it.partition.id, it.recent_load - max_copy_load * it.nodes.len() as f64);
+        excesses.add_loads(self.partitions.iter().map(get_excess), now);
+        for partition in &mut self.partitions {
+            partition.earned_copy_count =
+                excesses.count_earned_copies(partition.partition.id, partition.byte_count);
+        }
+    }
+
+    /// Returns whether `nodes` are in one rack, although a node of another could take a copy.
+    fn is_in_one_rack(&self, nodes: &[NodeId]) -> bool {
+        let get_rack = |node: &NodeId| self.nodes.get(node)?.rack;
+        let Some(rack) = nodes.first().and_then(get_rack) else { return false };
+        nodes.iter().all(|node| get_rack(node) == Some(rack))
+            && self.nodes.values().any(|node| node.takes_copies && node.rack != Some(rack))
     }
 
     fn count_needed_copies(&self, load: f64) -> usize {
         self.count_copies_for_load(load).max(MIN_COPY_COUNT).min(self.nodes.len())
     }
 
-    /// Returns the number of copies that the partition's load needs and that its built copies can supply now.
+    /// Returns the number of copies that the partition's load needs, has paid for, and its built copies can supply now.
     fn count_next_copies(&self, partition: &PlannedPartition) -> usize {
-        self.count_copies_for_load(partition.recent_load).min(MAX_GROWTH_FACTOR * partition.donor_count)
+        let earned_count = partition.partition.nodes.len().saturating_add(partition.earned_copy_count);
+        self.count_copies_for_load(partition.recent_load)
+            .min(MAX_GROWTH_FACTOR * partition.donor_count)
+            .min(earned_count)
     }
 
     /// Removes the copies that have not been needed for minutes. If the copies that the load needs now still do not
@@ -345,9 +384,20 @@ impl Review<'_> {
 
     fn remove_busiest_copy(&mut self, position: usize, min_count: usize) -> bool {
         let nodes = &self.partitions[position].nodes;
-        let node = self.find_busiest_node(nodes).filter(|_| nodes.len() > min_count);
+        if nodes.len() <= min_count {
+            return false;
+        }
+        let node = self.find_busiest_node(&Vec::from_iter(
+            nodes.iter().copied().filter(|it| self.is_removable(nodes, *it)),
+        ));
         node.inspect(|node| self.change_nodes(position, |nodes| nodes.retain(|other| other != node)))
             .is_some()
+    }
+
+    /// Returns false for the only one of several copies that survives the loss of a rack.
+    fn is_removable(&self, nodes: &[NodeId], node: NodeId) -> bool {
+        let others = Vec::from_iter(nodes.iter().copied().filter(|other| *other != node));
+        others.len() < MIN_COPY_COUNT || !self.is_in_one_rack(&others) || self.is_in_one_rack(nodes)
     }
 
     fn get_budget(&self, share: f64) -> u64 {
@@ -363,7 +413,10 @@ impl Review<'_> {
             {
             }
         }
-        positions.retain(|position| self.partitions[*position].nodes.len() < MIN_COPY_COUNT);
+        positions.retain(|position| {
+            let nodes = &self.partitions[*position].nodes;
+            nodes.len() < MIN_COPY_COUNT || self.is_in_one_rack(nodes)
+        });
         positions.sort_by_key(|position| !self.partitions[*position].has_costly_fallback());
         for position in positions {
             let partition = &self.partitions[position];
@@ -376,11 +429,12 @@ impl Review<'_> {
     }
 
     /// Moves the busiest copies of each node that is far above the mean load: one review adds a copy on an idle node,
-    /// and a later one removes the node's own.
-    fn level_nodes(&mut self) {
+    /// and a later one removes the node's own. The excess must have lasted long enough to pay for the copy.
+    fn level_nodes(&mut self, excesses: &mut ExcessLoads<NodeId>, now: Instant) {
         let mean_load =
             self.nodes.values().map(|node| node.load).sum::<f64>() / self.nodes.len().max(1) as f64;
         let max_load = (mean_load * MAX_NODE_LOAD_FACTOR).max(MIN_COPY_LOAD / MAX_COPY_LOAD_SHARE);
+        excesses.add_loads(self.nodes.iter().map(|(id, node)| (*id, node.load - max_load)), now);
         let order = self.list_by_copy_load();
         let building_count = self.partitions.iter().filter(|it| !it.is_fully_built()).count();
         let mut move_count = self.nodes.len().div_ceil(NODES_PER_MOVE).saturating_sub(building_count);
@@ -405,15 +459,20 @@ impl Review<'_> {
                     self.nodes.get(other).is_some_and(|it| it.load + added_load < self.nodes[&node].load)
                 };
                 if count <= self.count_needed_copies(partition.recent_load) {
+                    let byte_count = partition.byte_count;
                     if move_count > 0
+                        && excesses.count_earned_copies(node, byte_count) > 0
                         && self.choose_new_node(position).is_some_and(|other| is_lighter(&other, copy_load))
+                        && self.add_copy_within_budget(position, 1.0)
                     {
-                        move_count -= usize::from(self.add_copy_within_budget(position, 1.0));
+                        move_count -= 1;
+                        excesses.charge_copy(node, byte_count);
                     }
-                } else if partition
-                    .nodes
-                    .iter()
-                    .all(|it| *it == node || is_lighter(it, copy_load / (count - 1) as f64))
+                } else if self.is_removable(&partition.nodes, node)
+                    && partition
+                        .nodes
+                        .iter()
+                        .all(|it| *it == node || is_lighter(it, copy_load / (count - 1) as f64))
                 {
                     self.change_nodes(position, |nodes| nodes.retain(|other| *other != node));
                 }
@@ -474,8 +533,10 @@ impl Review<'_> {
             }
         }
         self.plan.changes.truncate(MAX_GLOBAL_INDEX_CHANGES);
-        let readable = self.partitions.iter().filter(|it| it.partition.is_readable());
-        BalancePlan { single_copy_bytes: readable.map(|it| it.byte_count).sum(), ..self.plan }
+        for partition in self.partitions.iter().filter(|it| it.partition.is_readable()) {
+            *self.plan.single_copy_bytes.entry(partition.index.id).or_default() += partition.byte_count;
+        }
+        self.plan
     }
 
     /// Returns the positions of the partitions, the one with the busiest copies first.
@@ -514,6 +575,8 @@ impl Review<'_> {
     fn choose_new_node(&self, position: usize) -> Option<NodeId> {
         let holders = &self.partitions[position].nodes;
         let nodes = self.nodes.iter().filter(|(id, node)| node.takes_copies && !holders.contains(id));
+        let shared_rack = self.is_in_one_rack(holders).then(|| self.nodes[&holders[0]].rack);
+        let nodes = nodes.filter(|(_, node)| Some(node.rack) != shared_rack);
         nodes.map(|(id, _)| *id).min_by(|left, right| self.rate_node(left).total_cmp(&self.rate_node(right)))
     }
 

@@ -1,4 +1,4 @@
-//! Decides whether a class of queries has earned a global index, and designs it from a sample of the table's rows.
+//! Designs a global index for a class of queries, from a sample of the table's rows.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
@@ -15,14 +15,9 @@ use restow_types::{
     WeightedPredicate,
 };
 
-use super::CALL_SECONDS;
 use super::tree::{CellTree, choose_median_split, restrict_sample};
+use super::{CALL_SECONDS, INDEX_SCAN_SECONDS, MATCH_SECONDS_PER_ROW};
 
-/// The CPU time of copying a row into an index and ordering it, and that of returning one from it.
-const BUILD_SECONDS_PER_ROW: f64 = 200e-9;
-const MATCH_SECONDS_PER_ROW: f64 = 10e-9;
-/// Queries that match more are long scans, for which asking many nodes is a gain.
-const MAX_MEAN_MATCHES: f64 = 200_000.0;
 /// Several partitions on each node let copies even out the load. More would make queries cross more cells.
 const PARTITIONS_PER_NODE: usize = 3;
 /// A first build connects each of its nodes to each source. It uses no more nodes than give a pair this many rows, so
@@ -34,6 +29,8 @@ pub(super) const MIN_PARTITION_ROWS: u64 = 1 << 12;
 const MIN_COLUMN_SHARE: f64 = 0.03;
 /// A column whose ranks correlate this well with arrival, such as a time, would send all new rows to one cell.
 const MIN_ARRIVAL_CORRELATION: f64 = 0.9;
+/// An index that does not halve the nodes of a query must leave it at most this many.
+const MAX_NARROW_FAN_OUT: f64 = 2.0;
 const MAX_ORDER_PREDICATES: usize = 32;
 const ORDER_ZONE_ROWS: u32 = 1024;
 
@@ -54,44 +51,8 @@ pub fn can_serve_query(definition: &GlobalIndexDefinition, query: &QueryShape) -
         && find_region(&definition.axes, query).is_some()
 }
 
-/// Sums the nodes' `classes`, and returns those for which an index would have saved more than its cost, the best first.
-/// Their examples are the queries that no index serves. `recurrence` multiplies the recorded queries.
-pub fn choose_classes<'a>(
-    classes: impl Iterator<Item = &'a FanOutClass>,
-    indexes: &GlobalIndexes,
-    row_count: u64,
-    recurrence: f64,
-) -> Vec<FanOutClass> {
-    let mut totals: BTreeMap<_, FanOutClass> = BTreeMap::new();
-    for class in classes {
-        let total = totals.entry(&class.tested_columns).or_default();
-        total.tested_columns.clone_from(&class.tested_columns);
-        total.query_count += class.query_count;
-        total.request_count += class.request_count;
-        total.cpu_seconds += class.cpu_seconds;
-        total.rows_matched += class.rows_matched;
-        total.examples.extend_from_slice(&class.examples);
-    }
-    let mut gains = Vec::new();
-    for mut class in totals.into_values() {
-        let example_count = class.examples.len();
-        class
-            .examples
-            .retain(|query| !indexes.indexes.iter().any(|it| can_serve_query(&it.definition, query)));
-        let saved_seconds = class.cpu_seconds + (class.request_count - class.query_count) * CALL_SECONDS
-            - class.rows_matched * MATCH_SECONDS_PER_ROW;
-        let gain = saved_seconds * recurrence * class.examples.len() as f64 / example_count.max(1) as f64;
-        if gain > row_count as f64 * BUILD_SECONDS_PER_ROW
-            && class.rows_matched <= class.query_count * MAX_MEAN_MATCHES
-        {
-            gains.push((gain, class));
-        }
-    }
-    gains.sort_by(|left, right| right.0.total_cmp(&left.0));
-    gains.into_iter().map(|(_, class)| class).collect()
-}
-
-/// Returns the index through which the queries of `class` would ask the fewest nodes, if that at most halves them.
+/// Returns the index through which the queries of `class` would ask the fewest nodes, if that at least halves their nodes
+/// or their CPU time.
 ///
 /// `sample` has the class's tested columns.
 pub fn design_index(
@@ -119,9 +80,12 @@ pub fn design_index(
         let queries = Vec::from_iter(class.examples.iter().filter_map(|query| find_region(&axes, query)));
         let tree = CellTree::new(create_key_sample(&axes, sample, queries.clone())?, leaf_count);
         let cost = estimate_node_count(&tree, &queries, node_count);
-        if 2.0 * cost <= class.request_count / class.query_count
-            && best.as_ref().is_none_or(|best| cost < best.0)
-        {
+        let fan_out = class.request_count / class.query_count;
+        let seconds = class.query_count * cost * (CALL_SECONDS + INDEX_SCAN_SECONDS)
+            + class.rows_matched * MATCH_SECONDS_PER_ROW;
+        let is_cheaper = cost <= MAX_NARROW_FAN_OUT
+            && 2.0 * seconds <= class.cpu_seconds + class.request_count * CALL_SECONDS;
+        if (2.0 * cost <= fan_out || is_cheaper) && best.as_ref().is_none_or(|best| cost < best.0) {
             best = Some((cost, axes, tree));
         }
     }
@@ -139,6 +103,10 @@ pub fn design_index(
 }
 
 impl IndexDesign {
+    pub fn count_partitions(&self) -> usize {
+        self.tree.leaves.len()
+    }
+
     /// Designs an index with the given keys and columns. `sample` has the columns of `axes`.
     pub fn for_definition(
         definition: GlobalIndexDefinition,
@@ -153,17 +121,12 @@ impl IndexDesign {
 
 /// Gives each partition one of `nodes`, and neighbours the same one. Further copies are made from the first.
 ///
-/// An index that needs only some of `nodes` takes those with the fewest copies of `indexes`.
-pub fn place_index(design: IndexDesign, nodes: &[NodeId], indexes: &GlobalIndexes) -> GlobalIndexChange {
+/// An index that needs only some of `nodes` takes the first. They become the last, for the next index.
+pub fn place_index(design: IndexDesign, nodes: &mut [NodeId]) -> GlobalIndexChange {
     let leaf_count = design.tree.leaves.len();
-    let mut copy_counts = BTreeMap::from_iter(nodes.iter().map(|node| (*node, 0)));
-    for node in indexes.iter_partitions().flat_map(|(_, partition)| &partition.nodes) {
-        copy_counts.entry(*node).and_modify(|count| *count += 1);
-    }
-    let mut nodes = nodes.to_vec();
-    // Neighbouring ids often share a host or a rack.
-    nodes.sort_by_key(|node| (copy_counts[node], node.0.wrapping_mul(0x9E37_79B9)));
-    nodes.truncate(leaf_count.div_ceil(PARTITIONS_PER_NODE).max(ALWAYS_USED_NODE_COUNT));
+    let node_count = leaf_count.div_ceil(PARTITIONS_PER_NODE).max(ALWAYS_USED_NODE_COUNT).min(nodes.len());
+    nodes.rotate_left(node_count);
+    let mut nodes = nodes[nodes.len() - node_count..].to_vec();
     nodes.sort_unstable();
     let mut leaf_indexes = 0..;
     let tree = design.tree.nodes.into_iter().map(|point| match point {
@@ -173,6 +136,16 @@ pub fn place_index(design: IndexDesign, nodes: &[NodeId], indexes: &GlobalIndexe
         }
     });
     GlobalIndexChange::Create { definition: design.definition, tree: tree.collect() }
+}
+
+/// Puts the nodes with the fewest copies of `indexes` first.
+pub fn order_by_copy_count(nodes: &mut [NodeId], indexes: &GlobalIndexes) {
+    let mut copy_counts = BTreeMap::from_iter(nodes.iter().map(|node| (*node, 0)));
+    for node in indexes.iter_partitions().flat_map(|(_, partition)| &partition.nodes) {
+        copy_counts.entry(*node).and_modify(|count| *count += 1);
+    }
+    // Neighbouring ids often share a host or a rack.
+    nodes.sort_by_key(|node| (copy_counts[node], node.0.wrapping_mul(0x9E37_79B9)));
 }
 
 pub(super) fn count_partitions(row_count: u64, node_count: usize) -> usize {

@@ -1,16 +1,18 @@
-//! One node's bounded, decaying record of the scans of a table's containers that ask many nodes.
+//! One node's bounded, decaying record of the selective scans of a table's containers.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use restow_types::{ColumnId, FanOutClass, GlobalIndexDefinition, QueryShape};
+use restow_types::{
+    ColumnId, FanOutClass, GlobalIndex, GlobalIndexId, GlobalIndexes, QueryShape, TableVersion,
+};
 
 use super::{can_serve_query, sample_example};
 use crate::summary::compute_decay;
 
-/// A query through an index asks one or two nodes, so one that asks fewer than this would gain too little.
-pub const MIN_INDEXED_FAN_OUT: u32 = 4;
+/// Queries that match more rows are long scans, for which asking many nodes is a gain.
+pub(super) const MAX_MATCHES: f64 = 200_000.0;
 /// Past this, a new class replaces the one that has used the least CPU time.
 const MAX_CLASS_COUNT: usize = 16;
 
@@ -26,11 +28,13 @@ pub struct FanOutPage {
 pub struct FanOutSummary {
     classes: Vec<FanOutClass>,
     decay_time: Instant,
+    /// Each with the version of its coverage, and whether it is readable.
+    known_indexes: Vec<(GlobalIndexId, TableVersion, bool)>,
 }
 
 impl FanOutSummary {
     pub fn new(now: Instant) -> Self {
-        Self { classes: Vec::new(), decay_time: now }
+        Self { classes: Vec::new(), decay_time: now, known_indexes: Vec::new() }
     }
 
     /// Calls `describe_query` only if the query becomes an example.
@@ -42,7 +46,8 @@ impl FanOutSummary {
         random: &mut impl Rng,
         describe_query: impl FnOnce() -> QueryShape,
     ) {
-        if tested_columns.is_empty() {
+        // A few long scans must not hide the selective queries that test the same columns.
+        if tested_columns.is_empty() || page.rows_matched as f64 * f64::from(page.fan_out) > MAX_MATCHES {
             return;
         }
         self.decay_sums(now);
@@ -70,12 +75,17 @@ impl FanOutSummary {
         self.classes.clone()
     }
 
-    /// Forgets the classes of which `definition` serves most queries, so that the others must earn a wider index.
-    pub fn remove_served_classes(&mut self, definition: &GlobalIndexDefinition) {
-        self.classes.retain(|class| {
-            2 * class.examples.iter().filter(|query| can_serve_query(definition, query)).count()
-                < class.examples.len()
-        });
+    /// Forgets the classes of which a new or extended index serves most queries, so that the others must earn a wider
+    /// one, or older containers.
+    pub fn remove_served_classes(&mut self, indexes: &GlobalIndexes) {
+        let describe_index = |index: &GlobalIndex| (index.id, index.coverage_changed_at, index.is_readable());
+        for index in indexes.indexes.iter().filter(|it| !self.known_indexes.contains(&describe_index(it))) {
+            self.classes.retain(|class| {
+                let served = class.examples.iter().filter(|query| can_serve_query(&index.definition, query));
+                2 * served.count() < class.examples.len()
+            });
+        }
+        self.known_indexes = indexes.indexes.iter().map(describe_index).collect();
     }
 
     pub fn get_activity_time(&self) -> Instant {

@@ -8,7 +8,7 @@ use restow_types::{CopyReport, KeyRegion};
 use super::{CALL_SECONDS, sample_example};
 
 /// The time constants of the two moving averages.
-const RECENT_SECONDS: f64 = 2.0;
+pub(super) const RECENT_SECONDS: f64 = 2.0;
 const SUSTAINED_SECONDS: f64 = 120.0;
 
 pub struct PartitionLoad {

@@ -1,29 +1,40 @@
 //! The advisor's actions on global indexes.
 //!
-//! Nodes record the container scans that ask many nodes (`fan_out`) and the load of each partition (`load`). An index
-//! is designed (`design`, `tree`) once it would have saved its cost, and `balance` then keeps its copies where the
+//! Nodes record the selective scans of containers (`fan_out`) and the load of each partition (`load`). An index
+//! is designed (`design`, `tree`) once it would have saved its cost (`selection`), and `balance` then keeps its copies where the
 //! load is.
 
 mod balance;
 mod design;
+mod excess_load;
 mod fan_out;
 mod load;
 mod node_load;
+mod selection;
 #[cfg(test)]
 mod simulation;
 mod tree;
 
 pub use balance::{BalancePlan, Balancer, ClusterReport, MIN_COPY_COUNT};
 pub use design::{
-    IndexDesign, TableSample, can_serve_query, choose_classes, choose_table_sample_split, design_index,
+    IndexDesign, TableSample, can_serve_query, choose_table_sample_split, design_index, order_by_copy_count,
     place_index,
 };
-pub use fan_out::{FanOutPage, FanOutSummary, MIN_INDEXED_FAN_OUT};
+pub use fan_out::{FanOutPage, FanOutSummary};
 pub use load::PartitionLoad;
+pub use selection::{
+    IndexCandidate, choose_extension, count_covered_rows, find_first_container, is_worth_spreading,
+    list_candidates, sum_classes,
+};
 pub use tree::{choose_isolating_split, choose_median_split};
 
 use rand::Rng;
 
+/// A smaller cluster has every container on every node, and gains nothing from a global index.
+pub const MIN_INDEXED_NODE_COUNT: usize = 4;
+/// The CPU time of a scan of one partition, and of each row that it returns.
+const INDEX_SCAN_SECONDS: f64 = 100e-6;
+const MATCH_SECONDS_PER_ROW: f64 = 10e-9;
 /// The CPU time of one call at both ends, apart from its handler.
 const CALL_SECONDS: f64 = 200e-6;
 /// The least chance that a query replaces an example, so that the examples follow the workload.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use restow_advisor::global::{
     ClusterReport, IndexDesign, choose_isolating_split, choose_median_split, choose_table_sample_split,
-    place_index,
+    order_by_copy_count, place_index,
 };
 use restow_protocol::FailoverPolicy;
 use restow_protocol::messages::global_index::{ChangeGlobalIndexes, ReadIndexReport, SamplePartition};
@@ -62,12 +62,13 @@ impl Client {
         definition: GlobalIndexDefinition,
     ) -> Result<GlobalIndexChange> {
         let snapshot = view.get_snapshot();
-        let nodes = list_target_nodes(&self.read_index_reports(snapshot, false).await)?;
+        let mut nodes = list_target_nodes(&self.read_index_reports(snapshot, false).await)?;
         let sample = self
             .sample_table(snapshot, &Vec::from_iter(definition.axes.iter().map(|axis| axis.column)))
             .await?;
         let design = IndexDesign::for_definition(definition, &sample, snapshot.get_row_count(), nodes.len())?;
-        Ok(place_index(design, &nodes, &snapshot.global_indexes))
+        order_by_copy_count(&mut nodes, &snapshot.global_indexes);
+        Ok(place_index(design, &mut nodes))
     }
 
     /// Returns a split of `partition` into halves of equal size, or with `isolates_queries` one that separates most

@@ -2,6 +2,7 @@
 
 mod activation;
 mod changes;
+mod creation;
 mod replacement;
 mod review;
 mod routes;

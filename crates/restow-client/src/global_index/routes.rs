@@ -48,8 +48,12 @@ impl TableRoutes {
     ///
     /// They are not readable only if no index serves the scan but one in its first build.
     pub fn choose_partitions(&self, scan: &CompiledScan) -> Option<Vec<&Partition>> {
-        let choices = self.indexes.indexes.iter().filter_map(|index| list_partitions(index, scan));
-        choices.min_by_key(|partitions| (!partitions[0].is_readable(), partitions.len()))
+        let choices =
+            self.indexes.indexes.iter().filter_map(|index| Some((index, list_partitions(index, scan)?)));
+        let best = choices.min_by_key(|(index, partitions)| {
+            (!index.is_readable(), !index.excluded_row_ids.is_empty(), partitions.len())
+        });
+        best.map(|(_, partitions)| partitions)
     }
 }
 

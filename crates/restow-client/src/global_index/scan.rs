@@ -121,10 +121,16 @@ impl IndexScan<'_> {
             let result = self.read_partitions(&routes, partitions.clone(), view, gap).await;
             slot.release(matches!(&result, Err(Interruption::Error(it)) if it.kind == ErrorKind::Overloaded));
             let error = match result {
-                Ok((replies, remaining_row_ids)) if remaining_row_ids.is_empty() => return self.merge_replies(replies),
+                Ok((replies, remaining_row_ids)) if remaining_row_ids.is_empty() => {
+                    return self.merge_replies(replies);
+                }
                 Ok((replies, remaining_row_ids)) => {
                     let batches = self.decode_replies(replies)?;
-                    return Ok(IndexScanOutcome::Partial(Some(PartialResult { batches, remaining_row_ids, gap })));
+                    return Ok(IndexScanOutcome::Partial(Some(PartialResult {
+                        batches,
+                        remaining_row_ids,
+                        gap,
+                    })));
                 }
                 Err(Interruption::Outcome(outcome)) => return Ok(outcome),
                 Err(Interruption::Error(error)) => error,
@@ -152,7 +158,8 @@ impl IndexScan<'_> {
                 }
                 (ErrorKind::Unavailable, _) if gap == CoverageGap::Excluded => gap = CoverageGap::LostCopy,
                 (ErrorKind::Unavailable, _)
-                    if gap == CoverageGap::LostCopy && Instant::now() < *retry_deadline.get_or_insert(Instant::now() + RETRY_PERIOD) =>
+                    if gap == CoverageGap::LostCopy
+                        && Instant::now() < *retry_deadline.get_or_insert(Instant::now() + RETRY_PERIOD) =>
                 {
                     backoff.wait_before_retry().await
                 }
@@ -168,7 +175,11 @@ impl IndexScan<'_> {
         if gap != CoverageGap::FirstBuild {
             return IndexScanOutcome::Unavailable;
         }
-        let create_result = |list_rows: &(dyn Fn() -> RowIdSet + Sync)| PartialResult { batches: Vec::new(), remaining_row_ids: list_rows(), gap };
+        let create_result = |list_rows: &(dyn Fn() -> RowIdSet + Sync)| PartialResult {
+            batches: Vec::new(),
+            remaining_row_ids: list_rows(),
+            gap,
+        };
         IndexScanOutcome::Partial(self.list_matching_rows.map(create_result))
     }
 
@@ -207,10 +218,13 @@ impl IndexScan<'_> {
                 replies.push(reply);
             }
             if replies.iter().any(|reply| !reply.coverage.uncovered_row_ids.is_empty()) {
-                let list_rows = self.list_matching_rows.ok_or(Interruption::Outcome(IndexScanOutcome::Partial(None)))?;
+                let list_rows =
+                    self.list_matching_rows.ok_or(Interruption::Outcome(IndexScanOutcome::Partial(None)))?;
                 let matching_row_ids = list_rows();
-                let list_gap = |reply: &Reply| reply.coverage.uncovered_row_ids.to_intersection(&matching_row_ids);
-                skipped_row_ids = replies.iter().fold(skipped_row_ids, |total, it| total.to_union(&list_gap(it)));
+                let list_gap =
+                    |reply: &Reply| reply.coverage.uncovered_row_ids.to_intersection(&matching_row_ids);
+                skipped_row_ids =
+                    replies.iter().fold(skipped_row_ids, |total, it| total.to_union(&list_gap(it)));
                 if !skipped_row_ids.is_empty() && skipped_row_ids == matching_row_ids {
                     return Ok((Vec::new(), skipped_row_ids));
                 }
@@ -282,14 +296,18 @@ impl IndexScan<'_> {
         let coverage = match outcome {
             PartitionOutcome::Scanned(coverage) => coverage,
             PartitionOutcome::TooLarge => return Err(Interruption::Outcome(IndexScanOutcome::Unsuitable)),
-            PartitionOutcome::NeedsContainers => return Err(Interruption::Outcome(IndexScanOutcome::Partial(None))),
+            PartitionOutcome::NeedsContainers => {
+                return Err(Interruption::Outcome(IndexScanOutcome::Partial(None)));
+            }
             PartitionOutcome::Outdated => return Err(Interruption::Outcome(IndexScanOutcome::Outdated)),
         };
         let has_expected_rows = match &selection.rows {
             RequestedRows::Current { .. } => coverage.view.lineage == routes.lineage,
             RequestedRows::Exactly(view) => coverage.view == *view,
         };
-        if !has_expected_rows || !coverage.uncovered_row_ids.contains_set(selection.skipped_row_ids) || !coverage.cells.iter().eq(partitions.iter().map(|partition| &partition.cell))
+        if !has_expected_rows
+            || !coverage.uncovered_row_ids.contains_set(selection.skipped_row_ids)
+            || !coverage.cells.iter().eq(partitions.iter().map(|partition| &partition.cell))
         {
             return Err(Interruption::Outcome(IndexScanOutcome::Outdated));
         }

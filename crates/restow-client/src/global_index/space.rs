@@ -4,7 +4,7 @@
 //! which need no request. The global review then fits the copies to what they leave, by the sizes that nodes report.
 
 use restow_advisor::INDEX_BUDGET_MARGIN;
-use restow_advisor::global::MIN_COPY_COUNT;
+use restow_advisor::global::{MIN_COPY_COUNT, count_covered_rows};
 use restow_types::{ColumnId, GlobalIndex, GlobalIndexDefinition, Result, TableLayout};
 
 use crate::{Client, TableSnapshot};
@@ -22,10 +22,23 @@ pub(super) fn estimate_bytes(snapshot: &TableSnapshot, definition: &GlobalIndexD
     snapshot.sum_sizes().data_bytes as f64 * estimate_share(snapshot, definition)
 }
 
+/// Returns the share of the table's rows that `index` covers.
+pub(super) fn compute_covered_share(snapshot: &TableSnapshot, index: &GlobalIndex) -> f64 {
+    match index.excluded_row_ids.is_empty() {
+        true => 1.0,
+        false => {
+            count_covered_rows(snapshot, &index.excluded_row_ids) as f64
+                / snapshot.get_row_count().max(1) as f64
+        }
+    }
+}
+
 /// Returns the limit on the container indexes' size relative to the data, if all indexes have `max_index_share`.
 pub(crate) fn limit_container_share(snapshot: &TableSnapshot, max_index_share: f64) -> f64 {
     let shares =
-        snapshot.global_indexes.indexes.iter().map(|index| estimate_share(snapshot, &index.definition));
+        snapshot.global_indexes.indexes.iter().map(|index| {
+            estimate_share(snapshot, &index.definition) * compute_covered_share(snapshot, index)
+        });
     let copy_share = shares.sum::<f64>() / REPLICA_COUNT;
     let min_share = MIN_CONTAINER_PART * (max_index_share - copy_share).max(0.0);
     (max_index_share - MIN_COPY_COUNT as f64 * copy_share).max(min_share)

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::IndexedRandom;
-use restow_advisor::global::MIN_INDEXED_FAN_OUT;
+use restow_advisor::global::MIN_INDEXED_NODE_COUNT;
 use restow_protocol::FailoverPolicy;
 use restow_protocol::TableHandle;
 use restow_protocol::messages::global_index::RelayStaleOutline;
@@ -45,7 +45,7 @@ impl UnversionedTable {
         };
         let routes = match find_routes() {
             Some(routes) => routes?,
-            None if client.get_pool().get_listed_nodes().len() < MIN_INDEXED_FAN_OUT as usize => return None,
+            None if client.get_pool().get_listed_nodes().len() < MIN_INDEXED_NODE_COUNT => return None,
             None => {
                 let _guard = client.shared.routes.lock_first_read(name).await;
                 match find_routes() {
@@ -64,7 +64,14 @@ impl UnversionedTable {
         summary: &parking_lot::Mutex<restow_scan::ScanSummary>,
     ) -> Result<Vec<arrow::array::RecordBatch>> {
         let PreparedScan { compiled, plan, program_binaries } = &scan;
-        let scan = IndexScan { client: &self.client, compiled, plan, programs: program_binaries, summary, list_matching_rows: None };
+        let scan = IndexScan {
+            client: &self.client,
+            compiled,
+            plan,
+            programs: program_binaries,
+            summary,
+            list_matching_rows: None,
+        };
         match scan.run_scan(self.routes.clone(), None).await? {
             IndexScanOutcome::Complete(batches, Some(version)) => {
                 self.version.get_or_init(|| version);
@@ -73,7 +80,8 @@ impl UnversionedTable {
             }
             IndexScanOutcome::Unsuitable => self.skips_global_indexes.store(true, Ordering::Relaxed),
             IndexScanOutcome::Outdated => self.client.shared.routes.remove_routes(self.routes.table),
-            IndexScanOutcome::Complete(..) | IndexScanOutcome::Partial(_) | IndexScanOutcome::Unavailable => {}
+            IndexScanOutcome::Complete(..) | IndexScanOutcome::Partial(_) | IndexScanOutcome::Unavailable => {
+            }
         }
         Err(Error::unavailable("no global index can answer the query"))
     }

@@ -31,8 +31,10 @@ impl Client {
         let cells = index.partitions.iter().map(|partition| partition.cell.clone()).collect();
         let target = ExtractionTarget { axes, columns, cells };
         let row_ids = snapshot.containers.list_row_ids().to_difference(&index.excluded_row_ids);
-        let containers =
-            snapshot.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0 && row_ids.contains_row(entry.definition.id.get_first_row_id() as u64));
+        let containers = snapshot.containers.iter().filter(|entry| {
+            entry.publication.statistics.row_count > 0
+                && row_ids.contains_row(entry.definition.id.get_first_row_id() as u64)
+        });
         let calls =
             containers.map(|entry| self.digest_container(snapshot, entry.definition.id, &row_ids, &target));
         let mut responses = stream::iter(Vec::from_iter(calls)).buffer_unordered(CONCURRENT_REQUEST_COUNT);

@@ -271,7 +271,10 @@ impl Reviewer {
             replaced_bytes: statuses.iter().map(|status| status.retained_bytes).max().unwrap_or(0),
             layout: snapshot.layout.clone(),
             global_indexes: (snapshot.global_indexes.indexes.iter())
-                .filter(|index| index.is_readable())
+                .filter(|index| {
+                    index.is_readable()
+                        && !index.excluded_row_ids.contains_row(container.get_first_row_id() as u64)
+                })
                 .map(|index| index.definition.clone())
                 .collect(),
             first_maintained_row: (snapshot.layout.kd_tree.is_some() && !entry.publication.is_sealed)

@@ -112,20 +112,30 @@ impl ScanDriver {
         let tasks = LazyLock::new(|| reader.select_containers());
         let list_rows = || RowIdSet::for_containers(tasks.iter().map(|task| task.manifest.container));
         let summary = &self.summary;
-        let scan = IndexScan { client, compiled, plan, programs: program_binaries, summary, list_matching_rows: Some(&list_rows) };
+        let scan = IndexScan {
+            client,
+            compiled,
+            plan,
+            programs: program_binaries,
+            summary,
+            list_matching_rows: Some(&list_rows),
+        };
         let read_view = view.to_read_view();
         let partial = loop {
-            let partial = match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await? {
-                IndexScanOutcome::Complete(batches, _) => {
-                    self.merger = None;
-                    self.output = batches.into();
-                    return Ok(None);
-                }
-                IndexScanOutcome::Partial(Some(partial)) if partial.gap == CoverageGap::LostCopy => Some(partial),
-                IndexScanOutcome::Partial(partial) => break partial,
-                IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => break None,
-                IndexScanOutcome::Unavailable => None,
-            };
+            let partial =
+                match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await? {
+                    IndexScanOutcome::Complete(batches, _) => {
+                        self.merger = None;
+                        self.output = batches.into();
+                        return Ok(None);
+                    }
+                    IndexScanOutcome::Partial(Some(partial)) if partial.gap == CoverageGap::LostCopy => {
+                        Some(partial)
+                    }
+                    IndexScanOutcome::Partial(partial) => break partial,
+                    IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => break None,
+                    IndexScanOutcome::Unavailable => None,
+                };
             // Until it has the permit, the query keeps trying the index, which may be repaired meanwhile.
             let acquire_permit = client.shared.scan_resources.index_fallback.clone().acquire_owned();
             if let Ok(permit) = tokio::time::timeout(INDEX_RETRY_DELAY, acquire_permit).await {
@@ -133,7 +143,9 @@ impl ScanDriver {
                 break partial;
             }
         };
-        if self.fallback_permit.is_some() || partial.as_ref().is_some_and(|it| it.gap == CoverageGap::FirstBuild) {
+        if self.fallback_permit.is_some()
+            || partial.as_ref().is_some_and(|it| it.gap == CoverageGap::FirstBuild)
+        {
             // Nodes queue it behind the interactive queries, and behind the build that makes it unnecessary.
             self.service_time = LONG_SCAN_SERVICE_TIME;
             // Organizing the containers for it would spend the space that the copies need.

@@ -67,7 +67,8 @@ impl Fill {
     /// Returns whether `copy` lacks this fill's rows in most of the table's containers.
     pub(super) fn lacks_most_containers(&self, copy: &PartitionCopy) -> bool {
         let missing = self.row_ids.to_difference(copy.store.get_contents().get_coverage());
-        2 * missing.iter_container_ranges().count() > self.state.list_indexed_rows(copy).iter_container_ranges().count()
+        2 * missing.iter_container_ranges().count()
+            > self.state.list_indexed_rows(copy).iter_container_ranges().count()
     }
 
     /// Returns the shuffle that this fill takes part in, if any.

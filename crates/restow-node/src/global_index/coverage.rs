@@ -67,7 +67,9 @@ impl IndexFollower {
                 let copies = vec![copy.clone()];
                 match groups.iter_mut().find(|fill| fill.row_ids == row_ids) {
                     Some(fill) => fill.copies.extend(copies),
-                    None => groups.push(Fill { follower: self.clone(), state: state.clone(), copies, row_ids }),
+                    None => {
+                        groups.push(Fill { follower: self.clone(), state: state.clone(), copies, row_ids })
+                    }
                 }
             }
             let shuffle = state.create_shuffle_id(index);

@@ -1,10 +1,10 @@
-//! Records the container scans that ask many nodes, from which organizers decide on global indexes.
+//! Records the selective scans of containers, from which organizers decide on global indexes.
 
 use std::collections::HashMap;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use restow_advisor::global::{FanOutPage, FanOutSummary, MIN_INDEXED_FAN_OUT};
+use restow_advisor::global::{FanOutPage, FanOutSummary};
 use restow_scan::CompiledScan;
 use restow_types::{FanOutClass, GlobalIndexes, TableId};
 
@@ -17,7 +17,7 @@ pub struct FanOutRecords(Mutex<HashMap<TableId, FanOutSummary>>);
 
 impl FanOutRecords {
     pub fn record_page(&self, table: TableId, scan: &CompiledScan, page: &FanOutPage) {
-        if page.fan_out < MIN_INDEXED_FAN_OUT || !scan.uses_pruning() {
+        if page.fan_out == 0 || !scan.uses_pruning() {
             return;
         }
         let now = Instant::now();
@@ -30,7 +30,7 @@ impl FanOutRecords {
 
     pub(super) fn remove_served_classes(&self, table: TableId, indexes: &GlobalIndexes) {
         if let Some(summary) = self.0.lock().get_mut(&table) {
-            indexes.indexes.iter().for_each(|index| summary.remove_served_classes(&index.definition));
+            summary.remove_served_classes(indexes);
         }
     }
 

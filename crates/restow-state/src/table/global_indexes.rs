@@ -7,13 +7,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use restow_types::{
-    ContainerId, RowIdSet, Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, IndexChangeRecord, KeyCell,
-    MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition, PartitionId, PartitionState, Result,
-    TableSchema, TableVersion, serialize,
+    ContainerId, Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, IndexChangeRecord,
+    KeyCell, MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition, PartitionId, PartitionState, Result,
+    RowIdSet, TableSchema, TableVersion, serialize,
 };
 
 use super::{
-    GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode, TableSnapshot, TableState,
+    GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode, TableSnapshot,
+    TableState,
 };
 
 /// Every client that queries the table receives the list of copies.
@@ -80,7 +81,9 @@ struct Editor {
 impl Editor {
     fn apply_change(&mut self, change: GlobalIndexChange, table: &TableSnapshot) -> Result<()> {
         match change {
-            GlobalIndexChange::Create { definition, tree } => self.create_index(definition, tree, &table.schema),
+            GlobalIndexChange::Create { definition, tree } => {
+                self.create_index(definition, tree, &table.schema)
+            }
             GlobalIndexChange::Split { partition, point } => {
                 let (index, parent) = self.find_serving_partition(partition)?;
                 let halves = parent.cell.split_at(point).ok_or_else(|| {
@@ -123,7 +126,12 @@ impl Editor {
         }
     }
 
-    fn set_coverage(&mut self, id: GlobalIndexId, first_container: ContainerId, table: &TableSnapshot) -> Result<()> {
+    fn set_coverage(
+        &mut self,
+        id: GlobalIndexId,
+        first_container: ContainerId,
+        table: &TableSnapshot,
+    ) -> Result<()> {
         let index = self.indexes.indexes.iter_mut().find(|index| index.id == id);
         let index = index.ok_or_else(|| Error::conflict(format!("global index {id} does not exist")))?;
         let changed_at = index.created_at.max(index.coverage_changed_at);

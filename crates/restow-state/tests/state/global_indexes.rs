@@ -65,7 +65,9 @@ fn is_applicable(change: &GlobalIndexChange, touched: &[Partition]) -> bool {
             are_serving && touched[0].cell.join_with(&touched[1].cell).is_some()
         }
         GlobalIndexChange::Activate { .. } => touched.iter().any(|partition| !partition.is_readable()),
-        GlobalIndexChange::SetNodes { .. } | GlobalIndexChange::Drop { .. } | GlobalIndexChange::SetCoverage { .. } => true,
+        GlobalIndexChange::SetNodes { .. }
+        | GlobalIndexChange::Drop { .. }
+        | GlobalIndexChange::SetCoverage { .. } => true,
     }
 }
 

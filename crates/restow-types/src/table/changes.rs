@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ColumnId, ColumnType, ContainerId, GlobalIndexDefinition, GlobalIndexId, IndexChangeKind, LogPosition, NodeId,
-    PartitionId, SplitPoint,
+    ColumnId, ColumnType, ContainerId, GlobalIndexDefinition, GlobalIndexId, IndexChangeKind, LogPosition,
+    NodeId, PartitionId, SplitPoint,
 };
 
 pub const MAX_GLOBAL_INDEX_COUNT: usize = 6;

@@ -1,0 +1,164 @@
+//! Plans the global indexes that recorded queries have earned, and the containers that each covers.
+
+use std::collections::HashMap;
+
+use futures::future::try_join_all;
+use restow_advisor::global::{
+    BalancePlan, ClusterReport, IndexCandidate, IndexDesign, MIN_COPY_COUNT, choose_extension, design_index,
+    list_candidates, order_by_copy_count, place_index, sum_classes,
+};
+use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_COUNT};
+use restow_types::{ColumnId, ContainerId, ErrorKind, GlobalIndex, GlobalIndexId, Result};
+
+use super::changes::list_target_nodes;
+use super::space::{compute_copy_budget, compute_covered_share, compute_first_copy_budget, estimate_bytes};
+use crate::{AdvisorOptions, Client, TableSnapshot};
+
+/// Each reads a sample of the table, all at the same time.
+const MAX_DESIGNS_PER_REVIEW: usize = 3;
+
+#[derive(Default)]
+pub(super) struct CreationPlanner {
+    /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many.
+    rejected_classes: HashMap<Vec<ColumnId>, f64>,
+}
+
+/// The bytes of one copy of the table's indexes, and their limits.
+struct IndexSpace {
+    used_bytes: f64,
+    /// A first copy may take the space of container indexes, and of other indexes' further copies.
+    first_copy_budget: f64,
+    copy_budget: f64,
+}
+
+impl IndexSpace {
+    /// Returns the bytes that each of two copies of further rows may take.
+    fn get_duplicable_bytes(&self) -> f64 {
+        self.copy_budget / MIN_COPY_COUNT as f64 - self.used_bytes
+    }
+}
+
+impl CreationPlanner {
+    pub fn count_rejected_classes(&self) -> usize {
+        self.rejected_classes.len()
+    }
+
+    /// The changes must be the first of their request, since they name the ids that new indexes will get.
+    pub async fn plan_changes(
+        &mut self,
+        client: &Client,
+        snapshot: &TableSnapshot,
+        reports: &ClusterReport,
+        plan: &BalancePlan,
+        options: &AdvisorOptions,
+    ) -> Result<Vec<GlobalIndexChange>> {
+        let indexes = &snapshot.global_indexes;
+        let classes = sum_classes(reports.values().flatten().flat_map(|report| &report.classes));
+        let measure_bytes = |index: &GlobalIndex| match plan.single_copy_bytes.get(&index.id) {
+            Some(byte_count) => *byte_count as f64,
+            None => estimate_bytes(snapshot, &index.definition) * compute_covered_share(snapshot, index),
+        };
+        let mut space = IndexSpace {
+            used_bytes: indexes.indexes.iter().map(measure_bytes).sum(),
+            first_copy_budget: compute_first_copy_budget(snapshot, options.max_index_share),
+            copy_budget: compute_copy_budget(snapshot, options.max_index_share),
+        };
+        let mut candidates = list_candidates(&classes, snapshot, reports.len(), options.recurrence);
+        candidates.retain(|IndexCandidate { class, .. }| {
+            self.rejected_classes.get(&class.tested_columns).is_none_or(|it| class.cpu_seconds >= 2.0 * it)
+        });
+        candidates.truncate(
+            MAX_DESIGNS_PER_REVIEW.min(MAX_GLOBAL_INDEX_COUNT.saturating_sub(indexes.indexes.len())),
+        );
+        if !candidates.is_empty() {
+            return self.plan_creations(client, snapshot, reports, candidates, space, measure_bytes).await;
+        }
+        let mut changes = Vec::new();
+        for index in indexes.indexes.iter().filter(|it| it.is_readable() && !it.excluded_row_ids.is_empty()) {
+            let row_count = compute_covered_share(snapshot, index) * snapshot.get_row_count() as f64;
+            let max_row_count =
+                row_count * (1.0 + space.get_duplicable_bytes() / measure_bytes(index).max(1.0));
+            let extension =
+                choose_extension(&classes, snapshot, index, reports.len(), options.recurrence, max_row_count);
+            if let Some(first_container) = extension {
+                changes.push(GlobalIndexChange::SetCoverage { index: index.id, first_container });
+                // It at most doubles.
+                space.used_bytes += measure_bytes(index);
+            }
+        }
+        Ok(changes)
+    }
+
+    async fn plan_creations(
+        &mut self,
+        client: &Client,
+        snapshot: &TableSnapshot,
+        reports: &ClusterReport,
+        candidates: Vec<IndexCandidate>,
+        mut space: IndexSpace,
+        measure_bytes: impl Fn(&GlobalIndex) -> f64,
+    ) -> Result<Vec<GlobalIndexChange>> {
+        let indexes = &snapshot.global_indexes;
+        let mut nodes = list_target_nodes(reports)?;
+        order_by_copy_count(&mut nodes, indexes);
+        let node_count = nodes.len();
+        let designs =
+            candidates.iter().map(|candidate| design_candidate(client, snapshot, candidate, node_count));
+        let designs = try_join_all(Vec::from_iter(designs)).await?;
+        let mut changes = Vec::new();
+        let mut created_axes = Vec::new();
+        let mut next_id = indexes.id_count;
+        for (candidate, design) in candidates.into_iter().zip(designs) {
+            // The next review designs an index that also serves the queries of the first with these axes.
+            if design.as_ref().is_some_and(|design| created_axes.contains(&design.definition.axes)) {
+                continue;
+            }
+            let choose_coverage = |design: IndexDesign| {
+                let replaced =
+                    indexes.indexes.iter().filter(|it| it.definition.axes == design.definition.axes);
+                let freed_bytes: f64 = replaced.map(&measure_bytes).sum();
+                let byte_count = estimate_bytes(snapshot, &design.definition);
+                let max_share = (space.first_copy_budget - space.used_bytes + freed_bytes) / byte_count;
+                let duplicated_share = space.get_duplicable_bytes() / byte_count;
+                let first_container =
+                    candidate.choose_first_container(snapshot, node_count, max_share, duplicated_share)?;
+                let added_bytes = match first_container {
+                    ContainerId(0) => byte_count - freed_bytes,
+                    _ => duplicated_share.min(1.0) * byte_count,
+                };
+                Some((design, first_container, added_bytes))
+            };
+            let Some((design, first_container, added_bytes)) = design.and_then(choose_coverage) else {
+                self.rejected_classes.insert(candidate.class.tested_columns, candidate.class.cpu_seconds);
+                continue;
+            };
+            space.used_bytes += added_bytes;
+            created_axes.push(design.definition.axes.clone());
+            let index = GlobalIndexId(next_id);
+            next_id += 1 + design.count_partitions() as u64;
+            changes.push(place_index(design, &mut nodes));
+            changes.extend(
+                (first_container > ContainerId(0))
+                    .then_some(GlobalIndexChange::SetCoverage { index, first_container }),
+            );
+        }
+        Ok(changes)
+    }
+}
+
+async fn design_candidate(
+    client: &Client,
+    snapshot: &TableSnapshot,
+    IndexCandidate { class, .. }: &IndexCandidate,
+    node_count: usize,
+) -> Result<Option<IndexDesign>> {
+    let indexes = &snapshot.global_indexes;
+    match client.sample_table(snapshot, &class.tested_columns).await {
+        Ok(sample) => {
+            design_index(class, &sample, indexes, snapshot.get_row_count(), node_count, &mut rand::rng())
+        }
+        // The values of `tested_columns` exceed the size limit of a sample, so they cannot be keys.
+        Err(error) if error.kind == ErrorKind::InvalidInput => Ok(None),
+        Err(error) => Err(error),
+    }
+}
