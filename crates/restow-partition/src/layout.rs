@@ -17,6 +17,11 @@ use crate::compute_keys;
 const ZONE_ROWS: std::ops::RangeInclusive<usize> = 256..=1024;
 const MIN_ZONES_PER_SEGMENT: usize = 64;
 
+/// A query with cold caches reads all the directories of each block that it opens, which are about 2% of it.
+const BLOCK_BYTES: usize = 2 << 20;
+/// About 40 kB, which a disk delivers in the time of one more request.
+const STRIPE_ROWS: usize = 2048;
+
 /// A definition with the types of its columns. Rows are batches of `columns`, the first of which is `_row_id`.
 #[derive(Clone, Debug)]
 pub struct IndexLayout {
@@ -45,7 +50,8 @@ impl IndexLayout {
 
     pub(crate) fn create_block_writer(&self, zone_rows: usize) -> BlockStreamWriter {
         let columns = self.columns.iter().map(StoredColumn::from).collect();
-        BlockStreamWriter::new(columns, StreamOptions { zone_rows, ..StreamOptions::default() })
+        let options = StreamOptions { zone_rows, block_bytes: BLOCK_BYTES, ..StreamOptions::default() };
+        BlockStreamWriter::with_stripes(columns, options, STRIPE_ROWS)
     }
 
     pub(crate) fn choose_zone_rows(row_count: usize) -> usize {

@@ -4,6 +4,7 @@
 //! them in a [`PartitionStore`]: a few immutable [`Segment`]s, each of which holds all the cell's rows within a
 //! set of row ids, and a small unsorted tail.
 
+mod block_summary;
 mod extraction;
 mod hung_writes;
 mod keys;
@@ -15,6 +16,7 @@ mod segment_writer;
 mod store;
 mod tail;
 
+pub use block_summary::LookupKey;
 pub use extraction::{RowExtractor, SourceBlock};
 pub use hung_writes::has_hung_write;
 pub use keys::{compute_keys, compute_region, compute_value_key};

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use restow_format::{BlockStore, ContainerFile, DataBlockReader, EncodedBlock};
 use restow_types::{
@@ -9,10 +10,11 @@ use restow_types::{
     Result, RowIdSet, SegmentHeader, TableId, deserialize, serialize,
 };
 
-use crate::SourceBlock;
+use crate::block_summary::{BlockSummary, KeyDirectory, SegmentFile};
+use crate::{IndexLayout, LookupKey, SourceBlock};
 
-/// A file of another version is discarded, and its rows are copied again.
-const FORMAT_VERSION: u32 = 2;
+/// Version 2 lacks the summaries of blocks. A file of any other is discarded, and its rows are copied again.
+const FORMAT_VERSION: u32 = 3;
 
 /// Identifies the partition that a segment file belongs to. It is equal for all copies of that partition.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -30,18 +32,32 @@ impl PartitionFingerprint {
 }
 
 /// Returns the checkpoint of a segment's file. The file's checksums cover it, and it is durable after the blocks.
-pub(crate) fn encode_header(partition: PartitionFingerprint, header: &SegmentHeader) -> Vec<u8> {
-    [&FORMAT_VERSION.to_le_bytes()[..], &serialize(&(partition.0, header))].concat()
+pub(crate) fn encode_header(
+    partition: PartitionFingerprint,
+    header: &SegmentHeader,
+    summaries: &[BlockSummary],
+) -> Vec<u8> {
+    [&FORMAT_VERSION.to_le_bytes()[..], &serialize(&(partition.0, header, summaries))].concat()
 }
 
-fn decode_header(bytes: &[u8], partition: PartitionFingerprint) -> Result<SegmentHeader> {
-    let bytes = bytes.strip_prefix(&FORMAT_VERSION.to_le_bytes());
-    let bytes = bytes.ok_or_else(|| Error::corruption("the segment is unfinished, or of another version"))?;
-    let (hash, header) = deserialize(bytes).map_err(|error| error.with_kind(ErrorKind::Corruption))?;
+fn decode_header(
+    bytes: &[u8],
+    partition: PartitionFingerprint,
+) -> Result<(SegmentHeader, Vec<BlockSummary>)> {
+    let fields = match bytes.split_first_chunk().map(|(version, bytes)| (u32::from_le_bytes(*version), bytes))
+    {
+        Some((FORMAT_VERSION, bytes)) => deserialize(bytes),
+        Some((2, bytes)) => deserialize(bytes).map(|(hash, header): (_, SegmentHeader)| {
+            let summaries = vec![BlockSummary::default(); header.manifest.blocks.len()];
+            (hash, header, summaries)
+        }),
+        _ => return Err(Error::corruption("the segment is unfinished, or of another version")),
+    };
+    let (hash, header, summaries) = fields.map_err(|error| error.with_kind(ErrorKind::Corruption))?;
     if PartitionFingerprint(hash) != partition {
         return Err(Error::corruption("the segment belongs to another partition"));
     }
-    Ok(header)
+    Ok((header, summaries))
 }
 
 pub struct SegmentBlocks {
@@ -50,9 +66,21 @@ pub struct SegmentBlocks {
     pub decoded_bytes: u64,
     /// `None` for a small segment, which is only in memory.
     pub(crate) path: Option<PathBuf>,
+    keys: KeyDirectory,
+    /// The scans that have read rows of it.
+    pub(crate) scan_count: AtomicU64,
 }
 
 impl SegmentBlocks {
+    /// Returns false only if no row has `key`. It reads nothing from the disk.
+    pub fn may_contain(&self, key: &LookupKey) -> bool {
+        self.keys.may_contain(key)
+    }
+
+    pub fn record_scan(&self) {
+        self.scan_count.fetch_add(1, Ordering::Relaxed);
+    }
+
     pub fn open_block(&self, block: &BlockDescriptor) -> Result<SourceBlock> {
         let reader = DataBlockReader::open(self.store.open_block(block)?, &block.fingerprint)?;
         Ok(SourceBlock { reader, row_id_base: 0 })
@@ -78,15 +106,36 @@ pub struct Segment {
 }
 
 impl Segment {
-    pub(crate) fn open_file(path: &Path, partition: PartitionFingerprint) -> Result<Self> {
+    pub(crate) fn open_file(
+        path: &Path,
+        layout: &IndexLayout,
+        partition: PartitionFingerprint,
+    ) -> Result<Self> {
         let file = ContainerFile::open_read_only(path)?;
-        let header = decode_header(&file.read_checkpoint()?, partition)?;
-        Ok(Self::new(header, Box::new(file), Some(path.to_owned())))
+        let (header, summaries) = decode_header(&file.read_checkpoint()?, partition)?;
+        Self::new(layout, header, &summaries, Box::new(file), Some(path.to_owned()))
     }
 
-    pub(crate) fn new(header: SegmentHeader, store: Box<dyn BlockStore>, path: Option<PathBuf>) -> Self {
+    pub(crate) fn new(
+        layout: &IndexLayout,
+        header: SegmentHeader,
+        summaries: &[BlockSummary],
+        mut store: Box<dyn BlockStore>,
+        path: Option<PathBuf>,
+    ) -> Result<Self> {
         let SegmentHeader { row_ids, manifest, decoded_bytes } = header;
-        Self { row_ids, blocks: Arc::new(SegmentBlocks { manifest, store, decoded_bytes, path }) }
+        if summaries.len() != manifest.blocks.len() {
+            return Err(Error::corruption("the segment has no summary of some block"));
+        }
+        if path.is_some() {
+            store = Box::new(SegmentFile::new(store.as_ref(), &manifest, summaries)?);
+        }
+        let keys = KeyDirectory::new(layout, &manifest, summaries);
+        let scan_count = AtomicU64::new(0);
+        Ok(Self {
+            row_ids,
+            blocks: Arc::new(SegmentBlocks { manifest, store, decoded_bytes, path, keys, scan_count }),
+        })
     }
 
     pub fn to_header(&self) -> SegmentHeader {

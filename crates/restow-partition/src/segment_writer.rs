@@ -15,6 +15,7 @@ use restow_types::{
     SegmentHeader, Statistics, Value, serialize,
 };
 
+use crate::block_summary::BlockSummary;
 use crate::hung_writes::track_write;
 use crate::merge::write_merged_segment;
 use crate::segment::encode_header;
@@ -39,6 +40,7 @@ pub struct SegmentWriter {
     max_value: Option<Value>,
     has_overlapping_runs: bool,
     descriptors: Vec<Arc<BlockDescriptor>>,
+    summaries: Vec<BlockSummary>,
     decoded_bytes: u64,
     /// The blocks that are not in `file`.
     blocks: Vec<(BlockId, EncodedBlock)>,
@@ -57,6 +59,7 @@ impl SegmentWriter {
             max_value: None,
             has_overlapping_runs: false,
             descriptors: Vec::new(),
+            summaries: Vec::new(),
             decoded_bytes: 0,
             blocks: Vec::new(),
             file: None,
@@ -120,7 +123,9 @@ impl SegmentWriter {
         let id = BlockId { index: self.descriptors.len() as u32, ..BlockId::default() };
         let content = BlockContent::Data(info);
         self.descriptors.push(Arc::new(BlockDescriptor { id, fingerprint: block.fingerprint, content }));
-        self.decoded_bytes += DataBlockReader::from_block(&block)?.get_decoded_size();
+        let reader = DataBlockReader::from_block(&block)?;
+        self.summaries.push(BlockSummary::compute(&self.layout, &reader, id.index == 0)?);
+        self.decoded_bytes += reader.get_decoded_size();
         self.blocks.push((id, block));
         Ok(())
     }
@@ -171,7 +176,7 @@ impl SegmentWriter {
         let header = SegmentHeader { row_ids, manifest, decoded_bytes: self.decoded_bytes };
         if let Some((_, file)) = &self.file {
             let _write = track_write(header.manifest.blocks.iter().map(|it| it.fingerprint.length).sum());
-            file.write_checkpoint(encode_header(self.partition, &header).into())?;
+            file.write_checkpoint(encode_header(self.partition, &header, &self.summaries).into())?;
         }
         let (path, store): (_, Box<dyn BlockStore>) = match self.file.take() {
             Some((path, file)) => (Some(path), Box::new(file)),
@@ -181,7 +186,7 @@ impl SegmentWriter {
                 (None, Box::new(store))
             }
         };
-        Ok(Segment::new(header, store, path))
+        Segment::new(&self.layout, header, &self.summaries, store, path)
     }
 
     fn take_pending_rows(&mut self) -> Result<Option<RecordBatch>> {

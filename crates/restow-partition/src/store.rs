@@ -135,7 +135,7 @@ impl PartitionStore {
     pub fn load_files(&self) {
         let mut segments = Vec::new();
         for entry in std::fs::read_dir(&self.directory).into_iter().flatten().flatten() {
-            match Segment::open_file(&entry.path(), self.fingerprint) {
+            match Segment::open_file(&entry.path(), &self.layout, self.fingerprint) {
                 Ok(segment) => segments.push(segment),
                 Err(_) => _ = std::fs::remove_file(entry.path()),
             }

@@ -107,7 +107,7 @@ impl<'a> BlockColumns<'a> {
             if let Some((columns, planned_zones)) = self.read_ahead.take() {
                 let remaining_zones =
                     &planned_zones[planned_zones.partition_point(|zone| *zone < zones[0])..];
-                columns.iter().for_each(|column| block.prefetch_zones(*column, remaining_zones));
+                block.prefetch_columns(columns, remaining_zones);
             }
         })
     }

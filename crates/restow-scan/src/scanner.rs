@@ -264,7 +264,7 @@ impl StepScan<'_> {
                 if scan.filter_columns.is_empty() { &scan.read_columns } else { &scan.filter_columns };
             let zones: Vec<usize> = (0..reader.get_zone_count()).collect();
             if reader.load_columns(columns).is_ok() {
-                columns.iter().for_each(|column| reader.prefetch_zones(*column, &zones));
+                reader.prefetch_columns(columns, &zones);
             }
         }
     }

@@ -123,7 +123,7 @@ impl DataBlockReader {
 
     /// Starts reading the chunks of `column` in `zones` from the disk, so that later reads wait less or not at all.
     /// `zones` are sorted and below the zone count.
-    pub fn prefetch_zones(&self, column: ColumnId, zones: &[usize]) {
+    fn prefetch_zones(&self, column: ColumnId, zones: &[usize]) {
         let Ok(Some(column)) = self.open_column(column) else { return };
         let sections = &column.directory.chunks;
         let is_near = |left: &usize, right: &usize| {
@@ -138,6 +138,35 @@ impl DataBlockReader {
                 self.source.prefetch_range(get_run_range(&sections[first..=last]));
             }
         }
+    }
+
+    /// Like [`Self::prefetch_zones`] for each of `columns`. A striped block takes one request for each run of stripes.
+    pub fn prefetch_columns(&self, columns: &[ColumnId], zones: &[usize]) {
+        let Some(shift) = self.stripe_shift else {
+            return columns.iter().for_each(|column| self.prefetch_zones(*column, zones));
+        };
+        let columns = Vec::from_iter(columns.iter().filter_map(|column| self.open_column(*column).ok()?));
+        let mut pending: Option<Range<u64>> = None;
+        for stripe in zones.chunk_by(|left, right| left >> shift == right >> shift) {
+            let segments = columns
+                .iter()
+                .flat_map(|it| stripe.iter().map(move |zone| (it, it.get_segment_zones(*zone))));
+            let missing =
+                segments.filter(|(column, zones)| column.find_cached_segment(zones.clone()).is_none());
+            let ranges = missing.map(|(column, zones)| get_run_range(column.get_sections(zones)));
+            let Some(range) =
+                ranges.reduce(|left, right| left.start.min(right.start)..left.end.max(right.end))
+            else {
+                continue;
+            };
+            match &mut pending {
+                Some(run) if range.start <= run.end + u64::from(MAX_PREFETCHED_GAP_BYTES) => {
+                    run.end = range.end
+                }
+                _ => pending.replace(range).into_iter().for_each(|run| self.source.prefetch_range(run)),
+            }
+        }
+        pending.into_iter().for_each(|run| self.source.prefetch_range(run));
     }
 
     fn read_segments(&self, columns: &mut [&mut ColumnReader], reads: Vec<SegmentRead>) -> Result<()> {

@@ -54,7 +54,7 @@ pub(super) struct DirectoryEntry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ColumnLocation {
-    /// The chunks of a column are contiguous from this offset.
+    /// The chunks of a column are contiguous from this offset. A striped block's directory lists one for each stripe.
     pub chunks_offset: u32,
     pub directory: Section,
     pub dictionary: Option<DictionaryLocation>,
@@ -75,10 +75,17 @@ pub(crate) struct Footer {
     pub columns: Vec<StoredColumn>,
     /// One for each of `columns`.
     pub locations: Vec<ColumnLocation>,
+    /// In a data block it is empty, or the one byte of [`Self::get_stripe_shift`].
     pub index_header: Bytes,
 }
 
 impl Footer {
+    /// A stripe has `1 << shift` zones. Returns `None` for a block without stripes.
+    pub fn get_stripe_shift(&self, kind: BlockKind) -> Option<u32> {
+        let (BlockKind::Data, &[shift]) = (kind, &self.index_header[..]) else { return None };
+        Some(u32::from(shift).min(MAX_BLOCK_ZONES.ilog2()))
+    }
+
     /// Checks every limit that does not need the chunks.
     pub fn check_limits(&self) -> Result<(), String> {
         let row_counts = self.zone_row_counts.iter().map(|row_count| usize::from(*row_count));
@@ -139,24 +146,45 @@ pub(crate) fn assemble_block(
         chunks.map(|(bytes, _)| bytes.len() + MAX_DIRECTORY_ENTRY_BYTES).sum::<usize>()
             + dictionaries.map(|dictionary| dictionary.bytes.len()).sum::<usize>(),
     );
-    let mut directories = Vec::with_capacity(columns.len());
-    for EncodedColumn { dictionary, chunks } in columns {
-        let dictionary = dictionary.map(|EncodedDictionary { bytes, entry_count, decoded_size }| {
-            DictionaryLocation { section: builder.add_section(&bytes), entry_count, decoded_size }
-        });
-        let mut chunks_offset = None;
-        let add_chunk = |(bytes, statistics): (Vec<u8>, ColumnStatistics)| {
-            let section = builder.add_section(&bytes);
-            chunks_offset.get_or_insert(section.offset);
-            DirectoryEntry { length: section.length, checksum: section.checksum.to_le_bytes(), statistics }
-        };
-        let directory: Vec<_> = chunks.into_iter().map(add_chunk).collect();
-        directories.push((chunks_offset.unwrap_or(0), serialize(&directory), dictionary));
+    let add_dictionary = |builder: &mut BlockBuilder, column: &EncodedColumn| {
+        let EncodedDictionary { ref bytes, entry_count, decoded_size } = *column.dictionary.as_ref()?;
+        Some(DictionaryLocation { section: builder.add_section(bytes), entry_count, decoded_size })
+    };
+    let stripe_shift = footer.get_stripe_shift(kind);
+    let zone_count = columns.iter().map(|column| column.chunks.len()).max().unwrap_or(0).max(1);
+    let stripe_length = stripe_shift.map_or(zone_count, |shift| 1 << shift);
+    let mut dictionaries = Vec::with_capacity(columns.len());
+    // For each column, its entries and the offset of its chunks in each stripe.
+    let mut directories = vec![(Vec::new(), Vec::new()); columns.len()];
+    for first_zone in (0..zone_count).step_by(stripe_length) {
+        for (column, (entries, offsets)) in columns.iter().zip(&mut directories) {
+            if stripe_shift.is_none() {
+                dictionaries.push(add_dictionary(&mut builder, column));
+            }
+            for (index, (bytes, statistics)) in
+                column.chunks.iter().skip(first_zone).take(stripe_length).enumerate()
+            {
+                let Section { offset, length, checksum } = builder.add_section(bytes);
+                offsets.extend((index == 0).then_some(offset));
+                entries.push(DirectoryEntry {
+                    length,
+                    checksum: checksum.to_le_bytes(),
+                    statistics: statistics.clone(),
+                });
+            }
+        }
     }
-    footer.locations = (directories.into_iter())
-        .map(|(chunks_offset, directory, dictionary)| ColumnLocation {
-            chunks_offset,
-            directory: builder.add_section(&directory),
+    if stripe_shift.is_some() {
+        dictionaries.extend(columns.iter().map(|column| add_dictionary(&mut builder, column)));
+    }
+    footer.locations = (directories.iter().zip(dictionaries))
+        .map(|(directory @ (entries, offsets), dictionary)| ColumnLocation {
+            chunks_offset: offsets.first().copied().unwrap_or(0),
+            directory: builder.add_section(&if stripe_shift.is_some() {
+                serialize(directory)
+            } else {
+                serialize(entries)
+            }),
             dictionary,
         })
         .collect();

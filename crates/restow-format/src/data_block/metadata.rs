@@ -13,6 +13,8 @@ use crate::{BlockKind, BlockSource, Section, StoredColumn, ZoneStatistics, read_
 const MIN_ZONES_FOR_LAZY_STATISTICS: usize = 128;
 /// The mean size of a segment is at most this, unless it has one chunk.
 const TARGET_SEGMENT_BYTES: u64 = 16 << 10;
+/// A stripe's offset, and its part of their count.
+const MAX_STRIPE_ENTRY_BYTES: usize = 8;
 /// Applies to every segment of more than one chunk.
 const MAX_SEGMENT_BYTES: u64 = 256 << 10;
 
@@ -31,6 +33,7 @@ pub(super) struct ColumnDirectory {
 /// The footer of a block and its lazily loaded zone statistics. It holds no source, so it can be cached.
 pub struct DataBlockMetadata {
     pub(super) footer: Footer,
+    pub(super) stripe_shift: Option<u32>,
     /// The position of the first row of each zone, then the row count.
     zone_starts: Vec<u32>,
     directories: Vec<OnceLock<ColumnDirectory>>,
@@ -56,6 +59,7 @@ impl DataBlockMetadata {
         }));
         Ok(Self {
             zone_starts,
+            stripe_shift: footer.get_stripe_shift(kind),
             directories: footer.columns.iter().map(|_| OnceLock::new()).collect(),
             footer,
             growth_listener: None,
@@ -96,6 +100,13 @@ impl DataBlockMetadata {
     /// Returns the size of the whole block as Arrow arrays, validity bitmaps excluded.
     pub fn get_decoded_size(&self) -> u64 {
         self.footer.decoded_size
+    }
+
+    /// Returns where the dictionaries and directories of a striped block start. They end at its footer.
+    pub fn find_metadata_offset(&self) -> Option<u64> {
+        let locations = self.footer.locations.iter().filter(|_| self.stripe_shift.is_some());
+        let sections = locations.map(|it| it.dictionary.as_ref().map_or(it.directory, |it| it.section));
+        sections.map(|section| u64::from(section.offset)).min()
     }
 
     pub fn get_index_header(&self) -> &[u8] {
@@ -176,13 +187,20 @@ impl DataBlockMetadata {
         bytes: &[u8],
     ) -> Result<(ColumnDirectory, Vec<ColumnStatistics>)> {
         let zone_count = self.get_zone_count();
-        if bytes.len() > zone_count * MAX_DIRECTORY_ENTRY_BYTES {
+        if bytes.len()
+            > zone_count
+                * (MAX_DIRECTORY_ENTRY_BYTES + self.stripe_shift.map_or(0, |_| MAX_STRIPE_ENTRY_BYTES))
+        {
             return Err(Error::corruption(format!(
                 "{} bytes are too many for {zone_count} zones",
                 bytes.len()
             )));
         }
-        let entries: Vec<DirectoryEntry> = deserialize(bytes)?;
+        let (entries, stripe_offsets): (Vec<DirectoryEntry>, Vec<u32>) = match self.stripe_shift {
+            Some(_) => deserialize(bytes)?,
+            None => (deserialize(bytes)?, Vec::new()),
+        };
+        let stripe_length = self.stripe_shift.map_or(usize::MAX, |shift| 1 << shift);
         if entries.len() != zone_count {
             return Err(Error::corruption(format!(
                 "it lists {} zones, expected {zone_count}",
@@ -190,18 +208,21 @@ impl DataBlockMetadata {
             )));
         }
         let mut offset = location.chunks_offset;
-        let locate_chunk = |entry: &DirectoryEntry| {
+        let locate_chunk = |(zone, entry): (usize, &DirectoryEntry)| {
+            if zone > 0 && zone % stripe_length == 0 {
+                offset = stripe_offsets.get(zone / stripe_length).copied().unwrap_or(u32::MAX);
+            }
             let section =
                 Section { offset, length: entry.length, checksum: u64::from_le_bytes(entry.checksum) };
             // A saturated offset is past the block size limit, so reading the chunk fails.
             offset = offset.saturating_add(entry.length);
             section
         };
-        let chunks = entries.iter().map(locate_chunk).collect();
+        let chunks = entries.iter().enumerate().map(locate_chunk).collect();
         let lengths = || entries.iter().map(|entry| u64::from(entry.length).max(1));
         let segment_zones = (TARGET_SEGMENT_BYTES * zone_count as u64 / lengths().sum::<u64>())
             .min(MAX_SEGMENT_BYTES / lengths().fold(1, u64::max));
-        let segment_shift = segment_zones.max(1).ilog2();
+        let segment_shift = segment_zones.clamp(1, stripe_length as u64).ilog2();
         let zones = entries.into_iter().map(|entry| entry.statistics).collect();
         let segment_slots =
             (0..zone_count.div_ceil(1 << segment_shift)).map(|_| SegmentSlot::default()).collect();

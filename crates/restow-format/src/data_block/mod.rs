@@ -2,6 +2,9 @@
 //!
 //! A block holds the chunks of each column in zone order, then one directory per column with the length,
 //! checksum and statistics of each chunk, then the footer. Index blocks can use the same layout.
+//!
+//! A striped block repeats that order of chunks for each stripe of a few zones, so that one read gives all their
+//! columns. Only the segments of global indexes have such blocks.
 
 mod column_reader;
 mod layout;

@@ -49,6 +49,12 @@ impl BlockStreamWriter {
         Self::for_index(BlockKind::Data, columns, Vec::new(), options)
     }
 
+    /// Writes striped blocks, in which all the columns of about `stripe_rows` rows are adjacent.
+    pub fn with_stripes(columns: Vec<StoredColumn>, options: StreamOptions, stripe_rows: usize) -> Self {
+        let shift = (stripe_rows / options.zone_rows.max(1)).max(1).ilog2();
+        Self::for_index(BlockKind::Data, columns, vec![shift as u8], options)
+    }
+
     /// See [`DataBlockWriter::for_index`].
     pub fn for_index(
         kind: BlockKind,

@@ -13,7 +13,7 @@ const MAX_WORD_COUNT: usize = 1 << 17;
 
 /// Equal for values that are equal under invariant I7. This function is part of the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct KeyHash(u64);
+pub struct KeyHash(pub u64);
 
 impl KeyHash {
     /// `None` is null.
@@ -45,7 +45,12 @@ pub struct KeyFilter<'a> {
 
 impl<'a> KeyFilter<'a> {
     pub(super) fn build_bytes(hashes: &[KeyHash]) -> Vec<u8> {
-        let mut words = vec![0u64; hashes.len().div_ceil(KEYS_PER_WORD).clamp(1, MAX_WORD_COUNT)];
+        Self::build_words(hashes, hashes.len().div_ceil(KEYS_PER_WORD))
+    }
+
+    /// Returns a filter of `word_count` 64-bit words, or of the nearest valid number.
+    pub fn build_words(hashes: &[KeyHash], word_count: usize) -> Vec<u8> {
+        let mut words = vec![0u64; word_count.clamp(1, MAX_WORD_COUNT)];
         for hash in hashes {
             let (index, bits) = hash.locate_bits(words.len());
             words[index] |= bits;
@@ -53,7 +58,7 @@ impl<'a> KeyFilter<'a> {
         words.into_iter().flat_map(u64::to_le_bytes).collect()
     }
 
-    pub(super) fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
+    pub fn from_bytes(bytes: &'a [u8]) -> Option<Self> {
         let (words, remainder) = bytes.as_chunks();
         (remainder.is_empty() && (1..=MAX_WORD_COUNT).contains(&words.len())).then_some(Self { words })
     }
