@@ -35,6 +35,46 @@ pub(crate) fn choose_merge(sizes: &[u64], max_bytes: u64) -> Option<Range<usize>
     })
 }
 
+/// What [`choose_paid_merge`] needs to know about a segment.
+pub(crate) struct MergeInput {
+    pub byte_count: u64,
+    pub row_count: u64,
+    pub scan_count: u64,
+    pub has_file: bool,
+}
+
+/// Returns the adjacent segments whose merge would have saved their queries the most, if that is more than it costs.
+/// A query saves as much with one segment fewer as `rows_per_scan` rows cost to merge.
+pub(crate) fn choose_paid_merge(
+    inputs: &[MergeInput],
+    max_bytes: u64,
+    rows_per_scan: u64,
+) -> Option<Range<usize>> {
+    let mut best = None;
+    for end in 1..=inputs.len() {
+        let mut total = MergeInput { byte_count: 0, row_count: 0, scan_count: 0, has_file: false };
+        let mut max_scan_count = 0;
+        let mut max_file_bytes = 0;
+        for (start, input) in inputs[..end].iter().enumerate().rev() {
+            total.byte_count += input.byte_count;
+            if total.byte_count > max_bytes {
+                break;
+            }
+            total.row_count += input.row_count;
+            total.scan_count += input.scan_count;
+            max_scan_count = input.scan_count.max(max_scan_count);
+            max_file_bytes = max_file_bytes.max(if input.has_file { input.byte_count } else { 0 });
+            let gain = ((total.scan_count - max_scan_count) * rows_per_scan).saturating_sub(total.row_count);
+            // The growth bounds how often a row is written to the disk.
+            if 2 * total.byte_count >= 3 * max_file_bytes && gain > best.as_ref().map_or(0, |(gain, _)| *gain)
+            {
+                best = Some((gain, start..end));
+            }
+        }
+    }
+    best.map(|(_, range)| range)
+}
+
 /// Holds about `memory_bytes` of rows at a time. Sorted inputs of any size are read once, and give one sorted run.
 pub(crate) fn write_merged_segment(
     mut writer: SegmentWriter,
@@ -158,6 +198,24 @@ mod tests {
         }
         assert!(max_count <= 24, "{max_count} segments");
         assert!(rewritten_bytes <= 5 * added_bytes, "{rewritten_bytes} of {added_bytes} bytes");
+    }
+
+    #[test]
+    fn segments_merge_early_only_once_their_queries_have_paid_for_it() {
+        let choose_range = |inputs: &[(u64, u64)]| {
+            let create_input = |&(row_count, scan_count)| MergeInput {
+                byte_count: row_count,
+                row_count,
+                scan_count,
+                has_file: row_count >= 1000,
+            };
+            choose_paid_merge(&Vec::from_iter(inputs.iter().map(create_input)), 10_000, 8)
+        };
+        assert_eq!(choose_range(&[(900, 500), (100, 100)]), None);
+        assert_eq!(choose_range(&[(900, 500), (100, 200)]), Some(0..2));
+        assert_eq!(choose_range(&[(4000, 9000), (900, 5000), (100, 200)]), Some(1..3));
+        assert_eq!(choose_range(&[(4000, 9000), (1900, 5000), (100, 200)]), Some(0..3));
+        assert_eq!(choose_range(&[(6000, 9000), (6000, 9000)]), None);
     }
 
     #[test]

@@ -2,8 +2,9 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
 
+use parking_lot::Mutex;
 use restow_format::{BlockStore, ContainerFile, DataBlockReader, EncodedBlock};
 use restow_types::{
     BlockDescriptor, ContentHash, Error, ErrorKind, GlobalIndexDefinition, KeyCell, Lineage, Manifest,
@@ -67,8 +68,15 @@ pub struct SegmentBlocks {
     /// `None` for a small segment, which is only in memory.
     pub(crate) path: Option<PathBuf>,
     keys: KeyDirectory,
-    /// The scans that have read rows of it.
-    pub(crate) scan_count: AtomicU64,
+    pub(crate) usage: Mutex<SegmentUsage>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SegmentUsage {
+    /// The scans that have read rows of the segment.
+    pub scan_count: u64,
+    /// That of the last one, or of the segment's opening.
+    pub time: Instant,
 }
 
 impl SegmentBlocks {
@@ -77,8 +85,9 @@ impl SegmentBlocks {
         self.keys.may_contain(key)
     }
 
-    pub fn record_scan(&self) {
-        self.scan_count.fetch_add(1, Ordering::Relaxed);
+    pub fn record_scan(&self, now: Instant) {
+        let mut usage = self.usage.lock();
+        *usage = SegmentUsage { scan_count: usage.scan_count + 1, time: now };
     }
 
     pub fn open_block(&self, block: &BlockDescriptor) -> Result<SourceBlock> {
@@ -131,10 +140,10 @@ impl Segment {
             store = Box::new(SegmentFile::new(store.as_ref(), &manifest, summaries)?);
         }
         let keys = KeyDirectory::new(layout, &manifest, summaries);
-        let scan_count = AtomicU64::new(0);
+        let usage = Mutex::new(SegmentUsage { scan_count: 0, time: Instant::now() });
         Ok(Self {
             row_ids,
-            blocks: Arc::new(SegmentBlocks { manifest, store, decoded_bytes, path, keys, scan_count }),
+            blocks: Arc::new(SegmentBlocks { manifest, store, decoded_bytes, path, keys, usage }),
         })
     }
 

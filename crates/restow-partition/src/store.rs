@@ -8,15 +8,18 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use parking_lot::Mutex;
 use restow_format::DEFAULT_ZONE_ROWS;
-use restow_types::{InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet};
+use restow_types::{ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet};
 
-use crate::merge::{MIN_GROWTH_FACTOR, choose_merge, sample_keys, write_merged_segment};
+use crate::merge::{
+    MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_keys, write_merged_segment,
+};
 use crate::tail::{MIN_TAIL_BATCH_BYTES, RowSlice, Tail};
 use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
 
@@ -64,6 +67,13 @@ impl PartitionContents {
     /// Leaves out the tail.
     pub fn get_segments(&self) -> &[Segment] {
         &self.segments
+    }
+
+    /// Returns the oldest container of the segments that were read or opened within `period`.
+    pub fn find_oldest_used_container(&self, period: Duration) -> Option<ContainerId> {
+        let mut used =
+            self.segments.iter().filter(|segment| segment.blocks.usage.lock().time.elapsed() < period);
+        used.find_map(|segment| Some(segment.row_ids.iter_container_ranges().next()?.0))
     }
 
     pub fn measure_size(&self) -> PartitionSize {
@@ -276,8 +286,18 @@ impl PartitionStore {
             None => sizes.end,
         };
         segments.retain(|it| sizes.start == 0 || it.blocks.decoded_bytes > sizes.start / MIN_GROWTH_FACTOR);
-        let sizes = Vec::from_iter(segments.iter().map(|segment| segment.blocks.decoded_bytes));
-        Some(segments[choose_merge(&sizes, max_bytes)?].to_vec())
+        let byte_counts = Vec::from_iter(segments.iter().map(|segment| segment.blocks.decoded_bytes));
+        let describe_segment = |Segment { blocks, .. }: &Segment| MergeInput {
+            byte_count: blocks.decoded_bytes,
+            row_count: blocks.manifest.row_count,
+            scan_count: blocks.usage.lock().scan_count,
+            has_file: blocks.path.is_some(),
+        };
+        let range = choose_merge(&byte_counts, max_bytes).or_else(|| {
+            let inputs = Vec::from_iter(segments.iter().filter(|_| sizes.start == 0).map(describe_segment));
+            choose_paid_merge(&inputs, max_bytes, (SEGMENT_QUERY_COST_ROWS / ROW_FLUSH_COST) as u64)
+        });
+        Some(segments[range?].to_vec())
     }
 
     /// Replaces `inputs` by one segment, and holds about `memory_bytes` of rows at a time. After a failure the inputs

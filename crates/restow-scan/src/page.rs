@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use restow_format::BlockStore;
-use restow_types::{Column, ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe};
+use restow_types::{
+    Column, ColumnId, ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe, Value,
+};
 
 /// The part of one container that a page reads.
 #[derive(Clone, Copy)]
@@ -19,6 +21,8 @@ pub struct ScanTarget<'a> {
     pub row_count_limit: Option<u64>,
     /// Replaces `row_count_limit` for blocks that hold rows of several containers.
     pub visible_row_ids: Option<&'a RowIdSet>,
+    /// Those of the values that the filter allows in a column which the target can have. They prune more zones.
+    pub possible_keys: Option<(ColumnId, &'a [Value])>,
 }
 
 impl<'a> ScanTarget<'a> {
@@ -32,6 +36,7 @@ impl<'a> ScanTarget<'a> {
             cursor: ScanCursor::default(),
             row_count_limit: None,
             visible_row_ids: None,
+            possible_keys: None,
         }
     }
 

@@ -181,6 +181,14 @@ impl CompiledScan {
         Ok(position.map(|it| ScanCursor { step_index: 0, zone_index: it as u32, row_index: page.row_index }))
     }
 
+    fn create_key_predicate(&self, target: &ScanTarget) -> Result<Option<Predicate>> {
+        let Some((column, keys)) = target.possible_keys else { return Ok(None) };
+        let mut tests = self.predicates.iter().filter_map(Predicate::as_test);
+        let Some(test) = tests.find(|test| test.column == column) else { return Ok(None) };
+        let set = ValueSet::from_values(&self.columns[test.slot].column_type, keys.iter().cloned())?;
+        Ok(Some(Predicate::Test(ColumnTest { set: set.into(), ..test.clone() })))
+    }
+
     fn scan_target(
         &self,
         target: &ScanTarget,
@@ -193,7 +201,10 @@ impl CompiledScan {
                 target.stripe, target.container
             )));
         }
-        let row_limit = create_row_limit_predicate(target)?;
+        let row_limit = match (create_row_limit_predicate(target)?, self.create_key_predicate(target)?) {
+            (Some(row_limit), Some(keys)) => Some(Predicate::All(vec![keys, row_limit])),
+            (row_limit, keys) => row_limit.or(keys),
+        };
         let plan = plan_container(self, target, row_limit.as_ref(), cache)?;
         page.finish_setup(self);
         let first_step = target.cursor.step_index as usize;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, KeyRegion, PartitionId, QueryShape};
+use crate::{ColumnId, ContainerId, KeyRegion, PartitionId, QueryShape};
 
 /// The decayed sums of the container scans that test the same columns and ask many nodes each.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -35,6 +35,10 @@ pub struct CopyReport {
     /// Whether it is not built, and its node's disk has rejected a write of its fill, usually for lack of space.
     pub is_fill_rejected: bool,
     pub size: PartitionSize,
+    /// The containers that it covers, of those that its index does.
+    pub container_count: u32,
+    /// No query has read an older one from it for an hour.
+    pub oldest_used_container: Option<ContainerId>,
     /// The cores that its queries have used over the last seconds, and over the last minutes.
     pub recent_load: f64,
     pub sustained_load: f64,

@@ -93,7 +93,7 @@ impl RowIdSet {
     }
 
     pub fn to_intersection(&self, other: &Self) -> Self {
-        self.to_difference(&other.to_complement())
+        if other.contains_set(self) { self.clone() } else { self.to_difference(&other.to_complement()) }
     }
 
     pub fn to_difference(&self, other: &Self) -> Self {

@@ -27,7 +27,7 @@ const NODES_PER_MOVE: usize = 16;
 /// A partition has at most this many times its built copies, which supply the others and answer in their place.
 const MAX_GROWTH_FACTOR: usize = 3;
 /// Second copies are added up to the first share of the budget and removed past the second. The rest is for moves.
-const FILLED_BUDGET_SHARE: f64 = 0.94;
+pub const FILLED_BUDGET_SHARE: f64 = 0.94;
 const KEPT_BUDGET_SHARE: f64 = 0.97;
 /// A node is replaced after it has missed this many reviews in a row for each node that missed the latest, up to the
 /// maximum. Many misses at once usually mean overload, which new copies would add to.

@@ -15,7 +15,7 @@ mod selection;
 mod simulation;
 mod tree;
 
-pub use balance::{BalancePlan, Balancer, ClusterReport, MIN_COPY_COUNT};
+pub use balance::{BalancePlan, Balancer, ClusterReport, FILLED_BUDGET_SHARE, MIN_COPY_COUNT};
 pub use design::{
     IndexDesign, TableSample, can_serve_query, choose_table_sample_split, design_index, order_by_copy_count,
     place_index,

@@ -104,11 +104,10 @@ impl Simulation {
             CopyReport {
                 partition: partition.id,
                 is_built: is_built(&node),
-                is_fill_rejected: false,
                 size: PartitionSize { row_count: 1000, byte_count: PARTITION_BYTES, segment_count: 1 },
                 recent_load: get_share(&self.loads),
                 sustained_load: get_share(&self.sustained_loads),
-                idle_time: Duration::ZERO,
+                ..CopyReport::default()
             }
         };
         partitions.map(|(_, partition)| create_report(partition)).collect()

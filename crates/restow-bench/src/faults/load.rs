@@ -14,7 +14,7 @@ use restow_types::{Error, Result, TableSchema};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::{Options, appends, catalog, global_indexes, queries, races, reorganizations};
+use super::{Options, appends, catalog, global_indexes, index_coverage, queries, races, reorganizations};
 
 /// Longer than any single fault lasts.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -141,6 +141,8 @@ impl Load {
             .for_each(|worker| _ = workers.spawn(global_indexes::run_queries(worker)));
         create_workers("partition-change", 1)
             .for_each(|worker| _ = workers.spawn(global_indexes::run_changes(worker)));
+        create_workers("coverage-change", 1)
+            .for_each(|worker| _ = workers.spawn(index_coverage::run_changes(worker)));
         // Enough that the table log's leader refers readers to relays.
         create_workers("version", 40)
             .for_each(|worker| _ = workers.spawn(queries::run_version_reads(worker)));

@@ -4,6 +4,7 @@ mod appends;
 mod catalog;
 mod final_check;
 mod global_indexes;
+mod index_coverage;
 mod injection;
 mod kinds;
 mod load;

@@ -159,6 +159,8 @@ impl Worker {
                 .add_coverage("pages filtered locally after a rejection", summary.fallback_request_count);
             self.load.add_coverage("pages repeated after a failure", summary.retry_count);
             self.load.add_coverage("answers from global indexes", (summary.partitions_scanned > 0).into());
+            let uses_both_paths = summary.partitions_scanned > 0 && summary.containers_scanned > 0;
+            self.load.add_coverage("answers from partitions and containers", uses_both_paths.into());
             self.load.add_coverage("hedged pages", summary.hedged_request_count);
             Ok(Reply::Answered { version: get_version(&result)?, answer, row_id_checksum: row_ids.checksum })
         };

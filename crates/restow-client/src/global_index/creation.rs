@@ -1,11 +1,13 @@
 //! Plans the global indexes that recorded queries have earned, and the containers that each covers.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use restow_advisor::global::{
-    BalancePlan, ClusterReport, IndexCandidate, IndexDesign, MIN_COPY_COUNT, choose_extension, design_index,
-    list_candidates, order_by_copy_count, place_index, sum_classes,
+    BalancePlan, ClusterReport, FILLED_BUDGET_SHARE, IndexCandidate, IndexDesign, MIN_COPY_COUNT,
+    choose_extension, design_index, find_first_container, list_candidates, order_by_copy_count, place_index,
+    sum_classes,
 };
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_COUNT};
 use restow_types::{ColumnId, ContainerId, ErrorKind, GlobalIndex, GlobalIndexId, Result};
@@ -17,8 +19,15 @@ use crate::{AdvisorOptions, Client, TableSnapshot};
 /// Each reads a sample of the table, all at the same time.
 const MAX_DESIGNS_PER_REVIEW: usize = 3;
 
+/// The least and the greatest share of its rows that an index keeps when it gives up containers.
+const MIN_KEPT_SHARE: f64 = 0.5;
+const MAX_KEPT_SHARE: f64 = 0.98;
+/// Nodes need a while to delete those, and report the earlier size until then.
+const REDUCTION_INTERVAL: Duration = Duration::from_mins(10);
+
 #[derive(Default)]
 pub(super) struct CreationPlanner {
+    reduction_time: Option<Instant>,
     /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many.
     rejected_classes: HashMap<Vec<ColumnId>, f64>,
 }
@@ -34,7 +43,7 @@ struct IndexSpace {
 impl IndexSpace {
     /// Returns the bytes that each of two copies of further rows may take.
     fn get_duplicable_bytes(&self) -> f64 {
-        self.copy_budget / MIN_COPY_COUNT as f64 - self.used_bytes
+        FILLED_BUDGET_SHARE * self.copy_budget / MIN_COPY_COUNT as f64 - self.used_bytes
     }
 }
 
@@ -72,6 +81,12 @@ impl CreationPlanner {
         );
         if !candidates.is_empty() {
             return self.plan_creations(client, snapshot, reports, candidates, space, measure_bytes).await;
+        }
+        if self.reduction_time.is_none_or(|time| time.elapsed() >= REDUCTION_INTERVAL)
+            && let Some(change) = plan_reduction(snapshot, reports, &space, measure_bytes)
+        {
+            self.reduction_time = Some(Instant::now());
+            return Ok(vec![change]);
         }
         let mut changes = Vec::new();
         for index in indexes.indexes.iter().filter(|it| it.is_readable() && !it.excluded_row_ids.is_empty()) {
@@ -144,6 +159,39 @@ impl CreationPlanner {
         }
         Ok(changes)
     }
+}
+
+/// Makes room for two copies of each partition by giving up the oldest containers of an index for ranges, as far as no
+/// query reads them. It gives up others too if even the first copies do not fit.
+fn plan_reduction(
+    snapshot: &TableSnapshot,
+    reports: &ClusterReport,
+    space: &IndexSpace,
+    measure_bytes: impl Fn(&GlobalIndex) -> f64,
+) -> Option<GlobalIndexChange> {
+    let copies = reports.values().flatten().flat_map(|report| &report.copies);
+    let mut oldest_uses = HashMap::new();
+    for copy in copies.filter(|copy| copy.is_built) {
+        let oldest = oldest_uses.entry(copy.partition).or_insert(ContainerId::MAX);
+        *oldest = copy.oldest_used_container.unwrap_or(ContainerId::MAX).min(*oldest);
+    }
+    let reduce_index = |index: &GlobalIndex| {
+        let row_count = compute_covered_share(snapshot, index) * snapshot.get_row_count() as f64;
+        let find_container = |excess_bytes: f64| {
+            let share = (1.0 - excess_bytes / measure_bytes(index).max(1.0)).max(MIN_KEPT_SHARE);
+            (share < MAX_KEPT_SHARE).then(|| find_first_container(snapshot, share * row_count))
+        };
+        let uses = index.partitions.iter().map(|it| oldest_uses.get(&it.id).copied().unwrap_or_default());
+        let cold_end = find_container(-space.get_duplicable_bytes()).min(uses.min());
+        let first_container = cold_end.max(find_container(space.used_bytes - space.first_copy_budget))?;
+        let entries = snapshot.containers.iter().filter(|entry| entry.definition.id >= first_container);
+        let kept_count: u64 = entries.map(|entry| entry.publication.statistics.row_count).sum();
+        ((kept_count as f64) < MAX_KEPT_SHARE * row_count)
+            .then_some(GlobalIndexChange::SetCoverage { index: index.id, first_container })
+    };
+    // Organizers give only the indexes for ranges an order.
+    let indexes = snapshot.global_indexes.indexes.iter();
+    indexes.filter(|index| index.is_readable() && index.definition.order.is_some()).find_map(reduce_index)
 }
 
 async fn design_candidate(

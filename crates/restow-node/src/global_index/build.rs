@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -106,7 +106,8 @@ impl Fill {
             failures: Mutex::default(),
             pacer: shuffle.map(|_| Mutex::new(service.pacer)),
         };
-        try_join_all((0..CONCURRENT_SLICE_COUNT).map(|_| build.read_slices(permits))).await.map(drop)
+        // A slice that fails cancels no other, so an unreadable container leaves the newer ones covered.
+        join_all((0..CONCURRENT_SLICE_COUNT).map(|_| build.read_slices(permits))).await.into_iter().collect()
     }
 
     async fn list_all_sources(&self) -> Result<Vec<RowSource>> {

@@ -8,7 +8,9 @@ use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use restow_advisor::global::PartitionLoad;
 use restow_partition::PartitionStore;
-use restow_types::{CopyReport, GlobalIndexId, KeyRegion, PartitionId, RowIdSet};
+use restow_types::{CopyReport, GlobalIndexId, KeyRegion, MAX_CONTAINER_ROWS, PartitionId, RowIdSet};
+
+const COLD_SEGMENT_TIME: Duration = Duration::from_hours(1);
 
 pub struct PartitionCopy {
     pub id: PartitionId,
@@ -67,11 +69,22 @@ impl PartitionCopy {
         self.load.lock().list_queries()
     }
 
-    pub(super) fn create_report(&self) -> CopyReport {
+    pub(super) fn create_report(&self, indexed_row_ids: &RowIdSet) -> CopyReport {
         let report = self.load.lock().create_report(Instant::now());
-        let size = self.store.get_contents().measure_size();
+        let contents = self.store.get_contents();
         let is_built = self.is_built();
         let is_fill_rejected = !is_built && self.is_fill_rejected.load(Ordering::Relaxed);
-        CopyReport { partition: self.id, is_built, is_fill_rejected, size, ..report }
+        let covered = contents.get_coverage().to_intersection(indexed_row_ids).to_whole_containers();
+        let container_counts =
+            covered.get_ranges().iter().map(|range| (range.end - range.start) / MAX_CONTAINER_ROWS);
+        CopyReport {
+            partition: self.id,
+            is_built,
+            is_fill_rejected,
+            size: contents.measure_size(),
+            container_count: container_counts.sum::<u64>() as u32,
+            oldest_used_container: contents.find_oldest_used_container(COLD_SEGMENT_TIME),
+            ..report
+        }
     }
 }

@@ -24,7 +24,10 @@ impl FollowerState {
 
     /// Returns those of `row_ids` that `copy` must hold to count as built, and that its queries therefore wait for.
     pub fn select_required_rows(&self, copy: &PartitionCopy, row_ids: &RowIdSet) -> RowIdSet {
-        let row_ids = row_ids.to_difference(&copy.optional_row_ids.lock());
+        // No fill brings back rows that have expired since a query's version.
+        let row_ids = row_ids
+            .to_intersection(&self.outline.summary.row_ids)
+            .to_difference(&copy.optional_row_ids.lock());
         match self.find_index(copy) {
             Some(index) => row_ids.to_difference(&index.excluded_row_ids),
             None => row_ids,

@@ -248,14 +248,16 @@ impl GlobalIndexService {
             follower.read_state_for_query().await?;
         }
         let state = self.read_state(request.table, request.indexes_version).await?;
-        let copies = state.iter().flat_map(|state| state.copies.values());
+        let copies = state.iter().flat_map(|state| {
+            state.copies.values().map(|copy| copy.create_report(&state.list_indexed_rows(copy)))
+        });
         Ok(NodeIndexReport {
             classes: if request.lists_classes {
                 self.fan_out.list_classes(request.table)
             } else {
                 Vec::new()
             },
-            copies: copies.map(|copy| copy.create_report()).collect(),
+            copies: copies.collect(),
             cpu_time: cpu_time::ProcessTime::now().as_duration(),
             has_space: self.has_space_for_copies(),
             is_above_reserve: self.is_above_reserve(),

@@ -5,13 +5,13 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use restow_partition::{PartitionContents, Segment, compute_region};
+use restow_partition::{LookupKey, PartitionContents, Segment, compute_region};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
 use restow_protocol::page_payload::encode_batches;
 use restow_scan::{ArrayTarget, CompiledScan, PageOptions, ScanCursor, ScanStatistics, ScanTarget};
 use restow_scheduler::read_thread_cpu_time;
-use restow_types::{ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet};
+use restow_types::{ColumnId, ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, Value};
 
 use super::response_budget::Charge;
 use super::{QueryService, compile_scan, limit_page_options};
@@ -31,12 +31,19 @@ struct PartitionScan {
     compiled: Option<CompiledScan>,
     /// The tails that remain, by the index of their copy, and the segments that remain.
     tails: Vec<(usize, ScanCursor)>,
-    segments: Vec<(Segment, ScanCursor)>,
+    segments: Vec<SegmentScan>,
     batches: Vec<RecordBatch>,
     /// For `batches`, between pages.
     charge: Option<Charge>,
     statistics: ScanStatistics,
     service_time: Duration,
+}
+
+struct SegmentScan {
+    segment: Segment,
+    cursor: ScanCursor,
+    /// Those of a list of keys that pass the segment's filters.
+    keys: Option<(ColumnId, Vec<Value>)>,
 }
 
 pub(super) struct ScannedRows {
@@ -137,18 +144,28 @@ impl PartitionScan {
             let visible_row_ids = get_visible_row_ids(contents.get_tail_row_ids());
             ArrayTarget { columns: &copy.store.layout.columns, zones, cursor: *cursor, visible_row_ids }
         }));
-        let targets =
-            Vec::from_iter(self.segments.iter().map(|(Segment { row_ids, blocks }, cursor)| ScanTarget {
+        let targets = Vec::from_iter(self.segments.iter().map(
+            |SegmentScan { segment: Segment { row_ids, blocks }, cursor, keys }| ScanTarget {
                 cursor: *cursor,
+                possible_keys: keys.as_ref().map(|(column, keys)| (*column, &keys[..])),
                 visible_row_ids: get_visible_row_ids(row_ids),
                 ..ScanTarget::new(ContainerId(0), &blocks.manifest, blocks.store.as_ref())
-            }));
+            },
+        ));
         let page = compiled.scan_page_with_arrays(&tails, &targets, &service.cache, &options)?;
+        let now = Instant::now();
+        for (scan, (scanned_count, _)) in
+            self.segments.iter().zip(page.target_row_counts.iter().skip(tails.len()))
+        {
+            if *scanned_count > 0 && scan.cursor == ScanCursor::default() {
+                scan.segment.blocks.record_scan(now);
+            }
+        }
         let mut cursors = page.cursors.into_iter();
         let mut advance_cursor =
             |cursor: &mut ScanCursor| cursors.next().flatten().map(|it| *cursor = it).is_some();
         self.tails.retain_mut(|(_, cursor)| advance_cursor(cursor));
-        self.segments.retain_mut(|(_, cursor)| advance_cursor(cursor));
+        self.segments.retain_mut(|scan| advance_cursor(&mut scan.cursor));
         self.batches.extend(page.batches);
         self.statistics += page.statistics;
         let is_finished = self.tails.is_empty() && self.segments.is_empty();
@@ -183,7 +200,24 @@ impl PartitionScan {
                 .get_segments()
                 .iter()
                 .filter(|it| it.blocks.manifest.row_count > 0 && self.row_ids.overlaps_set(&it.row_ids));
-            self.segments.extend(segments.map(|segment| (segment.clone(), ScanCursor::default())));
+            let column = copy.store.layout.axes[0].column;
+            let keys = LookupKey::list_keys(&copy.store.layout, &copy.store.cell, |id| {
+                compiled.find_column_ranges(id)
+            });
+            let is_list = compiled.find_column_ranges(column).is_some_and(|ranges| ranges.len() > 1);
+            for segment in segments {
+                let mut possible_keys =
+                    keys.iter().flatten().filter(|key| segment.blocks.may_contain(key)).peekable();
+                if keys.is_none() || possible_keys.peek().is_some() {
+                    let keys = (keys.is_some() && is_list)
+                        .then(|| (column, possible_keys.map(|key| key.value.clone()).collect()));
+                    self.segments.push(SegmentScan {
+                        segment: segment.clone(),
+                        cursor: ScanCursor::default(),
+                        keys,
+                    });
+                }
+            }
         }
         // Top-k queries mostly want the newest rows, whose bound then prunes the others.
         self.segments.reverse();

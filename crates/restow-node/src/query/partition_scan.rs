@@ -90,7 +90,10 @@ impl QueryService {
         follower.record_scan_wait(queue_time.elapsed().saturating_sub(service_time));
         copies.iter().for_each(|(copy, _)| follower.flush_tail_if_due(copy));
         let cells = copies.iter().map(|(copy, _)| copy.store.cell.clone()).collect();
-        Ok((PartitionOutcome::Scanned(PartitionCoverage { cells, view, uncovered_row_ids, statistics }), payload))
+        Ok((
+            PartitionOutcome::Scanned(PartitionCoverage { cells, view, uncovered_row_ids, statistics }),
+            payload,
+        ))
     }
 
     async fn wait_for_coverage(
@@ -108,12 +111,13 @@ impl QueryService {
             let copy = state.copies.get(id).ok_or_else(create_error)?;
             let mut contents = copy.store.get_contents();
             while !contents.get_coverage().contains_set(row_ids) {
-                // No fill brings back rows that have expired since the query's version.
                 let is_built = copy.is_built();
-                if !(is_built || request.accepts_unbuilt_copies) || !state.outline.summary.row_ids.contains_set(row_ids) {
+                if !is_built && !request.accepts_unbuilt_copies {
                     return Err(create_error());
                 }
-                if !is_built || contents.get_coverage().contains_set(&state.select_required_rows(copy, row_ids)) {
+                if !is_built
+                    || contents.get_coverage().contains_set(&state.select_required_rows(copy, row_ids))
+                {
                     break;
                 }
                 // After `Unavailable` the client would scan the containers, which delays the rows even more.

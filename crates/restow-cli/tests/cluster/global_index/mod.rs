@@ -3,6 +3,7 @@
 mod builds;
 mod changes;
 mod command;
+mod coverage;
 mod disk_faults;
 mod failures;
 mod low_space;
@@ -155,6 +156,10 @@ impl Fixture {
     }
 
     async fn create_index(&self, nodes: [Vec<NodeId>; 4]) {
+        self.apply_changes(vec![self.plan_index(nodes).await]).await;
+    }
+
+    async fn plan_index(&self, nodes: [Vec<NodeId>; 4]) -> GlobalIndexChange {
         let schema = self.get_snapshot().await.schema.clone();
         let definition = GlobalIndexDefinition {
             axes: vec![KeyAxis { column: schema.find_column("key").unwrap().id, is_hashed: false }],
@@ -167,7 +172,7 @@ impl Fixture {
             tree.extend((index < 4).then_some(PartitionTreeNode::Split(point)));
             tree.push(PartitionTreeNode::Leaf(nodes));
         }
-        self.apply_changes(vec![GlobalIndexChange::Create { definition, tree }]).await;
+        GlobalIndexChange::Create { definition, tree }
     }
 
     /// Uses another client, so that `self.client` keeps its routes.

@@ -1,0 +1,173 @@
+//! A query reads the rows that an index covers from its partitions, and the others from the containers.
+
+use std::time::Duration;
+
+use restow_types::{ContainerId, DiskFault};
+
+use super::*;
+
+const CONTAINER_ROWS: i64 = 2000;
+/// Reads only the last two of the six containers, and all partitions.
+const NEWEST: &str = "SELECT count(*), sum(id) FROM events WHERE key >= 0 AND id >= 8000";
+const STATEMENTS: [&str; 5] = [
+    LOOKUP,
+    RANGE,
+    "SELECT id, _row_id FROM events WHERE key > 10 ORDER BY noise LIMIT 50",
+    "SELECT key / 100, count(DISTINCT id % 77), avg(id) FROM events WHERE key >= 0 GROUP BY 1",
+    "SELECT count(*) FROM events a JOIN events b ON a.id = b.id WHERE a.key = 260 AND b.key < 300",
+];
+
+/// Five containers are sealed, and the last is open.
+async fn start_with_rows() -> Fixture {
+    let options = ClusterOptions { enable_disk_faults: true, ..Default::default() };
+    let fixture = Fixture::start_with_fixed_layout(options).await;
+    fixture.create_table(CONTAINER_ROWS as u64).await;
+    for part in 0..11 {
+        fixture.append_ids(part * 1000..(part + 1) * 1000).await;
+    }
+    fixture
+}
+
+async fn start_with_index() -> Fixture {
+    let fixture = start_with_rows().await;
+    fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+    fixture
+}
+
+async fn set_coverage(fixture: &Fixture, first_container: u32) {
+    let index = fixture.get_snapshot().await.global_indexes.indexes[0].id;
+    let first_container = ContainerId(first_container);
+    fixture.apply_changes(vec![GlobalIndexChange::SetCoverage { index, first_container }]).await;
+}
+
+/// Checks every answer until one has read `expected_counts` of partitions and of containers.
+async fn wait_for_access_path(fixture: &Fixture, statement: &str, expected_counts: (u64, u64)) {
+    wait_until(&format!("{statement} reads {expected_counts:?} partitions and containers"), async || {
+        let summary = check_query(&fixture.client, statement).await.summary;
+        (summary.partitions_scanned, summary.containers_scanned) == expected_counts
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_gives_up_old_containers_and_takes_them_back() {
+    let fixture = start_with_index().await;
+    let old_version = fixture.get_snapshot().await.version;
+    // The open container stays covered.
+    for (first_container, expected_count) in [(3, 3), (9, 5), (2, 2), (0, 0)] {
+        set_coverage(&fixture, first_container).await;
+        let expected_rows = (11_000 - expected_count * CONTAINER_ROWS) as u64;
+        wait_until(&format!("the partitions hold {expected_rows} rows"), async || {
+            check_query(&fixture.client, RANGE).await;
+            let statuses = fixture.client.describe_global_indexes(&*fixture.get_snapshot().await).await;
+            let row_counts = statuses[0].copies.iter().flatten().map(|(_, copy)| copy.size.row_count);
+            row_counts.sum::<u64>() == expected_rows
+        })
+        .await;
+        wait_for_access_path(&fixture, RANGE, (4, expected_count as u64)).await;
+        wait_for_access_path(&fixture, NEWEST, (4, u64::from(expected_count == 5))).await;
+        for statement in STATEMENTS {
+            check_indexed_query(&fixture.client, statement).await;
+        }
+        check_indexed_query_at(&fixture.client, RANGE, Some(TableVersion(old_version.0 - 2))).await;
+        fixture.assert_copies_are_exact().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn partitions_that_cover_different_containers_give_each_row_once() {
+    let fixture = start_with_index().await;
+    set_coverage(&fixture, 3).await;
+    wait_for_access_path(&fixture, LOOKUP, (1, 3)).await;
+    fixture.cluster.set_disk_fault(1, Some(DiskFault::FreeSpace(1 << 20))).unwrap();
+    set_coverage(&fixture, 0).await;
+    wait_for_access_path(&fixture, "SELECT * FROM events WHERE key = 900", (1, 0)).await;
+    wait_for_access_path(&fixture, LOOKUP, (1, 3)).await;
+    wait_for_access_path(&fixture, RANGE, (4, 3)).await;
+    wait_for_access_path(&fixture, NEWEST, (4, 0)).await;
+    for statement in STATEMENTS {
+        check_indexed_query(&fixture.client, statement).await;
+    }
+    fixture.cluster.set_disk_fault(1, None).unwrap();
+    wait_for_access_path(&fixture, RANGE, (4, 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_index_serves_before_its_first_build_has_ended() {
+    let mut fixture = start_with_rows().await;
+    let snapshot = fixture.get_snapshot().await;
+    let change = fixture.plan_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+    fixture.cluster.kill_node(3);
+    fixture.client.change_global_indexes(snapshot.id, snapshot.version, vec![change]).await.unwrap();
+    wait_for_access_path(&fixture, LOOKUP, (1, 0)).await;
+    wait_for_access_path(&fixture, RANGE, (0, 6)).await;
+    assert!(!fixture.get_snapshot().await.global_indexes.indexes[0].is_readable());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_built_again_answers_for_its_newest_rows() {
+    let fixture = start_with_index().await;
+    let partition = fixture.list_partitions().await[1].id;
+    fixture.cluster.set_disk_fault(0, Some(DiskFault::FreeSpace(1 << 30))).unwrap();
+    fixture.apply_changes(vec![GlobalIndexChange::SetNodes { partition, nodes: vec![NodeId(1)] }]).await;
+    let mut row_count = 11_000;
+    wait_until("a lookup reads the copy and the older containers", async || {
+        fixture.append_ids(row_count..row_count + 1000).await;
+        row_count += 1000;
+        let summary = check_query(&fixture.client, LOOKUP).await.summary;
+        summary.partitions_scanned == 1 && summary.containers_scanned >= 5
+    })
+    .await;
+    fixture.cluster.set_disk_fault(0, None).unwrap();
+    wait_for_access_path(&fixture, LOOKUP, (1, 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn uncovered_and_covered_containers_expire_whole() {
+    let fixture = start_with_index().await;
+    fixture.run_statement("ALTER TABLE events SET (retention = '2s')").await;
+    let change_table = async {
+        for part in 11.. {
+            fixture.append_ids(part * 1000..(part + 1) * 1000).await;
+            if part % 4 == 0 {
+                set_coverage(&fixture, part as u32 / 2 - 2).await;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    let statement = "SELECT id / 1000 AS part, count(*) FROM events WHERE key >= 0 GROUP BY part";
+    let client = fixture.cluster.create_client();
+    let run_queries = wait_until("an answer from both paths lacks the first ten containers", async || {
+        let answer = run_query(&client, statement, &SqlOptions::default()).await.unwrap();
+        let parse_part = |row: &String| row.strip_suffix("|1000").expect(row).parse::<usize>().unwrap();
+        let mut parts = Vec::from_iter(answer.rows.iter().map(parse_part));
+        parts.sort_unstable();
+        let Some(first) = parts.first().copied() else { return false };
+        assert!(first % 2 == 0 && parts.iter().copied().eq(first..first + parts.len()), "{answer:?}");
+        first >= 20 && answer.summary.partitions_scanned == 4 && answer.summary.containers_scanned > 0
+    });
+    tokio::select! {
+        () = change_table => {}
+        () = run_queries => {}
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_list_of_keys_scans_no_more_rows_for_each_than_one_key() {
+    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    fixture.create_table(1 << 24).await;
+    let rows = create_rows(0..2_000_000);
+    let keys = Int64Array::from_iter_values((0..2_000_000).map(|id| id % 20_000));
+    let columns = vec![rows["id"].clone(), Arc::new(keys), rows["noise"].clone()];
+    append_batch(&fixture.client, RecordBatch::try_new(rows.schema(), columns).unwrap()).await;
+    let arguments = ["global-index", "create", TABLE, "--key", "key", "--hash"];
+    crate::support::run_restow_json(&fixture.cluster, &arguments).await;
+    let keys = Vec::from_iter((0..50).map(|index| (index * 397).to_string())).join(",");
+    let answer =
+        check_indexed_query(&fixture.client, &format!("SELECT id FROM events WHERE key IN ({keys})")).await;
+    assert_eq!(answer.rows.len(), 5000);
+    assert!(answer.summary.scan.rows_scanned <= 50 * 2 * 1024, "{:?}", answer.summary);
+    // The filters answer for all but 0.5% of absent keys.
+    let absent = check_indexed_query(&fixture.client, "SELECT id FROM events WHERE key IN (20001, -5)").await;
+    assert_eq!((absent.rows.len(), absent.summary.scan.blocks_read), (0, 0));
+}
