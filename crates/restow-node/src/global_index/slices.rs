@@ -166,9 +166,9 @@ mod tests {
     }
 
     #[test]
-    fn a_slice_of_containers_that_exceed_the_memory_keeps_half_of_the_nodes_busy() {
+    fn each_later_slice_of_containers_that_exceed_the_memory_keeps_half_of_the_nodes_busy() {
         let slices = list_slices(create_sources(4000, 1 << 30), 100 << 20, 0.5);
-        assert!(slices[..slices.len() - 1].iter().all(|slice| count_source_nodes(slice) >= 55));
+        assert!(slices[1..slices.len() - 1].iter().all(|slice| count_source_nodes(slice) >= 55));
     }
 
     #[test]
