@@ -49,6 +49,19 @@ def client(cluster):
 
 
 @pytest.fixture(scope="session")
+def exchange_client(cluster):
+    """Like `client`, and runs on the nodes every operator that can run there."""
+    import restow
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RESTOW_EXCHANGES", "always")
+        python_client = restow.connect(cluster.cluster_file, organize=False)
+        python_client.sql("SELECT 1").to_arrow()
+    with python_client:
+        yield python_client
+
+
+@pytest.fixture(scope="session")
 def numbers(cluster):
     """Creates the table `numbers`, whose column `n` counts a million rows."""
     cluster.append_rows("numbers", pa.table({"n": range(1_000_000)}))

@@ -26,6 +26,11 @@ def events(cluster):
     return rows
 
 
+@pytest.fixture(autouse=True)
+def keep_queries_in_the_gateway(cluster, monkeypatch):
+    monkeypatch.setenv("RESTOW_EXCHANGES", "never")
+
+
 def start_limited_gateway(cluster, query_limit):
     options = ["--no-organize", "--memory-limit", "2GiB", "--query-memory-limit", query_limit]
     return start_gateway(cluster, *options)

@@ -14,7 +14,7 @@ use crate::catalog::NameValidator;
 use crate::client_group::GroupMember;
 use crate::global_index::RouteCache;
 use crate::organize::BackgroundOrganizer;
-use crate::scan::{Admission, OverflowPolicy, ScanResources};
+use crate::scan::{Admission, ExchangePolicy, OverflowPolicy, ScanResources};
 
 /// The environment variable that names the cluster file when the user passes none.
 pub const CLUSTER_FILE_VARIABLE: &str = "RESTOW_CLUSTER";
@@ -51,6 +51,7 @@ pub struct Client {
     pub(crate) shared: Arc<SharedState>,
     deadline: Option<Instant>,
     pub(crate) overflow_policy: OverflowPolicy,
+    pub(crate) exchange_policy: ExchangePolicy,
     pub(crate) allows_node_organizing: bool,
     /// Set in the clone that runs one query.
     pub(crate) admission: Option<Admission>,
@@ -130,6 +131,7 @@ impl Client {
             shared: Arc::new(shared),
             deadline: None,
             overflow_policy: OverflowPolicy::default(),
+            exchange_policy: ExchangePolicy::from_environment(),
             allows_node_organizing,
             admission: None,
             member: None,

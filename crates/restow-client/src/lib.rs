@@ -50,7 +50,9 @@ pub use restow_types::table::{
     ContainerEntry, GlobalIndexChange, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot,
 };
 pub use restow_types::{Error, ErrorCode, ErrorKind, Result};
-pub use scan::{OverflowPolicy, ScanOptions, ScanStream, ScanSummary, TableView};
+pub use scan::{
+    EXCHANGE_POLICY_VARIABLE, ExchangePolicy, OverflowPolicy, ScanOptions, ScanStream, ScanSummary, TableView,
+};
 pub use statement_commit::StatementCommit;
 pub use status::{DiskSummary, NodeReport, NodeSummary};
 pub use upload::{OpenOutcome, Receipt, ReorganizationRequest, Upload};

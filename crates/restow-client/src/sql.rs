@@ -1,5 +1,6 @@
 //! Runs SQL statements on the cluster. `restow-sql` plans them.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -10,7 +11,8 @@ use futures::StreamExt;
 use restow_sandbox::Program;
 use restow_scan::ScanPlan;
 use restow_sql::{
-    BatchStream, Database, RunningScan, SqlOptions, SqlResult, StatementDescription, TableReader, TableWriter,
+    BatchStream, Database, ExchangeJob, ExchangeOptions, RunningScan, SqlOptions, SqlResult,
+    StatementDescription, TableReader, TableWriter,
 };
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
 
@@ -85,6 +87,14 @@ impl Database for ClusterDatabase {
             Some(table) => Some(Box::new(table)),
             None => Some(Box::new(PredictedTable::open(&self.0, name)?)),
         }
+    }
+
+    fn get_exchange_options(&self) -> Option<ExchangeOptions> {
+        self.0.get_exchange_options()
+    }
+
+    async fn run_exchange(&self, job: ExchangeJob) -> Result<BatchStream> {
+        self.0.run_exchange(job).await
     }
 
     async fn has_table(&self, name: &str) -> Result<bool> {
@@ -213,6 +223,10 @@ impl TableReader for ClusterTable {
 
     fn iter_row_counts(&self) -> Box<dyn Iterator<Item = (ContainerId, u64)> + '_> {
         Box::new(self.view.iter_row_counts())
+    }
+
+    fn share_view(&self) -> Option<Arc<dyn Any + Send + Sync>> {
+        Some(Arc::new(self.view.clone()))
     }
 
     fn start_scan(

@@ -2,6 +2,7 @@
 
 pub mod container;
 pub mod directory;
+pub mod exchange;
 pub mod global_index;
 pub mod index_feed;
 pub mod index_shuffle;

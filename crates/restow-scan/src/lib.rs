@@ -34,7 +34,7 @@ mod summary;
 mod zone;
 mod zone_pruning;
 
-pub use aggregate::Accumulator;
+pub use aggregate::{Accumulator, PartialGroups, PartitionMerger, StreamSchema, sort_by_bucket};
 pub use cache::ScanCache;
 pub use compiled::CompiledScan;
 pub use expression::evaluate::compute_arithmetic;

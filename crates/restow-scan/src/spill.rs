@@ -4,17 +4,23 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+
+/// Spill files leave this much of a node's disk free, which is more than its appends need.
+const MIN_FREE_NODE_BYTES: u64 = 4 << 30;
 
 /// Limits the total size of the open [`SpillFile`]s of one query.
 #[derive(Debug)]
 pub struct SpillBudget {
     limit_bytes: u64,
     used_bytes: AtomicU64,
+    /// A directory on a node's disk. `None` is the temporary directory.
+    node_directory: Option<PathBuf>,
 }
 
-/// An append-only file in the temporary directory. It has one writer, and any number of concurrent readers.
+/// An append-only file in the directory of its budget. It has one writer, and any number of concurrent readers.
 pub struct SpillFile {
     file: File,
     length: AtomicU64,
@@ -23,10 +29,27 @@ pub struct SpillFile {
 
 impl SpillBudget {
     pub fn new(limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { limit_bytes, used_bytes: AtomicU64::new(0) })
+        Arc::new(Self { limit_bytes, used_bytes: AtomicU64::new(0), node_directory: None })
+    }
+
+    /// Returns a budget that only the free space of `directory` limits.
+    pub fn for_node(directory: PathBuf) -> Arc<Self> {
+        Arc::new(Self {
+            limit_bytes: u64::MAX,
+            used_bytes: AtomicU64::new(0),
+            node_directory: Some(directory),
+        })
     }
 
     fn reserve_bytes(&self, byte_count: u64) -> io::Result<()> {
+        if let Some(directory) = &self.node_directory {
+            let disk = rustix::fs::statvfs(directory)?;
+            if disk.f_bavail * disk.f_frsize < MIN_FREE_NODE_BYTES + byte_count {
+                let message =
+                    format!("spilling would leave a node under {MIN_FREE_NODE_BYTES} bytes of free space");
+                return Err(io::Error::new(io::ErrorKind::FileTooLarge, message));
+            }
+        }
         let add_bytes = |total: u64| total.checked_add(byte_count).filter(|total| *total <= self.limit_bytes);
         match self.used_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add_bytes) {
             Ok(_) => Ok(()),
@@ -44,7 +67,8 @@ impl SpillBudget {
 
 impl SpillFile {
     pub fn create(budget: Arc<SpillBudget>) -> io::Result<Self> {
-        Ok(Self { file: tempfile::tempfile()?, length: AtomicU64::new(0), budget })
+        let file = budget.node_directory.as_ref().map_or_else(tempfile::tempfile, tempfile::tempfile_in)?;
+        Ok(Self { file, length: AtomicU64::new(0), budget })
     }
 
     pub fn get_length(&self) -> u64 {

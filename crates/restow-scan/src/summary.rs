@@ -22,6 +22,11 @@ pub struct ScanSummary {
     pub partitions_scanned: u64,
     pub containers_scanned: u64,
     pub containers_pruned: u64,
+    /// Whether the scan has proved large, and the nodes merge its groups.
+    pub is_exchanged: bool,
+    /// The tasks that nodes ran for an exchange, and the bytes that those tasks passed on.
+    pub exchange_task_count: u64,
+    pub exchanged_bytes: u64,
 }
 
 impl AddAssign for ScanSummary {
@@ -36,5 +41,8 @@ impl AddAssign for ScanSummary {
         self.partitions_scanned += other.partitions_scanned;
         self.containers_scanned += other.containers_scanned;
         self.containers_pruned += other.containers_pruned;
+        self.is_exchanged |= other.is_exchanged;
+        self.exchange_task_count += other.exchange_task_count;
+        self.exchanged_bytes += other.exchanged_bytes;
     }
 }

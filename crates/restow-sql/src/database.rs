@@ -1,5 +1,6 @@
 //! What SQL needs of a cluster. `restow-client` implements it.
 
+use std::any::Any;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -12,6 +13,8 @@ use restow_sandbox::Program;
 use restow_scan::{ScanPlan, ScanSummary};
 use restow_types::table::{SchemaChange, TableOptions};
 use restow_types::{ContainerId, Error, Result, TableSchema, TableVersion};
+
+use crate::exchange::{ExchangeJob, ExchangeOptions};
 
 pub type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
@@ -28,6 +31,16 @@ pub trait Database: Send + Sync {
     /// may list no row counts. If the scan fails while the reader has no version, it has returned no row, and the
     /// caller opens the table in the ordinary way. Returns `None` for a table that gains nothing from this.
     async fn open_unversioned_table(&self, name: &str) -> Option<Box<dyn TableReader>>;
+
+    /// Returns `None` if every query runs in this process.
+    fn get_exchange_options(&self) -> Option<ExchangeOptions> {
+        None
+    }
+
+    /// Runs the stages of `job` on the nodes. The result depends on no node any more.
+    async fn run_exchange(&self, _job: ExchangeJob) -> Result<BatchStream> {
+        Err(Error::internal("the database has no exchanges"))
+    }
 
     async fn has_table(&self, name: &str) -> Result<bool>;
 
@@ -93,6 +106,11 @@ pub trait TableReader: Send + Sync {
 
     /// Returns the row count of each container, in `_row_id` order.
     fn iter_row_counts(&self) -> Box<dyn Iterator<Item = (ContainerId, u64)> + '_>;
+
+    /// Returns what [`Database::run_exchange`] needs to read this version, or `None` if it cannot.
+    fn share_view(&self) -> Option<Arc<dyn Any + Send + Sync>> {
+        None
+    }
 
     /// Starts a scan. The plan calls `programs` by index. With `no_pushdown`, it runs in this process.
     fn start_scan(

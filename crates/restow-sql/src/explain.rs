@@ -45,6 +45,12 @@ pub(crate) fn describe_scan(scan: &Scan) -> Vec<String> {
             statistics.request_count,
             statistics.retry_count
         ));
+        if statistics.exchange_task_count > 0 {
+            lines.push(format!(
+                "merged on the nodes: tasks={} exchanged_bytes={}",
+                statistics.exchange_task_count, statistics.exchanged_bytes
+            ));
+        }
         if statistics.partitions_scanned > 0 {
             lines.push(format!("global index: partitions_scanned={}", statistics.partitions_scanned));
         }

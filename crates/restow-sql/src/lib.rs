@@ -9,6 +9,7 @@ mod constant;
 mod database;
 mod description;
 mod direct;
+mod exchange;
 mod explain;
 mod general;
 mod insert;
@@ -47,9 +48,13 @@ use restow_types::{Error, ErrorKind, Result};
 pub use self::database::{BatchStream, Database, RunningScan, TableReader, TableWriter, run_until_deadline};
 pub use self::description::{StatementDescription, describe_statement};
 use self::direct::{DirectPlan, Literal, SimpleSelect, TemplateQuery};
+pub use self::exchange::{
+    ExchangeJob, ExchangeOptions, StageDescription, StageInput, StageScan, StageStatistics,
+};
 use self::general::GeneralPlan;
 pub use self::general::{
-    MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, install_scan_functions, measure_batch, parse_predicate,
+    MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, StageOperators, WorkerLimits, WorkerPlan,
+    compute_partitions, install_scan_functions, measure_batch, parse_predicate,
 };
 pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;
@@ -106,6 +111,7 @@ async fn parse_and_run(
     context: Arc<QueryContext>,
     table: Option<Arc<QueryTable>>,
 ) -> Result<SqlResult> {
+    context.record_statement(statement);
     match parameters::bind_parameters(parse::parse_statement(statement)?, &context.options.parameters)? {
         Statement::Query(query) => {
             let (plan, batches) = context.run_until_deadline(start_query(&query, &context, table)).await?;

@@ -24,6 +24,8 @@ pub(crate) struct QueryContext {
     pub limits: Arc<WorkLimits>,
     /// The value of `now()`.
     pub started_at: DateTime<Utc>,
+    /// Set before the general planner runs.
+    statement: OnceLock<String>,
     version: OnceLock<TableVersion>,
     /// The version and the row count of the commit of an `INSERT`.
     insertion: OnceLock<(TableVersion, u64)>,
@@ -43,11 +45,20 @@ pub(crate) struct QueryTable {
 
 impl QueryContext {
     pub fn new(database: Box<dyn Database>, options: &SqlOptions) -> Arc<Self> {
+        Self::with_start_time(database, options, Utc::now())
+    }
+
+    pub fn with_start_time(
+        database: Box<dyn Database>,
+        options: &SqlOptions,
+        started_at: DateTime<Utc>,
+    ) -> Arc<Self> {
         Arc::new(Self {
             limits: WorkLimits::new(database.get_deadline(), options.memory.clone()),
             database,
             options: options.clone(),
-            started_at: Utc::now(),
+            started_at,
+            statement: OnceLock::new(),
             version: OnceLock::new(),
             insertion: OnceLock::new(),
             scan_count: AtomicUsize::new(0),
@@ -64,6 +75,14 @@ impl QueryContext {
 
     pub async fn run_until_deadline<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {
         run_until_deadline(self.database.get_deadline(), operation).await
+    }
+
+    pub fn record_statement(&self, statement: &str) {
+        self.statement.get_or_init(|| statement.to_owned());
+    }
+
+    pub fn get_statement(&self) -> &str {
+        self.statement.get().map_or("", String::as_str)
     }
 
     /// Keeps the first version recorded.
@@ -90,6 +109,25 @@ impl QueryContext {
     pub fn track_scan(&self, scan: ScanId, summary: Arc<Mutex<ScanSummary>>) {
         self.options.memory.iter().for_each(|memory| memory.track_scan(summary.clone()));
         self.runs.lock().push((scan, summary));
+    }
+
+    pub fn count_runs(&self) -> usize {
+        self.runs.lock().len()
+    }
+
+    /// Stops counting the rows of the runs after the first `run_count`, which another plan reads again. Their requests
+    /// and bytes still count.
+    pub fn discard_scanned_rows(&self, run_count: usize) {
+        for (_, summary) in &mut self.runs.lock()[run_count..] {
+            // A task of the old plan may still update the old summary.
+            let ScanSummary { bytes_received, request_count, retry_count, .. } = *summary.lock();
+            *summary = Arc::new(Mutex::new(ScanSummary {
+                bytes_received,
+                request_count,
+                retry_count,
+                ..ScanSummary::default()
+            }));
+        }
     }
 
     /// Sums the runs of one scan, or of all. Returns `None` if there are none.

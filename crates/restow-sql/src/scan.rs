@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use restow_sandbox::Program;
 use restow_scan::{
     Aggregate, AggregateFunction, CompiledScan, Expression, GroupLimit, MAX_TOP_K_ROWS, ScanOutput, ScanPlan,
@@ -79,7 +80,14 @@ impl Scan {
         Ok(scan.batches)
     }
 
-    fn create_plan(&self) -> (ScanPlan, Vec<Arc<Program>>) {
+    /// Returns the statistics of a run that the nodes do without [`Self::execute`].
+    pub fn track_new_run(&self) -> Arc<Mutex<ScanSummary>> {
+        let summary = Arc::<Mutex<_>>::default();
+        self.table.query.track_scan(self.id, summary.clone());
+        summary
+    }
+
+    pub fn create_plan(&self) -> (ScanPlan, Vec<Arc<Program>>) {
         let options = &self.table.query.options;
         let schema = self.table.get_schema();
         let references = self.collect_references();

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use restow_client::{BackgroundOrganizer, OrganizeOptions};
+use restow_exchange::{WorkerResources, register_worker};
 use restow_format::raise_open_file_limit;
-use restow_node::{NodeOptions, OrganizerResources, get_network_thread_count, run_node};
+use restow_node::{ExchangeResources, NodeOptions, OrganizerResources, get_network_thread_count, run_node};
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::{ClusterConfig, LogFormat, NodeSettings};
 use restow_types::{Error, Result};
@@ -61,8 +62,17 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         data_directory: arguments.data_dir,
         listen_address: arguments.listen,
         create_organizer,
+        register_exchanges,
     };
     run_node(options).await
+}
+
+fn register_exchanges(resources: ExchangeResources, router: &mut restow_protocol::Router) {
+    let ExchangeResources { node, pool, open_container, cache, thread_count, memory_bytes, spill_directory } =
+        resources;
+    let resources =
+        WorkerResources { node, pool, open_container, cache, thread_count, memory_bytes, spill_directory };
+    register_worker(resources, router);
 }
 
 fn create_organizer(resources: OrganizerResources) -> Box<dyn Fn(TableLocation) + Send> {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use restow_protocol::RetryState;
 use restow_protocol::messages::query::{
@@ -19,12 +19,14 @@ use restow_protocol::messages::query::{
 };
 use restow_scan::{PageOptions, ResultMerger};
 use restow_scheduler::get_core_count;
+use restow_sql::{BatchStream, measure_batch};
 use restow_types::{Error, ErrorKind, NodeId, Result, RowIdSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::ScanSummary;
+use super::container_pruning::select_containers;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::throttle::ScanSlot;
+use super::{ExchangePolicy, ScanSummary};
 use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, TableRoutes};
 
 const MAX_RUNNING_REQUESTS: usize = 256;
@@ -42,6 +44,8 @@ const MIN_PART_DURATION: Duration = Duration::from_millis(1);
 const MAX_STRIPE_COUNT: u32 = 64;
 /// Divided among a scan's requests, so that a reader that stops holds about this much.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
+/// A grouping starts again on the nodes once its pages and their plans have this size, unless it is half done.
+const MIN_EXCHANGED_BYTES: u64 = 4 << 20;
 
 /// Pages that a process filters itself because nodes are busy. Its cores may be those of the nodes.
 static FALLBACK_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(get_core_count().div_ceil(4)));
@@ -78,7 +82,20 @@ pub(super) struct ScanDriver {
     service_time: Duration,
     /// The rows of the containers, until the page that samples them has arrived.
     sampled_row_count: Option<u64>,
+    /// `None` unless the nodes may still take over the merge of the groups.
+    merge_progress: Option<MergeProgress>,
+    /// The result, once they have.
+    exchanged_batches: Option<BatchStream>,
     pub summary: Arc<Mutex<ScanSummary>>,
+}
+
+/// What merging the groups in this process has cost, and how far it has got.
+#[derive(Default)]
+struct MergeProgress {
+    byte_count: u64,
+    total_row_count: u64,
+    /// The rows of the finished tasks, pruned ones included.
+    finished_row_count: u64,
 }
 
 impl ScanDriver {
@@ -101,6 +118,8 @@ impl ScanDriver {
             output: VecDeque::new(),
             service_time: Duration::ZERO,
             sampled_row_count: None,
+            merge_progress: None,
+            exchanged_batches: None,
             summary: Arc::default(),
         })
     }
@@ -109,7 +128,7 @@ impl ScanDriver {
     async fn scan_global_index(&mut self, routes: Arc<TableRoutes>) -> Result<Option<Vec<ScanTask>>> {
         let reader = &*self.reader;
         let PageReader { client, view, compiled, plan, program_binaries, .. } = reader;
-        let tasks = LazyLock::new(|| reader.select_containers());
+        let tasks = LazyLock::new(|| select_containers(&reader.view, &reader.compiled));
         let list_rows = || RowIdSet::for_containers(tasks.iter().map(|task| task.manifest.container));
         let summary = &self.summary;
         let scan = IndexScan {
@@ -164,13 +183,20 @@ impl ScanDriver {
         let routes = self.routes.take().filter(|it| it.choose_partitions(&self.reader.compiled).is_some());
         let tasks = match routes {
             Some(routes) => Box::pin(self.scan_global_index(routes)).await?,
-            None => Some(self.reader.select_containers()),
+            None => Some(select_containers(&self.reader.view, &self.reader.compiled)),
         };
         let Some(tasks) = tasks else { return Ok(()) };
         let PageReader { view, compiled, is_local, .. } = &*self.reader;
         if !is_local && tasks.len() < LONG_SCAN_PARALLELISM && compiled.reads_most_rows() {
             let row_counts = tasks.iter().map(|task| view.get_entry(task).publication.statistics.row_count);
             self.sampled_row_count = Some(row_counts.sum()).filter(|count| *count >= MIN_SAMPLED_SCAN_ROWS);
+        }
+        if !is_local
+            && compiled.has_partial_groups()
+            && self.reader.client.exchange_policy != ExchangePolicy::Never
+        {
+            let total_row_count = tasks.iter().map(|task| view.get_row_count(view.get_entry(task))).sum();
+            self.merge_progress = Some(MergeProgress { total_row_count, ..MergeProgress::default() });
         }
         let mut summary = self.summary.lock();
         summary.containers_scanned = tasks.len() as u64;
@@ -198,6 +224,9 @@ impl ScanDriver {
             self.start_scan().await?;
         }
         while self.output.is_empty() && self.merger.is_some() {
+            if self.is_exchange_due() && Box::pin(self.start_exchange()).await? {
+                break;
+            }
             if self.running_requests.is_empty()
                 && !self.queued_requests.is_empty()
                 && std::mem::take(&mut self.needs_slot)
@@ -214,6 +243,9 @@ impl ScanDriver {
                 None => self.take_merged_batches().await?,
             }
         }
+        if let Some(batches) = &mut self.exchanged_batches {
+            return batches.try_next().await;
+        }
         // Polling sends the next requests, so that nodes scan while the caller processes this batch.
         self.start_requests();
         if self.early_result.is_none()
@@ -226,6 +258,28 @@ impl ScanDriver {
             self.fallback_permit = None;
         }
         Ok(self.output.pop_front())
+    }
+
+    fn is_exchange_due(&self) -> bool {
+        let Some(progress) = &self.merge_progress else { return false };
+        let count_done_rows = || progress.finished_row_count.max(self.summary.lock().scan.rows_scanned);
+        self.reader.client.exchange_policy == ExchangePolicy::Always
+            || progress.byte_count >= MIN_EXCHANGED_BYTES && count_done_rows() <= progress.total_row_count / 2
+    }
+
+    /// Returns false if the exchange has failed. The pages then continue where they were.
+    async fn start_exchange(&mut self) -> Result<bool> {
+        self.merge_progress = None;
+        self.summary.lock().is_exchanged = true;
+        self.exchanged_batches = self.reader.aggregate_on_nodes(&self.summary).await?;
+        self.retry_deadline = self.reader.client.get_call_deadline();
+        if self.exchanged_batches.is_some() {
+            self.merger = None;
+            self.fallback_permit = None;
+            self.queued_requests.clear();
+            self.running_requests.clear();
+        }
+        Ok(self.exchanged_batches.is_some())
     }
 
     async fn wait_for_result(&mut self) -> Result<Option<PageResult>> {
@@ -286,7 +340,13 @@ impl ScanDriver {
         let mut rejected_tasks = Vec::new();
         for (task, outcome) in tasks.into_iter().zip(page.response.outcomes) {
             match outcome {
-                Ok(None) => {}
+                Ok(None) => {
+                    if let Some(progress) = &mut self.merge_progress {
+                        let view = &self.reader.view;
+                        progress.finished_row_count +=
+                            view.get_row_count(view.get_entry(&task)) / u64::from(task.stripe.count);
+                    }
+                }
                 Ok(Some(cursor)) => unfinished_tasks.push(ScanTask { cursor, ..task }),
                 Err(error) => {
                     retry.record_failure(node, error)?;
@@ -302,6 +362,10 @@ impl ScanDriver {
             summary.bytes_received += page.byte_count;
             summary.hedged_request_count += u64::from(page.is_hedged);
             summary.retry_count += u64::from(!rejected_tasks.is_empty());
+        }
+        if let Some(progress) = &mut self.merge_progress {
+            progress.byte_count +=
+                (self.reader.plan.len() + page.batches.iter().map(measure_batch).sum::<usize>()) as u64;
         }
         if let Some(merger) = &mut self.merger {
             for batch in page.batches {

@@ -2,6 +2,7 @@
 
 mod container_pruning;
 mod driver;
+mod exchange;
 mod hedge;
 mod page;
 mod predicted_table;
@@ -29,6 +30,7 @@ use restow_scheduler::LoadConfig;
 use restow_types::{ContentHash, Manifest, Result, serialize};
 use tokio::sync::Semaphore;
 
+pub use exchange::{EXCHANGE_POLICY_VARIABLE, ExchangePolicy};
 pub(crate) use predicted_table::PredictedTable;
 pub use restow_scan::ScanSummary;
 pub use table_view::TableView;

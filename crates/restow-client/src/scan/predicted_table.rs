@@ -2,6 +2,7 @@
 //!
 //! No row and no error of the scan is returned before the confirmation (promise P3). See journal/version-reads.md.
 
+use std::any::Any;
 use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -123,6 +124,10 @@ impl TableReader for PredictedTable {
 
     fn iter_row_counts(&self) -> Box<dyn Iterator<Item = (ContainerId, u64)> + '_> {
         Box::new(self.0.view.iter_row_counts())
+    }
+
+    fn share_view(&self) -> Option<Arc<dyn Any + Send + Sync>> {
+        self.get_version().map(|_| Arc::new(self.0.view.clone()) as _)
     }
 
     fn start_scan(

@@ -31,6 +31,8 @@ pub enum MemoryUse {
     PartitionBuilds,
     /// The node's own organizer, which is a running job.
     Organizer,
+    /// The operators and the outputs of the tasks of large queries. The caches shrink to make room for them.
+    Exchanges,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -68,7 +70,7 @@ impl MemoryLimit {
 
     pub fn get_share(self, memory_use: MemoryUse) -> u64 {
         let percentage = match memory_use {
-            MemoryUse::ChunkCache => 25,
+            MemoryUse::ChunkCache | MemoryUse::Exchanges => 25,
             MemoryUse::Organizer => 20,
             MemoryUse::Requests | MemoryUse::Responses | MemoryUse::Pushes => 10,
             MemoryUse::MetadataCache => 8,

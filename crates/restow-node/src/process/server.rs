@@ -26,6 +26,7 @@ use crate::process::disk::Disk;
 use crate::process::http::HttpService;
 use crate::process::memory::{MemoryLimit, MemoryUse, count_nodes_on_host, disable_huge_pages};
 use crate::query::QueryService;
+use crate::query::exchange_resources::ExchangeRegistrar;
 use crate::repair::{Announcements, start_topology_service};
 use crate::replicas::ReplicaManager;
 use crate::table_log::TableLogService;
@@ -47,6 +48,7 @@ pub struct NodeOptions {
     pub data_directory: Option<PathBuf>,
     pub listen_address: Option<String>,
     pub create_organizer: OrganizerFactory,
+    pub register_exchanges: ExchangeRegistrar,
 }
 
 /// Returns the number of workers for the runtime of node `name`: half of its share of the host's cores, and two
@@ -61,7 +63,8 @@ pub fn get_network_thread_count(config: &ClusterConfig, name: &str) -> usize {
 ///
 /// A node has no shutdown step: everything that it acknowledges is already durable, so the process just exits.
 pub async fn run_node(options: NodeOptions) -> Result<()> {
-    let NodeOptions { config, name, data_directory, listen_address, create_organizer } = options;
+    let NodeOptions { config, name, data_directory, listen_address, create_organizer, register_exchanges } =
+        options;
     let entry = config.cluster.nodes.iter().find(|entry| entry.name == name).ok_or_else(|| {
         let names: Vec<_> = config.cluster.nodes.iter().map(|entry| entry.name.as_str()).collect();
         Error::invalid_input(format!("--name is {name:?}; the configured nodes are {}", names.join(", ")))
@@ -108,8 +111,14 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let authenticator = Arc::clone(&identity.authenticator);
     let access_file = data_directory.access_file.clone();
     tokio::spawn(synchronize_access(Arc::clone(&node), Arc::clone(&authenticator), access_file));
-    let mut router =
-        start_services(Arc::clone(&node), &data_directory, authenticator, create_organizer).await?;
+    let mut router = start_services(
+        Arc::clone(&node),
+        &data_directory,
+        authenticator,
+        create_organizer,
+        register_exchanges,
+    )
+    .await?;
     crate::recovery::RecoveryService::register_handlers(&node, identity.connected_nodes.clone(), &mut router);
     tracing::info!("{name} is listening on {address}");
     restow_protocol::serve(listener, identity, router).await;
@@ -137,6 +146,7 @@ async fn start_services(
     data_directory: &DataDirectory,
     authenticator: Arc<Authenticator>,
     create_organizer: OrganizerFactory,
+    register_exchanges: ExchangeRegistrar,
 ) -> Result<Router> {
     let mut router = Router::default();
     let memory_limit = node.memory_limit;
@@ -166,6 +176,7 @@ async fn start_services(
         data_directory.partition_directory.clone(),
     );
     queries.register_handlers(&mut router);
+    register_exchanges(queries.create_exchange_resources(&node), &mut router);
     if !node.config.no_merge {
         tokio::spawn(organize_unclaimed_tables(
             Arc::clone(&node),

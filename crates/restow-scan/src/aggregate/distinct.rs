@@ -203,7 +203,7 @@ pub(super) fn expand_lists(
 }
 
 /// Returns the rows in the order of their `buckets`, and the offset of each bucket followed by the row count.
-pub(super) fn sort_by_bucket(buckets: &[u32], bucket_count: usize) -> (UInt32Array, Vec<usize>) {
+pub fn sort_by_bucket(buckets: &[u32], bucket_count: usize) -> (UInt32Array, Vec<usize>) {
     let mut offsets = vec![0; bucket_count + 2];
     buckets.iter().for_each(|bucket| offsets[*bucket as usize + 2] += 1);
     (2..offsets.len()).for_each(|index| offsets[index] += offsets[index - 1]);

@@ -40,17 +40,17 @@ pub(crate) struct AggregateMerger {
 }
 
 #[derive(Clone)]
-struct GroupSchema {
-    key_types: Vec<ColumnType>,
+pub(super) struct GroupSchema {
+    pub key_types: Vec<ColumnType>,
     /// Each function with its input type.
     aggregates: Vec<(AggregateFunction, ColumnType)>,
     /// Whether a page has lists of values in place of the last key.
     has_lists: bool,
 }
 
-struct MergeTable {
+pub(super) struct MergeTable {
     groups: GroupTable,
-    accumulators: Vec<Accumulator>,
+    pub accumulators: Vec<Accumulator>,
 }
 
 struct GroupMerger {
@@ -74,17 +74,10 @@ impl AggregateMerger {
         max_buffered_bytes: usize,
         spill_budget: &Arc<SpillBudget>,
     ) -> Result<Self> {
-        let key_types = aggregation.list_key_types();
-        let aggregates = aggregation.list_input_types();
-        let mut distinct_pairs = Vec::new();
-        for (index, (function, input_type)) in aggregates.iter().enumerate() {
-            if *function == AggregateFunction::CountDistinct {
-                let key_types = key_types.iter().chain([input_type]).cloned().collect();
-                let schema = GroupSchema { key_types, aggregates: Vec::new(), has_lists: true };
-                distinct_pairs.push((index, GroupMerger::new(schema, spill_budget)?));
-            }
-        }
-        let groups = GroupMerger::new(GroupSchema { key_types, aggregates, has_lists: false }, spill_budget)?;
+        let (groups, pairs) = GroupSchema::for_aggregation(aggregation);
+        let create_merger = |(index, schema)| Ok((index, GroupMerger::new(schema, spill_budget)?));
+        let distinct_pairs = pairs.into_iter().map(create_merger).collect::<Result<_>>()?;
+        let groups = GroupMerger::new(groups, spill_budget)?;
         Ok(Self { groups, distinct_pairs, limit: aggregation.limit.clone(), max_buffered_bytes })
     }
 
@@ -135,7 +128,21 @@ impl AggregateMerger {
 }
 
 impl GroupSchema {
-    fn create_table(&self) -> Result<MergeTable> {
+    /// Returns the schema of the groups and, with its index among the aggregates, that of each `count(DISTINCT x)`.
+    pub fn for_aggregation(aggregation: &Aggregation) -> (Self, Vec<(usize, Self)>) {
+        let key_types = aggregation.list_key_types();
+        let aggregates = aggregation.list_input_types();
+        let mut distinct_pairs = Vec::new();
+        for (index, (function, input_type)) in aggregates.iter().enumerate() {
+            if *function == AggregateFunction::CountDistinct {
+                let key_types = key_types.iter().chain([input_type]).cloned().collect();
+                distinct_pairs.push((index, Self { key_types, aggregates: Vec::new(), has_lists: true }));
+            }
+        }
+        (Self { key_types, aggregates, has_lists: false }, distinct_pairs)
+    }
+
+    pub fn create_table(&self) -> Result<MergeTable> {
         let accumulators =
             self.aggregates.iter().map(|(function, input_type)| Accumulator::new(*function, input_type));
         Ok(MergeTable {
@@ -144,7 +151,7 @@ impl GroupSchema {
         })
     }
 
-    fn expand_page(&self, page: Columns) -> Result<Columns> {
+    pub fn expand_page(&self, page: Columns) -> Result<Columns> {
         match (page.split_last(), self.key_types.last()) {
             (Some((lists, keys)), Some(value_type)) if self.has_lists => {
                 expand_lists(keys, lists, value_type)
@@ -153,7 +160,7 @@ impl GroupSchema {
         }
     }
 
-    fn count_pairs(&self, pairs: MergeTable, aggregate_index: usize) -> Result<Columns> {
+    pub fn count_pairs(&self, pairs: MergeTable, aggregate_index: usize) -> Result<Columns> {
         let pair_count = pairs.groups.get_group_count();
         let mut keys = Vec::new();
         if !self.key_types.is_empty() {
@@ -195,7 +202,12 @@ impl GroupSchema {
 }
 
 impl MergeTable {
-    fn merge_states(&mut self, columns: &[ArrayRef]) -> Result<()> {
+    pub fn get_memory_size(&self) -> usize {
+        self.groups.get_memory_size()
+            + self.accumulators.iter().map(Accumulator::get_memory_size).sum::<usize>()
+    }
+
+    pub fn merge_states(&mut self, columns: &[ArrayRef]) -> Result<()> {
         let (keys, states) = columns.split_at(columns.len() - self.accumulators.len());
         let group_indices = self.groups.add_rows(keys)?;
         let group_count = self.groups.get_group_count();
@@ -206,7 +218,7 @@ impl MergeTable {
     }
 
     /// Returns the keys, then what `take` returns for each aggregate: its states or its results.
-    fn into_columns(mut self, take: fn(&mut Accumulator, usize) -> Result<ArrayRef>) -> Result<Columns> {
+    pub fn into_columns(mut self, take: fn(&mut Accumulator, usize) -> Result<ArrayRef>) -> Result<Columns> {
         let group_count = self.groups.get_group_count();
         let mut columns = self.groups.into_key_arrays(&WorkBudget::unlimited())?;
         for accumulator in &mut self.accumulators {

@@ -3,6 +3,7 @@
 mod accumulator;
 mod dense_set;
 mod distinct;
+mod exchange;
 mod few_groups;
 mod first_rows;
 mod float_split;
@@ -24,6 +25,8 @@ use std::sync::Arc;
 pub use accumulator::Accumulator;
 use arrow::array::{ArrayRef, Int64Array, NullArray};
 use distinct::DistinctValues;
+pub use distinct::sort_by_bucket;
+pub use exchange::{PartialGroups, PartitionMerger, StreamSchema};
 use first_rows::FirstRowFilter;
 pub(crate) use groups::GroupTable;
 use keys::has_variable_width;
@@ -38,7 +41,7 @@ use crate::expression::compile::{Compiler, Node, Operation, check_limit};
 use crate::expression::evaluate::Evaluator;
 use crate::row_builder::RowBuilder;
 use crate::zone::Zone;
-use crate::{Aggregate, AggregateFunction, Expression, GroupLimit, MAX_TOP_K_ROWS, WorkBudget};
+use crate::{Aggregate, AggregateFunction, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, WorkBudget};
 
 /// Limits the keys and states of a page on a node to 32 MiB.
 const STATE_BYTE_WORK: u64 = 8;
@@ -201,11 +204,9 @@ impl PartialState {
     }
 }
 
-impl Aggregation {
-    /// Every key and aggregate may copy the strings of a batch, so a page's size is checked after each of them.
-    fn check_page_size(&self, byte_count: usize) -> Result<()> {
-        WorkBudget::new(self.work_limit).charge_work(byte_count as u64 * STATE_BYTE_WORK)
-    }
+/// Every key and aggregate may copy the strings of a batch, so a page's size is checked after each of them.
+fn check_page_size(byte_count: usize, work_limit: u64) -> Result<()> {
+    WorkBudget::new(work_limit).charge_work(byte_count as u64 * STATE_BYTE_WORK)
 }
 
 /// The groups and states of one page.
@@ -216,6 +217,8 @@ pub(crate) struct Aggregator {
     states: Vec<PartialState>,
     /// Rows are aggregated in batches, which amortizes the cost per call and per group.
     pending_rows: RowBuilder,
+    /// That of the plan, unless the page may be larger than that allows.
+    page_work_limit: u64,
 }
 
 impl Aggregator {
@@ -241,7 +244,7 @@ impl Aggregator {
             .map(create_state)
             .collect::<Result<_>>()?;
         let memoized_keys = aggregation.keys.iter().map(|key| MemoizedKey::new(key, columns)).collect();
-        Ok(Self { groups, memoized_keys, states, pending_rows })
+        Ok(Self { groups, memoized_keys, states, pending_rows, page_work_limit: aggregation.work_limit })
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -258,29 +261,31 @@ impl Aggregator {
         aggregation: &Aggregation,
         columns: &BlockColumns,
         zones: &[Zone],
-        max_group_count: u64,
+        options: &PageOptions,
     ) -> Result<()> {
+        let size_limit = options.max_bytes.saturating_mul(2 * STATE_BYTE_WORK);
+        self.page_work_limit = aggregation.work_limit.max(size_limit);
         for (position, key) in aggregation.keys.iter().enumerate() {
             add_chunk(&mut self.groups, position, get_dictionary_slot(key), columns, &zones[0])?;
-            aggregation.check_page_size(self.groups.get_memory_size())?;
+            check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }
         let mut byte_count = self.groups.get_memory_size();
         for key in self.memoized_keys.iter_mut().flatten().filter(|key| key.reads_strings()) {
             add_chunk(&mut key.inputs, 0, Some(key.slot), columns, &zones[0])?;
             byte_count += key.inputs.get_memory_size();
-            aggregation.check_page_size(byte_count)?;
+            check_page_size(byte_count, self.page_work_limit)?;
         }
         for (state, (_, argument)) in self.states.iter_mut().zip(&aggregation.aggregates) {
             if let (PartialState::Distinct(distinct), Some(argument)) = (state, argument) {
                 add_chunk(&mut distinct.pairs, 0, get_dictionary_slot(argument), columns, &zones[0])?;
                 byte_count += distinct.get_memory_size();
-                aggregation.check_page_size(byte_count)?;
+                check_page_size(byte_count, self.page_work_limit)?;
             }
         }
         self.pending_rows.append_zone(columns, zones)?;
         let group_count_bound = (self.get_group_count() + self.pending_rows.get_row_count()) as u64;
         if self.pending_rows.has_full_batch()
-            || group_count_bound >= max_group_count
+            || group_count_bound >= options.max_group_count
             || self.memoized_keys.iter().flatten().any(MemoizedKey::is_full)
         {
             self.aggregate_pending_rows(aggregation)
@@ -326,7 +331,7 @@ impl Aggregator {
             } else if get_dictionary_slot(key).is_none() {
                 self.groups.add_key_values(position, &evaluator.evaluate_rows(key, None)?);
             }
-            aggregation.check_page_size(self.groups.get_memory_size())?;
+            check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }
         let group_indices = self.groups.assign_groups(rows.row_count)?;
         let group_count = self.groups.get_group_count();
@@ -355,7 +360,7 @@ impl Aggregator {
                 }
             }
             byte_count += state.get_memory_size();
-            aggregation.check_page_size(byte_count)?;
+            check_page_size(byte_count, self.page_work_limit)?;
         }
         Ok(())
     }
@@ -364,7 +369,7 @@ impl Aggregator {
     pub fn into_columns(mut self, aggregation: &Aggregation) -> Result<Vec<ArrayRef>> {
         self.aggregate_pending_rows(aggregation)?;
         let group_count = self.groups.get_group_count();
-        let budget = WorkBudget::new(aggregation.work_limit);
+        let budget = WorkBudget::new(self.page_work_limit);
         let mut columns = self.groups.into_key_arrays(&budget)?;
         for state in self.states {
             columns.push(match state {

@@ -85,7 +85,7 @@ impl OutputBuffer {
     pub fn add_zone(&mut self, columns: &BlockColumns, zones: &[Zone], options: &PageOptions) -> Result<()> {
         match (&self.plan.kind, &mut self.aggregator) {
             (OutputKind::Aggregates(aggregation), Some(aggregator)) => {
-                aggregator.add_zone(aggregation, columns, zones, options.max_group_count)
+                aggregator.add_zone(aggregation, columns, zones, options)
             }
             (OutputKind::TopK(_), _) => {
                 self.pending_rows.append_zone(columns, &zones[..1])?;

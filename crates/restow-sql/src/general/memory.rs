@@ -73,6 +73,11 @@ impl QueryMemory {
         }
     }
 
+    /// Replaces the limit on the spilled bytes, and the directory of the spill files.
+    pub fn with_spill_budget(self, spill_budget: Arc<SpillBudget>) -> Self {
+        Self { spill_budget, ..self }
+    }
+
     /// Makes the query's running computations fail with `error`, without waiting until they yield.
     pub fn cancel_query(&self, error: Error) {
         _ = self.cancellation.set(error);

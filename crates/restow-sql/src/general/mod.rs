@@ -5,7 +5,7 @@
 //! analyzes, [`overflow`] checks arithmetic and casts, DataFusion optimizes, [`pushdown`] moves work into scans,
 //! [`guards`] orders what can fail, [`row_order`] makes the order of rows independent of the layout where it can
 //! show, [`floats`] applies the float order of invariant I7, and [`physical`] keeps execution on one partition
-//! with stable sorts.
+//! with stable sorts. [`stages`] runs the large part of a pushed-down plan on the nodes.
 
 mod accumulators;
 mod aggregates;
@@ -72,6 +72,7 @@ mod session;
 mod shape;
 mod sorted_aggregate;
 mod spill_files;
+mod stages;
 mod stored_numbers;
 mod subplans;
 mod subqueries;
@@ -88,8 +89,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, DataFusionError};
+use datafusion::execution::TaskContext;
 use datafusion::logical_expr::LogicalPlan;
-
 use datafusion::physical_plan::{ExecutionPlan, displayable};
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Query, Statement};
@@ -107,6 +108,8 @@ pub use self::predicate::parse_predicate;
 pub(crate) use self::reusable::ReusablePlan;
 use self::scan_exec::ScanExec;
 use self::session::{Catalog, SESSION};
+use self::stages::{DistributablePlan, SubplanLog};
+pub use self::stages::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
 use self::subplans::SubplanRunner;
 use super::explain::describe_scan;
 use super::query::{QueryContext, QueryTable};
@@ -119,6 +122,8 @@ pub(super) struct GeneralPlan {
     root: Arc<dyn ExecutionPlan>,
     /// The plans that ran during planning.
     subplans: Vec<Arc<dyn ExecutionPlan>>,
+    /// `None` if the whole query runs in this process.
+    distributable: Option<Arc<DistributablePlan>>,
     memory: Arc<QueryMemory>,
 }
 
@@ -147,22 +152,52 @@ async fn create_plan(
     runs_subplans: bool,
 ) -> Result<GeneralPlan> {
     let (query, resolved) = resolve_query(query, context, opened_table).await?;
+    let exchange_options = DistributablePlan::find_options(context, &resolved.tables);
+    let subplan_log = runs_subplans.then(|| SubplanLog::new(exchange_options));
+    let PushedQuery { plan, schema, origins, subplans } =
+        push_down_query(query, &resolved, context, subplan_log.clone()).await?;
+    let distributable =
+        subplan_log.and_then(|log| DistributablePlan::new(&plan, context, &resolved.tables, log));
+    let root = create_physical_plan(plan).await.map_err(convert_planning_error)?;
+    Ok(GeneralPlan {
+        schema,
+        origins,
+        root,
+        subplans,
+        distributable,
+        memory: context.limits.get_memory().clone(),
+    })
+}
+
+/// A logical plan whose scans are pushed down.
+struct PushedQuery {
+    plan: LogicalPlan,
+    schema: SchemaRef,
+    origins: Vec<Origin>,
+    subplans: Vec<Arc<dyn ExecutionPlan>>,
+}
+
+/// The client and the nodes must derive the same plan. Without `subplan_log`, no subplan runs.
+async fn push_down_query(
+    query: Query,
+    resolved: &Resolution,
+    context: &Arc<QueryContext>,
+    subplan_log: Option<Arc<SubplanLog>>,
+) -> Result<PushedQuery> {
     let state = OptimizerState::new(context.started_at);
     let (plan, origins) =
         create_logical_plan(query, &resolved.get_catalog(context), &state).map_err(convert_planning_error)?;
     let schema = resolved.create_result_schema(plan.schema());
     let plan = join_order::reorder_joins(plan, false).map_err(convert_planning_error)?;
-    let memory = context.limits.get_memory().clone();
-    let runner = SubplanRunner::new(&state, memory.clone());
-    let plan =
-        if runs_subplans { runner.push_into_scans(plan).await } else { pushdown::push_into_scans(plan) };
-    let plan = plan.map_err(convert_planning_error)?;
+    let Some(subplan_log) = subplan_log else {
+        let plan = pushdown::push_into_scans(plan).map_err(convert_planning_error)?;
+        return Ok(PushedQuery { plan, schema, origins, subplans: Vec::new() });
+    };
+    let runner = SubplanRunner::new(&state, context.limits.get_memory().clone(), subplan_log);
+    let plan = runner.push_into_scans(plan).await.map_err(convert_planning_error)?;
     // The result of a subplan can remove a subquery, so only this plan shows which ones will run.
-    if runs_subplans {
-        shape::check_recursive_references(&plan, &[], true).map_err(convert_planning_error)?;
-    }
-    let root = create_physical_plan(plan).await.map_err(convert_planning_error)?;
-    Ok(GeneralPlan { schema, origins, root, subplans: runner.into_executed_plans(), memory })
+    shape::check_recursive_references(&plan, &[], true).map_err(convert_planning_error)?;
+    Ok(PushedQuery { plan, schema, origins, subplans: runner.take_executed_plans() })
 }
 
 /// Returns the type that the context of each placeholder gives it, by the placeholder's name.
@@ -256,10 +291,17 @@ fn analyze_plan(
 
 /// The scans of `plan` have been pushed down.
 fn finish_logical_plan(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
+    finish_with_order(plan, |plan| row_order::enforce_row_order(plan, false))
+}
+
+fn finish_with_order(
+    plan: LogicalPlan,
+    order_rows: fn(LogicalPlan) -> datafusion::common::Result<LogicalPlan>,
+) -> datafusion::common::Result<LogicalPlan> {
     let plan = programs::defer_program_calls(plan)?;
     let plan = null_safe_joins::extract_null_safe_keys(plan)?;
     let plan = guards::guard_fallible_operands(plan)?;
-    let plan = row_order::enforce_row_order(plan, false)?;
+    let plan = order_rows(plan)?;
     bounded::bound_expressions(zoned_frames::replace_zoned_frames(floats::apply_float_order(plan)?)?)
 }
 
@@ -268,33 +310,53 @@ async fn create_physical_plan(plan: LogicalPlan) -> datafusion::common::Result<A
     SESSION.query_planner().create_physical_plan(&plan, &*SESSION).await
 }
 
+/// Like [`finish_logical_plan`], for a stage, whose plan has the sorts that it needs.
+fn finish_stage_plan(plan: LogicalPlan) -> datafusion::common::Result<LogicalPlan> {
+    join_keys::project_join_keys(finish_with_order(plan, row_order::keep_input_order)?)
+}
+
 fn execute_plan(root: &Arc<dyn ExecutionPlan>, memory: &Arc<QueryMemory>) -> Result<BatchStream> {
-    let batches = session::create_task_context(memory.clone()).and_then(|context| root.execute(0, context));
+    execute_in_context(root, session::create_task_context(memory.clone(), Arc::new(())))
+}
+
+fn execute_in_context(
+    root: &Arc<dyn ExecutionPlan>,
+    context: datafusion::common::Result<Arc<TaskContext>>,
+) -> Result<BatchStream> {
+    let batches = context.and_then(|context| root.execute(0, context));
     Ok(batches.map_err(convert_execution_error)?.map(|batch| batch.map_err(convert_execution_error)).boxed())
+}
+
+fn describe_operators(root: &Arc<dyn ExecutionPlan>) -> Vec<String> {
+    let mut lines = Vec::new();
+    let mut pending = vec![(root, String::new())];
+    while let Some((node, indentation)) = pending.pop() {
+        let description = match node.downcast_ref::<ScanExec>() {
+            Some(exec) => describe_scan(exec.get_scan()),
+            None => vec![displayable(node.as_ref()).one_line().to_string().trim_end().to_owned()],
+        };
+        lines.extend(description.iter().map(|line| format!("{indentation}{line}")));
+        pending.extend(node.children().into_iter().rev().map(|child| (child, format!("{indentation}  "))));
+    }
+    lines
 }
 
 impl GeneralPlan {
     pub fn execute(&self) -> Result<BatchStream> {
         let schema = self.schema.clone();
-        Ok(execute_plan(&self.root, &self.memory)?.map(move |batch| convert_batch(&batch?, &schema)).boxed())
+        let batches = match &self.distributable {
+            Some(plan) => plan.clone().execute(self.root.clone()),
+            None => execute_plan(&self.root, &self.memory)?,
+        };
+        Ok(batches.map(move |batch| convert_batch(&batch?, &schema)).boxed())
     }
 
     pub fn describe_plan(&self) -> Vec<String> {
         let mut lines = vec!["Planner: general".to_owned()];
-        let mut pending: Vec<_> =
-            self.subplans.iter().rev().chain([&self.root]).map(|root| (root, String::new())).collect();
-        while let Some((node, indentation)) = pending.pop() {
-            if self.subplans.first().is_some_and(|first| Arc::ptr_eq(first, node)) {
-                lines.push("Run during planning:".to_owned());
-            }
-            let description = match node.downcast_ref::<ScanExec>() {
-                Some(exec) => describe_scan(exec.get_scan()),
-                None => vec![displayable(node.as_ref()).one_line().to_string().trim_end().to_owned()],
-            };
-            lines.extend(description.iter().map(|line| format!("{indentation}{line}")));
-            pending
-                .extend(node.children().into_iter().rev().map(|child| (child, format!("{indentation}  "))));
-        }
+        let replacement = self.distributable.as_ref().and_then(|plan| plan.describe_replacement());
+        lines.extend(replacement.unwrap_or_else(|| describe_operators(&self.root)));
+        lines.extend((!self.subplans.is_empty()).then(|| "Run during planning:".to_owned()));
+        lines.extend(self.subplans.iter().flat_map(describe_operators));
         lines
     }
 }

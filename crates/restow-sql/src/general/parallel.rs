@@ -19,6 +19,7 @@ use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use super::scan_exec::ScanExec;
+use super::stages::LeafExec;
 
 /// It is constant, so that the batches that an order-sensitive function sees are the same on every machine.
 const PARTITION_COUNT: usize = 8;
@@ -27,10 +28,11 @@ const MIN_PARALLEL_ROW_COUNT: u64 = 200_000;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
-/// Returns true if a scan under `plan` is expected to return many rows.
+/// Returns true if a scan or a stage under `plan` is expected to return many rows to this process.
 pub(super) fn is_large(plan: &Plan) -> bool {
-    match plan.downcast_ref::<ScanExec>() {
-        Some(scan) => scan.get_provider().estimate_row_count() >= MIN_PARALLEL_ROW_COUNT,
+    let scanned_count = plan.downcast_ref::<ScanExec>().map(|scan| scan.get_provider().estimate_row_count());
+    match scanned_count.or_else(|| plan.downcast_ref::<LeafExec>()?.get_received_row_count()) {
+        Some(row_count) => row_count >= MIN_PARALLEL_ROW_COUNT,
         None => plan.children().into_iter().any(is_large),
     }
 }

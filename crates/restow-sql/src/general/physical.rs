@@ -36,6 +36,7 @@ use super::ordinal_sorts::merge_ordinal_sort;
 use super::parallel::{distribute_batches, is_large, parallelize_operator};
 use super::probe_slices::slice_probe_input;
 use super::session::SESSION;
+use super::stages::is_order_column;
 use crate::work_limits::get_query_limit_bytes;
 
 /// The size of an entry of a top-k's heap, without its key.
@@ -95,10 +96,7 @@ fn add_required_sorts(plan: Plan) -> Result<Plan> {
             Some(required)
                 if !input.equivalence_properties().ordering_satisfy_requirement(required.clone())? =>
             {
-                Arc::new(
-                    SortExec::new(LexOrdering::from(required), input.clone())
-                        .with_preserve_partitioning(true),
-                )
+                sort_input(LexOrdering::from(required), input)?
             }
             _ => input.clone(),
         });
@@ -106,9 +104,27 @@ fn add_required_sorts(plan: Plan) -> Result<Plan> {
     replace_children_if_necessary(plan, inputs)
 }
 
+/// A sort by an order column only breaks the ties of `keys`, so it becomes their last one.
+fn sort_input(mut keys: LexOrdering, mut input: &Plan) -> Result<Plan> {
+    if let Some(sort) = input.downcast_ref::<SortExec>()
+        && sort.fetch().is_none()
+        && is_order_column(sort.expr().first())
+    {
+        keys.push(sort.expr().first().clone());
+        input = sort.input();
+        if input.equivalence_properties().ordering_satisfy(keys.clone())? {
+            return Ok(input.clone());
+        }
+    }
+    Ok(Arc::new(SortExec::new(keys, input.clone()).with_preserve_partitioning(true)))
+}
+
 /// Adds the position in the input as the last key.
 fn stabilize_sort(plan: Plan) -> Result<Plan> {
     let Some(sort) = plan.downcast_ref::<SortExec>() else { return Ok(plan) };
+    if sort.fetch().is_none() && sort.expr().last().is_some_and(is_order_column) && !is_large(&plan) {
+        return Ok(plan);
+    }
     let schema = sort.input().schema();
     let create_column =
         |name: &str, index| (Arc::new(Column::new(name, index)) as Arc<dyn PhysicalExpr>, name.to_owned());

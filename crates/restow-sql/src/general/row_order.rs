@@ -62,6 +62,17 @@ pub(super) fn enforce_row_order(plan: LogicalPlan, is_order_needed: bool) -> Res
     }
 }
 
+/// For a plan that sorts the input of each operator that depends on its order.
+pub(super) fn keep_input_order(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewrite_node = |node| match order_distinct_values(node)? {
+        LogicalPlan::Aggregate(node) if node.aggr_expr.iter().any(is_order_sensitive) => {
+            order_aggregation(&node, false)
+        }
+        node => Ok(node),
+    };
+    Ok(plan.transform_up(|node| rewrite_node(node).map(Transformed::yes))?.data)
+}
+
 /// `is_order_needed` tells whether the order of the output of `plan` can affect the answer.
 pub(super) fn needs_input_order(plan: &LogicalPlan, is_order_needed: bool) -> bool {
     match plan {
@@ -81,7 +92,7 @@ pub(super) fn needs_input_order(plan: &LogicalPlan, is_order_needed: bool) -> bo
     }
 }
 
-fn is_order_sensitive(expr: &Expr) -> bool {
+pub(super) fn is_order_sensitive(expr: &Expr) -> bool {
     match expr {
         Expr::Alias(alias) => is_order_sensitive(&alias.expr),
         Expr::AggregateFunction(call) => {
@@ -159,7 +170,7 @@ fn restore_input_order(plan: LogicalPlan) -> Result<LogicalPlan> {
     sort_and_project(numbered.data.recompute_schema()?, &names, &schema)
 }
 
-fn list_columns(schema: &DFSchema) -> Vec<Expr> {
+pub(super) fn list_columns(schema: &DFSchema) -> Vec<Expr> {
     schema.columns().into_iter().map(Expr::Column).collect()
 }
 

@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -20,6 +21,7 @@ use restow_types::{ColumnId, Value};
 
 use super::provider::{MAX_ROW_IDS_PER_SCAN, ScanProvider};
 use super::pushdown::RowDecoder;
+use super::stages::{LargeScanSignal, is_large_scan};
 use super::{convert_batch, wrap_error};
 use crate::BatchStream;
 use crate::ordered_scan::execute_in_row_id_order;
@@ -93,14 +95,40 @@ impl ExecutionPlan for ScanExec {
         Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(row_count)))
     }
 
-    fn execute(&self, _partition: usize, _context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+    fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let decoders = self.provider.row_decoders.clone();
         let schema = self.schema();
         let finish_batch = move |batch| decode_scan_batch(batch, &decoders, &schema);
-        let batches = start_scan(&self.provider).map_err(wrap_error)?;
+        let mut batches = start_scan(&self.provider).map_err(wrap_error)?;
+        if let Some(signal) = context.session_config().get_extension::<LargeScanSignal>() {
+            batches = watch_scan(batches, self.get_scan().clone(), move || {
+                signal.0.notify_one();
+                Ok(())
+            });
+        }
         let batches = batches.map(move |batch| batch.and_then(&finish_batch).map_err(wrap_error));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
+}
+
+/// Calls `report_large_scan` once, if `scan` proves large while it yields `batches`. An error of it is the next item.
+pub(super) fn watch_scan(
+    mut batches: BatchStream,
+    scan: Scan,
+    report_large_scan: impl FnOnce() -> restow_types::Result<()> + Send + 'static,
+) -> BatchStream {
+    let mut report = Some(report_large_scan);
+    // A scan is polled for each page that arrives, even if it yields no batch until its end.
+    let poll_batch = move |context: &mut Context| {
+        let item = batches.poll_next_unpin(context);
+        let is_large =
+            |_: &mut _| scan.get_statistics().is_some_and(|summary| is_large_scan(&scan.output, &summary));
+        match report.take_if(is_large).map(|report| report()) {
+            Some(Err(error)) => Poll::Ready(Some(Err(error))),
+            _ => item,
+        }
+    };
+    stream::poll_fn(poll_batch).boxed()
 }
 
 /// Converts a batch of a scan to `schema`, and drops any further columns.

@@ -82,8 +82,12 @@ fn create_session() -> SessionState {
         .build()
 }
 
-pub(super) fn create_task_context(memory: Arc<QueryMemory>) -> Result<Arc<TaskContext>> {
-    let mut config = SESSION.config().clone();
+/// The leaves of the plan can look `extension` up by its type.
+pub(super) fn create_task_context(
+    memory: Arc<QueryMemory>,
+    extension: Arc<impl Send + Sync + 'static>,
+) -> Result<Arc<TaskContext>> {
+    let mut config = SESSION.config().clone().with_extension(extension);
     let max_merge_bytes = memory.get_limit_bytes() / MERGE_SHARE_DIVISOR;
     if config.options().execution.sort_spill_reservation_bytes > max_merge_bytes {
         config = config.with_sort_spill_reservation_bytes(max_merge_bytes);

@@ -119,7 +119,7 @@ pub(super) fn find_input_column<'a>(node: &'a Projection, output: &Column) -> Op
     find_column(node.expr.get(node.schema.maybe_index_of_column(output)?)?)
 }
 
-fn find_column(mut expr: &Expr) -> Option<&Column> {
+pub(super) fn find_column(mut expr: &Expr) -> Option<&Column> {
     while let Expr::Alias(alias) = expr {
         expr = &alias.expr;
     }

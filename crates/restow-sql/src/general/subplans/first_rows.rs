@@ -137,6 +137,15 @@ impl SubplanRunner<'_> {
         let Some((mut provider, keys, order)) = RowSource::from_plan(plan).and_then(convert_inputs) else {
             return Ok(None);
         };
+        // Few rows share a time, so this would return most rows, which an exchange need not.
+        let is_time = |key: &Expression| {
+            let column =
+                if let Expression::Column(id) = key { provider.scan.table.get_column(*id) } else { None };
+            column.is_some_and(|column| matches!(column.column_type, ColumnType::Timestamp { .. }))
+        };
+        if self.log.exchange_options.is_some() && keys.iter().any(is_time) {
+            return Ok(None);
+        }
         let (row, decoder) = order.encode_value(Expression::Column(ColumnId::ROW_ID), &ColumnType::Int64);
         let aggregate = Aggregate { function: AggregateFunction::Min, argument: Some(row) };
         let mut row_ids: Vec<i64> = Vec::new();

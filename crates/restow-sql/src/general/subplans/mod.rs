@@ -1,7 +1,7 @@
 //! Runs the small parts of a query while it is planned, so that their results can be pushed into its scans.
 //!
 //! Each rewrite is optional. It declines if its part is large or fails, and the unchanged plan then runs that part
-//! again. Whether it declines depends on the rows of the tables, never on their layout.
+//! again. The answer is the same either way.
 
 mod first_rows;
 mod join;
@@ -9,6 +9,7 @@ mod percentile;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
@@ -29,20 +30,27 @@ use super::programs::is_program_call;
 use super::provider::ScanProvider;
 use super::pushdown::{push_into_scans, push_node};
 use super::row_order::needs_input_order;
-use super::scan_exec::ScanExec;
+use super::scan_exec::{ScanExec, watch_scan};
 use super::session::SESSION;
+use super::stages::SubplanLog;
 use super::{QueryMemory, create_physical_plan, execute_plan, wrap_error};
 use crate::BatchStream;
 use crate::scan::Scan;
 
 /// The size of a result that is held for a rewrite.
 const MAX_RESULT_BYTES: usize = 512 << 20;
+/// A grouping that may have at most this many groups is declined as soon as its pages prove large.
+const MAX_FEW_GROUPS: usize = 64;
 
 pub(super) struct SubplanRunner<'a> {
     state: &'a OptimizerState,
     memory: Arc<QueryMemory>,
     /// For `EXPLAIN ANALYZE`.
-    executed_plans: Mutex<Vec<Arc<dyn ExecutionPlan>>>,
+    executed_plans: Arc<Mutex<Vec<Arc<dyn ExecutionPlan>>>>,
+    log: Arc<SubplanLog>,
+    /// Identifies this branch of planning. Each branch runs its subplans one after another.
+    path: Vec<u32>,
+    step_count: AtomicU32,
 }
 
 /// Returns true if `plan` can run by itself, and gives the same rows each time.
@@ -80,12 +88,32 @@ fn list_scalar_subqueries(plan: &LogicalPlan) -> Result<Vec<Subquery>> {
 }
 
 impl<'a> SubplanRunner<'a> {
-    pub fn new(state: &'a OptimizerState, memory: Arc<QueryMemory>) -> Self {
-        Self { state, memory, executed_plans: Mutex::default() }
+    pub fn new(state: &'a OptimizerState, memory: Arc<QueryMemory>, log: Arc<SubplanLog>) -> Self {
+        Self {
+            state,
+            memory,
+            executed_plans: Arc::default(),
+            log,
+            path: Vec::new(),
+            step_count: AtomicU32::new(0),
+        }
     }
 
-    pub fn into_executed_plans(self) -> Vec<Arc<dyn ExecutionPlan>> {
-        self.executed_plans.into_inner()
+    pub fn take_executed_plans(&self) -> Vec<Arc<dyn ExecutionPlan>> {
+        std::mem::take(&mut self.executed_plans.lock())
+    }
+
+    fn allocate_path(&self) -> Vec<u32> {
+        [&self.path[..], &[self.step_count.fetch_add(1, Ordering::Relaxed)]].concat()
+    }
+
+    /// Returns a runner for subplans that run beside those of other branches.
+    fn create_branch(&self) -> Self {
+        Self {
+            executed_plans: self.executed_plans.clone(),
+            path: self.allocate_path(),
+            ..Self::new(self.state, self.memory.clone(), self.log.clone())
+        }
     }
 
     /// Like [`push_into_scans`], with the rewrites of this module.
@@ -94,9 +122,9 @@ impl<'a> SubplanRunner<'a> {
     }
 
     async fn inline_scalar_subqueries(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
-        let evaluate_subquery = async |subquery: Subquery| {
-            let subplan = self.push_into_scans(LogicalPlan::clone(&subquery.subquery)).await?;
-            let value = match self.collect_plan(subplan, 1).await? {
+        let evaluate_subquery = async |(subquery, runner): (Subquery, Self)| {
+            let subplan = runner.push_into_scans(LogicalPlan::clone(&subquery.subquery)).await?;
+            let value = match runner.collect_plan(subplan, 1).await? {
                 Some(batch) if batch.num_rows() == 1 => {
                     Some(ScalarValue::try_from_array(batch.column(0), 0)?)
                 }
@@ -105,9 +133,9 @@ impl<'a> SubplanRunner<'a> {
             };
             Result::<_>::Ok(value.map(|value| (subquery, value)))
         };
-        let values =
-            futures::future::try_join_all(list_scalar_subqueries(&plan)?.into_iter().map(evaluate_subquery))
-                .await?;
+        let branches =
+            list_scalar_subqueries(&plan)?.into_iter().map(|subquery| (subquery, self.create_branch()));
+        let values = futures::future::try_join_all(Vec::from_iter(branches.map(evaluate_subquery))).await?;
         let values: HashMap<_, _> = values.into_iter().flatten().collect();
         if values.is_empty() {
             return Ok(plan);
@@ -151,12 +179,15 @@ impl<'a> SubplanRunner<'a> {
 
     /// Runs a plan whose scans are pushed down. Returns `None` if it has more than `max_row_count` rows, or fails.
     async fn collect_plan(&self, plan: LogicalPlan, max_row_count: usize) -> Result<Option<RecordBatch>> {
-        let Ok(root) = create_physical_plan(plan).await else { return Ok(None) };
-        let batch = collect_batches(execute_plan(&root, &self.memory), max_row_count).await?;
-        let empty_batch = || RecordBatch::new_empty(root.schema());
-        let batch = batch.map(|batch| batch.unwrap_or_else(empty_batch));
-        self.executed_plans.lock().push(root);
-        Ok(batch)
+        let run_plan = async {
+            let Ok(root) = create_physical_plan(plan).await else { return Ok(None) };
+            let batch = collect_batches(execute_plan(&root, &self.memory), max_row_count).await?;
+            let empty_batch = || RecordBatch::new_empty(root.schema());
+            let batch = batch.map(|batch| batch.unwrap_or_else(empty_batch));
+            self.executed_plans.lock().push(root);
+            Ok(batch)
+        };
+        self.log.resolve_subplan(self.allocate_path(), run_plan).await
     }
 
     /// Like [`Self::collect_plan`], for a grouping of the rows of `source` that pass `filters`. It also returns `None`
@@ -174,9 +205,17 @@ impl<'a> SubplanRunner<'a> {
             ScanOutput::Aggregates { group_keys, aggregates, limit: None },
         );
         scan.filters = source.scan.filters.iter().cloned().chain(filters).collect();
-        let batch = collect_batches(scan.execute(), max_row_count).await?;
-        self.executed_plans.lock().push(Arc::new(ScanExec::new(ScanProvider { scan, ..source.clone() })));
-        Ok(batch.flatten())
+        let run_scan = async {
+            let mut batches = scan.execute();
+            if max_row_count <= MAX_FEW_GROUPS && self.log.exchange_options.is_some_and(|it| !it.is_forced) {
+                let decline_scan = || Err(restow_types::Error::invalid_input("the scan has too many groups"));
+                batches = batches.map(|batches| watch_scan(batches, scan.clone(), decline_scan));
+            }
+            let batch = collect_batches(batches, max_row_count).await?;
+            self.executed_plans.lock().push(Arc::new(ScanExec::new(ScanProvider { scan, ..source.clone() })));
+            Ok(batch.flatten())
+        };
+        self.log.resolve_subplan(self.allocate_path(), run_scan).await
     }
 }
 

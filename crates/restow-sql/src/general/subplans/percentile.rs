@@ -24,7 +24,7 @@ use restow_scan::{
 };
 use restow_types::{ColumnType, Value};
 
-use super::SubplanRunner;
+use super::{MAX_FEW_GROUPS, SubplanRunner};
 use crate::general::lookup::{ValueList, create_lookup_call, create_lookup_expression};
 use crate::general::percentile_cont::PERCENTILE_CONT;
 use crate::general::provider::ScanProvider;
@@ -225,8 +225,11 @@ impl SubplanRunner<'_> {
         };
         let aggregates =
             percentiles.iter().flatten().flat_map(Percentile::create_bucket_aggregates).collect();
+        // Many groups keep all nodes busy, so one exchange of their values costs less than the scans of a search.
+        let max_group_count =
+            if self.log.exchange_options.is_some() { MAX_FEW_GROUPS } else { MAX_GROUP_COUNT };
         let Some(totals) =
-            self.collect_groups(&provider, Vec::new(), inputs.clone(), aggregates, MAX_GROUP_COUNT).await?
+            self.collect_groups(&provider, Vec::new(), inputs.clone(), aggregates, max_group_count).await?
         else {
             return Ok(None);
         };
@@ -237,9 +240,11 @@ impl SubplanRunner<'_> {
         let bucket_count = MIN_BUCKET_COUNT.max(TOTAL_BUCKET_COUNT / search_count);
         let groups = Groups { provider: &provider, inputs: &inputs, keys, bucket_count };
         let searches = percentiles.iter().flatten().enumerate().map(|(index, percentile)| {
-            self.search_percentile(&groups, percentile, read_buckets(&totals, inputs.len() + 3 * index))
+            let (runner, groups) = (self.create_branch(), &groups);
+            let totals = read_buckets(&totals, inputs.len() + 3 * index);
+            async move { runner.search_percentile(groups, percentile, totals).await }
         });
-        let mut results = try_join_all(searches).await?.into_iter();
+        let mut results = try_join_all(Vec::from_iter(searches)).await?.into_iter();
 
         let mut exprs: Vec<_> = node.schema.columns().into_iter().map(Expr::Column).collect();
         let (key_columns, aggregate_columns) = exprs.split_at_mut(inputs.len());

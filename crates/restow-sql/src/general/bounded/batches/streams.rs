@@ -68,7 +68,7 @@ pub(super) fn limit_rows(
 }
 
 /// Concatenates consecutive batches, up to [`BATCH_ROWS`] and `max_bytes`.
-pub(super) fn coalesce_batches(
+pub(in crate::general) fn coalesce_batches(
     input: SendableRecordBatchStream,
     max_bytes: usize,
 ) -> SendableRecordBatchStream {

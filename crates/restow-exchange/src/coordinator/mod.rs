@@ -1,0 +1,168 @@
+//! A client's side of an exchange: builds its stages, runs them, and returns the output of the last one.
+
+mod assignment;
+mod leases;
+mod scheduler;
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use restow_protocol::ConnectionPool;
+use restow_protocol::messages::exchange::MAX_PARTITION_COUNT;
+use restow_protocol::messages::query::ScanTask;
+use restow_scan::{CompiledScan, PartialGroups, ScanSummary};
+use restow_sql::{BatchStream, StageInput, StageStatistics};
+use restow_types::{Error, NodeId, Result, TableId, serialize};
+
+use self::scheduler::Scheduler;
+use crate::chunk_codec::decode_chunk;
+use crate::definition::{OperatorDefinition, ScanDefinition, ScanStep, StageDefinition};
+use crate::output::{Chunk, OutputSpace};
+
+/// A partition of this many rows is about the largest slice.
+const PARTITION_ROWS: u64 = 1 << 17;
+/// The finer partitions are, the more evenly slices can be made of them.
+const MIN_PARTITIONS_PER_NODE: u64 = 8;
+
+/// A container that a scan may match.
+pub struct ContainerPart {
+    pub task: ScanTask,
+    pub replicas: Vec<NodeId>,
+    pub row_count: u64,
+}
+
+/// A scan of one table version.
+pub struct TableScan<'a> {
+    pub table: TableId,
+    /// In the order of their ids.
+    pub containers: Vec<ContainerPart>,
+    pub compiled: &'a CompiledScan,
+    /// The serialized plan of `compiled`, and the binaries of its programs.
+    pub plan: Bytes,
+    pub programs: Vec<Bytes>,
+    /// Receives the work of the stages that read the containers.
+    pub summary: Arc<Mutex<ScanSummary>>,
+}
+
+#[derive(Clone)]
+pub struct JobOptions {
+    pub pool: Arc<ConnectionPool>,
+    /// Gives every partition a slice of its own, however small, so that tests exchange rows between all nodes.
+    pub is_forced: bool,
+    /// Receives the tasks, the retries and the bytes of the whole job.
+    pub summary: Arc<Mutex<ScanSummary>>,
+}
+
+struct Stage {
+    /// A serialized [`StageDefinition`].
+    definition: Bytes,
+    /// `None` unless the stage reads containers.
+    scan: Option<(TableId, Vec<ContainerPart>, Arc<Mutex<ScanSummary>>)>,
+    inputs: Vec<StageInput>,
+    is_partitioned: bool,
+    statistics: Arc<Mutex<StageStatistics>>,
+}
+
+/// Stages, each of which follows its inputs. The last one has the result.
+pub struct Job {
+    options: JobOptions,
+    stages: Vec<Stage>,
+}
+
+impl Job {
+    pub fn new(options: JobOptions) -> Self {
+        Self { options, stages: Vec::new() }
+    }
+
+    /// Returns the result of `scan`, which aggregates.
+    pub async fn run_aggregation(options: JobOptions, scan: TableScan<'_>) -> Result<BatchStream> {
+        let groups =
+            PartialGroups::new(scan.compiled)?.ok_or_else(|| Error::internal("the scan has no groups"))?;
+        let schema = scan.compiled.get_result_schema().clone();
+        let mut job = Self::new(options);
+        job.add_stages(Some(scan), None, Vec::new(), false, Arc::default())?;
+        let batches = job.run_stages(schema).await?;
+        if !groups.has_limit() {
+            return Ok(batches);
+        }
+        let merge_batch = |first: Option<RecordBatch>, batch: RecordBatch| {
+            let batches = Vec::from_iter(first.into_iter().chain([batch]));
+            std::future::ready(groups.limit_results(&batches).map(Some))
+        };
+        Ok(stream::iter(batches.try_fold(None, merge_batch).await?.map(Ok)).boxed())
+    }
+
+    /// Adds the stage `stage_id` of `statement`, and returns the index by which later stages name it as their input.
+    pub fn add_operators(
+        &mut self,
+        statement: &Bytes,
+        stage: &restow_sql::StageDescription,
+        scan: Option<TableScan<'_>>,
+        inputs: Vec<StageInput>,
+    ) -> Result<usize> {
+        let operators = OperatorDefinition { statement: statement.clone(), stage_id: stage.id };
+        self.add_stages(scan, Some(operators), inputs, stage.is_partitioned, stage.statistics.clone())
+    }
+
+    /// A scan that aggregates needs one or two stages before the one that has its groups.
+    fn add_stages(
+        &mut self,
+        scan: Option<TableScan<'_>>,
+        operators: Option<OperatorDefinition>,
+        mut inputs: Vec<StageInput>,
+        is_partitioned: bool,
+        statistics: Arc<Mutex<StageStatistics>>,
+    ) -> Result<usize> {
+        let mut last_step = None;
+        let mut containers = None;
+        if let Some(scan) = scan {
+            let definition = ScanDefinition { plan: scan.plan, programs: scan.programs };
+            containers = Some((scan.table, scan.containers, scan.summary));
+            last_step = Some((ScanStep::ReadContainers, definition.clone()));
+            if let Some(groups) = PartialGroups::new(scan.compiled)? {
+                let counts_values = (groups.get_streams().len() > 1).then_some(ScanStep::CountDistinctValues);
+                let mut partial_groups = None;
+                for step in [ScanStep::ReadContainers].into_iter().chain(counts_values) {
+                    let definition =
+                        StageDefinition { scan: Some((step, definition.clone())), operators: None };
+                    self.stages.push(Stage {
+                        definition: serialize(&definition).into(),
+                        scan: containers.take(),
+                        inputs: Vec::from_iter(partial_groups),
+                        is_partitioned: true,
+                        statistics: Arc::default(),
+                    });
+                    partial_groups = Some(StageInput { stage: self.stages.len() - 1, is_broadcast: false });
+                }
+                inputs.splice(..0, partial_groups);
+                last_step = Some((ScanStep::MergeGroups, definition));
+            }
+        }
+        let definition = serialize(&StageDefinition { scan: last_step, operators }).into();
+        self.stages.push(Stage { definition, scan: containers, inputs, is_partitioned, statistics });
+        Ok(self.stages.len() - 1)
+    }
+
+    fn choose_partition_count(&self, node_count: usize) -> u32 {
+        let parts =
+            self.stages.iter().flat_map(|stage| &stage.scan).flat_map(|(_, containers, _)| containers);
+        let row_count: u64 = parts.map(|part| part.row_count).sum();
+        let partition_count = (row_count / PARTITION_ROWS).max(node_count as u64 * MIN_PARTITIONS_PER_NODE);
+        partition_count.clamp(1, MAX_PARTITION_COUNT.into()) as u32
+    }
+
+    /// Returns the rows of the last stage, in no defined order. This process has received all of them by then, so no
+    /// failure of a node can interrupt them.
+    pub async fn run_stages(self, schema: SchemaRef) -> Result<BatchStream> {
+        let space = OutputSpace::new(restow_sql::get_merge_limit_bytes(), restow_sql::get_spill_budget());
+        let chunks = Scheduler::new(self)?.run_stages(space).await?;
+        let read_chunk = move |chunk: Chunk| {
+            Result::<_>::Ok(stream::iter(decode_chunk(&schema, chunk.read_bytes()?)?).map(Ok))
+        };
+        Ok(stream::iter(chunks).map(read_chunk).try_flatten().boxed())
+    }
+}

@@ -1,0 +1,52 @@
+//! What a stage computes, as the payload of its tasks.
+
+use bytes::Bytes;
+use restow_sandbox::Program;
+use restow_scan::CompiledScan;
+use restow_types::{Error, Result, deserialize};
+use serde::{Deserialize, Serialize};
+
+const MAX_PROGRAM_COUNT: usize = 64;
+
+/// The rows of `scan`, if it yields final ones, are the first input of `operators`. The task's inputs are the others.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StageDefinition {
+    pub scan: Option<(ScanStep, ScanDefinition)>,
+    pub operators: Option<OperatorDefinition>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum ScanStep {
+    /// Yields the rows of the task's containers, or their partial groups.
+    ReadContainers,
+    /// Reads partial groups from the first input, and yields them with their distinct values counted.
+    CountDistinctValues,
+    /// Reads partial groups from the first input, and yields final ones.
+    MergeGroups,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScanDefinition {
+    pub plan: Bytes,
+    pub programs: Vec<Bytes>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OperatorDefinition {
+    /// The input of [`restow_sql::WorkerPlan::new`].
+    pub statement: Bytes,
+    pub stage_id: usize,
+}
+
+impl ScanDefinition {
+    pub fn compile_scan(&self) -> Result<CompiledScan> {
+        if self.programs.len() > MAX_PROGRAM_COUNT {
+            return Err(Error::invalid_input(format!(
+                "the number of programs is {}; the limit is {MAX_PROGRAM_COUNT} per request",
+                self.programs.len()
+            )));
+        }
+        let programs = self.programs.iter().map(|binary| Program::load(binary)).collect::<Result<_>>()?;
+        CompiledScan::new(&deserialize(&self.plan)?, programs)
+    }
+}

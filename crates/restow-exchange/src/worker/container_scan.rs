@@ -1,0 +1,102 @@
+//! Scans the containers of a task in this process, in pages that are far larger than those of a client's scan.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use restow_protocol::messages::query::ScanTask;
+use restow_scan::{CompiledScan, PageOptions, ScanStatistics, ScanTarget};
+use restow_sql::BatchStream;
+use restow_types::{Error, Result, TableId};
+
+use super::{OpenContainer, Worker};
+use crate::stripes::{compute_part_rows, split_task};
+
+/// A page cannot be cancelled, and each one repeats the groups that it shares with others.
+const GROUP_PAGE_DURATION: Duration = Duration::from_secs(1);
+const ROW_PAGE_DURATION: Duration = Duration::from_millis(100);
+
+/// The stripes that one thread has yet to scan.
+pub(super) type ThreadShare = Vec<(ScanTask, OpenContainer)>;
+
+/// Returns consecutive stripes for each thread, and the indices of the containers that cannot be opened.
+pub(super) async fn divide_containers(
+    worker: &Worker,
+    table: TableId,
+    tasks: &[ScanTask],
+) -> (Vec<ThreadShare>, Vec<(u32, Error)>) {
+    let results =
+        join_all(tasks.iter().map(|task| (worker.resources.open_container)(table, task.manifest))).await;
+    let mut opened = Vec::new();
+    let mut rejected = Vec::new();
+    for (index, (task, result)) in tasks.iter().zip(results).enumerate() {
+        match result {
+            Ok(container) => {
+                opened.push((*task, container.1.row_count / u64::from(task.stripe.count.max(1)), container))
+            }
+            Err(error) => rejected.push((index as u32, error)),
+        }
+    }
+    let thread_count = worker.resources.thread_count;
+    let total_rows: u64 = opened.iter().map(|(_, row_count, _)| row_count).sum();
+    let part_rows = compute_part_rows(total_rows, thread_count);
+    let mut shares = vec![ThreadShare::new(); thread_count];
+    let mut earlier_rows = 0;
+    for (task, row_count, container) in opened {
+        for (stripe, stripe_rows) in split_task(task, row_count, part_rows) {
+            let thread_index = (earlier_rows + stripe_rows / 2) * thread_count as u64 / (total_rows + 1);
+            shares[thread_index as usize].push((stripe, container.clone()));
+            earlier_rows += stripe_rows;
+        }
+    }
+    shares.retain(|share| !share.is_empty());
+    (shares, rejected)
+}
+
+/// Returns the batches of every page. A page of groups ends at `max_group_bytes`.
+pub(super) fn scan_containers(
+    worker: Arc<Worker>,
+    scan: Arc<CompiledScan>,
+    share: ThreadShare,
+    max_group_bytes: usize,
+    statistics: Arc<Mutex<ScanStatistics>>,
+) -> BatchStream {
+    let defaults = PageOptions { use_filter_cache: false, ..PageOptions::default() };
+    let options = match scan.has_partial_groups() {
+        true => PageOptions {
+            max_bytes: max_group_bytes as u64,
+            max_group_count: u64::MAX,
+            max_duration: GROUP_PAGE_DURATION,
+            ..defaults
+        },
+        false => PageOptions { max_duration: ROW_PAGE_DURATION, ..defaults },
+    };
+    let scan_page = Arc::new(move |share: ThreadShare| {
+        let targets = Vec::from_iter(share.iter().map(|(task, (store, manifest))| {
+            ScanTarget::new(task.manifest.container, manifest, store.as_ref()).with_range(
+                task.stripe,
+                task.cursor,
+                task.row_count_limit,
+            )
+        }));
+        let page = scan.scan_page(&targets, &worker.resources.cache, &options)?;
+        *statistics.lock() += page.statistics;
+        let remaining = share.into_iter().zip(page.cursors);
+        let remaining = remaining.filter_map(|((task, container), cursor)| {
+            Some((ScanTask { cursor: cursor?, ..task }, container))
+        });
+        Result::<_>::Ok((stream::iter(page.batches).map(Ok), remaining.collect()))
+    });
+    let scan_next = move |share: ThreadShare| {
+        let scan_page = scan_page.clone();
+        async move {
+            if share.is_empty() {
+                return Ok(None);
+            }
+            tokio::task::spawn_blocking(move || scan_page(share)).await.map_err(Error::internal)?.map(Some)
+        }
+    };
+    stream::try_unfold(share, scan_next).try_flatten().boxed()
+}

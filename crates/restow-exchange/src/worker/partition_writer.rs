@@ -1,0 +1,123 @@
+//! Divides the rows that one thread of a task yields between the partitions of its output.
+
+use arrow::array::RecordBatch;
+use arrow::compute::{concat_batches, take_record_batch};
+use restow_protocol::messages::exchange::TaskReport;
+use restow_scan::sort_by_bucket;
+use restow_sql::{compute_partitions, measure_batch};
+use restow_types::Result;
+
+use crate::chunk_codec::encode_chunk;
+use crate::output::{ChunkHeader, ChunkStore};
+
+/// Rows are held back until the mean chunk has this many, since each chunk has a fixed cost on both sides.
+const MEAN_CHUNK_ROWS: usize = 1024;
+/// It is the size of the operators' batches.
+const MAX_CHUNK_ROWS: usize = 8192;
+
+/// The columns of the batches of one stream.
+#[derive(Clone)]
+pub(super) struct StreamLayout {
+    /// Without keys, all rows are in partition 0.
+    pub key_indices: Vec<usize>,
+    /// Later columns are only keys, and are not stored.
+    pub column_count: usize,
+}
+
+#[derive(Default)]
+struct PendingRows {
+    batches: Vec<RecordBatch>,
+    partitions: Vec<u32>,
+    byte_count: usize,
+}
+
+pub(super) struct PartitionWriter {
+    streams: Vec<(StreamLayout, PendingRows)>,
+    max_pending_bytes: usize,
+    store: ChunkStore,
+    report: TaskReport,
+}
+
+impl PartitionWriter {
+    pub fn new(
+        layouts: &[StreamLayout],
+        partition_count: u32,
+        max_pending_bytes: usize,
+        store: ChunkStore,
+    ) -> Self {
+        Self {
+            streams: layouts.iter().map(|layout| (layout.clone(), PendingRows::default())).collect(),
+            max_pending_bytes: max_pending_bytes / layouts.len(),
+            store,
+            report: TaskReport {
+                partition_bytes: vec![0; partition_count as usize],
+                ..TaskReport::default()
+            },
+        }
+    }
+
+    pub fn add_rows(&mut self, stream_index: usize, rows: &RecordBatch) -> Result<()> {
+        let partition_count = self.report.partition_bytes.len();
+        let max_row_count = (MEAN_CHUNK_ROWS * partition_count).max(MAX_CHUNK_ROWS);
+        for start in (0..rows.num_rows()).step_by(max_row_count) {
+            let rows = rows.slice(start, max_row_count.min(rows.num_rows() - start));
+            let (layout, pending) = &mut self.streams[stream_index];
+            pending.partitions.extend(compute_partitions(
+                &rows,
+                &layout.key_indices,
+                partition_count as u32,
+            )?);
+            let rows = rows.project(&Vec::from_iter(0..layout.column_count))?;
+            // A row without columns still has to be read.
+            pending.byte_count += measure_batch(&rows).max(rows.num_rows());
+            pending.batches.push(rows);
+            if pending.partitions.len() >= max_row_count || pending.byte_count >= self.max_pending_bytes {
+                self.flush_stream(stream_index)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn flush_stream(&mut self, stream_index: usize) -> Result<()> {
+        let PendingRows { batches, partitions, byte_count } =
+            std::mem::take(&mut self.streams[stream_index].1);
+        let Some(first_batch) = batches.first() else { return Ok(()) };
+        let rows = concat_batches(first_batch.schema_ref(), &batches)?;
+        drop(batches);
+        let row_bytes = byte_count.div_ceil(partitions.len());
+        let (order, offsets) = sort_by_bucket(&partitions, self.report.partition_bytes.len());
+        let mut bytes = Vec::new();
+        let mut headers = Vec::new();
+        for (partition, range) in offsets.windows(2).enumerate() {
+            self.report.partition_bytes[partition] += ((range[1] - range[0]) * row_bytes) as u64;
+            for start in (range[0]..range[1]).step_by(MAX_CHUNK_ROWS) {
+                let indices = order.slice(start, MAX_CHUNK_ROWS.min(range[1] - start));
+                let chunk = match rows.num_columns() {
+                    0 => rows.slice(0, indices.len()),
+                    _ => take_record_batch(&rows, &indices)?,
+                };
+                let offset = bytes.len();
+                encode_chunk(chunk, &mut bytes)?;
+                let range = offset..bytes.len();
+                headers.push(ChunkHeader {
+                    partition: partition as u32,
+                    stream_index: stream_index as u32,
+                    range,
+                });
+            }
+        }
+        self.report.row_count += partitions.len() as u64;
+        self.store.add_chunks(bytes.into_boxed_slice().into(), headers)
+    }
+
+    /// Returns the chunks, and their sizes in a report.
+    pub fn finish(mut self) -> Result<(ChunkStore, TaskReport)> {
+        (0..self.streams.len()).try_for_each(|index| self.flush_stream(index))?;
+        for chunk in &self.store.chunks {
+            let byte_count = chunk.header.range.len() as u64;
+            self.report.encoded_bytes += byte_count;
+            self.report.spilled_bytes += if chunk.is_spilled() { byte_count } else { 0 };
+        }
+        Ok((self.store, self.report))
+    }
+}

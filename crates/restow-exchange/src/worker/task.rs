@@ -1,0 +1,225 @@
+//! Runs one task on all threads. Each thread runs the whole stage, on its stripes or on one slice at a time.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use restow_protocol::messages::exchange::{RunExchangeTask, TaskOutcome, TaskReport, TaskWork};
+use restow_scan::{PartialGroups, PartitionMerger, ScanStatistics};
+use restow_sql::{BatchStream, QueryMemory, WorkerLimits};
+use restow_types::{Error, Result};
+use tokio::task::JoinSet;
+
+use super::container_scan::{ThreadShare, divide_containers, scan_containers};
+use super::partition_writer::PartitionWriter;
+use super::stage::{Source, Stage};
+use super::{Exchange, Worker};
+use crate::chunk_codec::decode_chunk;
+use crate::output::{ChunkStore, Output};
+use crate::output_reader::{LostSource, ReceivedChunks, read_partitions};
+
+/// The limit of a page of groups, and of the rows that a writer holds back.
+const MAX_BUFFER_BYTES: usize = 48 << 20;
+/// Neither buffer is reserved, so each takes only this share of a thread's memory.
+const BUFFER_SHARE_DIVISOR: usize = 8;
+/// The hash index and the spare capacity of merged groups take about as much as the groups.
+const MERGE_OVERHEAD_FACTOR: usize = 2;
+
+enum WorkItem {
+    Containers(ThreadShare),
+    Slice(Range<u32>),
+}
+
+struct Task {
+    worker: Arc<Worker>,
+    exchange: Arc<Exchange>,
+    request: RunExchangeTask,
+    stage: Stage,
+    limits: WorkerLimits,
+    remaining_items: Mutex<VecDeque<WorkItem>>,
+    statistics: Arc<Mutex<ScanStatistics>>,
+    lost_source: Arc<OnceLock<LostSource>>,
+}
+
+pub(super) async fn run_task(
+    worker: Arc<Worker>,
+    exchange: Arc<Exchange>,
+    request: RunExchangeTask,
+    definition: Bytes,
+) -> Result<TaskOutcome> {
+    let memory = QueryMemory::new(worker.get_operator_bytes(), 0, worker.operator_memory.clone());
+    let limits = WorkerLimits::new(memory.with_spill_budget(worker.spill_budget.clone()));
+    // It ends the computations that do not yield, as soon as this future is dropped.
+    let _cancellation = limits.create_cancellation_guard();
+    let stage = Stage::new(&definition, &request, &exchange, &limits).await?;
+    let mut report =
+        TaskReport { partition_bytes: vec![0; request.partition_count as usize], ..Default::default() };
+    // A thread that waits for its input leaves its core to another slice.
+    let (items, max_thread_count): (VecDeque<_>, _) = match &request.work {
+        TaskWork::Containers(tasks) => {
+            let shares;
+            (shares, report.rejected_containers) = divide_containers(&worker, request.table, tasks).await;
+            (shares.into_iter().map(WorkItem::Containers).collect(), worker.resources.thread_count)
+        }
+        TaskWork::Slices(slices) => {
+            (slices.iter().cloned().map(WorkItem::Slice).collect(), worker.resources.thread_count + 1)
+        }
+    };
+    let thread_count = items.len().min(max_thread_count);
+    let task = Arc::new(Task {
+        worker,
+        exchange,
+        request,
+        stage,
+        limits,
+        remaining_items: Mutex::new(items),
+        statistics: Arc::default(),
+        lost_source: Arc::default(),
+    });
+    let mut threads = JoinSet::from_iter((0..thread_count).map(|_| task.clone().run_items()));
+    let mut chunks = Vec::new();
+    while let Some(result) = threads.join_next().await {
+        if let Some((node, error)) = task.lost_source.get() {
+            return Ok(TaskOutcome::InputLost(*node, error.clone()));
+        }
+        let (store, part) = result.map_err(Error::internal)??;
+        chunks.extend(store.chunks);
+        report
+            .partition_bytes
+            .iter_mut()
+            .zip(part.partition_bytes)
+            .for_each(|(total, bytes)| *total += bytes);
+        report.row_count += part.row_count;
+        report.encoded_bytes += part.encoded_bytes;
+        report.spilled_bytes += part.spilled_bytes;
+    }
+    report.statistics = *task.statistics.lock();
+    task.exchange.outputs.lock().insert(task.request.task, Arc::new(Output::new(chunks)));
+    Ok(TaskOutcome::Finished(report))
+}
+
+impl Task {
+    fn get_buffer_bytes(&self) -> usize {
+        let thread_bytes = self.worker.get_operator_bytes() / self.worker.resources.thread_count;
+        MAX_BUFFER_BYTES.min(thread_bytes / BUFFER_SHARE_DIVISOR)
+    }
+
+    async fn run_items(self: Arc<Self>) -> Result<(ChunkStore, TaskReport)> {
+        let store = ChunkStore::new(self.worker.output_space.clone());
+        let mut writer = PartitionWriter::new(
+            &self.stage.layouts,
+            self.request.partition_count,
+            self.get_buffer_bytes(),
+            store,
+        );
+        loop {
+            let Some(item) = self.remaining_items.lock().pop_front() else { return writer.finish() };
+            self.run_item(item, &mut writer).await?;
+        }
+    }
+
+    async fn run_item(&self, item: WorkItem, writer: &mut PartitionWriter) -> Result<()> {
+        let (share, slice) = match item {
+            WorkItem::Containers(share) => (share, 0..0),
+            WorkItem::Slice(slice) => (Vec::new(), slice),
+        };
+        let start_scan = |scan: &Arc<_>| {
+            scan_containers(
+                self.worker.clone(),
+                Arc::clone(scan),
+                share,
+                self.get_buffer_bytes(),
+                self.statistics.clone(),
+            )
+        };
+        let mut inputs: Vec<BatchStream> = Vec::new();
+        match &self.stage.source {
+            Source::Inputs => {}
+            Source::Rows(scan) => inputs.push(start_scan(scan)),
+            Source::PartialGroups(scan, groups) => {
+                let mut pages = start_scan(scan);
+                while let Some(page) = pages.try_next().await? {
+                    let streams = groups.split_page(&page)?;
+                    streams.iter().enumerate().try_for_each(|(index, rows)| writer.add_rows(index, rows))?;
+                }
+                return Ok(());
+            }
+            Source::CountedGroups(groups) => {
+                return writer.add_rows(0, &self.merge_groups(groups, &slice).await?.into_states()?);
+            }
+            Source::MergedGroups(groups) => {
+                let results = self.merge_groups(groups, &slice).await?.into_results()?;
+                inputs.push(stream::iter([Ok(results)]).boxed());
+            }
+        }
+        let mut batches = match &self.stage.operators {
+            None => inputs.swap_remove(0),
+            Some(operators) => {
+                let schemas = &operators.input_schemas[inputs.len()..];
+                let first_index = self.request.inputs.len() - schemas.len();
+                for (index, schema) in (first_index..).zip(schemas) {
+                    inputs.push(
+                        self.read_input(index, &slice, vec![schema.clone()]).map_ok(|(_, rows)| rows).boxed(),
+                    );
+                }
+                operators.execute(inputs, &self.limits).await?
+            }
+        };
+        while let Some(rows) = batches.try_next().await? {
+            writer.add_rows(0, &rows)?;
+        }
+        Ok(())
+    }
+
+    async fn merge_groups<'a>(
+        &self,
+        groups: &'a PartialGroups,
+        slice: &Range<u32>,
+    ) -> Result<PartitionMerger<'a>> {
+        let schemas = groups.get_streams().iter().map(|stream| stream.schema.clone()).collect();
+        let mut input = self.read_input(0, slice, schemas);
+        let mut merger = groups.create_merger()?;
+        let mut reserve_memory = self.limits.create_reservation("the merge of groups");
+        while let Some((stream_index, rows)) = input.try_next().await? {
+            merger.add_rows(stream_index, &rows)?;
+            reserve_memory(merger.get_memory_size() * MERGE_OVERHEAD_FACTOR)?;
+        }
+        Ok(merger)
+    }
+
+    /// Returns the rows of an input with the index of their stream. `schemas` has one element for each stream.
+    fn read_input(
+        &self,
+        index: usize,
+        slice: &Range<u32>,
+        schemas: Vec<SchemaRef>,
+    ) -> BoxStream<'static, Result<(usize, RecordBatch)>> {
+        let input = &self.request.inputs[index];
+        let partitions = if input.is_broadcast { 0..u32::MAX } else { slice.clone() };
+        let (owner, exchange) = self.exchange.key;
+        let responses =
+            read_partitions(self.worker.clone(), exchange, owner, input.sources.clone(), partitions);
+        let lost_source = self.lost_source.clone();
+        let schemas: Arc<[_]> = schemas.into();
+        let decode_response = move |ReceivedChunks { payload, headers }| {
+            let schemas = schemas.clone();
+            let chunks = stream::iter(headers).map(move |header| {
+                let stream_index = header.stream_index as usize;
+                let schema = schemas.get(stream_index);
+                let schema = schema
+                    .ok_or_else(|| Error::invalid_input(format!("the input has no stream {stream_index}")))?;
+                let batches = decode_chunk(schema, payload.slice(header.range))?;
+                Result::<_>::Ok(stream::iter(batches).map(move |rows| Ok((stream_index, rows))))
+            });
+            chunks.try_flatten()
+        };
+        let responses = responses.map_err(move |lost| lost_source.get_or_init(|| lost).1.clone());
+        responses.map_ok(decode_response).try_flatten().boxed()
+    }
+}

@@ -1,0 +1,286 @@
+//! Runs the large part of a plan on the nodes. See docs/large-queries.md and journal/exchanges.md.
+//!
+//! [`split`] cuts a plan into stages and a remainder for the client. No plan is serialized: each node plans the
+//! [`recording`] of the statement again, and runs the stages that it gets only if they equal the client's.
+
+mod leaf;
+mod order_column;
+mod partial_aggregates;
+mod recording;
+mod split;
+mod worker;
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use bytes::Bytes;
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::ExecutionPlan;
+use futures::future::{Either, select, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use restow_scan::{ScanOutput, ScanSummary};
+use restow_types::{Error, Result};
+use tokio::sync::Notify;
+
+pub(super) use self::leaf::LeafExec;
+use self::leaf::LeafStreams;
+pub(super) use self::order_column::is_order_column;
+pub(super) use self::recording::SubplanLog;
+use self::split::{SplitPlan, split_plan};
+pub use self::worker::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
+use super::provider::ScanProvider;
+use super::session::create_task_context;
+use super::{
+    convert_execution_error, create_physical_plan, describe_operators, execute_in_context, get_output_type,
+};
+use crate::exchange::{
+    ExchangeJob, ExchangeOptions, StageDescription, StageInput, StageScan, StageStatistics,
+};
+use crate::explain::describe_scan;
+use crate::query::{QueryContext, QueryTable};
+use crate::{BatchStream, stack};
+
+/// A scan that returns this many rows, or this many bytes, costs the client more than starting again on the nodes.
+const LARGE_SCAN_ROWS: u64 = 400_000;
+const LARGE_SCAN_BYTES: u64 = 2 << 20;
+
+/// Operators that run on the nodes, once for each share of a scan or each slice of the partitions of their inputs.
+struct Stage {
+    /// Its leaves are the scan, if there is one, and then the inputs.
+    plan: LogicalPlan,
+    scan: Option<ScanProvider>,
+    inputs: Vec<StageInput>,
+    /// The columns of `plan` by which its rows are partitioned.
+    key_indices: Vec<usize>,
+    /// Later columns of `plan` are only keys.
+    column_count: usize,
+    statistics: Arc<Mutex<StageStatistics>>,
+}
+
+/// Notified by a scan of the client's plan once it proves large.
+#[derive(Default)]
+pub(super) struct LargeScanSignal(pub Notify);
+
+/// A plan that moves to the nodes if it proves large before it has returned a row.
+pub(super) struct DistributablePlan {
+    /// Its scans are pushed down.
+    plan: LogicalPlan,
+    query: Arc<QueryContext>,
+    options: ExchangeOptions,
+    tables: Vec<Arc<QueryTable>>,
+    subplan_log: Arc<SubplanLog>,
+    replacement: Mutex<Option<Replacement>>,
+}
+
+/// What has replaced the client's first plan.
+struct Replacement {
+    stages: Vec<Stage>,
+    root: Arc<dyn ExecutionPlan>,
+}
+
+/// Returns whether a scan with this output has proved large.
+pub(super) fn is_large_scan(output: &ScanOutput, summary: &ScanSummary) -> bool {
+    match output {
+        ScanOutput::Rows { top_k: None, .. } => summary.scan.rows_matched >= LARGE_SCAN_ROWS,
+        ScanOutput::Aggregates { limit: None, .. } => {
+            summary.bytes_received >= LARGE_SCAN_BYTES || summary.is_exchanged
+        }
+        _ => false,
+    }
+}
+
+/// Exchanges hold the string and binary types of stored columns, whose buffers have only the values of their rows.
+fn create_exchange_schema(schema: &DFSchema, column_count: usize) -> SchemaRef {
+    let fields = schema.fields()[..column_count].iter();
+    let fields = fields.map(|field| Field::new(field.name(), get_output_type(field.data_type()), true));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
+impl Stage {
+    fn create_output_schema(&self) -> SchemaRef {
+        create_exchange_schema(self.plan.schema(), self.column_count)
+    }
+
+    fn compute_fingerprint(&self) -> u64 {
+        let mut hasher = DefaultHasher::new();
+        let text = self.plan.display_indent_schema().to_string();
+        (text, &self.inputs, &self.key_indices, self.column_count).hash(&mut hasher);
+        hasher.finish()
+    }
+
+    fn describe_stage(&self, id: usize) -> Vec<String> {
+        let names = self.key_indices.iter().map(|index| self.plan.schema().field(*index).name().as_str());
+        let mut heading = format!("Stage {id} on the nodes");
+        if !self.key_indices.is_empty() {
+            heading += &format!(", partitioned by {}", Vec::from_iter(names).join(", "));
+        }
+        let mut lines = vec![heading + ":"];
+        let StageStatistics { task_durations, row_count, byte_count, spilled_bytes } =
+            self.statistics.lock().clone();
+        if let Some(last) = task_durations.last() {
+            lines.push(format!(
+                "  tasks={} median_task={:.1?} last_task={last:.1?} rows={row_count} bytes={byte_count} \
+                 spilled_bytes={spilled_bytes}",
+                task_durations.len(),
+                task_durations[task_durations.len() / 2]
+            ));
+        }
+        let mut pending = vec![(&self.plan, "  ".to_owned())];
+        while let Some((node, indentation)) = pending.pop() {
+            let description = match leaf::find_leaf(node).map(|leaf| leaf.source_stage) {
+                Some(Some(stage)) => vec![format!("Stage {stage}")],
+                Some(None) => self.scan.iter().flat_map(|provider| describe_scan(&provider.scan)).collect(),
+                None => vec![node.display().to_string()],
+            };
+            lines.extend(description.iter().map(|line| format!("{indentation}{line}")));
+            pending.extend(node.inputs().into_iter().rev().map(|input| (input, format!("{indentation}  "))));
+        }
+        lines
+    }
+}
+
+impl DistributablePlan {
+    /// Returns `None` if the nodes cannot run a part of the query, or if its tables are small.
+    pub fn new(
+        plan: &LogicalPlan,
+        query: &Arc<QueryContext>,
+        tables: &[Arc<QueryTable>],
+        subplan_log: Arc<SubplanLog>,
+    ) -> Option<Arc<Self>> {
+        Some(Arc::new(Self {
+            options: subplan_log.exchange_options?,
+            plan: plan.clone(),
+            query: query.clone(),
+            tables: tables.to_vec(),
+            subplan_log,
+            replacement: Mutex::default(),
+        }))
+    }
+
+    /// Returns the options if a query of `tables` may run on the nodes.
+    pub fn find_options(query: &QueryContext, tables: &[Arc<QueryTable>]) -> Option<ExchangeOptions> {
+        let options = query.database.get_exchange_options().filter(|_| !query.options.no_pushdown)?;
+        let is_large =
+            |table: &Arc<QueryTable>| options.is_forced || table.get_row_count() >= LARGE_SCAN_ROWS;
+        (tables.iter().any(is_large) && tables.iter().all(|table| table.reader.share_view().is_some()))
+            .then_some(options)
+    }
+
+    /// Without a filter, the size of a scan is known before it runs.
+    fn is_known_large(&self) -> bool {
+        let is_large = |provider: &ScanProvider| {
+            matches!(provider.scan.output, ScanOutput::Rows { top_k: None, .. })
+                && provider.scan.filters.is_empty()
+                && provider.estimate_row_count() >= LARGE_SCAN_ROWS
+        };
+        self.options.is_forced
+            || self
+                .plan
+                .exists(|node| Ok(ScanProvider::find_in_plan(node).is_some_and(is_large)))
+                .unwrap_or(false)
+    }
+
+    /// `root` is the client's plan for the whole query.
+    pub fn execute(self: Arc<Self>, root: Arc<dyn ExecutionPlan>) -> BatchStream {
+        let start = async move {
+            let statement = self.query.get_statement();
+            stack::poll_with_stack(statement, Box::pin(self.start_execution(root))).await
+        };
+        stream::once(start).try_flatten().boxed()
+    }
+
+    async fn start_execution(&self, root: Arc<dyn ExecutionPlan>) -> Result<BatchStream> {
+        let memory = self.query.limits.get_memory();
+        let run_count = self.query.count_runs();
+        let mut local_batches = None;
+        if !self.is_known_large() {
+            let signal = Arc::new(LargeScanSignal::default());
+            let mut batches = execute_in_context(&root, create_task_context(memory.clone(), signal.clone()))?;
+            if let Either::Right((first, _)) = select(Box::pin(signal.0.notified()), batches.next()).await {
+                return Ok(match first {
+                    Some(first) => stream::iter([first]).chain(batches).boxed(),
+                    None => stream::empty().boxed(),
+                });
+            }
+            local_batches = Some(batches);
+        }
+        let result = match self.create_stages() {
+            Ok(None) => return local_batches.map_or_else(|| super::execute_plan(&root, memory), Ok),
+            Ok(Some((split, statement))) => {
+                drop(local_batches);
+                self.query.discard_scanned_rows(run_count);
+                self.run_stages(split, statement).await
+            }
+            Err(error) => Err(error),
+        };
+        match result {
+            Err(error) if ExchangeOptions::falls_back(self.options.is_forced, &error) => {
+                self.query.discard_scanned_rows(run_count);
+                let root = create_physical_plan(self.plan.clone()).await.map_err(convert_execution_error)?;
+                *self.replacement.lock() = Some(Replacement { stages: Vec::new(), root: root.clone() });
+                super::execute_plan(&root, memory)
+            }
+            result => result,
+        }
+    }
+
+    /// Also returns the statement that nodes plan.
+    fn create_stages(&self) -> Result<Option<(SplitPlan, Bytes)>> {
+        let Some(split) = split_plan(self.plan.clone(), self.options).map_err(Error::internal)? else {
+            return Ok(None);
+        };
+        let fingerprints = split.stages.iter().map(Stage::compute_fingerprint).collect();
+        let statement =
+            recording::record_statement(&self.query, &self.tables, &self.subplan_log, fingerprints)?;
+        Ok(statement.map(|statement| (split, statement)))
+    }
+
+    /// Every job has ended before the client's part starts, so that no failure of a node follows the first row.
+    async fn run_stages(&self, split: SplitPlan, statement: Bytes) -> Result<BatchStream> {
+        let SplitPlan { stages, result_stages, remainder } = split;
+        let run_job = |last_stage: &usize| {
+            let summary = Arc::<Mutex<ScanSummary>>::default();
+            self.query.track_scan(self.query.allocate_scan_id(), summary.clone());
+            let mut descriptions = Vec::new();
+            add_descriptions(&stages, *last_stage, &mut descriptions);
+            let schema = stages[*last_stage].create_output_schema();
+            let job = ExchangeJob { statement: statement.clone(), stages: descriptions, schema, summary };
+            self.query.database.run_exchange(job)
+        };
+        let results = try_join_all(result_stages.iter().map(run_job)).await?;
+        let root = create_physical_plan(remainder).await.map_err(Error::internal)?;
+        *self.replacement.lock() = Some(Replacement { stages, root: root.clone() });
+        let memory = self.query.limits.get_memory().clone();
+        execute_in_context(&root, create_task_context(memory, LeafStreams::new(results)))
+    }
+
+    /// Returns `None` unless another plan has replaced the client's first.
+    pub fn describe_replacement(&self) -> Option<Vec<String>> {
+        let replacement = self.replacement.lock();
+        let Replacement { stages, root } = replacement.as_ref()?;
+        let stage_lines = stages.iter().enumerate().rev().flat_map(|(id, stage)| stage.describe_stage(id));
+        Some(describe_operators(root).into_iter().chain(stage_lines).collect())
+    }
+}
+
+/// Appends the stages that stage `id` needs, and then that one. Each stage is the input of only one other.
+fn add_descriptions(stages: &[Stage], id: usize, descriptions: &mut Vec<StageDescription>) {
+    let stage = &stages[id];
+    stage.inputs.iter().for_each(|input| add_descriptions(stages, input.stage, descriptions));
+    let describe_scan = |ScanProvider { scan, .. }: &ScanProvider| {
+        let (plan, programs) = scan.create_plan();
+        let view = scan.table.reader.share_view().expect("`find_options` has checked the views");
+        StageScan { view, plan, programs, summary: scan.track_new_run() }
+    };
+    descriptions.push(StageDescription {
+        id,
+        scan: stage.scan.as_ref().map(describe_scan),
+        inputs: stage.inputs.clone(),
+        is_partitioned: !stage.key_indices.is_empty(),
+        statistics: stage.statistics.clone(),
+    });
+}

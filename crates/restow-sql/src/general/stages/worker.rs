@@ -1,0 +1,154 @@
+//! Plans a recorded statement on a node, and runs the operators of its stages.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use datafusion::common::hash_utils::{RandomState, create_hashes};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
+use datafusion::logical_expr::LogicalPlan;
+use futures::{StreamExt, stream};
+use restow_types::{Error, Result};
+
+use super::leaf::LeafStreams;
+use super::recording::{ReplayedStatement, replay_statement};
+use super::split::split_plan;
+use super::{Stage, create_exchange_schema};
+use crate::general::floats::canonicalize_array;
+use crate::general::session::{SESSION, create_task_context};
+use crate::general::{
+    convert_batch, convert_execution_error, execute_in_context, finish_stage_plan, push_down_query,
+    resolve_query,
+};
+use crate::work_limits::WorkLimits;
+use crate::{BatchStream, QueryMemory, stack};
+
+/// It differs from the seeds of DataFusion's hash tables, which hold the rows of few partitions.
+const PARTITION_SEED: u64 = 0x5245_5354_4f57;
+
+/// The memory and the cancellation of one task.
+pub struct WorkerLimits(Arc<WorkLimits>);
+
+struct CancellationGuard(Arc<WorkLimits>);
+
+/// The stages of one statement, by id. `None` is one that differs from the client's.
+pub struct WorkerPlan(Vec<Option<Arc<StageOperators>>>);
+
+pub struct StageOperators {
+    /// Those of the stage's scan, if it has one, and then of its inputs.
+    pub input_schemas: Vec<SchemaRef>,
+    pub output_schema: SchemaRef,
+    /// The keys of the output among the columns that [`Self::execute`] returns.
+    pub key_indices: Vec<usize>,
+    /// That of the output, and then the keys that are not among its columns.
+    schema: SchemaRef,
+    plan: LogicalPlan,
+    /// Planning the operators recurses over its expressions.
+    statement: Arc<str>,
+}
+
+/// Returns the partition of each row. Keys that are equal under invariant I7 have the same one, on every node.
+pub fn compute_partitions(
+    rows: &RecordBatch,
+    key_indices: &[usize],
+    partition_count: u32,
+) -> Result<Vec<u32>> {
+    if key_indices.is_empty() {
+        return Ok(vec![0; rows.num_rows()]);
+    }
+    let keys = key_indices.iter().map(|index| canonicalize_array(rows.column(*index)));
+    let keys: Vec<_> = keys.collect::<Result<_, _>>().map_err(convert_execution_error)?;
+    let mut hashes = vec![0; rows.num_rows()];
+    create_hashes(&keys, &RandomState::with_seed(PARTITION_SEED), &mut hashes).map_err(Error::internal)?;
+    // The hashes of consecutive integers are not independent enough in any one range of bits.
+    let mix_bits = |hash: u64| (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    Ok(hashes.into_iter().map(|hash| ((mix_bits(hash) * u64::from(partition_count)) >> 32) as u32).collect())
+}
+
+impl WorkerLimits {
+    pub fn new(memory: QueryMemory) -> Self {
+        Self(WorkLimits::new(None, Some(Arc::new(memory))))
+    }
+
+    /// Dropping the result makes the task's running computations fail.
+    pub fn create_cancellation_guard(&self) -> impl Drop + Send + use<> {
+        CancellationGuard(self.0.clone())
+    }
+
+    /// Returns a function that sets the size of one reservation. Dropping it frees that memory.
+    pub fn create_reservation(&self, name: &str) -> impl FnMut(usize) -> Result<()> + Send + use<> {
+        let reservation =
+            MemoryConsumer::new(name).register(&(self.0.get_memory().clone() as Arc<dyn MemoryPool>));
+        move |byte_count| reservation.try_resize(byte_count).map_err(convert_execution_error)
+    }
+}
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.mark_ended();
+    }
+}
+
+impl WorkerPlan {
+    /// `statement` is that of an [`crate::ExchangeJob`], and is not trusted.
+    pub async fn new(statement: &[u8], limits: &WorkerLimits) -> Result<Self> {
+        let (text, parse_query) = replay_statement(statement, limits.0.get_memory().clone())?;
+        let text: Arc<str> = text.into();
+        let create_stages = async {
+            let ReplayedStatement { query, context, subplan_log, fingerprints } = parse_query()?;
+            let options = subplan_log.exchange_options;
+            let options =
+                options.ok_or_else(|| Error::invalid_input("the statement has no exchange options"))?;
+            let (query, resolved) = resolve_query(&query, &context, None).await?;
+            let plan = push_down_query(query, &resolved, &context, Some(subplan_log)).await?.plan;
+            let stages = split_plan(plan, options)
+                .map_err(Error::internal)?
+                .map_or_else(Vec::new, |split| split.stages);
+            let create_operators = |(stage, fingerprint): (&Stage, u64)| {
+                let is_equal = stage.compute_fingerprint() == fingerprint;
+                is_equal.then(|| StageOperators::new(stage, &stages, text.clone()).map(Arc::new)).transpose()
+            };
+            stages.iter().zip(fingerprints).map(create_operators).collect::<Result<_>>()
+        };
+        let stages =
+            stack::poll_with_stack(&text, limits.0.clone().poll_future(Box::pin(create_stages))).await;
+        // The client has planned the same statement, so no error is one of its input.
+        stages
+            .map(Self)
+            .map_err(|error| Error::conflict(format!("a node cannot plan the statement: {error}")))
+    }
+
+    pub fn get_stage(&self, id: usize) -> Result<Arc<StageOperators>> {
+        let operators = self.0.get(id).cloned().flatten();
+        operators.ok_or_else(|| Error::conflict(format!("stage {id} differs between the client and a node")))
+    }
+}
+
+impl StageOperators {
+    fn new(stage: &Stage, stages: &[Stage], statement: Arc<str>) -> Result<Self> {
+        let scan_schema = stage.scan.iter().map(|provider| provider.schema.inner().clone());
+        let input_schemas = stage.inputs.iter().map(|input| stages[input.stage].create_output_schema());
+        Ok(Self {
+            input_schemas: scan_schema.chain(input_schemas).collect(),
+            output_schema: stage.create_output_schema(),
+            key_indices: stage.key_indices.clone(),
+            schema: create_exchange_schema(stage.plan.schema(), stage.plan.schema().fields().len()),
+            plan: finish_stage_plan(stage.plan.clone()).map_err(Error::internal)?,
+            statement,
+        })
+    }
+
+    /// Runs the operators once, on one thread. `inputs` has one element for each of [`Self::input_schemas`].
+    pub async fn execute(&self, inputs: Vec<BatchStream>, limits: &WorkerLimits) -> Result<BatchStream> {
+        let limits = limits.0.clone();
+        let create_root =
+            limits.clone().poll_future(SESSION.query_planner().create_physical_plan(&self.plan, &*SESSION));
+        let root = stack::poll_with_stack(&self.statement, create_root).await.map_err(Error::internal)?;
+        let context = create_task_context(limits.get_memory().clone(), LeafStreams::new(inputs));
+        let mut batches = limits.call_function(|| execute_in_context(&root, context))?;
+        let schema = self.schema.clone();
+        let batches =
+            stream::poll_fn(move |context| limits.call_function(|| batches.poll_next_unpin(context)));
+        Ok(batches.map(move |batch| convert_batch(&batch?, &schema)).boxed())
+    }
+}

@@ -1,0 +1,127 @@
+"""A query that runs on the nodes has the bits and the order of the same query in the client."""
+
+import pyarrow as pa
+import pytest
+import test_determinism
+from comparison import assert_same_bits, assert_same_values
+
+# Each has a defined order, which often follows from `_row_id` alone.
+QUERIES = [
+    "SELECT i32, count(*), sum(lat), avg(price), stddev(lon), min(label) FROM {t} GROUP BY 1 ORDER BY 2 DESC",
+    "SELECT f64, f32, count(*) FROM {t} GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 50",
+    "SELECT count(DISTINCT i32), count(DISTINCT label), count(DISTINCT f64), sum(lat) FROM {t}",
+    "SELECT count(DISTINCT i32), count(*) FROM {t} WHERE id < 0",
+    "SELECT u8, count(DISTINCT payload), count(DISTINCT wide), max(ts_ms) FROM {t} GROUP BY 1 ORDER BY 1",
+    "SELECT i16, max(lat) - min(lat) AS spread FROM {t} GROUP BY 1 HAVING count(*) > 40 ORDER BY 2 LIMIT 9",
+    "SELECT n, count(*), sum(s) FROM (SELECT count(*) n, sum(lon) s FROM {t} GROUP BY i32) GROUP BY"
+    " n LIMIT 9",
+    "SELECT u16, arg_max(label, ts_us), arg_min(id, f32) FROM {t} GROUP BY 1 HAVING count(*) > 9 LIMIT 99",
+    "SELECT i16, median(lat), percentile_cont(0.9) WITHIN GROUP (ORDER BY f64) FROM {t} GROUP BY 1 LIMIT 500",
+    "SELECT label, array_agg(id), array_agg(DISTINCT i8), corr(lat, lon) FROM {t} GROUP BY 1 ORDER BY 1",
+    "SELECT id, lag(id) OVER w, lead(label, 2, 'none') OVER w, rank() OVER w, sum(lat) OVER w FROM {t}"
+    " WINDOW w AS (PARTITION BY f32 ORDER BY i8) LIMIT 20000",
+    "SELECT id, row_number() OVER (PARTITION BY i16), count(*) OVER (PARTITION BY label, flag) FROM {t}"
+    " ORDER BY u8",
+    "SELECT sum(step), count(step), count(DISTINCT step), var_pop(step) FROM"
+    " (SELECT i32 - lag(i32) OVER (PARTITION BY u16 ORDER BY day) AS step FROM {t}) GROUP BY step %"
+    " 5 ORDER BY 1",
+    "SELECT count(DISTINCT step), sum(DISTINCT step) FROM"
+    " (SELECT i32 - lag(i32) OVER (PARTITION BY u16 ORDER BY day) AS step FROM {t})",
+    "SELECT count(*), sum(n), min(n) FROM (SELECT rank() OVER (PARTITION BY i8 ORDER BY id) n FROM"
+    " {t} WHERE id < 0)",
+    "SELECT id FROM (SELECT id, row_number() OVER (PARTITION BY u8, ts_s ORDER BY flag) n FROM {t})"
+    " WHERE n = 1 LIMIT 300",
+    "SELECT id, lag([i8, i16]) OVER w, lag(ts_s - ts_ns) OVER w FROM {t} WINDOW w AS (PARTITION BY"
+    " day) LIMIT 999",
+    "SELECT a.id, b.id FROM {t} a FULL JOIN {t} b ON a.i32 = b.i32 + 4000 AND a.u8 = b.u8 LIMIT 70000",
+    "SELECT a.u8, b.flag, count(*), sum(b.lat) FROM {t} a JOIN {t} b ON a.ts_s = b.ts_s GROUP BY 1,"
+    " 2 LIMIT 99",
+    "SELECT a.id, b.id, c.id FROM {t} a LEFT JOIN {t} b ON a.i32 = b.i32 AND a.id < b.id"
+    " JOIN {t} c ON c.i32 = a.i32 + 1 AND c.flag = a.flag ORDER BY a.flag LIMIT 5000",
+    "SELECT a.id, b.id FROM {t} a ASOF JOIN {t} b MATCH_CONDITION (a.day > b.day) ON a.i16 = b.i16"
+    " LIMIT 9000",
+    "SELECT count(b.id), sum(b.id) FROM {t} a ASOF JOIN {t} b MATCH_CONDITION (a.f32 <= b.f32) ON"
+    " a.label = b.label",
+    "SELECT count(*), sum(a.id) FROM {t} a JOIN (SELECT * FROM {t} WHERE id < 20) b ON a.lat"
+    " BETWEEN b.lat AND b.lon",
+    "SELECT i16, lat FROM {t} GROUP BY 1, 2 HAVING sum(lat) > (SELECT max(lat) - 1 FROM {t})"
+    " AND count(*) < (SELECT count(*) FROM {t} WHERE flag) ORDER BY 1, 2",
+]
+
+
+def explain_query(client, query: str) -> str:
+    return "\n".join(client.sql(f"EXPLAIN ANALYZE {query}").to_arrow().column(0).to_pylist())
+
+
+@pytest.mark.parametrize("query", QUERIES, ids=range(len(QUERIES)))
+def test_nodes_give_the_bits_and_the_order_of_the_client(client, exchange_client, layouts, query):
+    expected = client.sql(query.format(t=layouts[0])).to_arrow()
+    for layout in [layouts[0], layouts[-1]]:
+        assert_same_bits(exchange_client.sql(query.format(t=layout)).to_arrow(), expected, layout)
+    assert "on the nodes" in explain_query(exchange_client, query.format(t=layouts[0]))
+
+
+@pytest.mark.parametrize("query", test_determinism.QUERIES, ids=range(len(test_determinism.QUERIES)))
+def test_order_sensitive_queries_do_not_depend_on_where_they_run(client, exchange_client, layouts, query):
+    query = test_determinism.remove_brackets(query, keep_contents=False).format(t=layouts[-1])
+    assert_same_bits(exchange_client.sql(query).to_arrow(), client.sql(query).to_arrow(), query)
+
+
+def test_nodes_plan_with_the_parameters_and_the_time_of_the_client(client, exchange_client, layouts):
+    query = (
+        f"SELECT count(*), sum((now() - ts_us > step)::INT) FROM (SELECT ts_us, ts_us - lag(ts_us, ?) OVER"
+        f" (PARTITION BY u8) AS step FROM {layouts[0]} WHERE i8 IN (?)) WHERE ts_us::TEXT > ?"
+    )
+    parameters = [2, [1, 2, 3], "'\\'"]
+    expected = client.sql(query, parameters).to_arrow()
+    result = exchange_client.sql(query, parameters)
+    assert_same_bits(result.to_arrow(), expected, query)
+    assert result.stats.bytes_received < 10_000
+
+
+def test_an_error_on_the_nodes_counts_only_if_the_client_meets_it(exchange_client, layouts):
+    import restow
+
+    query = f"SELECT 1 / (29999 - id + 0 * row_number() OVER (PARTITION BY u8)) FROM {layouts[0]}"
+    assert len(exchange_client.sql(f"{query} LIMIT 5").to_arrow()) == 5
+    with pytest.raises(restow.RestowError, match="(?i)zero"):
+        exchange_client.sql(query).to_arrow()
+
+
+LARGE_QUERIES = [
+    "SELECT count(DISTINCT key * 7919), count(*) FROM {t}",
+    "SELECT key, count(*) AS n, sum(id) FROM {t} GROUP BY key ORDER BY n DESC, key LIMIT 10",
+    "SELECT key, sum(id) FROM {t} GROUP BY key HAVING sum(id) % 100000 = 1 ORDER BY key",
+    "SELECT sum(step), count(*) FROM (SELECT id - lag(id) OVER (PARTITION BY key ORDER BY id) AS"
+    " step FROM {t})",
+    "SELECT max(n) FROM (SELECT row_number() OVER (PARTITION BY key ORDER BY id) AS n FROM {t}"
+    " WHERE id % 9 > 0)",
+    "SELECT count(*), sum(a.id - b.id) FROM {t} a JOIN {t} b ON a.key = b.id",
+]
+
+
+@pytest.fixture(scope="module")
+def large_rows(client):
+    import numpy as np
+
+    ids = np.arange(6_000_000)
+    rows = pa.table({"id": ids, "key": ids * 2_654_435_761 % 2_500_009})
+    for offset in range(0, len(rows), 500_000):
+        client.append("exchanged", rows.slice(offset, 500_000), create=True, container_rows=500_000)
+    return rows
+
+
+@pytest.mark.parametrize("query", LARGE_QUERIES, ids=range(len(LARGE_QUERIES)))
+def test_a_large_query_moves_to_the_nodes_by_itself(client, engine, large_rows, query):
+    engine.register("exchanged", large_rows)
+    query = query.format(t="exchanged")
+    assert_same_values(client.sql(query).to_arrow(), engine.sql(query).to_arrow_table(), query)
+    assert "on the nodes" in explain_query(client, query)
+
+
+def test_a_small_query_of_a_large_table_stays_in_the_client(client, large_rows):
+    for query in [
+        "SELECT key % 8, count(*) FROM exchanged GROUP BY 1",
+        "SELECT lag(id) OVER (PARTITION BY key) FROM exchanged WHERE id < 1000",
+    ]:
+        assert "on the nodes" not in explain_query(client, query)
