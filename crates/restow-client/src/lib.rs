@@ -45,6 +45,7 @@ pub use restow_sql::{
     MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, SqlOptions, SqlParameter, SqlResult, SqlStatistics,
     StatementDescription, install_scan_functions, is_query, measure_batch, split_statements,
 };
+pub use restow_types::container::SourceRange;
 pub use restow_types::directory::NodeState;
 pub use restow_types::table::{
     ContainerEntry, GlobalIndexChange, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot,

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use restow_types::container::SourceRange;
 use restow_types::{ContentHash, Error, ErrorKind, Result, TableId, serialize};
 
 use crate::{
@@ -23,6 +24,7 @@ pub struct StatementCommit {
     /// The given or random id, without the table that it names.
     base_id: String,
     pub(crate) options: AppendOptions,
+    pub(crate) source: Option<SourceRange>,
     /// False for a random id, which no earlier commit has.
     pub(crate) may_be_retry: bool,
     /// Identifies the contents in place of the rows, which a query need not repeat.
@@ -48,18 +50,29 @@ impl StatementCommit {
 
     /// `may_be_retry` is false for a random id.
     pub fn for_append(options: AppendOptions, may_be_retry: bool) -> Arc<Self> {
-        Self::create(options, may_be_retry, "")
+        Arc::new(Self::create(options, may_be_retry, ""))
+    }
+
+    /// An append of the rows that `source` describes, which also stores the end of its offsets. It fails with `Conflict`
+    /// unless they start at the stored end, or the table has none. The source's name is the routing key.
+    pub fn for_source(source: SourceRange, id: Option<String>) -> Result<Arc<Self>> {
+        source.validate()?;
+        let may_be_retry = id.is_some();
+        let id = id.unwrap_or_else(|| AppendOptions::default().id);
+        let options = AppendOptions { id, routing_key: Some(source.source.clone()) };
+        Ok(Arc::new(Self { source: Some(source), ..Self::create(options, may_be_retry, "") }))
     }
 
     /// Like [`Self::for_append`], but an append under the same id does not pass for this replacement of a table.
     pub fn for_replacement(options: AppendOptions, may_be_retry: bool) -> Arc<Self> {
-        Self::create(options, may_be_retry, "/replacement")
+        Arc::new(Self::create(options, may_be_retry, "/replacement"))
     }
 
-    fn create(options: AppendOptions, may_be_retry: bool, id_suffix: &str) -> Arc<Self> {
+    fn create(options: AppendOptions, may_be_retry: bool, id_suffix: &str) -> Self {
         let (base_id, stated_table) = parse_table_id(&options.id).unzip();
         let base_id = base_id.unwrap_or(&options.id).to_owned();
-        Arc::new(Self {
+        Self {
+            source: None,
             options: AppendOptions { id: format!("{base_id}{id_suffix}"), ..options },
             base_id,
             may_be_retry: may_be_retry || stated_table.is_some(),
@@ -69,7 +82,7 @@ impl StatementCommit {
             decision: OnceLock::new(),
             stated_table,
             submitted_table: Mutex::new(None),
-        })
+        }
     }
 
     /// Returns the id for a retry. Once a commit with a random id has begun, the id names its table too.
@@ -156,7 +169,7 @@ impl Client {
         batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
     ) -> Result<Upload> {
-        let mut upload = self.upload_rows(table, snapshot, batches, &commit.options).await?;
+        let mut upload = self.upload_rows(table, snapshot, batches, commit).await?;
         upload.statement_digest = commit.get_statement_digest();
         Ok(upload)
     }

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use restow_types::container::{CommitId, CommitReceipt, CommitSummary};
+use restow_types::container::{CommitId, CommitReceipt, CommitSummary, SourceRange};
 use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, TableVersion, UploadId};
 use serde::{Deserialize, Serialize};
 
@@ -28,12 +28,27 @@ pub struct OpenUpload {
     pub description: String,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendSize {
+    pub row_count: u64,
+    /// Of the encoded blocks.
+    pub byte_count: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AppendPurpose {
+    /// The size of the client's schema. A leader that knows fewer columns reads the table log.
+    pub column_count: usize,
+    /// The hash of the routing key. It only guides splits.
+    pub key_hash: u32,
+    /// What the client has encoded so far, if anything. It only guides admission.
+    pub min_size: Option<AppendSize>,
+    pub source: Option<SourceRange>,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum UploadPurpose {
-    Append {
-        /// The size of the client's schema. A leader that knows fewer columns reads the table log.
-        column_count: usize,
-    },
+    Append(AppendPurpose),
     Reorganization {
         /// Identifies what was requested, to tell a retry from a reuse of the commit id.
         request_digest: u128,
@@ -41,6 +56,15 @@ pub enum UploadPurpose {
         /// Reserved all or none. An empty list bypasses reservations.
         reserved_blocks: Vec<BlockId>,
     },
+}
+
+impl UploadPurpose {
+    pub fn get_source(&self) -> Option<&SourceRange> {
+        match self {
+            Self::Append(append) => append.source.as_ref(),
+            Self::Reorganization { .. } => None,
+        }
+    }
 }
 
 /// A commit that a majority of replicas hold and that the table log has published (invariant I1).
@@ -57,6 +81,10 @@ pub enum OpenUploadResponse {
     Committed(PublishedCommit),
     /// Append to the successor.
     Sealed,
+    /// The append has waited for admission as long as one request may.
+    Busy {
+        retry_delay: Duration,
+    },
 }
 
 impl Request for OpenUpload {

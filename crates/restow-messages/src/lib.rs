@@ -12,6 +12,7 @@ pub mod placement;
 pub mod query;
 pub mod recovery;
 mod request;
+pub mod streams;
 pub mod table;
 pub mod token;
 pub mod workload;

@@ -343,12 +343,22 @@ pub struct FindAppends {
     pub table: TableId,
     pub container: ContainerId,
     pub ids: Vec<CommitId>,
+    /// Asks for the published end of this source too.
+    pub source: Option<String>,
+}
+
+/// The lookup covers the earlier containers of the routing keys, and this one up to `published_version`.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FoundAppends {
+    pub published_version: ContainerVersion,
+    pub name_version: TableVersion,
+    pub appends: Vec<AppendRecord>,
+    pub source_end: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum FindAppendsResponse {
-    /// The lookup covers the stream's earlier containers, and this one up to `published_version`.
-    Checked { published_version: ContainerVersion, name_version: TableVersion, appends: Vec<AppendRecord> },
+    Checked(FoundAppends),
     /// This container of the stream has yet to send its last [`ImportAppends`].
     AwaitsImport(Arc<ContainerEntry>),
     /// The table has been dropped, and had published none of the appends.

@@ -43,7 +43,7 @@ impl AppendRequest {
         }
         let table_options = TableOptions {
             container_rows: self.container_rows.unwrap_or(defaults.container_rows),
-            write_streams: self.write_streams.unwrap_or(defaults.write_streams),
+            write_streams: TableOptions::convert_write_streams(self.write_streams)?,
             ..defaults
         };
         table_options.validate()?;

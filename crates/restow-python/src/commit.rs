@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use pyo3::prelude::*;
-use restow_client::{AppendOptions, StatementCommit, TableCreation};
+use restow_client::{AppendOptions, SourceRange, StatementCommit, TableCreation};
+
+use crate::error::CallResult;
 
 #[derive(Clone)]
 #[pyclass(frozen, from_py_object, module = "restow._native")]
@@ -18,6 +20,12 @@ impl Commit {
         let may_be_retry = id.is_some();
         let options = AppendOptions { routing_key, ..id.map(AppendOptions::with_id).unwrap_or_default() };
         Self(StatementCommit::for_append(options, may_be_retry), Arc::default())
+    }
+
+    #[staticmethod]
+    fn for_source(id: Option<String>, source: String, start: u64, end: u64) -> CallResult<Self> {
+        let range = SourceRange { source, offsets: start..end };
+        Ok(Self(StatementCommit::for_source(range, id.filter(|id| !id.is_empty()))?, Arc::default()))
     }
 
     /// Returns the id without the table that it names.

@@ -1,5 +1,6 @@
 //! The operations of `restow.Client`, which documents them and supplies their defaults.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::OnceLock;
 use std::time::Duration;
@@ -101,6 +102,16 @@ impl Connection {
     fn list_tables(&self, py: Python<'_>, timeout: Option<f64>) -> CallResult<Vec<String>> {
         let client = self.get_client(timeout)?;
         run_task(py, async move { client.list_tables().await })
+    }
+
+    fn get_offsets(
+        &self,
+        py: Python<'_>,
+        table: String,
+        timeout: Option<f64>,
+    ) -> CallResult<BTreeMap<String, u64>> {
+        let client = self.get_client(timeout)?;
+        run_task(py, async move { client.get_offsets(&table).await })
     }
 
     fn sql(

@@ -245,7 +245,10 @@ fn convert_table_options(clause: &CreateTableOptions) -> Result<TableOptions> {
                 return Err(Error::invalid_input("container_rows is 0; it must be at least 1"));
             }
             "container_rows" => options.container_rows = value.parse().map_err(|_| create_error(setting))?,
-            "write_streams" => options.write_streams = value.parse().map_err(|_| create_error(setting))?,
+            "write_streams" => {
+                let count = value.parse().map_err(|_| create_error(setting))?;
+                options.write_streams = TableOptions::convert_write_streams(Some(count))?;
+            }
             "retention" => options.retention_ms = parse_retention(&value)?,
             _ => return Err(create_error(setting)),
         }

@@ -1,8 +1,14 @@
 //! What clients and the table log know of a container and its commits.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{BlockId, ContainerId, ContainerVersion, ContentHash, Error, UploadId};
+
+pub const MAX_SOURCE_NAME_BYTES: usize = 320;
+/// The number of sources that one table can have.
+pub const MAX_SOURCE_COUNT: usize = 4096;
 
 /// What every replica of a container starts from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -10,7 +16,8 @@ pub struct ContainerDefinition {
     pub id: ContainerId,
     /// The append that brings the container to this many rows seals it.
     pub row_limit: u64,
-    /// The sealed container before this one in its write stream.
+    /// The container before this one in its write stream, if that was known when this one was created. In a table with
+    /// automatic streams, only placement relies on it.
     pub predecessor: Option<ContainerId>,
 }
 
@@ -102,6 +109,39 @@ impl AppendRecord {
     }
 }
 
+/// The part of a source, such as a Kafka partition, that an append holds.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SourceRange {
+    pub source: String,
+    pub offsets: Range<u64>,
+}
+
+impl SourceRange {
+    pub fn validate(&self) -> crate::Result<()> {
+        let Self { source, offsets: Range { start, end } } = self;
+        if !(1..=MAX_SOURCE_NAME_BYTES).contains(&source.len()) {
+            return Err(Error::invalid_input(format!(
+                "source has {} bytes; it must have from 1 to {MAX_SOURCE_NAME_BYTES}",
+                source.len()
+            )));
+        }
+        // An empty range could commit twice.
+        if start >= end {
+            return Err(Error::invalid_input(format!(
+                "offsets is ({start}, {end}); the end is exclusive, and must be greater than the start"
+            )));
+        }
+        Ok(())
+    }
+}
+
+/// The offsets of one append to a container, or of consecutive ones from its source, with the version of the last.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SourceAppend {
+    pub version: ContainerVersion,
+    pub range: SourceRange,
+}
+
 /// Why a commit had no effect.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Rejection {
@@ -122,6 +162,11 @@ pub enum Rejection {
     Invalid(String),
     /// The base version has expired, so the blocks that a removed index covered at that version are unknown.
     BaseExpired(ContainerVersion),
+    /// The append's offsets do not start where the source's stored ones end.
+    OffsetMismatch {
+        range: SourceRange,
+        stored_end: u64,
+    },
 }
 
 impl From<Rejection> for Error {
@@ -154,6 +199,11 @@ impl From<Rejection> for Error {
                 Self::invalid_input("this id was already committed with different contents; use a new id")
             }
             Rejection::Invalid(message) => Self::invalid_input(message),
+            Rejection::OffsetMismatch { range, stored_end } => Self::conflict(format!(
+                "conflict: the offsets start at {}, but the table has source {:?} up to {stored_end}; continue from \
+                 there",
+                range.offsets.start, range.source
+            )),
             Rejection::BaseExpired(version) => Self::version_expired(format!(
                 "base_version {version} has expired; plan the reorganization again"
             )),

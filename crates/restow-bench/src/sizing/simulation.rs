@@ -131,7 +131,7 @@ fn fill_table(
     cluster.apply_to_directory(command)?;
     for container in (0..count).map(ContainerId) {
         let key = ContainerKey { table: TABLE, container };
-        let placement_group = find_placement_group(cluster.table.get_snapshot(), container);
+        let placement_group = find_placement_group(&cluster.table, container);
         cluster.apply_to_directory(DirectoryCommand::PlaceContainer {
             key,
             placement_group,

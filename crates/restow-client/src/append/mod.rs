@@ -10,14 +10,19 @@ mod speculation;
 mod table_creation;
 mod used_ids;
 
+use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
-use restow_format::{EncodedBlock, StoredColumn};
-use restow_types::{Error, ErrorKind, Result, TableLayout, TableSchema, TableVersion};
+use restow_format::{DataBlockReader, EncodedBlock, StoredColumn};
+use restow_protocol::messages::container::AppendSize;
+use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
+use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
 
 pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
@@ -33,6 +38,10 @@ use crate::{Client, Receipt, StatementCommit, TableOptions, TableSnapshot, Uploa
 /// Each thread holds one segment, so the limit bounds the memory of an append.
 static ENCODING_THREAD_COUNT: LazyLock<usize> =
     LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from).min(6));
+
+/// An upload opens once its first segment is encoded, so that it states its size and holds back no other append while it
+/// has nothing to send. With a slower input it opens after this time, to report a rejection early.
+const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub struct AppendOptions {
@@ -117,11 +126,29 @@ impl Client {
     ) -> Result<Receipt> {
         let upload = if commit.stated_table.is_some() {
             let snapshot = self.get_append_table(table, commit).await?;
-            self.upload_rows(table, &snapshot, batches.boxed(), &commit.options).await?
+            self.upload_rows(table, &snapshot, batches.boxed(), commit).await?
         } else {
-            self.upload_to_current_version(table, batches.boxed(), &commit.options).await?
+            self.upload_to_current_version(table, batches.boxed(), commit).await?
         };
         commit.commit_upload(upload).await
+    }
+
+    /// Returns the exclusive end of the offsets that `table` holds of each source. See [`StatementCommit::for_source`].
+    pub async fn get_offsets(&self, table: &str) -> Result<BTreeMap<String, u64>> {
+        Ok(self.read_source_offsets(self.get_table_snapshot(table).await?.id, false).await?.ends)
+    }
+
+    pub(crate) async fn read_source_offsets(
+        &self,
+        table: TableId,
+        includes_snapshot: bool,
+    ) -> Result<SourceOffsets> {
+        let handle = self.get_table_handle(table)?;
+        let request = ReadSourceOffsets { table, includes_snapshot };
+        handle
+            .call_leader(&request, self.get_call_deadline())
+            .await?
+            .ok_or_else(|| handle.create_dropped_error())
     }
 
     pub(crate) async fn upload_rows(
@@ -129,8 +156,9 @@ impl Client {
         table: &str,
         snapshot: &Arc<TableSnapshot>,
         batches: BoxStream<'_, Result<RecordBatch>>,
-        options: &AppendOptions,
+        commit: &StatementCommit,
     ) -> Result<Upload> {
+        let options = &commit.options;
         let input = AppendInput {
             client: self,
             table,
@@ -144,10 +172,28 @@ impl Client {
             builder: SegmentBuilder::default(),
         };
         let mut blocks = input.encode_blocks();
-        let (mut upload, mut segment) = futures::try_join!(
-            self.open_append(snapshot, &options.id, options.get_routing_key()),
-            self.run_until_deadline(blocks.try_next())
-        )?;
+        let open_upload = |min_size| {
+            self.open_described_append(
+                snapshot,
+                &options.id,
+                options.get_routing_key(),
+                commit.source.clone(),
+                min_size,
+            )
+        };
+        let (mut upload, mut segment) = {
+            let mut first_segment = pin!(self.run_until_deadline(blocks.try_next()));
+            match tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, &mut first_segment).await {
+                Ok(segment) => {
+                    let segment = segment?;
+                    (
+                        open_upload(Some(measure_blocks(segment.as_deref().unwrap_or_default())?)).await?,
+                        segment,
+                    )
+                }
+                Err(_) => futures::try_join!(open_upload(None), first_segment)?,
+            }
+        };
         while let Some(segment_blocks) = segment {
             for block in segment_blocks {
                 upload.write_block(block, Vec::new()).await?;
@@ -178,7 +224,7 @@ impl Client {
     ) -> Result<Receipt> {
         let batches = read_on_thread(batches);
         let Some(snapshot) = snapshot else { return self.append_with_commit(table, batches, commit).await };
-        commit.commit_upload(self.upload_rows(table, snapshot, batches.boxed(), &commit.options).await?).await
+        commit.commit_upload(self.upload_rows(table, snapshot, batches.boxed(), commit).await?).await
     }
 }
 
@@ -198,6 +244,15 @@ fn read_on_thread(
                 .map_err(|error| Error::invalid_input(format!("cannot read the input: {error}"))),
         }
     })
+}
+
+fn measure_blocks(blocks: &[EncodedBlock]) -> Result<AppendSize> {
+    let mut size = AppendSize::default();
+    for block in blocks {
+        size.row_count += DataBlockReader::from_block(block)?.get_row_count() as u64;
+        size.byte_count += block.fingerprint.length;
+    }
+    Ok(size)
 }
 
 fn encode_segment(

@@ -8,10 +8,10 @@ use restow_types::Result;
 use tokio::sync::SetOnce;
 
 use super::AppendOptions;
-use crate::{Client, TableSnapshot, Upload};
+use crate::{Client, StatementCommit, TableSnapshot, Upload};
 
-/// The input is kept until the read returns, and is not read past this size meanwhile.
-const MAX_UNCONFIRMED_BYTES: usize = 32 << 20;
+/// The input is kept until the read returns, and is not encoded past this size meanwhile.
+const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
 
 impl Client {
     /// Uploads `batches` under a version of `table` that is current at some time during this call.
@@ -19,12 +19,12 @@ impl Client {
         &self,
         table: &str,
         batches: BoxStream<'_, Result<RecordBatch>>,
-        options: &AppendOptions,
+        commit: &StatementCommit,
     ) -> Result<Upload> {
         let handle = self.shared.tables_by_name.read().get(&table.to_ascii_lowercase()).cloned();
         handle.iter().for_each(|(handle, _)| handle.bypass_relays_once());
         let Some(cached) = handle.and_then(|(handle, _)| handle.get_cached_snapshot()) else {
-            return self.upload_rows(table, &self.get_table_snapshot(table).await?, batches, options).await;
+            return self.upload_rows(table, &self.get_table_snapshot(table).await?, batches, commit).await;
         };
         let mut batches = batches.fuse();
         let is_confirmed = SetOnce::new();
@@ -47,19 +47,19 @@ impl Client {
         };
         let confirm = async {
             let current = self.get_table_snapshot(table).await;
-            if !current.as_ref().is_ok_and(|current| is_same_target(&cached, current, options)) {
+            if !current.as_ref().is_ok_and(|current| is_same_target(&cached, current, &commit.options)) {
                 return Err(current);
             }
             let _ = is_confirmed.set(());
             consumed.lock().0.clear();
             Ok(())
         };
-        let upload = self.upload_rows(table, &cached, batches.by_ref().then(&record_batch).boxed(), options);
+        let upload = self.upload_rows(table, &cached, batches.by_ref().then(&record_batch).boxed(), commit);
         match futures::future::try_join(confirm, upload.map(Ok)).await {
             Ok(((), upload)) => upload,
             Err(current) => {
                 let replayed = stream::iter(consumed.into_inner().0).chain(batches).boxed();
-                self.upload_rows(table, &current?, replayed, options).await
+                self.upload_rows(table, &current?, replayed, commit).await
             }
         }
     }

@@ -31,7 +31,9 @@ impl Client {
         let change = &adapt_to_new_rows(recommendation.change.clone(), &snapshot.layout);
         let later_entries = snapshot.containers.iter().filter(|entry| entry.definition.id > base.id);
         let stream = snapshot.get_container(base.id).map(|entry| entry.stream);
-        let is_newest = later_entries.filter(|entry| Some(entry.stream) == stream).count() <= 1
+        let shares_stream =
+            |other| stream.is_some_and(|stream| snapshot.options.do_streams_overlap(stream, other));
+        let is_newest = later_entries.filter(|entry| shares_stream(entry.stream)).count() <= 1
             && !recommendation.precedes_recent_rows;
         let is_representative =
             recommendation.row_count >= MIN_REPRESENTATIVE_ROWS.min(base.manifest.row_count / 2);

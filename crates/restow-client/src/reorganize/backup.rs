@@ -1,9 +1,12 @@
 //! A backup of one table version: an export of each container, and `backup.json`, which is written last.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use restow_protocol::messages::streams::SourceOffsets;
+use restow_protocol::messages::table::TableUpdate;
 use restow_protocol::{read_checksummed_file, write_checksummed_file};
 use restow_types::table::RestoredContainer;
 use restow_types::{ContainerId, ContentHash, Error, ErrorKind, Record, Result, TableSchema, TableVersion};
@@ -25,6 +28,9 @@ pub(super) struct Backup {
     pub options: TableOptions,
     /// Indexed by container id.
     pub containers: Vec<BackupContainer>,
+    /// Version 2 lacks it.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub source_offsets: BTreeMap<String, u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,7 +59,7 @@ pub fn get_container_path(directory: &Path, container: ContainerId) -> PathBuf {
 
 impl Record for Backup {
     const NAME: &'static str = "the backup";
-    const VERSION: u8 = 2;
+    const VERSION: u8 = 3;
     type V1 = Self;
 }
 
@@ -76,6 +82,15 @@ impl Client {
     /// Writes the current version of `table` to `directory`, which must hold neither a complete backup nor an export.
     pub async fn back_up_table(&self, table: &str, directory: &Path) -> Result<BackupSummary> {
         let (snapshot, first_version) = self.get_table_cut(table, TableVersion(0)).await?;
+        let SourceOffsets { ends: source_offsets, snapshot } =
+            self.read_source_offsets(snapshot.id, true).await?;
+        let Some(TableUpdate::Snapshot(snapshot)) = snapshot else {
+            return Err(Error::internal("the source offsets came without their snapshot"));
+        };
+        let snapshot = Arc::new(snapshot);
+        self.get_pool()
+            .discover_nodes(&Vec::from_iter(snapshot.containers.iter().flat_map(|it| it.replicas.clone())))
+            .await;
         let output = self.open_backup_directory(directory).await?;
 
         let mut entries: Vec<_> = snapshot.containers.iter().cloned().collect();
@@ -83,7 +98,7 @@ impl Client {
         // Only this version has the rows of an open container, so those are copied before it can expire.
         entries.sort_by_key(|entry| entry.publication.is_sealed);
         let mut containers: Vec<_> = (0..snapshot.containers.get_id_count() as u32)
-            .map(|id| describe_container(snapshot.get_container(ContainerId(id))))
+            .map(|id| describe_container(snapshot.get_container(ContainerId(id)), &snapshot.options))
             .collect();
         let mut exports = stream::iter(entries)
             .map(|entry| self.back_up_container(snapshot.clone(), entry, directory))
@@ -101,6 +116,7 @@ impl Client {
             initial_column_count: first_version.schema.columns.len(),
             options: snapshot.options,
             containers,
+            source_offsets,
         };
         let backup_path = directory.join(BACKUP_FILE_NAME);
         let finish_backup =
@@ -139,10 +155,11 @@ impl Client {
 }
 
 /// `entry` is `None` for an expired container.
-fn describe_container(entry: Option<&Arc<ContainerEntry>>) -> BackupContainer {
+fn describe_container(entry: Option<&Arc<ContainerEntry>>, options: &TableOptions) -> BackupContainer {
     BackupContainer {
         definition: RestoredContainer {
-            stream: entry.map_or(0, |entry| entry.stream),
+            // With automatic streams, the last container takes all appends after the restore.
+            stream: entry.filter(|_| !options.has_automatic_streams()).map_or(0, |entry| entry.stream),
             is_expired: entry.is_none(),
         },
         row_count: entry.map_or(0, |entry| entry.publication.statistics.row_count),

@@ -123,8 +123,10 @@ impl Client {
                 last_containers.values().filter(|it| it.row_count >= backup.options.container_rows);
             definitions.extend(full_containers.map(|it| it.definition));
         }
-        let step = RestoreStep::AddContainers(definitions);
-        handle.call_leader(&RestoreTable { table, step }, self.get_call_deadline()).await?;
+        let offsets = RestoreStep::SetSourceOffsets(backup.source_offsets.clone());
+        for step in [RestoreStep::AddContainers(definitions), offsets] {
+            handle.call_leader(&RestoreTable { table, step }, self.get_call_deadline()).await?;
+        }
         let snapshot = self.wait_for_placement(table).await?;
 
         let ids = (0..backup.containers.len() as u32).map(ContainerId);

@@ -14,11 +14,12 @@ use std::time::{Duration, Instant};
 
 use restow_format::{DataBlockReader, EncodedBlock};
 use restow_protocol::messages::container::{
-    CommitAppend, CommitUpload, CommitUploadResponse, DeferSeal, MAX_DESCRIPTION_BYTES, OpenUpload,
-    OpenUploadResponse, PublishedCommit, UploadPurpose,
+    AppendPurpose, AppendSize, CommitAppend, CommitUpload, CommitUploadResponse, DeferSeal,
+    MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit, UploadPurpose,
 };
 use restow_protocol::{Backoff, CallError};
-use restow_types::container::{CommitId, Rejection};
+use restow_types::container::{CommitId, Rejection, SourceRange};
+use restow_types::table::hash_routing_key;
 use restow_types::{
     BlockId, ContainerId, ContainerVersion, Error, ErrorCode, ErrorKind, GroupId, Result, TableId,
     TableVersion, UploadId,
@@ -132,7 +133,10 @@ pub struct Upload {
     phase: Phase,
     spool: Spool,
     blocks: Vec<PendingBlock>,
-    appended_row_count: u64,
+    /// Of the blocks of an append.
+    appended_size: AppendSize,
+    /// The leader's hint, if it was too busy to open the latest attempt.
+    retry_delay: Option<Duration>,
     attempt: Option<Attempt>,
     /// The first attempt's id, which the block ids given to the caller contain.
     original_upload: Option<UploadId>,
@@ -154,7 +158,20 @@ impl Client {
         id: &str,
         routing_key: &str,
     ) -> Result<Upload> {
-        let purpose = UploadPurpose::Append { column_count: snapshot.schema.columns.len() };
+        self.open_described_append(snapshot, id, routing_key, None, None).await
+    }
+
+    pub(crate) async fn open_described_append(
+        &self,
+        snapshot: &Arc<TableSnapshot>,
+        id: &str,
+        routing_key: &str,
+        source: Option<SourceRange>,
+        min_size: Option<AppendSize>,
+    ) -> Result<Upload> {
+        let column_count = snapshot.schema.columns.len();
+        let key_hash = hash_routing_key(routing_key);
+        let purpose = UploadPurpose::Append(AppendPurpose { column_count, key_hash, min_size, source });
         let target = Target::Stream(routing_key.to_owned());
         let commit_id = CommitId::for_append(routing_key, id);
         Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
@@ -167,7 +184,8 @@ impl Client {
         container: ContainerId,
         id: &str,
     ) -> Result<Upload> {
-        let purpose = UploadPurpose::Append { column_count: snapshot.schema.columns.len() };
+        let column_count = snapshot.schema.columns.len();
+        let purpose = UploadPurpose::Append(AppendPurpose { column_count, ..AppendPurpose::default() });
         let target = Target::Container(container);
         let commit_id = CommitId::for_append("", id);
         Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
@@ -213,7 +231,8 @@ impl Upload {
             phase: Phase::Writing,
             spool: Spool::default(),
             blocks: Vec::new(),
-            appended_row_count: 0,
+            appended_size: AppendSize::default(),
+            retry_delay: None,
             attempt: None,
             original_upload: None,
             sealed_container: None,
@@ -243,11 +262,15 @@ impl Upload {
         self.phase = Phase::Abandoned;
         let id =
             BlockId { upload: self.original_upload.unwrap_or_default(), index: self.blocks.len() as u32 };
-        let preceding_row_count = self.appended_row_count;
-        if matches!(self.purpose, UploadPurpose::Append { .. }) {
+        let preceding_row_count = self.appended_size.row_count;
+        if let UploadPurpose::Append(append) = &mut self.purpose {
             let reader = DataBlockReader::from_block(&block)
                 .map_err(|error| error.with_kind(ErrorKind::InvalidInput))?;
-            self.appended_row_count += reader.get_row_count() as u64;
+            self.appended_size.row_count += reader.get_row_count() as u64;
+            self.appended_size.byte_count += block.fingerprint.length;
+            if append.min_size.is_none_or(|size| size.row_count < self.appended_size.row_count) {
+                append.min_size = Some(self.appended_size);
+            }
         }
         let bytes = self.spool.store_bytes(block.bytes).await?;
         self.blocks.push(PendingBlock { bytes, preceding_row_count, covered_blocks });
@@ -343,6 +366,7 @@ impl Upload {
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => {
                     error
                 }
+                Err(error) if self.retry_delay.is_some() => error,
                 // The container was sealed, has expired and has been deleted.
                 Err(error) if error.kind == ErrorKind::VersionExpired => {
                     let Target::Stream(routing_key) = &self.target else { return Err(error) };
@@ -358,7 +382,7 @@ impl Upload {
                 backoff.reset_delay();
                 continue;
             }
-            let delay = backoff.take_delay();
+            let delay = self.retry_delay.take().unwrap_or_else(|| backoff.take_delay());
             if Instant::now() + delay
                 >= *retry_deadline.get_or_insert_with(|| self.client.get_call_deadline())
             {
@@ -486,6 +510,13 @@ impl Upload {
                 self.attempt = Some(Attempt::new(pool.clone(), key, leader, upload));
             }
             Some((OpenUploadResponse::Committed(published), _)) => self.published = Some(published),
+            Some((OpenUploadResponse::Busy { retry_delay }, _)) => {
+                self.retry_delay = Some(retry_delay);
+                return Err(Error::overloaded(format!(
+                    "{key} is offered more appends than it can take; retry in {} ms, with fewer at a time",
+                    retry_delay.as_millis()
+                )));
+            }
             Some((OpenUploadResponse::Sealed, _)) | None => return Err(self.record_seal(container)),
         }
         Ok(())

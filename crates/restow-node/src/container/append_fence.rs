@@ -5,7 +5,7 @@ use std::sync::Arc;
 use restow_protocol::HandlerError;
 use restow_protocol::messages::container::FenceAppends;
 use restow_state::container::{CommitId, ContainerCommand};
-use restow_types::{Error, ErrorKind, Result, TableVersion};
+use restow_types::{Error, ErrorKind, Result, TableVersion, UploadId};
 
 use super::ContainerService;
 use super::append_ids::IdCheck;
@@ -31,7 +31,7 @@ impl Leadership {
         }
         // An earlier attempt can still be committing.
         self.fence_appends().await?;
-        let check = self.check_append_id(id).await?;
+        let check = self.check_append_id(id, None).await?;
         check.append.map(|_| check).ok_or_else(|| {
             Error::invalid_input(
                 "a rename of the table began during the append, which has committed nothing; append again",
@@ -44,9 +44,20 @@ impl Leadership {
     /// The entry proves that this replica still leads, so the appends of every later term check their ids later.
     async fn fence_appends(&self) -> Result<()> {
         let uploads = self.uploads.lock().add_fence();
-        let outcome = self.propose_command(&ContainerCommand::CloseUploads(uploads)).await;
-        outcome.map_err(|error| Error::from(error).with_kind(ErrorKind::Unavailable))??;
+        self.close_uploads(uploads).await?;
         let version = self.replica.storage.state.read().get_version();
         self.publish_version(version).await.map(drop)
+    }
+
+    /// Afterwards, every append of this term is in the applied state, or cannot commit without a new id check.
+    pub async fn outdate_id_checks(&self) -> Result<()> {
+        let uploads = self.uploads.lock().add_fence();
+        if uploads.is_empty() { Ok(()) } else { self.close_uploads(uploads).await }
+    }
+
+    async fn close_uploads(&self, uploads: Vec<UploadId>) -> Result<()> {
+        let outcome = self.propose_command(&ContainerCommand::CloseUploads(uploads)).await;
+        outcome.map_err(|error| Error::from(error).with_kind(ErrorKind::Unavailable))??;
+        Ok(())
     }
 }

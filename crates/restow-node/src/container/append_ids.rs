@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use restow_protocol::HandlerError;
 use restow_protocol::messages::container::{FindAppend, FindCommitIds, GetLeaderTerm, PublishedCommit};
-use restow_protocol::messages::table::{FindAppends, FindAppendsResponse, ImportAppends};
-use restow_state::container::{AppendRecord, CommitId, ContainerCommand, IdArchive};
+use restow_protocol::messages::table::{FindAppends, FindAppendsResponse, FoundAppends, ImportAppends};
+use restow_state::container::{AppendRecord, CommitId, ContainerCommand, IdArchive, SourceRange};
 use restow_types::{ContainerKey, ContainerVersion, Error, ErrorKind, GroupId, Result, TableVersion};
 
 use super::ContainerService;
@@ -33,6 +33,8 @@ pub(super) struct IdCheck {
     /// The leader's count before it asked. An append commits only while that is unchanged.
     pub fence_count: u64,
     pub append: Option<AppendRecord>,
+    /// The published end of the append's source.
+    pub source_end: Option<u64>,
 }
 
 pub(super) async fn handle_find_commit_ids(
@@ -43,10 +45,11 @@ pub(super) async fn handle_find_commit_ids(
     leadership.replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
     let mut flags = Vec::new();
     for ids in request.ids.chunks(MAX_LOOKUP_ID_COUNT) {
-        let (published_version, _, appends) = match leadership.find_published_appends(ids.to_vec()).await {
-            Err(error) if error.kind == ErrorKind::Unavailable => return Ok(None),
-            result => result?,
-        };
+        let FoundAppends { published_version, appends, .. } =
+            match leadership.find_published_appends(ids.to_vec(), None).await {
+                Err(error) if error.kind == ErrorKind::Unavailable => return Ok(None),
+                result => result?,
+            };
         let published_ids: BTreeSet<_> = appends.iter().map(|append| append.id).collect();
         let state = leadership.replica.storage.state.read();
         if state.is_sealed() || !state.is_id_check_current(published_version) {
@@ -69,7 +72,7 @@ pub(super) async fn handle_find_append(
     let leadership = service.get_leadership(key).await?;
     leadership.replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
     let find_commit = async {
-        let check = leadership.renew_id_check(id, None).await?;
+        let check = leadership.renew_id_check(id, None, None).await?;
         let append = {
             let state = leadership.replica.storage.state.read();
             if check.append.is_none()
@@ -91,29 +94,29 @@ pub(super) async fn handle_find_append(
 }
 
 impl Leadership {
-    pub async fn check_append_id(&self, id: CommitId) -> Result<IdCheck> {
+    pub async fn check_append_id(&self, id: CommitId, source: Option<&SourceRange>) -> Result<IdCheck> {
         let fence_count = self.uploads.lock().get_fence_count();
-        let (published_version, name_version, mut appends) = self.find_published_appends(vec![id]).await?;
-        Ok(IdCheck { published_version, name_version, fence_count, append: appends.pop() })
+        let FoundAppends { published_version, name_version, mut appends, source_end } =
+            self.find_published_appends(vec![id], source).await?;
+        Ok(IdCheck { published_version, name_version, fence_count, append: appends.pop(), source_end })
     }
 
-    /// Returns the container's published version, the table's name version, and the published appends with `ids`.
     async fn find_published_appends(
         &self,
         ids: Vec<CommitId>,
-    ) -> Result<(ContainerVersion, TableVersion, Vec<AppendRecord>)> {
+        source: Option<&SourceRange>,
+    ) -> Result<FoundAppends> {
         let node = &self.replica.shared.node;
         let key = self.replica.key;
         let table = node.get_table(key.table)?;
-        let request = FindAppends { table: key.table, container: key.container, ids };
+        let source = source.map(|range| range.source.clone());
+        let request = FindAppends { table: key.table, container: key.container, ids, source };
         match table
             .call_leader(&request, get_call_deadline())
             .await?
             .ok_or_else(|| table.create_dropped_error())?
         {
-            FindAppendsResponse::Checked { published_version, name_version, appends } => {
-                Ok((published_version, name_version, appends))
-            }
+            FindAppendsResponse::Checked(found) => Ok(found),
             FindAppendsResponse::Dropped => Err(create_uncommitted_error(&table)),
             FindAppendsResponse::AwaitsImport(entry) => {
                 // An idle group replaces a dead leader only when it is called.
@@ -129,7 +132,12 @@ impl Leadership {
     }
 
     /// Returns `earlier_check` if an append may still commit with it, and otherwise a new one.
-    pub async fn renew_id_check(&self, id: CommitId, earlier_check: Option<IdCheck>) -> Result<IdCheck> {
+    pub async fn renew_id_check(
+        &self,
+        id: CommitId,
+        source: Option<&SourceRange>,
+        earlier_check: Option<IdCheck>,
+    ) -> Result<IdCheck> {
         let is_current =
             |check: &IdCheck| self.replica.storage.state.read().is_id_check_current(check.published_version);
         let fence_count = self.uploads.lock().get_fence_count();
@@ -137,7 +145,7 @@ impl Leadership {
         {
             return Ok(check);
         }
-        let check = self.check_append_id(id).await?;
+        let check = self.check_append_id(id, source).await?;
         if !is_current(&check) {
             // A forced recovery of the table log has lost publications, or they are failing.
             self.republish_state().await?;

@@ -10,11 +10,12 @@ use restow_protocol::messages::container::{
 use restow_protocol::{Authenticated, Caller, HandlerError};
 use restow_rewrite::{ContainerView, UploadedBlock, verify_reorganization};
 use restow_state::container::{
-    Commit, CommitAnnotation, CommitKind, CommitReceipt, ContainerCommand, Rejection,
+    Commit, CommitAnnotation, CommitKind, CommitReceipt, ContainerCommand, Rejection, SourceCheck,
+    SourceRange,
 };
 use restow_types::{
-    BlockContent, BlockDescriptor, BlockId, ContainerVersion, Error, ErrorKind, Result, TableVersion,
-    UploadId,
+    BlockContent, BlockDescriptor, BlockId, ContainerVersion, ContentHash, Error, ErrorKind, Result,
+    TableVersion, UploadId, serialize,
 };
 
 use super::ContainerService;
@@ -95,6 +96,7 @@ impl Leadership {
 
         let mut checked_version = None;
         let mut fence_count = None;
+        let mut source_check = None;
         let (kind, content_digest, added_blocks) = match opening.purpose {
             UploadPurpose::Append { .. } if !removed_blocks.is_empty() => {
                 return Err(Error::invalid_input(
@@ -105,14 +107,18 @@ impl Leadership {
                 let earlier_check =
                     blocks.first().and_then(|(_, block)| block.appended_rows.as_ref()?.id_check);
                 let (row_digest, added_blocks) = describe_append(blocks)?;
-                let content_digest = statement_digest.unwrap_or(row_digest);
-                let check = self.renew_id_check(opening.commit_id, earlier_check).await?;
+                let source = opening.purpose.get_source();
+                let content_digest =
+                    statement_digest.unwrap_or(row_digest) ^ source.map_or(0, compute_source_digest);
+                let check = self.renew_id_check(opening.commit_id, source, earlier_check).await?;
                 let check = self.check_table_name(opening.commit_id, name_version, check).await?;
                 fence_count = Some(check.fence_count);
                 if let Some(append) = check.append {
                     return Ok(append.get_receipt(content_digest));
                 }
                 checked_version = Some(check.published_version);
+                source_check =
+                    source.map(|range| SourceCheck { range: range.clone(), published_end: check.source_end });
                 (CommitKind::Append, content_digest, added_blocks)
             }
             UploadPurpose::Reorganization { request_digest, base_version, .. } => {
@@ -155,7 +161,9 @@ impl Leadership {
             annotation: CommitAnnotation { author, description: opening.description.clone(), unix_time_ms },
         });
         let command = match checked_version {
-            Some(checked_version) => ContainerCommand::CommitAppend { commit, checked_version },
+            Some(checked_version) => {
+                ContainerCommand::CommitAppend { commit, checked_version, source: source_check }
+            }
             None => ContainerCommand::Commit(commit),
         };
         let (stages, command) = match block_count <= MAX_INLINE_SPLIT_BLOCK_COUNT {
@@ -184,7 +192,7 @@ impl Leadership {
         if let Ok(Some(receipt)) = &outcome {
             self.record_commit(&opening.purpose, receipt.row_count);
             if checked_version.is_some() {
-                self.admission.record_append(receipt.row_count);
+                self.admission.record_append(*receipt);
             }
             if checked_version.is_some() && !self.replica.shared.node.config.no_merge {
                 self.backlog.add_blocks(small_block_count);
@@ -277,6 +285,12 @@ impl Leadership {
             _ => error,
         })
     }
+}
+
+/// The same id and rows with other offsets are other contents.
+fn compute_source_digest(range: &SourceRange) -> u128 {
+    let hash = ContentHash::compute(&serialize(&(&range.source, range.offsets.start, range.offsets.end)));
+    u128::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }
 
 /// Returns the content digest and the descriptors of an append, whose blocks were validated when staged.

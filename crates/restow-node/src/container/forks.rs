@@ -41,7 +41,12 @@ impl ContainerReplica {
         let version = appends.drain(..shared_count).next_back().map_or(min_version, |it| it.receipt.version);
         let base = ContainerPosition { version, row_count: state.get_manifest(version)?.row_count };
         // An append that was retried in a later container was never acknowledged here, nor was any after it.
-        let is_retried = |it: &AppendRecord| receipts.get(&it.id).is_some_and(|it| it.container != container);
+        // A consumer may have appended the same offsets there under another id.
+        let source_appends = state.get_publication_after(version).source_appends;
+        let is_retried = |it: &AppendRecord| {
+            receipts.get(&it.id).is_some_and(|it| it.container != container)
+                || source_appends.iter().any(|append| append.version == it.receipt.version)
+        };
         let publication = match appends.iter().position(is_retried) {
             Some(index) => {
                 state.describe_early_seal(ContainerVersion(appends[index].receipt.version.0 - 1))?

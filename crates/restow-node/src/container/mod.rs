@@ -16,6 +16,7 @@ mod garbage_limit;
 mod hung_reads;
 mod inspection;
 mod leadership;
+mod load_reports;
 mod lost_blocks;
 mod merge;
 mod merge_backlog;
@@ -101,6 +102,7 @@ impl ContainerService {
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
         router.register(self, staging::handle_open_upload);
         router.register_with_payload(self, staging::handle_write_block);
+        router.register(self, append_admission::handle_drain_appends);
         router.register(self, append_fence::handle_fence_appends);
         router.register(self, append_ids::handle_find_commit_ids);
         router.register(self, append_ids::handle_find_append);

@@ -230,8 +230,9 @@ impl Leadership {
             )));
         }
         let ContainerKey { table, container } = self.replica.key;
-        let publication = state.get_publication();
-        let (base_version, base_hash) = base.unwrap_or((ContainerVersion(0), publication.manifest_hash));
+        let base_version = base.map_or(ContainerVersion(0), |(version, _)| version);
+        let publication = state.get_publication_after(base_version);
+        let base_hash = base.map_or(publication.manifest_hash, |(_, hash)| hash);
         let appends = state.list_unpublished_appends(base_version);
         Ok(Publish { table, container, publication, base_hash, position, appends })
     }

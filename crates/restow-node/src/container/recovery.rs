@@ -27,6 +27,8 @@ pub(super) async fn handle_read_container_state(
     let leadership = service.get_leadership(key).await?;
     let replica = leadership.replica.clone();
     replica.group.observe_fence(fence_term);
+    // The recovery can adopt commits of an earlier container that the lost log had left out of such a check.
+    leadership.outdate_id_checks().await?;
     replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
     let (mut report, manifest) = {
         let state = replica.storage.state.read();

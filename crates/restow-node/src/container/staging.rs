@@ -11,10 +11,11 @@ use restow_protocol::messages::container::{
     UploadPurpose, WriteBlock,
 };
 use restow_protocol::{Authenticated, HandlerError};
-use restow_state::container::{CommitId, CommitReceipt};
+use restow_state::container::{CommitId, CommitReceipt, SourceRange};
 use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 
 use super::ContainerService;
+use super::append_admission::RETRY_DELAY;
 use super::leadership::Leadership;
 use super::uploads::{AppendedRows, Author, collect_named_blocks};
 use crate::convert_consensus_error;
@@ -59,14 +60,20 @@ pub(super) async fn handle_open_upload(
             replica.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
         }
     }
-    let admission = match request.purpose {
+    let admission = match &request.purpose {
         UploadPurpose::Append { .. }
             if request.commit_id == CommitId::FOR_MERGE || request.commit_id.is_for_reorganization() =>
         {
             let message = "commit_id is not the id of an append; use CommitId::for_append";
             return Err(Error::invalid_input(message).into());
         }
-        UploadPurpose::Append { .. } => Some(leadership.wait_for_admission().await?),
+        UploadPurpose::Append(append) => {
+            append.source.iter().try_for_each(SourceRange::validate)?;
+            let Some(guard) = leadership.wait_for_admission(append).await else {
+                return Ok(OpenUploadResponse::Busy { retry_delay: RETRY_DELAY });
+            };
+            Some(guard)
+        }
         UploadPurpose::Reorganization { .. } => None,
     };
     let result = leadership.open_upload(request, Author::Client(caller));
@@ -138,7 +145,9 @@ impl Leadership {
         let mut uploads = self.uploads.lock();
         let state = self.replica.storage.state.read();
         let (write_kind, reserved_blocks) = match &request.purpose {
-            UploadPurpose::Append { .. } if state.is_sealed() => return Ok(OpenOutcome::Sealed),
+            UploadPurpose::Append { .. } if state.is_sealed() || self.early_seal.initialized() => {
+                return Ok(OpenOutcome::Sealed);
+            }
             UploadPurpose::Append { .. } => {
                 self.backlog.check_capacity().map_err(|error| error.with_context(self.replica.key))?;
                 (WriteKind::Append, BTreeSet::new())
@@ -170,14 +179,15 @@ impl Leadership {
         let id = request.block;
         let preceding_row_count = request.preceding_row_count;
         let upload = self.uploads.lock().renew_upload(id.upload, Instant::now())?;
-        let (write_kind, append_schema) = match upload.purpose {
+        let (write_kind, append_schema) = match &upload.purpose {
             UploadPurpose::Append { .. } if !request.covered_blocks.is_empty() => {
                 return Err(Error::invalid_input(
                     "covered_blocks is not empty, but an append takes only data blocks",
                 ));
             }
-            UploadPurpose::Append { column_count } => {
-                (WriteKind::Append, Some(self.replica.get_schema_with_columns(column_count).await?))
+            UploadPurpose::Append(append) => {
+                self.admission.record_block(append, block.fingerprint.length);
+                (WriteKind::Append, Some(self.replica.get_schema_with_columns(append.column_count).await?))
             }
             UploadPurpose::Reorganization { .. } => (WriteKind::Reorganization, None),
         };
@@ -196,7 +206,7 @@ impl Leadership {
         let check_id = async {
             let is_first_append_block = class == TransferClass::Append && id.index == 0;
             if is_first_append_block {
-                self.check_append_id(upload.commit_id).await.map(Some)
+                self.check_append_id(upload.commit_id, upload.purpose.get_source()).await.map(Some)
             } else {
                 Ok(None)
             }

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use restow_protocol::Caller;
-use restow_protocol::messages::container::{MAX_UPLOAD_BLOCK_COUNT, OpenUpload, UploadPurpose, WriteBlock};
+use restow_protocol::messages::container::{
+    AppendSize, MAX_UPLOAD_BLOCK_COUNT, OpenUpload, UploadPurpose, WriteBlock,
+};
 use restow_state::container::Rejection;
 use restow_types::{BlockFingerprint, BlockId, DataBlockInfo, Error, Result, UploadId};
 
@@ -20,6 +22,8 @@ pub(super) const RESERVATION_TIMEOUT: Duration = Duration::from_secs(5);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(120);
 /// A sort reads all its input before it writes, so each reserved block extends that timeout by this much.
 const READ_TIME_PER_BLOCK: Duration = Duration::from_secs(1);
+/// An append whose client sends nothing for this long holds back no other.
+const STALL_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_OPEN_UPLOADS: usize = 4096;
 /// Limits the ids in the `covered_blocks` of one upload, which the leader holds in memory.
 const MAX_COVERED_BLOCK_COUNT: usize = 1 << 20;
@@ -61,6 +65,13 @@ pub(super) struct StagedBlock {
     is_staged: bool,
 }
 
+pub(super) struct OpenAppend {
+    pub age: Duration,
+    pub is_stalled: bool,
+    pub min_size: Option<AppendSize>,
+    pub staged_size: AppendSize,
+}
+
 struct Upload {
     request: Arc<OpenUpload>,
     author: Author,
@@ -68,6 +79,9 @@ struct Upload {
     phase: Phase,
     reserved_blocks: BTreeSet<BlockId>,
     blocks: BTreeMap<u32, StagedBlock>,
+    unstaged_block_count: usize,
+    /// Zero for a reorganization.
+    staged_size: AppendSize,
     covered_block_count: usize,
     defers_seal: bool,
     open_time: Instant,
@@ -190,6 +204,8 @@ impl Uploads {
             phase: Phase::Staging,
             reserved_blocks,
             blocks: BTreeMap::new(),
+            unstaged_block_count: 0,
+            staged_size: AppendSize::default(),
             covered_block_count: 0,
             defers_seal: false,
             open_time: now,
@@ -272,6 +288,7 @@ impl Uploads {
             is_staged: false,
         };
         upload.blocks.insert(id.index, block);
+        upload.unstaged_block_count += 1;
         Ok(())
     }
 
@@ -285,7 +302,12 @@ impl Uploads {
         let upload = self.get_upload(id.upload, Phase::Staging)?;
         upload.renewal_time = now;
         upload.progress_time = now;
-        if let Some(block) = upload.blocks.get_mut(&id.index) {
+        if let Some(block) = upload.blocks.get_mut(&id.index).filter(|block| !block.is_staged) {
+            upload.unstaged_block_count -= 1;
+            if let Some(rows) = &appended_rows {
+                upload.staged_size.row_count += rows.info.statistics.row_count;
+                upload.staged_size.byte_count += block.fingerprint.length;
+            }
             block.appended_rows = appended_rows;
             block.is_staged = true;
         }
@@ -371,11 +393,18 @@ impl Uploads {
         self.open.is_empty() && self.abandoned.is_empty()
     }
 
-    /// Counts the open appends that were opened within `period` before `now`.
-    pub fn count_recent_appends(&self, period: Duration, now: Instant) -> u64 {
-        let recent_uploads = self.open.values().rev().take_while(|upload| now < upload.open_time + period);
-        recent_uploads.filter(|upload| matches!(upload.request.purpose, UploadPurpose::Append { .. })).count()
-            as u64
+    /// Iterates over the open appends, newest first.
+    pub fn iter_appends(&self, now: Instant) -> impl Iterator<Item = OpenAppend> {
+        self.open.values().rev().filter_map(move |upload| {
+            let UploadPurpose::Append(append) = &upload.request.purpose else { return None };
+            let is_idle = upload.phase == Phase::Staging && upload.unstaged_block_count == 0;
+            Some(OpenAppend {
+                age: now.saturating_duration_since(upload.open_time),
+                is_stalled: is_idle && now >= upload.progress_time + STALL_TIMEOUT,
+                min_size: append.min_size,
+                staged_size: upload.staged_size,
+            })
+        })
     }
 
     pub fn has_reservations(&self) -> bool {
@@ -434,7 +463,7 @@ mod tests {
             key: KEY,
             request_id: rand::random(),
             commit_id: CommitId::for_reorganization(name),
-            purpose: UploadPurpose::Append { column_count: 1 },
+            purpose: UploadPurpose::Append(Default::default()),
             description: name.to_owned(),
         };
         let blocks = indexes.iter().map(|&index| BlockId { index, ..BlockId::default() }).collect();

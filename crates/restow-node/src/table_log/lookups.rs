@@ -1,12 +1,13 @@
-//! The reads of a table's log that can need its segments: of earlier versions, and of append ids.
+//! The reads of a table's log that can need its segments: of earlier versions, and of appends.
 
 use std::sync::Arc;
 
-use restow_protocol::HandlerError;
+use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
 use restow_protocol::messages::table::{
-    FindAppends, FindAppendsResponse, FindTableVersion, FoundTableVersion, ImportAppends, ListPublications,
-    ReadSchemas, ReadTableCut,
+    FindAppends, FindAppendsResponse, FindTableVersion, FoundAppends, FoundTableVersion, ImportAppends,
+    ListPublications, ReadSchemas, ReadTableCut,
 };
+use restow_protocol::{Authenticated, HandlerError};
 use restow_state::table::{
     PageLoader, PublishedVersion, TableCommand, TableCut, TableHistory, TableSnapshot, TableState,
     create_dropped_table_error,
@@ -91,7 +92,7 @@ impl TableLogService {
     /// It needs no linearizable read: the response says how far this state has followed the container.
     pub(super) async fn find_appends(
         self: Arc<Self>,
-        FindAppends { table, container, ids }: FindAppends,
+        FindAppends { table, container, ids, source }: FindAppends,
     ) -> Result<Option<FindAppendsResponse>, HandlerError> {
         let replica = match self.get_replica(table) {
             Err(_) if self.is_dropped(table) => return Ok(None),
@@ -114,6 +115,7 @@ impl TableLogService {
                 let known_ids = state.get_append_ids();
                 known_ids.check_capacity()?;
                 state.check_recovered()?;
+                state.check_opened(container)?;
                 let entry =
                     state.get_container(container).map_err(|it| it.with_kind(ErrorKind::Unavailable))?;
                 let mut sources = [container].into_iter().chain(entry.definition.predecessor);
@@ -121,9 +123,10 @@ impl TableLogService {
                     sources.find(|id| known_ids.needs_import(*id)).map(|id| state.get_container(id).cloned());
                 let recent: Vec<_> = ids.iter().filter_map(|id| known_ids.find_recent_append(*id)).collect();
                 let runs: Vec<_> = known_ids.iter_segments().collect();
-                Ok::<_, Error>((importer.transpose()?, entry.publication.version, recent, runs))
+                let source_end = source.as_ref().map_or(Ok(None), |it| state.check_source(container, it));
+                Ok::<_, Error>((importer.transpose()?, entry.publication.version, source_end?, recent, runs))
             };
-            let (importer, published_version, mut appends, runs) =
+            let (importer, published_version, source_end, mut appends, runs) =
                 replica.log.read_applied(read_recent_ids)?;
             if let Some(entry) = importer {
                 return Ok((!is_dropped).then_some(FindAppendsResponse::AwaitsImport(entry)));
@@ -149,8 +152,22 @@ impl TableLogService {
                 return Ok(Some(FindAppendsResponse::Dropped));
             }
             let appends = appends.into_iter().map(|recorded| recorded.append).collect();
-            return Ok(Some(FindAppendsResponse::Checked { published_version, name_version, appends }));
+            let found = FoundAppends { published_version, name_version, appends, source_end };
+            return Ok(Some(FindAppendsResponse::Checked(found)));
         }
+    }
+
+    pub(super) async fn read_source_offsets(
+        self: Arc<Self>,
+        Authenticated { caller, request }: Authenticated<ReadSourceOffsets>,
+    ) -> Result<Option<SourceOffsets>, HandlerError> {
+        let read_offsets = |state: &TableState| SourceOffsets {
+            ends: state.list_source_ends(),
+            snapshot: request
+                .includes_snapshot
+                .then(|| caller.create_table_update(state.get_snapshot(), None)),
+        };
+        self.read_version(request.table, read_offsets).await
     }
 
     /// Returns whether the table log needs more of the container's ids.

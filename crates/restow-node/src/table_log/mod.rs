@@ -12,6 +12,8 @@ mod retention;
 mod segment_file;
 mod segment_store;
 mod segment_tasks;
+mod stream_policy;
+mod streams;
 pub(crate) mod version_relay;
 
 use std::collections::{HashMap, HashSet};
@@ -98,6 +100,8 @@ impl TableLogService {
         router.register(self, Self::list_publications);
         router.register(self, Self::find_appends);
         router.register(self, Self::import_appends);
+        router.register(self, Self::read_source_offsets);
+        router.register(self, Self::report_stream_load);
         router.register(self, segment_tasks::handle_copy_segment);
         router.register_with_payload(self, segment_tasks::handle_read_segment);
         router.register(self, segment_tasks::handle_verify_logs);
@@ -126,11 +130,17 @@ impl TableLogService {
         let log =
             TableLog::open_with_payloads(&self.node.consensus, options, initial_state, Some(store.clone()));
         let log = Arc::new(log.await?);
-        let replica =
-            Arc::new(SegmentedLog { node: self.node.clone(), table: table.id, log: log.clone(), store });
+        let replica = Arc::new(SegmentedLog {
+            node: self.node.clone(),
+            table: table.id,
+            log: log.clone(),
+            store,
+            stream_loads: Default::default(),
+        });
         self.logs.write().insert(table.id, Arc::clone(&replica));
         tokio::spawn(recovery::complete_recoveries(Arc::clone(&replica)));
         tokio::spawn(recovery::confirm_earlier_restore(Arc::clone(&replica), table.clone()));
+        tokio::spawn(streams::follow_load(Arc::clone(&replica)));
         tokio::spawn(replica.run_tasks());
         let group = log.get_group();
         tokio::spawn(apply_retention(Arc::clone(&self.node), table.id, Arc::clone(&log)));
@@ -426,16 +436,15 @@ async fn run_leader_tasks(node: Arc<Node>, table: TableId, log: Arc<TableLog>) -
 }
 
 fn iter_unplaced_containers(state: &TableState) -> impl Iterator<Item = ContainerId> {
-    state.get_snapshot().containers.iter_unplaced().map(|entry| entry.definition.id)
+    let pending_entries = state.get_pending_containers().iter().filter(|entry| entry.needs_placement());
+    state.get_snapshot().containers.iter_unplaced().chain(pending_entries).map(|entry| entry.definition.id)
 }
 
 /// The chosen nodes create their replicas when they see the placement in the directory.
 async fn place_containers(node: &Node, table: TableId, log: &TableLog) -> Result<(), HandlerError> {
     let containers = log.read_applied(|state| {
         let containers = iter_unplaced_containers(state).take(MAX_PLACEMENT_BATCH);
-        containers
-            .map(|container| (container, find_placement_group(state.get_snapshot(), container)))
-            .collect()
+        containers.map(|container| (container, find_placement_group(state, container))).collect()
     });
     let request = PlaceContainers { table, containers };
     if request.containers.is_empty() {

@@ -14,8 +14,8 @@ use restow_protocol::{HandlerError, Request};
 use restow_state::container::{AppendRecord, CommitId};
 use restow_state::directory::TableEntry;
 use restow_state::table::{
-    ContainerEntry, RECOVERED_COLUMN_PREFIX, RecoveryCommand, RecoveryStep, TableCommand, TableSnapshot,
-    TableState, WitnessUpdate,
+    ContainerEntry, RECOVERED_COLUMN_PREFIX, RecoveryCommand, RecoveryStep, StreamCommand, TableCommand,
+    TableSnapshot, TableState, WitnessUpdate,
 };
 use restow_types::{ContainerId, ContainerKey, ContainerVersion, Error, GroupId, Lineage, Result, TableId};
 
@@ -83,6 +83,9 @@ impl TableLogService {
         };
         match self.read_unless_dropped(table, describe_recovery).await? {
             Some(None) => {
+                if self.get_log(table)?.read_applied(|state| !state.get_pending_containers().is_empty()) {
+                    self.propose(table, TableCommand::ChangeStreams(StreamCommand::DiscardPending)).await?;
+                }
                 Round::start(&*self.get_replica(table)?).await?.follow_directory().await.map(|()| None)
             }
             recovery => Ok(recovery.flatten()),
@@ -152,7 +155,7 @@ impl<'a> Round<'a> {
     async fn start(replica: &'a SegmentedLog) -> Result<Self, HandlerError> {
         let (snapshot, container_count, pending_containers) = replica.log.read_applied(|state| {
             let pending_containers = state.get_recovery().map(|it| it.pending_containers.clone());
-            (state.get_snapshot().clone(), state.get_container_count(), pending_containers)
+            (state.get_snapshot().clone(), state.get_next_open_id().0, pending_containers)
         });
         let directory = replica.node.call_directory(&ListContainers { table: replica.table }).await?;
         Ok(Self { replica, snapshot, container_count, pending_containers, directory })
@@ -283,7 +286,12 @@ impl<'a> Round<'a> {
         let retried_ids = BTreeSet::from_iter(
             recorded.iter().filter(|it| it.receipt.container > container).map(|it| it.id),
         );
-        Ok(candidates.iter().filter(|it| retried_ids.contains(&it.id)).map(|it| it.receipt.version).min())
+        let source_appends =
+            report.publication.source_appends.iter().filter(|it| it.version > report.min_version);
+        let repeated_version =
+            self.replica.log.read_applied(|state| state.find_repeated_offsets(container, source_appends));
+        let retried_appends = candidates.iter().filter(|it| retried_ids.contains(&it.id));
+        Ok(retried_appends.map(|it| it.receipt.version).chain(repeated_version).min())
     }
 
     async fn import_appends(

@@ -29,6 +29,7 @@ pub(super) struct SegmentedLog {
     pub table: TableId,
     pub log: Arc<TableLog>,
     pub store: Arc<SegmentStore>,
+    pub stream_loads: super::streams::ReportedLoads,
 }
 
 impl SegmentedLog {

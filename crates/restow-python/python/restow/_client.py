@@ -85,6 +85,8 @@ class Client:
         *,
         id: str | None = None,
         routing_key: str | None = None,
+        source: str | None = None,
+        offsets: tuple[int, int] | None = None,
         create: bool = False,
         container_rows: int | None = None,
         write_streams: int | None = None,
@@ -95,16 +97,18 @@ class Client:
 
         `data` is a table of pyarrow, pandas, Polars or DuckDB, any other Arrow C stream, an iterable of
         those, or the path of a Parquet, Arrow, CSV or JSON Lines file or of a directory of them.
-        `routing_key` selects the write
-        stream. `create` makes a missing table from the schema of `data`, with `container_rows` and
-        `write_streams`.
+        `routing_key` selects the write stream. `create` makes a missing table from the schema of `data`,
+        with `container_rows` and `write_streams`.
+
+        `offsets` is the range (start, end) of `source` that `data` holds, without the end. It commits with
+        the rows, and raises `ConflictError` unless it starts at the end that `get_offsets` returns.
         """
         for name, value in [("container_rows", container_rows), ("write_streams", write_streams)]:
             check_unsigned(name, value)
             if value is not None and not create:
                 raise InvalidInputError(f"{name} applies only to a new table; pass create=True")
         timeout = self._resolve_timeout(timeout)
-        commit = _native.Commit(id, routing_key)
+        commit = create_append_commit(id, routing_key, source, offsets)
         append_keys = {(table.lower(), id or None), (table.lower(), commit.get_base_id())}
         id = commit.get_id()
         request = {
@@ -118,7 +122,7 @@ class Client:
             if not isinstance(data, str | os.PathLike):
                 if text_options is not None:
                     raise InvalidInputError("text_options applies only to a file; pass a path as data")
-                with track_input(append_keys, routing_key or "") as tracker:
+                with track_input(append_keys, routing_key or source or "") as tracker:
                     streams = tracker.check_streams(export_streams(data, tracker.claim_input))
                     return Receipt(
                         id, *self._connection.append_streams(request, streams, tracker.sample, timeout)
@@ -134,6 +138,10 @@ class Client:
                 add_commit_id(error, commit.get_id())
             add_creation_note(error, commit.get_creation_note())
             raise
+
+    def get_offsets(self, table: str, *, timeout: float | None = None) -> dict[str, int]:
+        """Returns, for each source of the table's appends, the offset at which the next one must start."""
+        return self._connection.get_offsets(table, self._resolve_timeout(timeout))
 
     def list_tables(self, *, timeout: float | None = None) -> list[str]:
         """Returns the sorted names of the tables."""
@@ -312,6 +320,21 @@ def check_report(id: str | None, fields: "_native.ReportFields", advice: tuple[A
         error.report = report
         raise error
     return report
+
+
+def create_append_commit(
+    id: str | None, routing_key: str | None, source: str | None, offsets: Sequence[int] | None
+) -> _native.Commit:
+    if source is None and offsets is None:
+        return _native.Commit(id, routing_key)
+    if source is None or offsets is None:
+        raise InvalidInputError(f"source is {source!r} and offsets is {offsets!r}; pass both or neither")
+    if routing_key not in (None, source):
+        raise InvalidInputError(f"routing_key is {routing_key!r}, but source selects the stream; omit it")
+    start, end = check_length("offsets", offsets, 2)
+    check_unsigned("the start of offsets", start)
+    check_unsigned("the end of offsets", end)
+    return _native.Commit.for_source(id, source, start, end)
 
 
 def check_unsigned(name: str, value: int | None) -> None:

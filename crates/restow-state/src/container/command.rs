@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use restow_types::{BlockDescriptor, BlockId, ContainerVersion, ContentHash, UploadId};
 
-use super::{Archive, CommitAnnotation, CommitId, CommitRecord, IdArchive};
+use super::{Archive, CommitAnnotation, CommitId, CommitRecord, IdArchive, SourceCheck};
 use crate::table::Publication;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,7 +27,12 @@ pub enum ContainerCommand {
     /// Only in a log of format version 1, where a container copied its predecessor's append ids.
     Inherit { records: Vec<(CommitId, CommitRecord)>, clock_ms: u64, is_last_page: bool },
     /// Commits an append whose id the table log lacked when it had published `checked_version` (invariant I6).
-    CommitAppend { commit: Box<Commit>, checked_version: ContainerVersion },
+    CommitAppend {
+        commit: Box<Commit>,
+        checked_version: ContainerVersion,
+        #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+        source: Option<SourceCheck>,
+    },
     /// Drops the ids of the appends up to `last_version`, and of earlier containers. The table log has them.
     DiscardAppends { last_version: ContainerVersion },
     /// Replaces the records of older versions, and `archived_blocks`, with the archive that holds them.

@@ -56,7 +56,7 @@ impl ContainerState {
 
         for mut block in commit.added_blocks {
             if is_append && let BlockContent::Data(data) = &mut block.content {
-                let base = self.statistics.row_count;
+                let base = self.get_next_offset();
                 data.row_offset_base = base;
                 data.row_offsets = base..base + data.statistics.row_count;
                 self.statistics.merge(&data.statistics);
@@ -96,7 +96,7 @@ impl ContainerState {
         if let Some(id) = covered_blocks.first() {
             return Err(Rejection::Invalid(format!("an append's index covers block {id} of another upload")));
         }
-        if row_count > MAX_CONTAINER_ROWS - self.get_row_count() {
+        if row_count > MAX_CONTAINER_ROWS - self.get_next_offset() {
             return Err(Rejection::Invalid(format!(
                 "appending {row_count} rows exceeds the limit of {MAX_CONTAINER_ROWS} rows in a container"
             )));

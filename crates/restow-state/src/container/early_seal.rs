@@ -54,7 +54,7 @@ impl ContainerState {
     /// have committed in the successor. Collection and archives stop at published versions, so their removals can be
     /// undone.
     pub(super) fn seal_at_publication(&mut self, publication: Publication) -> Result<(), Rejection> {
-        let Publication { version, term, manifest_hash, statistics, .. } = publication;
+        let Publication { version, term, manifest_hash, statistics, purged_row_count, .. } = publication;
         if self.is_sealed() && self.get_row_count() == statistics.row_count {
             return Ok(());
         }
@@ -69,9 +69,11 @@ impl ContainerState {
         };
         self.versions.truncate(offset + 1);
         self.version_term = term;
-        self.definition.row_limit = statistics.row_count;
         self.is_seal_deferred = false;
         self.statistics = statistics;
+        self.purged_row_count = purged_row_count;
+        self.definition.row_limit = self.get_next_offset();
+        self.source_appends.retain(|append| append.version <= version);
         self.blocks.revert_to_version(version);
         self.commit_records.remove_later_commits(self.definition.id, version);
         self.history.retain(|summary| summary.receipt.version <= version);

@@ -40,6 +40,7 @@ impl ContainerState {
     pub(super) fn discard_appends(&mut self, last_version: ContainerVersion) {
         self.forgotten_version = self.forgotten_version.max(last_version);
         self.commit_records.remove_appends(self.definition.id, last_version);
+        self.compact_source_appends(last_version);
     }
 
     pub(super) fn remove_expired_id_archives(&mut self) {

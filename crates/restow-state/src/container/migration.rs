@@ -64,6 +64,8 @@ impl From<ContainerStateV2> for ContainerState {
             staged_descriptors: Default::default(),
             id_archives: Vec::new(),
             is_seal_deferred: false,
+            purged_row_count: 0,
+            source_appends: Vec::new(),
         }
     }
 }
@@ -103,6 +105,8 @@ impl From<v1::ContainerState> for ContainerState {
             staged_descriptors: Default::default(),
             id_archives: Vec::new(),
             is_seal_deferred: false,
+            purged_row_count: 0,
+            source_appends: Vec::new(),
         }
     }
 }

@@ -11,6 +11,7 @@ mod id_archives;
 mod large_commits;
 mod manifest_hash;
 mod migration;
+mod source_offsets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use command::{Commit, CommitKind, ContainerCommand, VersionAge};
 pub use commit_records::{COMMIT_ID_RETENTION_MS, CommitRecord};
 pub use id_archives::IdArchive;
 pub use restow_types::container::*;
+pub use source_offsets::SourceCheck;
 
 use crate::table::Publication;
 use blocks::RetainedBlocks;
@@ -72,6 +74,12 @@ pub struct ContainerState {
     id_archives: Vec<IdArchive>,
     /// Never true for a sealed container.
     is_seal_deferred: bool,
+    /// See [`Publication::purged_row_count`].
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    purged_row_count: u64,
+    /// In order of version.
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    source_appends: Vec<SourceAppend>,
 }
 
 impl ContainerState {
@@ -95,6 +103,8 @@ impl ContainerState {
             is_seal_deferred: false,
             staged_descriptors: BTreeMap::new(),
             id_archives: Vec::new(),
+            purged_row_count: 0,
+            source_appends: Vec::new(),
         }
     }
 
@@ -113,12 +123,15 @@ impl ContainerState {
                 self.blocks.drop_replaced_touches(receipt.version);
                 return Ok(Some(receipt));
             }
-            ContainerCommand::CommitAppend { commit, checked_version } => {
+            ContainerCommand::CommitAppend { commit, checked_version, source } => {
                 if !self.is_id_check_current(checked_version) {
                     self.closed_uploads.close(commit.upload);
                     return Err(Rejection::IdCheckOutdated);
                 }
-                return self.apply_commit(term, *commit).map(Some);
+                return match source {
+                    Some(check) => self.apply_source_append(term, *commit, check).map(Some),
+                    None => self.apply_commit(term, *commit).map(Some),
+                };
             }
             ContainerCommand::CloseUploads(uploads) => {
                 for upload in uploads {
@@ -150,7 +163,7 @@ impl ContainerState {
             ContainerCommand::SetSealDeferred(_) if self.is_sealed() => {}
             ContainerCommand::SetSealDeferred(is_deferred) => {
                 // A version that has been published as open must stay so.
-                self.definition.row_limit = self.definition.row_limit.max(self.get_row_count() + 1);
+                self.definition.row_limit = self.definition.row_limit.max(self.get_next_offset() + 1);
                 self.is_seal_deferred = is_deferred;
             }
             ContainerCommand::Seal(publication) => self.seal_at_publication(*publication)?,
@@ -198,6 +211,11 @@ impl ContainerState {
         self.statistics.row_count
     }
 
+    /// See [`Publication::get_next_offset`].
+    pub fn get_next_offset(&self) -> u64 {
+        self.get_row_count() + self.purged_row_count
+    }
+
     /// Returns the clock that the next leader continues; see [`Commit::clock_ms`].
     pub fn get_clock_ms(&self) -> u64 {
         self.clock_ms
@@ -208,7 +226,7 @@ impl ContainerState {
     }
 
     pub fn is_full(&self) -> bool {
-        self.get_row_count() >= self.definition.row_limit
+        self.get_next_offset() >= self.definition.row_limit
     }
 
     pub fn is_seal_deferred(&self) -> bool {
@@ -217,6 +235,11 @@ impl ContainerState {
 
     /// Returns what the table log records about the current version.
     pub fn get_publication(&self) -> Publication {
+        self.get_publication_after(ContainerVersion(0))
+    }
+
+    /// Like [`Self::get_publication`], for a table log that has published `published_version` or a later one.
+    pub fn get_publication_after(&self, published_version: ContainerVersion) -> Publication {
         Publication {
             version: self.get_version(),
             term: self.version_term,
@@ -227,6 +250,8 @@ impl ContainerState {
                 data_bytes: self.blocks.usage.live_bytes - self.blocks.live_index_bytes,
                 index_bytes: self.blocks.live_index_bytes,
             },
+            purged_row_count: self.purged_row_count,
+            source_appends: self.list_source_appends_after(published_version).to_vec(),
         }
     }
 

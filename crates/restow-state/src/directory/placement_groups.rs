@@ -7,18 +7,19 @@ use restow_types::{ContainerId, NodeId};
 
 use super::DirectoryState;
 use super::balancing::BALANCE_TOLERANCE;
-use crate::table::{ContainerEntry, TableSnapshot};
+use crate::table::{ContainerEntry, TableState};
 
 /// Larger placement groups would put the newest rows, which get most reads, on too few nodes.
 const MAX_PLACEMENT_GROUP_SIZE: usize = 4;
 
 /// Returns the nodes of the placement group that `container` can continue, or none if it should start a new one.
-pub fn find_placement_group(snapshot: &TableSnapshot, container: ContainerId) -> Vec<NodeId> {
-    let find_predecessor =
-        |entry: &&ContainerEntry| snapshot.get_container(entry.definition.predecessor?).map(|entry| &**entry);
-    let entry = snapshot.get_container(container).map(|entry| &**entry);
+pub fn find_placement_group(table: &TableState, container: ContainerId) -> Vec<NodeId> {
+    let find_entry = |id| {
+        table.get_snapshot().get_container(id).or(table.find_pending_container(id)).map(|entry| &**entry)
+    };
+    let find_predecessor = |entry: &&ContainerEntry| find_entry(entry.definition.predecessor?);
     let mut predecessors =
-        std::iter::successors(entry, find_predecessor).skip(1).take(MAX_PLACEMENT_GROUP_SIZE);
+        std::iter::successors(find_entry(container), find_predecessor).skip(1).take(MAX_PLACEMENT_GROUP_SIZE);
     let Some(last) = predecessors.next() else { return Vec::new() };
     let has_same_nodes =
         |entry: &&ContainerEntry| entry.replicas.iter().all(|node| last.replicas.contains(node));

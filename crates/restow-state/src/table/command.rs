@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     GlobalIndexChange, Publication, RecoveryCommand, RecoveryStep, RestoreStep, SchemaChange, Segment,
-    SegmentContents, WitnessUpdate,
+    SegmentContents, StreamCommand, WitnessUpdate,
 };
 use crate::container::AppendRecord;
 
@@ -125,4 +125,5 @@ pub enum TableCommand {
     DropUnchanged {
         contents_hash: ContentHash,
     },
+    ChangeStreams(StreamCommand),
 }

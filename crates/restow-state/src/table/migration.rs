@@ -70,6 +70,8 @@ impl From<TableStateV2> for TableState {
             retention: old.retention,
             recovery: old.recovery,
             salvages: BTreeMap::new(),
+            streams: Default::default(),
+            source_offsets: Default::default(),
         }
     }
 }
@@ -149,6 +151,8 @@ impl From<v1::TableState> for TableState {
             retention,
             recovery: None,
             salvages: BTreeMap::new(),
+            streams: Default::default(),
+            source_offsets: Default::default(),
         };
         (0..state.snapshot.options.write_streams).for_each(|stream| state.require_import(stream));
         state

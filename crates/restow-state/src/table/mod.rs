@@ -14,6 +14,8 @@ mod retention;
 mod salvage;
 mod seals;
 mod segments;
+mod source_offsets;
+mod streams;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -34,6 +36,9 @@ pub use recovery::{RECOVERED_COLUMN_PREFIX, Recovery, RecoveryCommand, RecoveryS
 pub use restow_types::table::*;
 use retention::Retention;
 pub use segments::SegmentContents;
+use source_offsets::SourceOffsets;
+pub use streams::StreamCommand;
+use streams::Streams;
 
 use crate::container::{AppendRecord, ContainerDefinition};
 
@@ -55,7 +60,7 @@ struct ContainerRecord {
 pub struct TableState {
     snapshot: TableSnapshot,
     is_dropped: bool,
-    /// The number of containers that the table has had.
+    /// The number of containers that the table has had, with the pending ones.
     container_count: u32,
     container_records: BTreeMap<ContainerId, ContainerRecord>,
     history: TableHistory,
@@ -67,6 +72,10 @@ pub struct TableState {
     recovery: Option<Recovery>,
     /// See [`RecoveryCommand::StartSalvage`].
     salvages: BTreeMap<ContainerId, String>,
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    streams: Streams,
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    source_offsets: SourceOffsets,
 }
 
 impl TableState {
@@ -86,8 +95,10 @@ impl TableState {
             retention: Retention::default(),
             recovery: None,
             salvages: BTreeMap::new(),
+            streams: Streams::default(),
+            source_offsets: SourceOffsets::default(),
         };
-        for stream in (0..options.write_streams).filter(|_| !options.is_restoring) {
+        for stream in (0..options.get_initial_stream_count()).filter(|_| !options.is_restoring) {
             state.add_container(stream, None);
         }
         state
@@ -194,8 +205,9 @@ impl TableState {
             }
             TableCommand::SealEarly { container } => {
                 self.check_early_seal(container)?;
-                self.seal_container(container);
+                self.seal_stalled_container(container)?;
             }
+            TableCommand::ChangeStreams(command) => self.apply_stream_command(command)?,
             TableCommand::StartRecovery { lineage, lost_nodes } => self.start_recovery(lineage, lost_nodes),
             TableCommand::Recover(command) => self.apply_recovery_command(command)?,
             TableCommand::ContinueRecovery { lineage, step } => {
@@ -226,10 +238,12 @@ impl TableState {
         &self.history
     }
 
-    /// Also returns the last entry of a container that has expired in the retry period.
+    /// Also returns a pending container, and the last entry of one that has expired in the retry period.
     pub fn get_container(&self, id: ContainerId) -> Result<&Arc<ContainerEntry>> {
         let entry = self.snapshot.get_container(id).or_else(|| self.retention.expired_entries.get(&id));
-        entry.ok_or_else(|| self.snapshot.create_missing_container_error(id))
+        entry
+            .or_else(|| self.find_pending_container(id))
+            .ok_or_else(|| self.snapshot.create_missing_container_error(id))
     }
 
     fn get_record_mut(&mut self, id: ContainerId) -> Result<&mut ContainerRecord> {
@@ -251,6 +265,7 @@ impl TableState {
         let published = &self.get_container(container)?.publication;
         let is_expired = self.snapshot.get_container(container).is_none();
         if publication.version > published.version {
+            self.check_opened(container)?;
             if is_expired {
                 return Err(create_expired_container_error(container));
             }
@@ -317,6 +332,7 @@ impl TableState {
         };
         if publication.version <= published.version && publication.manifest_hash != published.manifest_hash {
             publication.is_sealed |= published.is_sealed;
+            self.source_offsets.withdraw_container(id);
             let change = self.replace_publication(id, publication);
             self.snapshot.lineage = lineage;
             self.history.withdraw_versions(change);
@@ -330,15 +346,23 @@ impl TableState {
         Ok(())
     }
 
-    fn replace_publication(&mut self, container: ContainerId, publication: Publication) -> PositionChange {
+    fn replace_publication(
+        &mut self,
+        container: ContainerId,
+        mut publication: Publication,
+    ) -> PositionChange {
+        self.record_source_appends(container, std::mem::take(&mut publication.source_appends));
         let position =
-            ContainerPosition { version: publication.version, row_count: publication.statistics.row_count };
+            ContainerPosition { version: publication.version, row_count: publication.get_next_offset() };
         self.change_container(container, |entry| entry.publication = publication);
         PositionChange { table_version: self.snapshot.version, container, position }
     }
 
-    /// Starts a new table version in which the existing container `id` changes.
+    /// Changes the existing container `id`, in a new table version unless it is pending.
     fn change_container(&mut self, id: ContainerId, change: impl FnOnce(&mut ContainerEntry)) {
+        if let Some(entry) = self.streams.pending_containers.iter_mut().find(|it| it.definition.id == id) {
+            return change(Arc::make_mut(entry));
+        }
         self.snapshot.version.0 += 1;
         if let Some(entry) = self.snapshot.containers.change_entry(id, self.snapshot.version) {
             change(entry);
@@ -347,19 +371,27 @@ impl TableState {
         }
     }
 
+    /// Opens the first pending container, or else a new one, in the current table version.
     fn add_container(&mut self, stream: u32, predecessor: Option<ContainerId>) {
+        let pending_entry = self.streams.pending_containers.pop_front().map(Arc::unwrap_or_clone);
+        let entry = pending_entry.unwrap_or_else(|| self.create_container(predecessor));
+        if let Some(recovery) = &mut self.recovery {
+            recovery.pending_containers.insert(entry.definition.id);
+        }
+        let changed_at = self.snapshot.version;
+        self.snapshot.containers.insert(Arc::new(ContainerEntry { stream, changed_at, ..entry }));
+    }
+
+    fn create_container(&mut self, predecessor: Option<ContainerId>) -> ContainerEntry {
         let id = ContainerId(self.container_count);
         self.container_count += 1;
-        self.snapshot.containers.insert(Arc::new(ContainerEntry {
+        self.container_records.insert(id, ContainerRecord::default());
+        ContainerEntry {
             definition: ContainerDefinition { id, row_limit: self.choose_row_limit(), predecessor },
-            stream,
+            stream: 0,
             replicas: Vec::new(),
             publication: Publication::default(),
             changed_at: self.snapshot.version,
-        }));
-        self.container_records.insert(id, ContainerRecord::default());
-        if let Some(recovery) = &mut self.recovery {
-            recovery.pending_containers.insert(id);
         }
     }
 

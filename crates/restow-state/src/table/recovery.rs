@@ -11,7 +11,7 @@ use restow_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{ContainerFork, PositionChange, Publication, TableCommand, TableState};
+use super::{ContainerFork, PositionChange, Publication, TableCommand, TableSnapshot, TableState};
 use crate::container::ContainerDefinition;
 
 /// With its id, it names a column whose `ADD COLUMN` was lost.
@@ -126,9 +126,13 @@ impl TableState {
 
     /// Returns whether the recovery has added a later container to the write stream of `container`.
     pub(super) fn has_recovered_successor(&self, container: ContainerId) -> bool {
-        let containers = &self.snapshot.containers;
-        let find_last_id =
-            |stream| containers.iter().rfind(|it| it.stream == stream).map(|it| it.definition.id);
+        let TableSnapshot { containers, options, .. } = &self.snapshot;
+        let find_last_id = |stream| {
+            containers
+                .iter()
+                .rfind(|it| options.do_streams_overlap(it.stream, stream))
+                .map(|it| it.definition.id)
+        };
         self.recovery.is_some()
             && containers.get(container).and_then(|it| find_last_id(it.stream)) > Some(container)
     }
@@ -169,6 +173,7 @@ impl TableState {
         let change = PositionChange { table_version: self.snapshot.version, container, position: base };
         self.history.withdraw_versions(change);
         self.history.record_rewind(change);
+        self.source_offsets.withdraw_container(container);
         self.add_publication(container, publication)?;
         self.get_record_mut(container)?.published_at = Some(self.snapshot.version);
         self.record_appends(appends);
@@ -183,11 +188,14 @@ impl TableState {
         // A container gets a successor only after the restore.
         let has_successor = inventory.containers.values().any(|(it, _)| it.predecessor.is_some());
         self.snapshot.options.is_restoring &= !(inventory.is_restored || has_successor);
+        // Lost entries may have opened them.
+        self.open_pending_containers();
+        let stream_count = self.snapshot.options.get_initial_stream_count();
         for id in (self.container_count..inventory.container_count).map(ContainerId) {
             let definition = inventory.containers.get(&id).map(|(definition, _)| *definition);
             // Any stream will do without a predecessor, since the log finds the append ids of all streams.
             let predecessor = definition.and_then(|it| self.snapshot.get_container(it.predecessor?));
-            let stream = predecessor.map_or(id.0 % self.snapshot.options.write_streams, |entry| entry.stream);
+            let stream = predecessor.map_or(id.0, |entry| entry.stream) % stream_count;
             self.add_container(stream, None);
             match definition {
                 Some(definition) => self.change_container(id, |entry| entry.definition = definition),
@@ -281,7 +289,7 @@ impl TableState {
     }
 
     fn seal_write_streams(&mut self) {
-        if self.snapshot.options.write_streams == 1 {
+        if self.snapshot.options.get_initial_stream_count() == 1 {
             return;
         }
         let entries =
@@ -296,6 +304,9 @@ impl TableState {
 
     fn complete_recovery(&mut self) {
         self.recovery = None;
+        if self.snapshot.options.has_automatic_streams() && !self.snapshot.options.is_restoring {
+            return self.reset_streams();
+        }
         for stream in 0..self.snapshot.options.write_streams {
             let last = self.snapshot.containers.iter().rfind(|entry| entry.stream == stream);
             if last.is_none_or(|entry| entry.publication.is_sealed) && !self.snapshot.options.is_restoring {

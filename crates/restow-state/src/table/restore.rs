@@ -12,9 +12,11 @@ const MAX_RESTORED_CONTAINERS: usize = 100_000;
 
 impl TableState {
     pub(super) fn apply_restore_step(&mut self, step: RestoreStep) -> Result<()> {
-        let stream_count = self.snapshot.options.write_streams;
+        let stream_count = self.snapshot.options.get_initial_stream_count();
         match step {
-            RestoreStep::AddContainers(_) if !self.snapshot.options.is_restoring => {
+            RestoreStep::AddContainers(_) | RestoreStep::SetSourceOffsets(_)
+                if !self.snapshot.options.is_restoring =>
+            {
                 return Err(Error::invalid_input(format!(
                     "table {} is not being restored",
                     self.snapshot.id
@@ -39,6 +41,7 @@ impl TableState {
                     }
                 }
             }
+            RestoreStep::SetSourceOffsets(ends) => self.source_offsets.restore_ends(ends),
             RestoreStep::Finish if self.snapshot.options.is_restoring => {
                 // The open container of a backup can be larger than the limit that it was restored with.
                 let is_automatic =

@@ -64,6 +64,10 @@ impl TableState {
         self.retention.first_retry_version
     }
 
+    pub(super) fn start_retention_period(&mut self, container: ContainerId) {
+        self.retention.seal_times_ms.insert(container, None);
+    }
+
     /// Expires the containers that are too old. Returns false, without an effect, unless the clock is at `start_ms`.
     pub(super) fn advance_clock(&mut self, start_ms: u64, elapsed_ms: u64) -> bool {
         if self.get_running_clock_ms() != Some(start_ms) {

@@ -10,6 +10,7 @@ impl TableState {
     /// Fails unless the log has the rows and the id of every acknowledged append to `container` and its stream.
     pub fn check_early_seal(&self, container: ContainerId) -> Result<()> {
         self.check_recovered()?;
+        self.check_opened(container)?;
         let predecessor = self.get_container(container)?.definition.predecessor;
         let needs_import =
             [container].into_iter().chain(predecessor).any(|id| self.append_ids.needs_import(id));
@@ -29,15 +30,15 @@ impl TableState {
         }
     }
 
-    /// Starts the retention period of a container that was just sealed, and adds its successor.
+    /// Starts the retention period of a container that was just sealed, and adds its successors.
     pub(super) fn record_seal(&mut self, container: ContainerId) {
-        self.retention.seal_times_ms.insert(container, None);
+        self.start_retention_period(container);
         let stream = self.snapshot.containers[container.0 as usize].stream;
         if !self.snapshot.options.is_restoring
             && !self.has_recovered_successor(container)
             && self.container_count <= ContainerId::MAX.0
         {
-            self.add_container(stream, Some(container));
+            self.add_successors(container, stream);
         }
     }
 }

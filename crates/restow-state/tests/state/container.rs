@@ -149,7 +149,7 @@ fn an_append_commits_only_if_the_container_knows_every_id_since_its_check() {
     let commit_append = |state: &mut ContainerState, commit, checked_version| {
         let commit = Box::new(commit);
         let checked_version = ContainerVersion(checked_version);
-        state.apply(TERM, ContainerCommand::CommitAppend { commit, checked_version })
+        state.apply(TERM, ContainerCommand::CommitAppend { commit, checked_version, source: None })
     };
     let (first, second) = (create_append(0, 5), create_append(1, 5));
     commit_append(&mut state, first.clone(), 0).unwrap();

@@ -78,7 +78,7 @@ fn a_stream_stays_on_its_nodes_for_placement_groups_that_need_no_balancing() {
     let mut node_sets = Vec::new();
     for container in (0..1200).map(ContainerId) {
         let key = ContainerKey { table: TableId(0), container };
-        let placement_group = find_placement_group(table.get_snapshot(), container);
+        let placement_group = find_placement_group(&table, container);
         directory
             .apply(DirectoryCommand::PlaceContainer { key, placement_group, unavailable_nodes: Vec::new() })
             .unwrap();

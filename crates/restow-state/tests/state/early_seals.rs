@@ -42,7 +42,8 @@ impl Stream {
             self.upload_count += 1;
             let commit = create_commit(self.upload_count, CommitKind::Append, vec![describe_data(1)]);
             let commit = Box::new(restow_state::container::Commit { id, ..commit });
-            let command = ContainerCommand::CommitAppend { commit, checked_version: ContainerVersion(0) };
+            let command =
+                ContainerCommand::CommitAppend { commit, checked_version: ContainerVersion(0), source: None };
             assert!(matches!(self.containers[index].apply(TERM, command), Ok(_) | Err(Rejection::Sealed)));
         }
     }

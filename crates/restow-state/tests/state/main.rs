@@ -10,4 +10,5 @@ mod limits;
 mod model;
 mod planner;
 mod specification;
+mod streams;
 mod table;

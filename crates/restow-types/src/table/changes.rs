@@ -1,5 +1,7 @@
 //! The changes that clients and containers ask of a table log.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,13 +31,15 @@ pub enum WitnessUpdate {
     },
 }
 
-/// Gives a new table the container ids of its backup. Both steps are idempotent.
+/// Gives a new table the container ids of its backup. All steps are idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RestoreStep {
     /// Adds the table's containers, indexed by id.
     AddContainers(Vec<RestoredContainer>),
     /// Clears `is_restoring`.
     Finish,
+    /// Stores the end offset of each source.
+    SetSourceOffsets(BTreeMap<String, u64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -83,7 +83,7 @@ impl ContainerChunk {
     fn get_row_ids(&self) -> &RowIdSet {
         self.row_ids.get_or_init(|| {
             let sets =
-                self.entries.iter().map(|entry| entry.list_row_ids(entry.publication.statistics.row_count));
+                self.entries.iter().map(|entry| entry.list_row_ids(entry.publication.get_next_offset()));
             Vec::from_iter(sets).iter().collect()
         })
     }

@@ -6,6 +6,7 @@ mod history;
 mod outline;
 mod segment;
 mod snapshot;
+mod streams;
 
 pub use changes::{
     GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode, RestoreStep,
@@ -16,6 +17,7 @@ pub use history::{ContainerFork, ContainerPosition, PublishedVersion, TableCut};
 pub use outline::{OutlineUpdate, TableOutline, VersionSummary};
 pub use segment::{ChunkLocation, Segment};
 pub use snapshot::{
-    ContainerEntry, MIN_AUTOMATIC_ROWS, Publication, TableDelta, TableOptions, TableSnapshot,
-    create_changed_table_error, create_dropped_table_error, create_expired_container_error,
+    ContainerEntry, MAX_WRITE_STREAMS, MIN_AUTOMATIC_ROWS, Publication, TableDelta, TableOptions,
+    TableSnapshot, create_changed_table_error, create_dropped_table_error, create_expired_container_error,
 };
+pub use streams::{HashRange, hash_routing_key};

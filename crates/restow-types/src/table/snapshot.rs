@@ -11,9 +11,9 @@ use crate::{
 };
 
 use super::ContainerList;
-use crate::container::ContainerDefinition;
+use crate::container::{ContainerDefinition, SourceAppend};
 
-const MAX_WRITE_STREAMS: u32 = 1024;
+pub const MAX_WRITE_STREAMS: u32 = 1024;
 const MIN_RETENTION_MS: u64 = 1000;
 /// With `container_rows` unset, no container is smaller.
 pub const MIN_AUTOMATIC_ROWS: u64 = 50_000_000;
@@ -21,7 +21,7 @@ pub const MIN_AUTOMATIC_ROWS: u64 = 50_000_000;
 /// The first two settings are fixed when a table is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableOptions {
-    /// The number of containers that take appends at one time.
+    /// The number of containers that take appends at one time. The default is [`Self::AUTOMATIC_WRITE_STREAMS`].
     pub write_streams: u32,
     /// The append that brings a container to this many rows seals it. The default is
     /// [`Self::AUTOMATIC_CONTAINER_ROWS`].
@@ -35,7 +35,7 @@ pub struct TableOptions {
 impl Default for TableOptions {
     fn default() -> Self {
         Self {
-            write_streams: 1,
+            write_streams: Self::AUTOMATIC_WRITE_STREAMS,
             container_rows: Self::AUTOMATIC_CONTAINER_ROWS,
             retention_ms: None,
             is_restoring: false,
@@ -46,6 +46,19 @@ impl Default for TableOptions {
 impl TableOptions {
     /// The value of `container_rows` that lets the size of containers follow the ingest rate.
     pub const AUTOMATIC_CONTAINER_ROWS: u64 = 0;
+    /// The value of `write_streams` that lets the number of streams follow the load.
+    pub const AUTOMATIC_WRITE_STREAMS: u32 = 0;
+
+    /// Returns the value of `write_streams` for the count that a user has given, if any.
+    pub fn convert_write_streams(count: Option<u32>) -> Result<u32> {
+        match count {
+            None => Ok(Self::AUTOMATIC_WRITE_STREAMS),
+            Some(count @ 1..=MAX_WRITE_STREAMS) => Ok(count),
+            Some(count) => Err(Error::invalid_input(format!(
+                "write_streams is {count}; it must be from 1 to {MAX_WRITE_STREAMS}, or unset to follow the load"
+            ))),
+        }
+    }
 
     /// No append seals a container with fewer rows.
     pub fn get_min_container_rows(&self) -> u64 {
@@ -56,12 +69,7 @@ impl TableOptions {
     }
 
     pub fn validate(&self) -> Result<()> {
-        if !(1..=MAX_WRITE_STREAMS).contains(&self.write_streams) {
-            return Err(Error::invalid_input(format!(
-                "write_streams is {}; it must be from 1 to {MAX_WRITE_STREAMS}",
-                self.write_streams
-            )));
-        }
+        Self::convert_write_streams(Some(self.get_initial_stream_count()))?;
         if let Some(retention_ms @ ..MIN_RETENTION_MS) = self.retention_ms {
             return Err(Error::invalid_input(format!(
                 "retention is {retention_ms} ms; it must be at least '1s', or 'none' to keep every row"
@@ -81,11 +89,25 @@ pub struct Publication {
     pub statistics: Statistics,
     pub is_sealed: bool,
     pub size: StoredSize,
+    /// The row offsets below [`Self::get_next_offset`] that no block holds any more.
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub purged_row_count: u64,
+    /// In order of version. The table log takes them out, so they are empty in a [`ContainerEntry`].
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub source_appends: Vec<SourceAppend>,
+}
+
+impl Publication {
+    /// Returns the row offset that the next appended row gets. No offset is used twice.
+    pub fn get_next_offset(&self) -> u64 {
+        self.statistics.row_count + self.purged_row_count
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ContainerEntry {
     pub definition: ContainerDefinition,
+    /// The number of a fixed write stream, or else of a [`HashRange`](super::HashRange).
     pub stream: u32,
     /// Empty until the directory has placed the container.
     pub replicas: Vec<NodeId>,
@@ -95,13 +117,10 @@ pub struct ContainerEntry {
 }
 
 impl ContainerEntry {
-    /// Returns the ids of the first `row_count` rows, and of all later offsets if no row can ever follow them.
-    pub fn list_row_ids(&self, row_count: u64) -> RowIdSet {
-        let is_final = self.publication.is_sealed && row_count == self.publication.statistics.row_count;
-        RowIdSet::for_container(
-            self.definition.id,
-            0..if is_final && row_count > 0 { u64::MAX } else { row_count },
-        )
+    /// Returns the ids of the offsets below `end_offset`, and of all later offsets if no row can ever follow them.
+    pub fn list_row_ids(&self, end_offset: u64) -> RowIdSet {
+        let is_final = self.publication.is_sealed && end_offset == self.publication.get_next_offset();
+        RowIdSet::for_container(self.definition.id, 0..if is_final { u64::MAX } else { end_offset })
     }
 
     /// Returns whether a container's state with these values has yet to follow this entry's seal.
@@ -221,17 +240,6 @@ impl TableSnapshot {
 
     pub fn get_row_count(&self) -> u64 {
         self.containers.compute_totals().row_count
-    }
-
-    /// Returns the open container of the stream that `routing_key` selects.
-    pub fn route_append(&self, routing_key: &str) -> Option<&Arc<ContainerEntry>> {
-        // Hashing could put two distant regions in one stream, whose bounds would then span both.
-        let number = routing_key.parse().ok().filter(|stream| *stream < self.options.write_streams);
-        let stream = number.unwrap_or_else(|| {
-            let hash = ContentHash::compute(routing_key.as_bytes());
-            u32::from_le_bytes(std::array::from_fn(|index| hash.0[index])) % self.options.write_streams
-        });
-        self.containers.iter().rev().find(|entry| entry.stream == stream)
     }
 
     /// Returns the changes after `known_version`.

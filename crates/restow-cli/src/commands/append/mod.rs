@@ -38,9 +38,9 @@ pub struct Arguments {
     /// ingest rate]
     #[arg(long, value_name = "N", requires = "create")]
     container_rows: Option<NonZeroU64>,
-    /// The number of containers that take appends at one time
-    #[arg(long, value_name = "N", requires = "create", default_value_t = TableOptions::default().write_streams)]
-    write_streams: u32,
+    /// The number of containers that take appends at one time [default: follows the load]
+    #[arg(long, value_name = "N", requires = "create")]
+    write_streams: Option<u32>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -109,7 +109,7 @@ async fn resolve_table(
     creation: &TableCreation,
 ) -> Result<Arc<TableSnapshot>> {
     let options = TableOptions {
-        write_streams: arguments.write_streams,
+        write_streams: TableOptions::convert_write_streams(arguments.write_streams)?,
         container_rows: arguments.container_rows.map_or(TableOptions::AUTOMATIC_CONTAINER_ROWS, u64::from),
         ..TableOptions::default()
     };

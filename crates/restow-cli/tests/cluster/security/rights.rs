@@ -1,6 +1,6 @@
 use restow_protocol::messages::{
     container, directory, global_index, index_feed, index_shuffle, index_verification, node, placement,
-    query, recovery, table, token, workload,
+    query, recovery, streams, table, token, workload,
 };
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
@@ -135,7 +135,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         node::CheckLinks, node::ProbePeer, node::ListReachablePeers, node::TestDisk);
     check_requests!(Level::Table(Reader);
         query::ReadManifest, query::ReadBlockRanges, query::ListHeldContainers,
-        table::ReadTable, table::ReadTableCut, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
+        table::ReadTable, table::ReadTableCut, streams::ReadSourceOffsets, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
         table::ReadTableReplica,
         container::ReadHistory, container::GetReplicaStatus, container::ReportCorruption,
         table::RelayTableRead, global_index::RelayStaleOutline, global_index::ScanPartitions, global_index::ReadIndexReport);
@@ -174,6 +174,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ConfirmCommit, recovery::RemoveLostReplica,
         recovery::FindRecordedAppends, recovery::FindForkBase, recovery::FindLostBlocks, recovery::FollowSeal);
     check_requests!(Level::Node;
+        streams::ReportStreamLoad, streams::DrainAppends,
         container::PushBlock, container::FetchBlock, table::FindAppends, table::ImportAppends,
         table::CopySegment, table::ReadSegment, table::Publish, table::RecordLogPosition, table::ReadLogPosition,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,

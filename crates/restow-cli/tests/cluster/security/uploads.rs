@@ -1,6 +1,7 @@
 use bytes::Bytes;
 use restow_protocol::messages::container::{
-    AbortUpload, CommitUpload, OpenUpload, OpenUploadResponse, RenewUpload, UploadPurpose, WriteBlock,
+    AbortUpload, AppendPurpose, CommitUpload, OpenUpload, OpenUploadResponse, RenewUpload, UploadPurpose,
+    WriteBlock,
 };
 use restow_state::container::CommitId;
 use restow_types::{
@@ -16,7 +17,7 @@ pub(super) fn create_append_request(request_id: u128) -> OpenUpload {
         key: KEY,
         request_id,
         commit_id: CommitId::for_append("", "id"),
-        purpose: UploadPurpose::Append { column_count: 1 },
+        purpose: UploadPurpose::Append(AppendPurpose { column_count: 1, ..Default::default() }),
         description: String::new(),
     }
 }

@@ -11,6 +11,7 @@ mod early_seals;
 mod lost_files;
 mod node_health;
 mod replication;
+mod streams;
 mod unreadable_segments;
 mod uploads;
 mod witness;

@@ -1,7 +1,7 @@
 use bytes::Bytes;
 use restow_client::{ErrorKind, OpenOutcome, ReorganizationRequest};
 use restow_protocol::messages::container::{
-    AbortUpload, CommitUpload, OpenUpload, OpenUploadResponse, UploadPurpose, WriteBlock,
+    AbortUpload, AppendPurpose, CommitUpload, OpenUpload, OpenUploadResponse, UploadPurpose, WriteBlock,
 };
 use restow_state::container::CommitId;
 use restow_types::{BlockId, NodeId, UploadId};
@@ -30,7 +30,12 @@ impl<'a> RawUpload<'a> {
     }
 
     async fn open_append(fixture: &'a Fixture, id: &str) -> Self {
-        Self::open(fixture, CommitId::for_append(id, id), UploadPurpose::Append { column_count: 1 }).await
+        Self::open(
+            fixture,
+            CommitId::for_append(id, id),
+            UploadPurpose::Append(AppendPurpose { column_count: 1, ..Default::default() }),
+        )
+        .await
     }
 
     async fn write_block(&self, index: u32, preceding_row_count: u64, bytes: Bytes) -> Result<()> {

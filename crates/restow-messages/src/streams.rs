@@ -1,0 +1,98 @@
+//! Requests by which a table's write streams follow its load, and reads of its source offsets.
+
+use std::collections::BTreeMap;
+use std::ops::AddAssign;
+use std::time::Duration;
+
+use restow_types::{ContainerKey, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::table::TableUpdate;
+use crate::{Access, Request, Right};
+
+/// What the appends to a write stream did during some time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StreamLoad {
+    /// Of the committed appends.
+    pub append_count: u64,
+    pub row_count: u64,
+    /// Of the staged blocks.
+    pub byte_count: u64,
+    /// Summed over the appends: the time before their admission, and after it.
+    pub queue_time: Duration,
+    pub upload_time: Duration,
+    /// The least and the greatest hash of their routing keys.
+    pub key_hashes: Option<(u32, u32)>,
+}
+
+impl AddAssign for StreamLoad {
+    fn add_assign(&mut self, other: Self) {
+        self.append_count += other.append_count;
+        self.row_count += other.row_count;
+        self.byte_count += other.byte_count;
+        self.queue_time += other.queue_time;
+        self.upload_time += other.upload_time;
+        let bounds = self.key_hashes.into_iter().chain(other.key_hashes);
+        self.key_hashes = bounds.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
+    }
+}
+
+/// From a container's leader to the table log's. The response says whether the table's streams follow the load.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportStreamLoad {
+    pub key: ContainerKey,
+    /// Since the previous report.
+    pub load: StreamLoad,
+}
+
+impl Request for ReportStreamLoad {
+    const METHOD: &'static str = "table.report_stream_load";
+    const IS_READ_ONLY: bool = true;
+    type Response = bool;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Precedes a split or a merge, so that its seal discards no work: holds back new appends for a moment, and waits for
+/// the open ones to be published. The response is false if the container should stay open for a large append.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DrainAppends {
+    pub key: ContainerKey,
+}
+
+impl Request for DrainAppends {
+    const METHOD: &'static str = "container.drain_appends";
+    const IS_READ_ONLY: bool = true;
+    type Response = bool;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadSourceOffsets {
+    pub table: TableId,
+    pub includes_snapshot: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SourceOffsets {
+    /// The exclusive end of each source's offsets.
+    pub ends: BTreeMap<String, u64>,
+    /// The table version that has exactly those offsets.
+    pub snapshot: Option<TableUpdate>,
+}
+
+impl Request for ReadSourceOffsets {
+    const METHOD: &'static str = "table.read_source_offsets";
+    const IS_READ_ONLY: bool = true;
+    /// `None` for a dropped table.
+    type Response = Option<SourceOffsets>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
+}

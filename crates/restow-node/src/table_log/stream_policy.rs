@@ -1,0 +1,196 @@
+//! Decides when write streams split and merge. It does no I/O, and callers supply the time.
+//!
+//! More streams widen each container's time bounds, and each change leaves small containers. So a stream splits only if
+//! that lets more appends run at once, and streams merge only if half of one could take their load.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use restow_protocol::messages::streams::StreamLoad;
+use restow_state::table::{ContainerEntry, HashRange, MAX_WRITE_STREAMS};
+
+/// About a third of what the leader of a stream can take, which leaves most of its cores to queries.
+const BYTES_PER_CORE_SECOND: f64 = 4e6;
+/// An append costs at least as much as this many bytes.
+const APPEND_OVERHEAD_BYTES: u64 = 4096;
+/// A slower stream never splits, whatever keeps its appends waiting.
+const MIN_SPLIT_BYTES_PER_SECOND: f64 = 2e6;
+/// A slower table has no pending containers.
+const MIN_RESERVATION_BYTES_PER_SECOND: f64 = 1e6;
+/// One append at a time needs one stream, and keeps its rows in order.
+const MIN_SPLIT_CONCURRENCY: f64 = 1.5;
+/// Containers are placed this long before they are expected to open.
+const RESERVATION_PERIOD: Duration = Duration::from_secs(3);
+const MIN_MERGE_PERIOD: Duration = Duration::from_secs(10);
+/// A split within this time of a merge doubles the period, so that recurring bursts keep their streams.
+const MAX_MERGE_PERIOD: Duration = Duration::from_secs(1280);
+
+pub(super) struct StreamPolicy {
+    stream_bytes_per_second: f64,
+    merge_period: Duration,
+    /// The loads since the start of the current period, and its length so far.
+    period_loads: BTreeMap<HashRange, StreamLoad>,
+    period_duration: Duration,
+    time_since_merge: Option<Duration>,
+}
+
+fn compute_byte_rate(load: &StreamLoad, duration: Duration) -> f64 {
+    (load.byte_count + APPEND_OVERHEAD_BYTES * load.append_count) as f64 / duration.as_secs_f64()
+}
+
+/// On three nodes, every stream would use the same disks. Otherwise each node can lead one.
+pub(super) fn get_max_stream_count(node_count: usize) -> u32 {
+    if node_count <= 3 { 1 } else { (1 << node_count.ilog2()).min(MAX_WRITE_STREAMS) }
+}
+
+/// Returns how many containers the stream of the open container `entry` is expected to fill soon.
+pub(super) fn predict_seal_count(entry: &ContainerEntry, load: &StreamLoad, duration: Duration) -> u32 {
+    if compute_byte_rate(load, duration) < MIN_RESERVATION_BYTES_PER_SECOND {
+        return 0;
+    }
+    let extrapolate = |count: u64| (count as f64 * RESERVATION_PERIOD.div_duration_f64(duration)) as u64;
+    let row_count = entry.publication.get_next_offset().saturating_add(extrapolate(load.row_count));
+    (row_count / entry.definition.row_limit.max(1)).min(extrapolate(load.append_count)) as u32
+}
+
+impl StreamPolicy {
+    pub fn new(core_count: usize) -> Self {
+        Self {
+            stream_bytes_per_second: BYTES_PER_CORE_SECOND * core_count as f64,
+            merge_period: MIN_MERGE_PERIOD,
+            period_loads: BTreeMap::new(),
+            period_duration: Duration::ZERO,
+            time_since_merge: None,
+        }
+    }
+
+    /// Returns the number of streams that `range` needs for `load`, which is a power of two.
+    pub fn choose_part_count(
+        &self,
+        range: HashRange,
+        load: &StreamLoad,
+        duration: Duration,
+        max_stream_count: u32,
+    ) -> u32 {
+        let byte_rate = compute_byte_rate(load, duration);
+        let append_time = load.queue_time + load.upload_time;
+        let concurrency = append_time.div_duration_f64(duration);
+        let has_several_keys = load.key_hashes.is_some_and(|(min, max)| min != max);
+        if byte_rate < MIN_SPLIT_BYTES_PER_SECOND || concurrency < MIN_SPLIT_CONCURRENCY || !has_several_keys
+        {
+            return 1;
+        }
+        let has_queue = 2 * load.queue_time > load.upload_time;
+        let queue_demand = if has_queue { append_time.div_duration_f64(load.upload_time) } else { 1.0 };
+        let demand = queue_demand.max(byte_rate / self.stream_bytes_per_second).min(concurrency);
+        let max_part_count = (max_stream_count / range.count_peers()).max(1);
+        (demand.ceil() as u32).min(max_part_count).next_power_of_two()
+    }
+
+    /// A merge then waits for a whole period of the new streams' loads.
+    pub fn record_split(&mut self) {
+        if let Some(elapsed) = self.time_since_merge.take() {
+            self.merge_period = match elapsed < MAX_MERGE_PERIOD {
+                true => (2 * self.merge_period).min(MAX_MERGE_PERIOD),
+                false => MIN_MERGE_PERIOD,
+            };
+        }
+        self.period_loads.clear();
+        self.period_duration = Duration::ZERO;
+    }
+
+    pub fn record_elapsed_time(&mut self, duration: Duration) {
+        self.time_since_merge = self.time_since_merge.map(|elapsed| elapsed + duration);
+    }
+
+    /// Takes the load of every open stream during the last `duration`, and returns the ranges to merge.
+    pub fn plan_merges(
+        &mut self,
+        loads: &BTreeMap<HashRange, StreamLoad>,
+        duration: Duration,
+    ) -> Vec<HashRange> {
+        self.record_elapsed_time(duration);
+        if !self.period_loads.keys().eq(loads.keys()) {
+            self.period_loads.clear();
+            self.period_duration = Duration::ZERO;
+        }
+        loads.iter().for_each(|(range, load)| *self.period_loads.entry(*range).or_default() += *load);
+        self.period_duration += duration;
+        if self.period_duration < self.merge_period {
+            return Vec::new();
+        }
+        let ranges = self.list_mergeable_ranges(HashRange::ALL);
+        if !ranges.is_empty() {
+            self.time_since_merge = Some(Duration::ZERO);
+        }
+        self.period_loads.clear();
+        self.period_duration = Duration::ZERO;
+        ranges
+    }
+
+    /// Returns the largest ranges within `range` that have several streams and need one.
+    fn list_mergeable_ranges(&self, range: HashRange) -> Vec<HashRange> {
+        let mut total = StreamLoad::default();
+        let parts = self.period_loads.iter().filter(|(part, _)| range.contains_range(**part));
+        if parts.inspect(|(_, load)| total += **load).count() < 2 {
+            return Vec::new();
+        }
+        let doubled_rate = 2.0 * compute_byte_rate(&total, self.period_duration);
+        let has_queue = 10 * total.queue_time > total.upload_time;
+        if doubled_rate < MIN_SPLIT_BYTES_PER_SECOND
+            || (doubled_rate < self.stream_bytes_per_second && !has_queue)
+        {
+            return vec![range];
+        }
+        range.iter_parts(2).flat_map(|half| self.list_mergeable_ranges(half)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn create_load(megabytes: u64, upload_count: u32, queued_count: u32) -> StreamLoad {
+        StreamLoad {
+            byte_count: megabytes * 1_000_000,
+            upload_time: upload_count * SECOND,
+            queue_time: queued_count * SECOND,
+            key_hashes: Some((0, u32::MAX)),
+            ..StreamLoad::default()
+        }
+    }
+
+    #[test]
+    fn a_stream_splits_only_as_far_as_its_appends_can_use() {
+        let policy = StreamPolicy::new(2);
+        let choose_count = |range, load| policy.choose_part_count(HashRange(range), &load, SECOND, 64);
+        assert_eq!(choose_count(0, create_load(7, 5, 0)), 1, "one stream serves it");
+        assert_eq!(choose_count(0, create_load(100, 1, 0)), 1, "its appends are sequential");
+        assert_eq!(choose_count(0, create_load(1, 1, 50)), 1, "it is slow for another reason");
+        assert_eq!(choose_count(0, StreamLoad { key_hashes: Some((7, 7)), ..create_load(30, 4, 50) }), 1);
+        assert_eq!(choose_count(0, create_load(25, 6, 0)), 4);
+        assert_eq!(choose_count(0, create_load(5, 1, 11)), 16);
+        assert_eq!(choose_count(0, create_load(5, 1, 500)), 64);
+        assert_eq!(choose_count(31, create_load(5, 1, 500)), 2);
+        assert_eq!(choose_count(63, create_load(5, 1, 500)), 1);
+        assert_eq!([1, 3, 4, 120, 5000].map(get_max_stream_count), [1, 1, 4, 64, 1024]);
+    }
+
+    /// Returns the first merges, and the seconds until them.
+    fn wait_for_merges(policy: &mut StreamPolicy, megabytes: [u64; 4]) -> Option<(usize, Vec<HashRange>)> {
+        let loads = HashRange::ALL.iter_parts(4).zip(megabytes.map(|it| create_load(it, 1, 0))).collect();
+        (1..100).map(|seconds| (seconds, policy.plan_merges(&loads, SECOND))).find(|it| !it.1.is_empty())
+    }
+
+    #[test]
+    fn idle_streams_merge_and_do_so_later_if_their_load_returns() {
+        let mut policy = StreamPolicy::new(2);
+        assert_eq!(wait_for_merges(&mut policy, [6, 0, 6, 0]), None);
+        policy.record_split();
+        assert_eq!(wait_for_merges(&mut policy, [6, 0, 1, 1]), Some((10, vec![HashRange(2)])));
+        policy.record_split();
+        assert_eq!(wait_for_merges(&mut policy, [1, 0, 1, 1]), Some((20, vec![HashRange::ALL])));
+    }
+}
