@@ -18,11 +18,13 @@ pub struct Progress(ProgressBar);
 impl Progress {
     /// Shows how many of `length` units are done.
     pub fn start_bar(message: impl Into<Cow<'static, str>>, unit: &str, length: Option<u64>) -> Self {
-        let template = match length {
-            Some(_) => format!("{{msg}} {{wide_bar}} {{human_pos}}/{{human_len}} {unit}, {{eta}} left"),
-            None => format!("{{spinner}} {{msg}} {{human_pos}} {unit}, {{elapsed}}"),
-        };
-        Self::start_display(message.into(), &template, length)
+        Self::start_display(message.into(), &format_bar_template(unit, length.is_some()), length)
+    }
+
+    /// Turns the count of [`Self::start_bar`] into a bar, or corrects its length.
+    pub fn set_length(bar: &ProgressBar, unit: &str, length: u64) {
+        bar.set_length(length);
+        bar.set_style(create_style(&format_bar_template(unit, true)));
     }
 
     /// Shows only the elapsed time.
@@ -31,9 +33,8 @@ impl Progress {
     }
 
     fn start_display(message: Cow<'static, str>, template: &str, length: Option<u64>) -> Self {
-        let style = ProgressStyle::with_template(template).expect("the template is valid");
         let bar = ProgressBar::with_draw_target(length, ProgressDrawTarget::hidden())
-            .with_style(style)
+            .with_style(create_style(template))
             .with_message(escape_controls(&message).into_owned());
         if std::io::stderr().is_terminal() {
             let weak_bar = bar.downgrade();
@@ -47,6 +48,17 @@ impl Progress {
         }
         Self(bar)
     }
+}
+
+fn format_bar_template(unit: &str, has_length: bool) -> String {
+    match has_length {
+        true => format!("{{msg}} {{wide_bar}} {{human_pos}}/{{human_len}} {unit}, {{eta}} left"),
+        false => format!("{{spinner}} {{msg}} {{human_pos}} {unit}, {{elapsed}}"),
+    }
+}
+
+fn create_style(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("the template is valid")
 }
 
 impl Deref for Progress {

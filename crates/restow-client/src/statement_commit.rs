@@ -136,7 +136,7 @@ impl StatementCommit {
     }
 
     /// After a certain failure the id does not name the table, whose drop would leave a retry without an outcome.
-    pub(crate) async fn commit_upload(&self, mut upload: Upload) -> Result<Receipt> {
+    pub async fn commit_upload(&self, mut upload: Upload) -> Result<Receipt> {
         self.begin_on_table(upload.get_table_id())?;
         let result = upload.commit(Vec::new()).await;
         if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutcomeUnknown) {

@@ -7,6 +7,7 @@
 mod concatenation;
 mod dataset;
 mod ipc;
+mod messages;
 mod options;
 mod pandas_index;
 mod parquet_file;
@@ -24,6 +25,7 @@ use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::SchemaRef;
 use restow_types::{Error, Result, TableSchema};
 
+pub use self::messages::{ParsedMessages, parse_json_messages};
 pub use self::options::{DateOrder, DecimalMark, SerialDates, TextOptions, TotalRow};
 
 const MAGIC_BYTES: u64 = 8;

@@ -72,6 +72,26 @@ impl Request for DrainAppends {
     }
 }
 
+/// Splits the hash range `stream` into `part_count` streams now, or with 1 merges its streams. Later loads can undo it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ChangeStreams {
+    pub table: TableId,
+    pub stream: u32,
+    pub part_count: u32,
+    /// The number of containers to place ahead of later seals.
+    pub pending_count: u32,
+}
+
+impl Request for ChangeStreams {
+    const METHOD: &'static str = "table.change_streams";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadSourceOffsets {
     pub table: TableId,

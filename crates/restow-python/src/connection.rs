@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyIterator;
 use restow_client::{
     CLUSTER_FILE_VARIABLE, Client, ClientOptions, ClusterFile, DEFAULT_CLUSTER_FILE, Operation,
@@ -18,6 +19,7 @@ use crate::append::{AppendRequest, TextArguments, append_file, append_streams};
 use crate::commit::Commit;
 use crate::error::{CallError, CallResult, create_exception};
 use crate::input_sample::InputSample;
+use crate::messages::MessageBatch;
 use crate::parameters::convert_parameters;
 use crate::query::Query;
 use crate::reorganize::{OperationArguments, ReportFields, convert_outcomes};
@@ -172,6 +174,25 @@ impl Connection {
             Err(CallError::Client(error)) => Err(error.with_context(path.display()).into()),
             result => result.map(convert_receipt),
         }
+    }
+
+    fn parse_messages(
+        &self,
+        py: Python<'_>,
+        table: String,
+        messages: Vec<PyBackedBytes>,
+        text: TextArguments,
+    ) -> CallResult<MessageBatch> {
+        MessageBatch::parse(py, self.get_client(None)?, table, &messages, &text.into_options()?)
+    }
+
+    fn append_messages(
+        &self,
+        py: Python<'_>,
+        batch: &MessageBatch,
+        commit: Commit,
+    ) -> CallResult<ReceiptFields> {
+        batch.append(py, self.get_client(None)?, commit).map(convert_receipt)
     }
 
     fn reorganize<'py>(

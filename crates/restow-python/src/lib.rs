@@ -13,6 +13,7 @@ mod commit;
 mod connection;
 mod error;
 mod input_sample;
+mod messages;
 mod network;
 mod parameters;
 mod query;
@@ -31,6 +32,8 @@ mod _native {
     use crate::connection::Connection;
     #[pymodule_export]
     use crate::input_sample::{InputSample, SampleHashes};
+    #[pymodule_export]
+    use crate::messages::MessageBatch;
     #[pymodule_export]
     use crate::query::{Query, QueryReader};
 

@@ -27,6 +27,9 @@ async fn check_table(worker: &Worker) -> Result<()> {
         retry_until_recovery(|| worker.append_batch(batch, row_count, REQUEST_TIMEOUT)).await?;
     }
     retry_until_recovery(|| worker.count_batches()).await?;
+    if worker.load.has_changing_streams {
+        retry_until_recovery(|| super::streams::check_message_table(worker)).await?;
+    }
     for output in OUTPUTS {
         let query =
             Query { filter: Filter::All, output, at_version: None, no_pushdown: false, no_index: false };

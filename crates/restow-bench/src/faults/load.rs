@@ -14,7 +14,9 @@ use restow_types::{Error, Result, TableSchema};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::{Options, appends, catalog, global_indexes, index_coverage, queries, races, reorganizations};
+use super::{
+    Options, appends, catalog, global_indexes, index_coverage, queries, races, reorganizations, streams,
+};
 
 /// Longer than any single fault lasts.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
@@ -37,6 +39,8 @@ pub(super) struct Load {
     /// The row count of each batch whose outcome is unknown.
     pub unresolved_batches: Mutex<BTreeMap<u64, u64>>,
     pub acknowledged_append_count: AtomicU64,
+    pub has_changing_streams: bool,
+    pub acknowledged_offsets: Mutex<streams::AcknowledgedOffsets>,
     /// The greatest table version in any reply.
     pub known_version: AtomicU64,
     /// Changes when a node is replaced. Only new clients read it.
@@ -70,6 +74,8 @@ impl Load {
             filters: queries::generate_filters(&mut ChaCha8Rng::seed_from_u64(options.seed)),
             unresolved_batches: Mutex::default(),
             acknowledged_append_count: AtomicU64::new(0),
+            has_changing_streams: options.changing_streams,
+            acknowledged_offsets: Mutex::default(),
             known_version: AtomicU64::new(0),
             progress_times: Mutex::default(),
             coverage: Mutex::default(),
@@ -81,11 +87,18 @@ impl Load {
         let worker = load.create_worker("setup");
         let schema = TableSchema::from_arrow(&appends::generate_batch(0, 0)?.schema())?;
         let table_options = TableOptions {
-            write_streams: WRITE_STREAM_COUNT,
+            write_streams: if options.changing_streams {
+                TableOptions::AUTOMATIC_WRITE_STREAMS
+            } else {
+                WRITE_STREAM_COUNT
+            },
             container_rows: if options.many_containers { SMALL_CONTAINER_ROWS } else { CONTAINER_ROWS },
             ..TableOptions::default()
         };
         worker.client.create_table(&load.table, schema, table_options).await?;
+        if options.changing_streams {
+            streams::create_message_table(&worker).await?;
+        }
         for row_count in INITIAL_APPEND_ROW_COUNTS {
             worker.append_batch(load.allocate_id(), row_count, Duration::MAX).await?;
         }
@@ -143,6 +156,12 @@ impl Load {
             .for_each(|worker| _ = workers.spawn(global_indexes::run_changes(worker)));
         create_workers("coverage-change", 1)
             .for_each(|worker| _ = workers.spawn(index_coverage::run_changes(worker)));
+        if self.has_changing_streams {
+            workers.spawn(streams::run_stream_changes(self.create_worker("stream-change")));
+            for (index, worker) in create_workers("consumer", streams::CONSUMER_COUNT).enumerate() {
+                workers.spawn(streams::run_consumer(worker, index));
+            }
+        }
         // Enough that the table log's leader refers readers to relays.
         create_workers("version", 40)
             .for_each(|worker| _ = workers.spawn(queries::run_version_reads(worker)));

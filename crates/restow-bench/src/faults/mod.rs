@@ -14,6 +14,7 @@ mod queries;
 mod races;
 mod reorganizations;
 mod schedule;
+mod streams;
 
 use std::fmt;
 use std::io::Write;
@@ -65,6 +66,9 @@ pub struct Options {
     /// Use small containers, and start with over a hundred of them
     #[arg(long)]
     pub many_containers: bool,
+    /// Split and merge the write streams, in place of two fixed ones, and run consumers that store source offsets
+    #[arg(long)]
+    pub changing_streams: bool,
     /// A client that has no success for this long is a violation. It counts from the recovery of the nodes or,
     /// with --cluster, at any time
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]

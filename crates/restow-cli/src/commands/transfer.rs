@@ -93,7 +93,7 @@ async fn import_files(arguments: &ImportArguments, report: &mut Report) -> Resul
     report.set_base_version(table.version);
     report.add_table_to_id(table.id);
     let progress = Progress::start_bar("importing", "files", Some(arguments.files.len() as u64));
-    let append_file = async |index: usize, options: AppendOptions| {
+    let append_file = async |index: usize, options: AppendOptions, _| {
         let outcome =
             client.import_container(&arguments.table, arguments.files[index].clone(), &options).await;
         outcome.inspect(|_| progress.inc(1))
@@ -104,6 +104,7 @@ async fn import_files(arguments: &ImportArguments, report: &mut Report) -> Resul
         table: &table,
         routing_key: None,
         append_file,
+        expected_files: Vec::new(),
     };
     let outcomes = append_new_files(target, &arguments.files, report.get_id(), arguments.id.is_some()).await;
     for (path, outcome) in arguments.files.iter().zip(outcomes) {

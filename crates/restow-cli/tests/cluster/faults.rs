@@ -32,6 +32,16 @@ async fn history_is_clean_under_faults() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_while_streams_split_and_merge_and_consumers_are_killed() {
+    let report = run_faults(parse_options("--seed 2 --duration 20s --changing-streams")).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    for path in ["splits of write streams", "appends with offsets", "killed consumers"] {
+        assert!(report.summary.coverage[path] > 0, "{report}");
+    }
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_is_clean_and_appends_succeed_while_containers_lose_their_majority() {
     let options = parse_options("--seed 1 --duration 20s --single-faults --faults lose-majority");
     let report = run_faults(options).await.unwrap();

@@ -222,9 +222,21 @@ impl Client {
         batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
         commit: &StatementCommit,
     ) -> Result<Receipt> {
-        let batches = read_on_thread(batches);
-        let Some(snapshot) = snapshot else { return self.append_with_commit(table, batches, commit).await };
-        commit.commit_upload(self.upload_rows(table, snapshot, batches.boxed(), commit).await?).await
+        let Some(snapshot) = snapshot else {
+            return self.append_with_commit(table, read_on_thread(batches), commit).await;
+        };
+        commit.commit_upload(self.upload_parsed_rows(table, snapshot, batches, commit).await?).await
+    }
+
+    /// The first half of [`Self::append_parsed_rows`]. [`StatementCommit::commit_upload`] is the second.
+    pub async fn upload_parsed_rows(
+        &self,
+        table: &str,
+        snapshot: &Arc<TableSnapshot>,
+        batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
+        commit: &StatementCommit,
+    ) -> Result<Upload> {
+        self.upload_rows(table, snapshot, read_on_thread(batches).boxed(), commit).await
     }
 }
 

@@ -323,6 +323,11 @@ impl Upload {
         self.bytes_written.load(Ordering::Relaxed)
     }
 
+    /// Returns the size of an append's blocks, each counted once.
+    pub fn get_appended_bytes(&self) -> u64 {
+        self.appended_size.byte_count
+    }
+
     pub(crate) fn get_table_id(&self) -> TableId {
         self.snapshot.id
     }

@@ -102,6 +102,7 @@ impl TableLogService {
         router.register(self, Self::import_appends);
         router.register(self, Self::read_source_offsets);
         router.register(self, Self::report_stream_load);
+        router.register(self, Self::change_streams);
         router.register(self, segment_tasks::handle_copy_segment);
         router.register_with_payload(self, segment_tasks::handle_read_segment);
         router.register(self, segment_tasks::handle_verify_logs);

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use restow_protocol::messages::recovery::FollowSeal;
-use restow_protocol::messages::streams::{DrainAppends, ReportStreamLoad, StreamLoad};
+use restow_protocol::messages::streams::{ChangeStreams, DrainAppends, ReportStreamLoad, StreamLoad};
 use restow_protocol::{HandlerError, Request};
 use restow_scheduler::get_core_count;
-use restow_state::table::{ContainerEntry, HashRange, StreamCommand, TableCommand, TableState};
-use restow_types::{ContainerKey, GroupId, Result};
+use restow_state::table::{
+    ContainerEntry, HashRange, MAX_WRITE_STREAMS, StreamCommand, TableCommand, TableState,
+};
+use restow_types::{ContainerKey, Error, GroupId, Result};
 use tokio::sync::Notify;
 
 use super::TableLogService;
@@ -46,6 +48,33 @@ impl TableLogService {
             replica.stream_loads.has_report.notify_one();
         }
         Ok(options.has_automatic_streams())
+    }
+
+    pub(super) async fn change_streams(self: Arc<Self>, request: ChangeStreams) -> Result<(), HandlerError> {
+        let ChangeStreams { table, stream, part_count, pending_count } = request;
+        if stream >= 2 * MAX_WRITE_STREAMS - 1 || !part_count.is_power_of_two() {
+            return Err(Error::invalid_input(format!(
+                "range {stream} cannot have {part_count} write streams"
+            ))
+            .into());
+        }
+        let replica = self.get_replica(table)?;
+        replica.change_streams(StreamCommand::PlanSplit { stream, part_count }).await?;
+        let entries = replica.log.read_applied(|state| {
+            let entries = state.get_snapshot().iter_open_containers();
+            Vec::from_iter(
+                entries.filter(|entry| HashRange(stream).contains_range(HashRange(entry.stream))).cloned(),
+            )
+        });
+        let command = match &entries[..] {
+            [entry] if part_count > 1 => Some(StreamCommand::Split { container: entry.definition.id }),
+            [_, _, ..] if part_count == 1 => Some(StreamCommand::Merge { stream }),
+            _ => None,
+        };
+        if let Some(command) = command {
+            replica.seal_drained(command, entries.iter().collect()).await?;
+        }
+        replica.change_streams(StreamCommand::ReserveContainers { pending_count }).await
     }
 }
 

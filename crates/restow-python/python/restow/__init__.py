@@ -1,5 +1,6 @@
 """The Python client of Restow. Start with `connect`."""
 
+from restow._appender import Appender
 from restow._client import Client, connect
 from restow._compiler import compile_program
 from restow._input import AppendData, TextOptions
@@ -24,6 +25,7 @@ __version__ = VERSION
 __all__ = [
     "Advice",
     "AppendData",
+    "Appender",
     "Client",
     "ConflictError",
     "ContainerOutcome",

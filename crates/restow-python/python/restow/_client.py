@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, Self
 
 from restow import _native
+from restow._appender import Appender
 from restow._compiler import compile_program
 from restow._input import AppendData, FilePath, TextOptions, export_streams
 from restow._parameters import convert_parameters
@@ -103,12 +104,51 @@ class Client:
         `offsets` is the range (start, end) of `source` that `data` holds, without the end. It commits with
         the rows, and raises `ConflictError` unless it starts at the end that `get_offsets` returns.
         """
+        commit = create_append_commit(id, routing_key, source, offsets)
+        creation = (create, container_rows, write_streams)
+        return self._append(table, data, id, routing_key or source, commit, creation, text_options, timeout)
+
+    def open_appender(
+        self,
+        table: str,
+        *,
+        concurrency: int = 16,
+        create: bool = False,
+        text_options: TextOptions | None = None,
+        progress: bool | None = None,
+        timeout: float | None = None,
+    ) -> Appender:
+        """Returns an appender, which runs up to `concurrency` appends at once, in no particular order.
+
+        `timeout` is for each append. `progress` prints the totals to stderr, by default on a terminal.
+        """
+
+        def append_data(data: AppendData, id: str | None, report_read: Callable[[], None]) -> Receipt:
+            creation = (create, None, None)
+            commit = _native.Commit(id)
+            return self._append(table, data, id, None, commit, creation, text_options, timeout, report_read)
+
+        return Appender(table, append_data, concurrency, progress)
+
+    def _append(
+        self,
+        table: str,
+        data: AppendData,
+        id: str | None,
+        routing_key: str | None,
+        commit: _native.Commit,
+        creation: tuple[bool, int | None, int | None],
+        text_options: TextOptions | None,
+        timeout: float | None,
+        report_read: Callable[[], None] = lambda: None,
+    ) -> Receipt:
+        """Calls `report_read` once the caller may change `data`. A file must stay until the append ends."""
+        create, container_rows, write_streams = creation
         for name, value in [("container_rows", container_rows), ("write_streams", write_streams)]:
             check_unsigned(name, value)
             if value is not None and not create:
                 raise InvalidInputError(f"{name} applies only to a new table; pass create=True")
         timeout = self._resolve_timeout(timeout)
-        commit = create_append_commit(id, routing_key, source, offsets)
         append_keys = {(table.lower(), id or None), (table.lower(), commit.get_base_id())}
         id = commit.get_id()
         request = {
@@ -122,14 +162,17 @@ class Client:
             if not isinstance(data, str | os.PathLike):
                 if text_options is not None:
                     raise InvalidInputError("text_options applies only to a file; pass a path as data")
-                with track_input(append_keys, routing_key or source or "") as tracker:
+                with track_input(append_keys, routing_key or "") as tracker:
                     streams = tracker.check_streams(export_streams(data, tracker.claim_input))
+                    streams = call_after_last(streams, report_read)
                     return Receipt(
                         id, *self._connection.append_streams(request, streams, tracker.sample, timeout)
                     )
 
+            report_read()
+
             def report_note(note: str) -> None:
-                warnings.warn(f"{os.fspath(data)}: {note}", stacklevel=3)
+                warnings.warn(f"{os.fspath(data)}: {note}", stacklevel=4)
 
             options = text_options or TextOptions()
             return Receipt(id, *self._connection.append_file(request, data, options, report_note, timeout))
@@ -322,6 +365,11 @@ def check_report(id: str | None, fields: "_native.ReportFields", advice: tuple[A
     return report
 
 
+def call_after_last(items: Iterator[object], callback: Callable[[], None]) -> Iterator[object]:
+    yield from items
+    callback()
+
+
 def create_append_commit(
     id: str | None, routing_key: str | None, source: str | None, offsets: Sequence[int] | None
 ) -> _native.Commit:
@@ -331,7 +379,8 @@ def create_append_commit(
         raise InvalidInputError(f"source is {source!r} and offsets is {offsets!r}; pass both or neither")
     if routing_key not in (None, source):
         raise InvalidInputError(f"routing_key is {routing_key!r}, but source selects the stream; omit it")
-    start, end = check_length("offsets", offsets, 2)
+    check_length("offsets", offsets, 2)
+    start, end = offsets
     check_unsigned("the start of offsets", start)
     check_unsigned("the end of offsets", end)
     return _native.Commit.for_source(id, source, start, end)

@@ -17,7 +17,7 @@ class InvalidInputError(RestowError):
 
 
 class ConflictError(RestowError):
-    """Drop the plan: another reorganization has the blocks."""
+    """Another reorganization has the blocks, or another append has moved the source's offset."""
 
 
 class OverloadedError(RestowError):

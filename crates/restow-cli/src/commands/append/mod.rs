@@ -1,22 +1,26 @@
 //! `restow append`: one atomic append per file.
 
+mod early_uploads;
 pub(super) mod retry;
 
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use indicatif::ProgressBar;
 use restow_client::{
-    AppendOptions, Client, Receipt, StatementCommit, TableCreation, TableOptions, TableSnapshot,
+    AppendOptions, Client, Receipt, StatementCommit, TableCreation, TableOptions, TableSnapshot, Upload,
 };
 use restow_input::InputFile;
-use restow_types::{Result, TableSchema};
+use restow_types::{ErrorKind, Result, TableSchema};
 
+use self::early_uploads::EarlyUploads;
 use self::retry::{TableTarget, append_new_files, check_retry_table, format_file_id};
 use crate::options::ClientOptions;
 use crate::output::print_diagnostic;
 use crate::progress::Progress;
 use crate::report::{Item, Report};
+use crate::terminal::escape_controls;
 use crate::text_options::TextArguments;
 
 #[derive(clap::Args)]
@@ -52,43 +56,64 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments) -> Result<()> {
     let mut report = Report::new(arguments.id.clone(), arguments.json);
-    let result = append_files(&arguments, &mut report).await;
+    let result = append_files(&Arc::new(arguments), &mut report).await;
     report.finish(result)
 }
 
-async fn append_files(arguments: &Arguments, report: &mut Report) -> Result<()> {
+async fn append_files(arguments: &Arc<Arguments>, report: &mut Report) -> Result<()> {
     let client = arguments.client.connect().await?;
+    let progress = Progress::start_bar(describe_progress(&arguments.files, 0), "rows", None);
     // A pipe can be read only once, so the file that gave the schema stays open for its append.
     let mut first_input = None;
     check_retry_table(&client, &arguments.table, arguments.id.as_deref(), None).await?;
-    let table = resolve_table(&client, arguments, &mut first_input, report.get_table_creation()).await;
+    let table =
+        resolve_table(&client, arguments, &mut first_input, report.get_table_creation(), &progress).await;
     report.set_base_version(table.as_ref().map(|table| table.version).unwrap_or_default());
     table.iter().for_each(|table| report.add_table_to_id(table.id));
     let id_prefix = report.get_id().to_owned();
     let outcomes = match &table {
         Ok(table) => {
-            let append_file = async |index: usize, options: AppendOptions| {
-                let path = &arguments.files[index];
-                if let Some(input) = first_input.take_if(|_| index == 0) {
-                    check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id))
-                        .await?;
-                    return append_input(&client, arguments, path, None, input, &options).await;
+            let appender = FileAppender {
+                client: client.clone(),
+                arguments: arguments.clone(),
+                progress: (*progress).clone(),
+            };
+            let mut early_uploads = EarlyUploads::new();
+            let append_file = async |index: usize, options: AppendOptions, expected_files| {
+                let upload_early = |index, options| appender.clone().upload_file(index, options, None);
+                let early_upload = early_uploads.take_upload(
+                    &arguments.files,
+                    (index, &options),
+                    expected_files,
+                    upload_early,
+                );
+                if let Some(file) = early_upload.await {
+                    // The table can have changed since the upload began, in which case the file is read again.
+                    match appender.commit_file(file, &mut early_uploads).await {
+                        Err(error) if error.kind == ErrorKind::InvalidInput => {}
+                        result => return result,
+                    }
                 }
-                // Another table can have taken the name since the previous file.
-                let table = client.get_table_snapshot(&arguments.table).await?;
-                check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id)).await?;
-                let input = open_input(&client, arguments, path, Some((&table, &options))).await?;
-                append_input(&client, arguments, path, Some(&table), input, &options).await
+                let input = first_input.take_if(|_| index == 0);
+                let file = appender.clone().upload_file(index, options, input).await?;
+                appender.commit_file(file, &mut early_uploads).await
             };
             let routing_key = arguments.routing_key.clone();
-            let target =
-                TableTarget { client: &client, name: &arguments.table, table, routing_key, append_file };
+            let target = TableTarget {
+                client: &client,
+                name: &arguments.table,
+                table,
+                routing_key,
+                append_file,
+                expected_files: Vec::new(),
+            };
             append_new_files(target, &arguments.files, &id_prefix, arguments.id.is_some()).await
         }
         Err(error) => (0..arguments.files.len())
             .map(|index| (format_file_id(&id_prefix, index), Err(error.clone())))
             .collect(),
     };
+    drop(progress);
     for (path, (id, receipt)) in arguments.files.iter().zip(outcomes) {
         report.add_item(Item {
             name: path.display().to_string(),
@@ -107,6 +132,7 @@ async fn resolve_table(
     arguments: &Arguments,
     first_input: &mut Option<InputFile>,
     creation: &TableCreation,
+    progress: &ProgressBar,
 ) -> Result<Arc<TableSnapshot>> {
     let options = TableOptions {
         write_streams: TableOptions::convert_write_streams(arguments.write_streams)?,
@@ -120,7 +146,7 @@ async fn resolve_table(
     if let Some(snapshot) = client.find_table_snapshot(&arguments.table).await? {
         return Ok(snapshot);
     }
-    let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None).await?);
+    let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None, progress).await?);
     client.find_or_create_append_table(&arguments.table, input.get_schema(), options, creation).await
 }
 
@@ -129,32 +155,83 @@ async fn open_input(
     arguments: &Arguments,
     path: &Path,
     target: Option<(&TableSnapshot, &AppendOptions)>,
+    progress: &ProgressBar,
 ) -> Result<InputFile> {
-    let progress = Progress::start_spinner(format!("{}: inspecting", path.display()));
     let owned_path = if path == Path::new("-") { "/dev/stdin".into() } else { path.to_owned() };
     let options = arguments.text.to_options();
     let open = move |path: &Path, schema: Option<&TableSchema>| InputFile::open(path, schema, &options);
     let input = client.open_append_file(owned_path, target, open, InputFile::get_schema).await?;
-    drop(progress);
-    input
-        .get_notes()
-        .iter()
-        .for_each(|note| print_diagnostic(format_args!("note: {}: {note}", path.display())));
+    input.get_notes().iter().for_each(|note| {
+        progress.suspend(|| print_diagnostic(format_args!("note: {}: {note}", path.display())))
+    });
     Ok(input)
 }
 
-async fn append_input(
-    client: &Client,
-    arguments: &Arguments,
-    path: &Path,
-    table: Option<&Arc<TableSnapshot>>,
-    input: InputFile,
-    options: &AppendOptions,
-) -> Result<Receipt> {
-    let progress = Progress::start_bar(path.display().to_string(), "rows", input.get_row_count());
-    let bar = progress.clone();
-    let batches =
-        input.inspect(move |batch| bar.inc(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64)));
-    let commit = StatementCommit::for_append(options.clone(), true);
-    client.append_parsed_rows(&arguments.table, table, batches, &commit).await
+#[derive(Clone)]
+struct FileAppender {
+    client: Client,
+    arguments: Arc<Arguments>,
+    /// Counts the rows that have been read, and names the files that have committed.
+    progress: ProgressBar,
+}
+
+struct UploadedFile {
+    index: usize,
+    upload: Upload,
+    commit: Arc<StatementCommit>,
+}
+
+impl FileAppender {
+    /// `input` is the file, if it is open already.
+    async fn upload_file(
+        self,
+        index: usize,
+        options: AppendOptions,
+        input: Option<InputFile>,
+    ) -> Result<UploadedFile> {
+        let Self { client, arguments, progress } = self;
+        // Another table can have taken the name since the previous file.
+        let table = client.get_table_snapshot(&arguments.table).await?;
+        check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id)).await?;
+        let input = match input {
+            Some(input) => input,
+            None => {
+                open_input(&client, &arguments, &arguments.files[index], Some((&table, &options)), &progress)
+                    .await?
+            }
+        };
+        // The files that are not open yet count as many rows as this one.
+        if let Some(row_count) = input.get_row_count() {
+            Progress::set_length(
+                &progress,
+                "rows",
+                progress.position() + row_count * (arguments.files.len() - index) as u64,
+            );
+        }
+        let batches = input
+            .inspect(move |batch| progress.inc(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64)));
+        let commit = StatementCommit::for_append(options, true);
+        let upload = client.upload_parsed_rows(&arguments.table, &table, batches, &commit).await?;
+        Ok(UploadedFile { index, upload, commit })
+    }
+
+    async fn commit_file(
+        &self,
+        UploadedFile { index, upload, commit }: UploadedFile,
+        early_uploads: &mut EarlyUploads<UploadedFile>,
+    ) -> Result<Receipt> {
+        let byte_count = upload.get_appended_bytes();
+        let receipt = commit.commit_upload(upload).await?;
+        early_uploads.record_commit(receipt.bytes_written > byte_count);
+        self.progress.set_message(describe_progress(&self.arguments.files, index + 1));
+        Ok(receipt)
+    }
+}
+
+fn describe_progress(files: &[PathBuf], index: usize) -> String {
+    let name = files
+        .get(index)
+        .map(|path| escape_controls(&path.display().to_string()).into_owned())
+        .unwrap_or_default();
+    if files.len() == 1 { name } else { format!("{index}/{} files, {name}", files.len()) }
 }

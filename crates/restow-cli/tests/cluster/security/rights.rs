@@ -165,7 +165,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         reserved_blocks: Vec::new(),
     };
     check_request(callers, Level::Table(Organizer), &container::OpenUpload { purpose, ..append }).await;
-    check_requests!(Level::ClusterAdmin; token::CreateToken, token::ListTokens, token::RevokeToken, table::ReadContainerEntry,
+    check_requests!(Level::ClusterAdmin; streams::ChangeStreams, token::CreateToken, token::ListTokens, token::RevokeToken, table::ReadContainerEntry,
         placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery, placement::Resynchronize,
         recovery::ExchangeNodes, recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
     check_requests!(Level::Monitor; node::GetMetrics);

@@ -11,8 +11,6 @@ use super::*;
 use crate::values::{append_batches, assert_values, create_table};
 
 const BOTH_VERSIONS: &str = "format version 5, and this program reads up to version 4";
-/// Backups and exports have their own version.
-const BOTH_FILE_VERSIONS: &str = "format version 3, and this program reads up to version 2";
 
 async fn start_stopped_node() -> ProcessCluster {
     let mut cluster = start_cluster_with(ClusterOptions { node_count: 1, ..Default::default() }).await;
@@ -96,12 +94,12 @@ async fn a_later_or_unknown_command_stops_the_node_at_every_start() {
 async fn a_later_backup_or_export_is_rejected() {
     let fixture = Fixture::extract(1);
     let cluster = start_cluster_with(ClusterOptions { node_count: 1, ..Default::default() }).await;
-    write_later_json(&fixture.get_path("backup/indexed/backup.json"), 3);
+    write_later_json(&fixture.get_path("backup/indexed/backup.json"), 4);
     let output = run_restow(&cluster, &["restore", "t", &fixture.get_argument("backup/indexed")]).await;
-    assert_failure(&output, 2, BOTH_FILE_VERSIONS);
+    assert_failure(&output, 2, "format version 4, and this program reads up to version 3");
 
     let file = ContainerFile::create(&fixture.get_path("later.restow"), Default::default()).unwrap();
     file.write_checkpoint("restow export 3\n".into()).unwrap();
     let output = run_restow(&cluster, &["import", "t", &fixture.get_argument("later.restow")]).await;
-    assert_failure(&output, 2, BOTH_FILE_VERSIONS);
+    assert_failure(&output, 2, "format version 3, and this program reads up to version 2");
 }

@@ -22,6 +22,8 @@ use restow_client::{
 use restow_protocol::messages::directory::ListTables;
 use restow_types::{Error, ErrorKind, Result, TableId};
 
+use super::early_uploads::MAX_EARLY_UPLOAD_COUNT;
+
 /// Without a marker, the search for used ids ends after this many unused ones.
 const MAX_ID_GAP: usize = 1024;
 const MAX_FILE_COUNT: usize = 1 << 17;
@@ -40,6 +42,9 @@ pub(crate) trait AppendTarget {
     /// Appends the file at `index` of the list.
     async fn append_file(&mut self, index: usize, id: String) -> Result<Self::Receipt>;
 
+    /// Names the new files that are expected to follow the next one, each with its index and id. They must not commit yet.
+    fn expect_files(&mut self, _files: impl Iterator<Item = (usize, String)>) {}
+
     async fn append_marker(&mut self, id: String) -> Result<()>;
 
     async fn find_used_ids(&mut self, ids: Vec<String>) -> Result<Vec<bool>>;
@@ -50,7 +55,9 @@ pub(crate) struct TableTarget<'a, F> {
     pub name: &'a str,
     pub table: &'a TableSnapshot,
     pub routing_key: Option<String>,
+    /// Takes the index of a file, its options, and those of the files that are expected to follow it.
     pub append_file: F,
+    pub expected_files: Vec<(usize, AppendOptions)>,
 }
 
 impl<F> TableTarget<'_, F> {
@@ -59,12 +66,19 @@ impl<F> TableTarget<'_, F> {
     }
 }
 
-impl<T, F: AsyncFnMut(usize, AppendOptions) -> Result<T>> AppendTarget for TableTarget<'_, F> {
+impl<T, F: AsyncFnMut(usize, AppendOptions, Vec<(usize, AppendOptions)>) -> Result<T>> AppendTarget
+    for TableTarget<'_, F>
+{
     type Receipt = T;
 
     async fn append_file(&mut self, index: usize, id: String) -> Result<T> {
         let options = self.create_options(id);
-        (self.append_file)(index, options).await
+        (self.append_file)(index, options, std::mem::take(&mut self.expected_files)).await
+    }
+
+    fn expect_files(&mut self, files: impl Iterator<Item = (usize, String)>) {
+        self.expected_files =
+            files.take(MAX_EARLY_UPLOAD_COUNT).map(|(index, id)| (index, self.create_options(id))).collect();
     }
 
     async fn append_marker(&mut self, id: String) -> Result<()> {
@@ -174,6 +188,11 @@ impl<T: AppendTarget> Run<'_, T> {
             self.append_marker().await?;
         }
         let id = format_file_id(self.id_prefix, number);
+        let later_indexes = (index + 1..self.files.len()).filter(|index| self.outcomes[*index].is_none());
+        let later_numbers = (number + 1..).filter(|number| !self.used_numbers.contains(number));
+        self.target.expect_files(
+            later_indexes.zip(later_numbers.map(|number| format_file_id(self.id_prefix, number))),
+        );
         let result = self.target.append_file(index, id.clone()).await;
         let is_taken = result.as_ref().is_err_and(|error| error.kind == ErrorKind::InvalidInput)
             && self.target.find_used_ids(vec![id.clone()]).await? == [true];
