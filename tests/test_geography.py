@@ -168,3 +168,31 @@ def test_coordinates_may_have_any_numeric_type(cluster):
 )
 def test_invalid_arguments_are_rejected(cluster, points_table, call, expected_text):
     assert expected_text in cluster.get_rejection(f"SELECT id FROM points WHERE {call}")
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "within_box(lon, lat, 10, 40, 12, 50)",
+        "within_radius(lon, lat, 11.5, 48.1, 5000)",
+        "within_polygon(lon, lat, 'POLYGON((10 40, 12 40, 12 50, 10 50, 10 40))')",
+    ],
+)
+def test_a_null_coordinate_makes_the_result_null(cluster, call):
+    table = call.partition("(")[0] + "_with_nulls"
+    points = [
+        (11.5, 48.1),
+        (30.5, 20.5),
+        (None, 48.1),
+        (None, 20.5),
+        (11.5, None),
+        (30.5, None),
+        (None, None),
+    ]
+    lon, lat = zip(*points, strict=True)
+    cluster.append_rows(table, pa.table({"id": range(len(points)), "lon": lon, "lat": lat}))
+    assert cluster.fetch_column(f"SELECT {call} FROM {table} ORDER BY id") == [True, False, *[None] * 5]
+    for condition, expected in [(f"NOT {call}", [1]), (f"({call}) IS NULL", [2, 3, 4, 5, 6]), (call, [0])]:
+        for mode in ACCESS_MODES:
+            query = f"SELECT id FROM {table} WHERE {condition} ORDER BY id"
+            assert cluster.fetch_column(query, *mode) == expected

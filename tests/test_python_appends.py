@@ -2,8 +2,10 @@
 
 import itertools
 import sqlite3
+import sys
 import time
 import types
+from contextlib import contextmanager
 
 import numpy
 import pandas
@@ -20,6 +22,15 @@ ROWS = pa.table({"n": [1, 2, None], "label": ["a", None, "é" * 20]})
 
 def read_table(client, table_name):
     return client.sql(f"SELECT * FROM {table_name} ORDER BY _row_id").to_arrow()
+
+
+@contextmanager
+def expect_rejected_columns(client, table_name):
+    """Makes an append fail once it has begun to read its source. The table is missing afterwards."""
+    client.sql(f"CREATE TABLE {table_name} (unrelated BIGINT)")
+    with pytest.raises(restow.InvalidInputError, match="column") as failure:
+        yield failure
+    client.sql(f"DROP TABLE {table_name}")
 
 
 def test_every_column_type_round_trips(client, sample_rows, table_name):
@@ -253,11 +264,11 @@ def test_an_input_that_a_failed_append_has_read_is_rejected(client, table_name, 
         "list of readers": [part.to_reader() for part in parts],
         "iterable": SharedIterable(),
     }[kind]
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, data)
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, data, create=True)
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, parts)
     assert client.append(table_name, parts, create=True).row_count == len(parts)
 
@@ -291,7 +302,7 @@ def test_a_new_iterator_around_a_used_source_is_rejected(client, table_name, wra
     }[wrapper]
     # A closed generator would close a generator that it delegates to.
     first_input = create_input()
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, first_input, id=id)
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, create_input(), id=id, create=True)
@@ -336,7 +347,7 @@ def test_a_retry_by_id_may_correct_a_row_or_a_type(client, table_name):
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="without an id, it can be a new append")
 def test_a_new_reader_around_a_used_source_is_rejected(client, table_name):
     source = pa.concat_tables(pa.table({"n": [value]}) for value in range(100)).to_reader()
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, pa.RecordBatchReader.from_batches(source.schema, source))
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, pa.RecordBatchReader.from_batches(source.schema, source), create=True)
@@ -346,7 +357,7 @@ def test_a_new_reader_around_a_used_source_is_rejected(client, table_name):
 def test_a_retry_by_id_rejects_a_used_source_of_repeated_rows(client, table_name):
     rows = pa.table({"n": [value % 50 for value in range(20_000)]})
     source = iter(rows.to_batches(max_chunksize=1000))
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, pa.RecordBatchReader.from_batches(rows.schema, source), id="load")
     reader = pa.RecordBatchReader.from_batches(rows.schema, source)
     with pytest.raises(restow.InvalidInputError, match="has already read"):
@@ -383,7 +394,7 @@ def fail_append(client, table_name, batch):
     ids=str,
 )
 @pytest.mark.parametrize("has_constant", [False, True])
-@pytest.mark.parametrize("failure", ["producer", "missing table"])
+@pytest.mark.parametrize("failure", ["producer", "other columns"])
 def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
     client, table_name, first_type, retry_name, retry_type, has_constant, failure
 ):
@@ -408,7 +419,7 @@ def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
         with pytest.raises(restow.InvalidInputError, match="has already read"):
             append_batches(source)
     else:
-        with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        with expect_rejected_columns(client, table_name):
             append_batches(source, "n", first_type, create=False)
         # The retry may succeed only if that append has taken no batch from the source.
         try:
@@ -430,12 +441,12 @@ def test_a_retry_by_id_rejects_a_used_source_of_renamed_or_cast_rows(
         ({"id": [1, 2], "cents": [150, 250]}, {"id": [1, 2], "price": [1.5, 2.5]}),
     ],
 )
-@pytest.mark.parametrize("failure", ["producer", "missing table"])
+@pytest.mark.parametrize("failure", ["producer", "other columns"])
 def test_a_retry_by_id_may_correct_values_with_their_type(client, table_name, first, corrected, failure):
     if failure == "producer":
         fail_append(client, table_name, pa.record_batch(first))
     else:
-        with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        with expect_rejected_columns(client, table_name):
             client.append(table_name, iter([pa.table(first)]), id="load")
     rows = pa.table(corrected)
     assert client.append(table_name, iter([rows]), id="load", create=True).row_count == len(rows)
@@ -449,7 +460,7 @@ def test_a_retry_by_id_rejects_a_source_that_yielded_after_the_failure(client, t
 
     rows = pa.table({"n": range(50_000)})
     source = read_slowly()
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, pa.RecordBatchReader.from_batches(rows.schema, source), id="load")
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(
@@ -459,7 +470,7 @@ def test_a_retry_by_id_rejects_a_source_that_yielded_after_the_failure(client, t
 
 def test_a_retry_with_the_stated_id_rejects_a_used_source(client, table_name):
     reader = pa.concat_tables(pa.table({"n": [value]}) for value in range(100)).to_reader()
-    with pytest.raises(restow.InvalidInputError, match="does not exist") as failure:
+    with expect_rejected_columns(client, table_name) as failure:
         client.append(table_name, (batch for batch in reader))
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, (batch for batch in reader), id=failure.value.id, create=True)
@@ -470,7 +481,7 @@ def test_an_append_with_another_id_continues_a_source(client, table_name):
         yield next(reader)
 
     reader = pa.concat_tables(pa.table({"n": [value]}) for value in range(2)).to_reader()
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, read_part(), id="first")
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, read_part(), id="first", create=True)
@@ -554,7 +565,7 @@ def test_a_new_generator_that_names_a_used_generator_is_rejected(client, table_n
     parameter = "source" if scope == "closure" else "_"
     exec(f"def bind({parameter}):\n def read_source():\n  {statement}\n return read_source", definitions)
     read_source = definitions["bind"](source)
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, read_source())
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, read_source(), create=True)
@@ -574,7 +585,7 @@ def test_a_retry_may_share_a_generator_of_numbers(client, table_name, form):
             yield pa.table({"n": take_number(numbers)})
 
     numbers = (number for number in itertools.count())
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, create_batches())
     assert client.append(table_name, create_batches(), create=True).row_count == 1
 
@@ -589,7 +600,7 @@ def test_a_retry_by_id_rejects_a_used_stream_that_is_no_iterator(client, table_n
 
     rows = pa.table({"n": range(50_000)})
     stream = Stream()
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, stream, id="load")
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, stream, id="load", create=True)
@@ -603,7 +614,7 @@ def test_a_new_generator_that_calls_next_on_a_used_generator_is_rejected(client,
             yield batch
 
     source = (pa.table({"n": [value]}) for value in range(100))
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, read_source())
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, read_source(), create=True)
@@ -613,7 +624,7 @@ def test_a_new_iterator_around_a_used_json_reader_is_rejected(client, table_name
     path = tmp_path / "rows.jsonl"
     path.write_text("".join(f'{{"n": {n}}}\n' for n in range(100)))
     with pandas.read_json(path, lines=True, chunksize=10) as chunks:
-        with pytest.raises(restow.InvalidInputError, match="does not exist"):
+        with expect_rejected_columns(client, table_name):
             client.append(table_name, (it for it in chunks))
         with pytest.raises(restow.InvalidInputError, match="has already read"):
             client.append(table_name, (it for it in chunks), create=True)
@@ -622,7 +633,7 @@ def test_a_new_iterator_around_a_used_json_reader_is_rejected(client, table_name
 def test_a_global_reader_with_the_name_of_an_attribute_is_no_source(client, table_name):
     definitions = {"ROWS": ROWS, "slice": ROWS.to_reader()}
     exec("def create_batches(): yield ROWS.slice(1)", definitions)
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, definitions["create_batches"]())
     assert client.append(table_name, definitions["create_batches"](), create=True).row_count == 2
 
@@ -653,7 +664,7 @@ def test_a_new_iterator_that_reaches_a_used_source_indirectly_is_rejected(client
         "attribute": lambda: read_attribute(types.SimpleNamespace(batches=sources[0])),
         "arguments": lambda: read_arguments(*sources),
     }[form]
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, create_input())
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, create_input(), create=True)
@@ -667,7 +678,7 @@ def test_a_new_generator_that_loops_over_an_alias_of_a_used_generator_is_rejecte
             yield batch.select(["n"])
 
     source = (pa.table({"n": [value]}) for value in range(100))
-    with pytest.raises(restow.InvalidInputError, match="does not exist"):
+    with expect_rejected_columns(client, table_name):
         client.append(table_name, read_source())
     with pytest.raises(restow.InvalidInputError, match="has already read"):
         client.append(table_name, read_source(), create=True)
@@ -686,3 +697,24 @@ def test_a_retry_accepts_the_unread_sources_of_a_chain(client, table_name):
     sources[0] = generate_batches(False)
     receipt = client.append(table_name, itertools.chain.from_iterable(sources), create=True)
     assert receipt.row_count == 2 * len(ROWS)
+
+
+@pytest.mark.parametrize("options", [{}, {"create": True, "container_rows": 0}])
+def test_an_append_that_cannot_start_leaves_its_source_unread(client, table_name, options):
+    holder = types.SimpleNamespace(tables=(pa.table({"n": [n]}) for n in range(5)))
+
+    def iter_tables():
+        while (table := next(holder.tables, None)) is not None:
+            yield table
+
+    with pytest.raises(restow.InvalidInputError):
+        client.append(table_name, iter_tables(), **options)
+    client.append(table_name, iter_tables(), create=True)
+    assert read_table(client, table_name)["n"].to_pylist() == list(range(5))
+
+
+def test_an_append_ignores_a_library_that_is_being_imported(client, table_name, monkeypatch):
+    for name in ("pandas", "polars"):
+        monkeypatch.setitem(sys.modules, name, types.ModuleType(name))
+    client.append(table_name, [ROWS], create=True)
+    assert read_table(client, table_name).num_rows == len(ROWS)

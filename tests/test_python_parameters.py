@@ -147,7 +147,21 @@ def test_nan_in_a_row_of_parameters_is_a_value(select_ids):
     assert select_ids("name = ? AND ratio = ?", pandas.Series(["b", float("nan")])) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="a row does not tell a missing text from the float NaN")
 def test_a_missing_text_in_a_row_of_parameters_is_null(client):
     frame = pandas.DataFrame({"name": pandas.Series([None], dtype="str"), "ratio": [2.5]})
     assert client.sql("SELECT ?::TEXT, ?", frame.iloc[0]).to_arrow()[0].to_pylist() == [None]
+
+
+@pytest.mark.parametrize(
+    "source", ["VALUES (?, ?, ?, ?)", "SELECT ?, ?, ?, ?", "VALUES (? || 'x', ?::INT, (?), ?)"]
+)
+def test_nan_is_inserted_as_null_except_into_a_float(client, source):
+    client.sql("CREATE OR REPLACE TABLE missing_values (name TEXT, amount INT, day DATE, ratio DOUBLE)")
+    client.sql(f"INSERT INTO missing_values {source}", [numpy.nan] * 4)
+    [row] = client.sql("SELECT name, amount, day, isnan(ratio) FROM missing_values").to_arrow().to_pylist()
+    assert list(row.values()) == [None, None, None, True]
+
+
+def test_a_written_nan_keeps_its_text(client):
+    query = "SELECT CAST('NaN' AS DOUBLE PRECISION)::TEXT, ?"
+    assert client.sql(query, [1]).to_arrow()[0].to_pylist() == ["NaN"]

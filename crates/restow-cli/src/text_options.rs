@@ -22,7 +22,7 @@ pub struct TextArguments {
     #[arg(long, value_name = "1900|1904|none")]
     serial_dates: Option<SerialDates>,
     /// The zone of timestamps without an offset, such as Europe/Berlin
-    #[arg(long, value_name = "ZONE")]
+    #[arg(long, value_name = "ZONE", value_parser = restow_types::parse_time_zone)]
     time_zone: Option<Tz>,
     /// Read TEXT as null, like an empty field; may be repeated
     #[arg(long = "null-value", value_name = "TEXT", allow_hyphen_values = true)]

@@ -24,6 +24,9 @@ pub trait BlockSource: Send + Sync {
     /// Starts reading `range` from the disk without waiting, because [`Self::read_ranges`] will soon need it.
     fn prefetch_range(&self, _range: Range<u64>) {}
 
+    /// Makes the next reads come from the disk, and not from the system's page cache.
+    fn evict_cached_pages(&self) {}
+
     /// Reports that the last read failed its checksum, and returns whether the next one reads another copy.
     fn report_corruption(&self) -> bool {
         false

@@ -167,4 +167,8 @@ impl BlockSource for SegmentBlock {
     fn prefetch_range(&self, range: Range<u64>) {
         self.source.prefetch_range(range);
     }
+
+    fn evict_cached_pages(&self) {
+        self.source.evict_cached_pages();
+    }
 }

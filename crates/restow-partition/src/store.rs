@@ -211,7 +211,10 @@ impl PartitionStore {
     pub fn remove_corrupt_segments(&self) -> usize {
         let mut segments = self.get_contents().segments.to_vec();
         segments.retain(|Segment { blocks, .. }| {
-            blocks.manifest.blocks.iter().any(|it| blocks.read_block(it).is_err())
+            blocks.manifest.blocks.iter().any(|block| {
+                _ = blocks.store.open_block(block).map(|source| source.evict_cached_pages());
+                blocks.read_block(block).is_err()
+            })
         });
         self.remove_segments(&segments);
         segments.len()

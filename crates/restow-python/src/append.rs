@@ -12,7 +12,7 @@ use pyo3::prelude::*;
 use pyo3::types::PyIterator;
 use restow_client::{Client, Receipt, TableOptions, TableSnapshot};
 use restow_input::{InputFile, TextOptions};
-use restow_types::{Error, Result, TableSchema};
+use restow_types::{Error, Result, TableSchema, parse_time_zone};
 use tokio::sync::mpsc;
 
 use crate::arrow_stream::{convert_input_error, import_stream};
@@ -31,6 +31,8 @@ pub struct AppendRequest {
     table: String,
     commit: Commit,
     create: bool,
+    /// Whether the input can be read again after a failure.
+    is_repeatable: bool,
     container_rows: Option<u64>,
     write_streams: Option<u32>,
 }
@@ -54,6 +56,15 @@ impl AppendRequest {
         Ok(self.create && client.find_append_table(&self.table, &self.commit.0).await?.is_none())
     }
 
+    /// Fails if the append would, whatever its rows.
+    async fn check_target(self, client: Client) -> Result<()> {
+        self.create_options()?;
+        match self.create {
+            true => self.needs_table(&client).await.map(drop),
+            false => client.get_append_table(&self.table, &self.commit.0).await.map(drop),
+        }
+    }
+
     async fn create_table(&self, client: &Client, schema: &Schema, options: TableOptions) -> Result<()> {
         client.find_or_create_append_table(&self.table, schema, options, &self.commit.1).await.map(drop)
     }
@@ -68,6 +79,9 @@ pub fn append_streams(
     sample: &InputSample,
 ) -> CallResult<Receipt> {
     let py = capsules.py();
+    if !request.is_repeatable {
+        run_task(py, request.clone().check_target(client.clone()))?;
+    }
     let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
     let mut upload = Box::pin(spawn_task(upload_batches(client, request, receiver))?);
     for capsule in capsules {
@@ -190,7 +204,12 @@ impl TextArguments {
             decimal_mark: parse_option("decimal_mark", self.decimal_mark)?,
             date_order: parse_option("date_order", self.date_order)?,
             serial_dates: parse_option("serial_dates", self.serial_dates)?,
-            time_zone: parse_option("time_zone", self.time_zone)?,
+            time_zone: self
+                .time_zone
+                .as_deref()
+                .map(parse_time_zone)
+                .transpose()
+                .map_err(|error| error.with_context("time_zone"))?,
             null_values: self.null_values,
             text_columns: self.text_columns,
             total_row: parse_option("total_row", self.total_row)?,

@@ -41,10 +41,10 @@ pub(crate) struct Floor {
 impl Constant {
     /// Parses a date or a timestamp. One without a zone is in UTC.
     pub fn parse_instant(text: &str) -> Option<Self> {
-        // Arrow rejects a local time that is skipped or repeated, and knows no transition after 2099.
+        // Arrow rejects a local time that is skipped or repeated.
         if let Some((local_text, name)) = text.rsplit_once(' ')
             && name.starts_with(|first: char| first.is_ascii_alphabetic())
-            && let Ok(zone) = name.parse()
+            && let Ok(zone) = restow_types::parse_time_zone(name)
         {
             let time = string_to_datetime(&Utc, &format!("{local_text} UTC")).ok()?;
             let offset = TimeDelta::seconds(find_local_offset(zone, time.naive_utc())?.into());

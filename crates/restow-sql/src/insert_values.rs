@@ -11,6 +11,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use restow_types::{Column, ColumnType, get_nanoseconds_per_unit};
 
+use crate::parameters::replace_nan_parameter;
+
 /// Returns `source` with the same rows, each converted to `targets` as if it were the only one.
 pub(crate) fn assign_column_types(mut source: Query, targets: &[Column]) -> Query {
     let mut query = &mut source;
@@ -21,7 +23,9 @@ pub(crate) fn assign_column_types(mut source: Query, targets: &[Column]) -> Quer
             SetExpr::Values(values) => {
                 for (index, target) in targets.iter().enumerate() {
                     let column = values.rows.iter_mut().filter_map(|row| row.get_mut(index));
-                    convert_column(column.collect(), &target.column_type);
+                    let mut values = Vec::from_iter(column);
+                    values.iter_mut().for_each(|value| replace_missing_value(value, target));
+                    convert_column(values, &target.column_type);
                 }
                 break;
             }
@@ -47,6 +51,7 @@ pub(crate) fn assign_column_types(mut source: Query, targets: &[Column]) -> Quer
                     else {
                         break;
                     };
+                    replace_missing_value(value, target);
                     // Only a cast keeps the trailing zeros of a number such as `1.50`.
                     if target.column_type == ColumnType::String
                         && get_number(value).is_some_and(|number| number.contains('.'))
@@ -60,6 +65,12 @@ pub(crate) fn assign_column_types(mut source: Query, targets: &[Column]) -> Quer
         }
     }
     source
+}
+
+fn replace_missing_value(value: &mut Expr, target: &Column) {
+    if !matches!(target.column_type, ColumnType::Float32 | ColumnType::Float64) {
+        replace_nan_parameter(value);
+    }
 }
 
 /// Literals become strings, which are parsed a batch at a time. A cast is planned for each row.

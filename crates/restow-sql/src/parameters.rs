@@ -10,10 +10,11 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::util::display::array_value_to_string;
 use datafusion::sql::sqlparser::ast::{
-    self, CastKind, Distinct, ExactNumberInfo, Expr, GroupByExpr, OrderByKind, Query, Select, Statement,
-    TimezoneInfo, UnaryOperator, Value, VisitMut, VisitorMut, visit_expressions_mut,
+    self, BinaryOperator, CastKind, Distinct, ExactNumberInfo, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, GroupByExpr, OrderByKind, Query, Select, Statement, TimezoneInfo, UnaryOperator,
+    Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
 use restow_types::{ColumnType, Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -138,6 +139,44 @@ impl SqlParameter {
     }
 }
 
+/// Makes `expr` null if it is a bound NaN. It precedes a conversion to a type that has no NaN, where that value can only
+/// be the mark that pandas and NumPy give to a missing one.
+pub(crate) fn replace_nan_parameter(expr: &mut Expr) {
+    match expr {
+        Expr::Nested(inner) => replace_nan_parameter(inner),
+        // A written literal has a position in the statement.
+        Expr::Cast { expr: operand, .. }
+            if matches!(&**operand, Expr::Value(literal) if literal.span == Span::empty())
+                && SqlParameter::Float(f64::NAN).to_expression().is_ok_and(|nan| nan == *expr) =>
+        {
+            *expr = Expr::value(Value::Null)
+        }
+        _ => {}
+    }
+}
+
+/// Lists the operands that `expr` converts to a type other than a float.
+fn list_converted_operands(expr: &mut Expr) -> Vec<&mut Expr> {
+    use ast::DataType::{Double, DoublePrecision, Float, Float4, Float8, Real};
+    match expr {
+        Expr::Cast { data_type: Double(_) | DoublePrecision | Float(_) | Float4 | Float8 | Real, .. } => {
+            Vec::new()
+        }
+        Expr::Cast { expr: operand, .. } => vec![operand],
+        Expr::BinaryOp { left, op: BinaryOperator::StringConcat, right } => vec![left, right],
+        Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+            if matches!(&*name.to_string().to_ascii_lowercase(), "concat" | "concat_ws") =>
+        {
+            let arguments = list.args.iter_mut().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value),
+                _ => None,
+            });
+            arguments.collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
 /// Returns a number with an exponent, which SQL reads as a `DOUBLE`.
 fn format_float(value: f64) -> String {
     // The shortest digits of a large float are those of another integer.
@@ -258,6 +297,7 @@ impl<'a> Binder<'a> {
             self.count_use(parameter)?;
             *expr = parameter.to_expression()?;
         }
+        list_converted_operands(expr).into_iter().for_each(replace_nan_parameter);
         Ok(())
     }
 }

@@ -3,8 +3,8 @@
 use arrow::array::timezone::Tz;
 use chrono::{Datelike, Days, NaiveDate, NaiveDateTime, Offset, TimeZone};
 
-/// The time zone database is expanded into transitions only up to this year.
-const LAST_LISTED_YEAR: i32 = 2099;
+/// The time zone database applies its rules only up to this year.
+const LAST_LISTED_YEAR: i32 = 9998;
 
 pub(crate) fn is_utc(zone: &str) -> bool {
     matches!(zone, "UTC" | "Etc/UTC" | "+00:00")

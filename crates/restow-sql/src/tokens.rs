@@ -1,5 +1,7 @@
 //! Splits a statement into tokens, and corrects those that the parser would take for an alias or a comment.
 
+use std::collections::HashMap;
+
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Whitespace};
@@ -39,7 +41,50 @@ pub(crate) fn tokenize_statement(text: &str) -> Result<Vec<TokenWithSpan>, Parse
         }
     }
     correct_keywords(&mut tokens)?;
-    correct_tokens(tokens)
+    correct_tokens(enclose_grouping_keys(tokens))
+}
+
+/// Encloses each key of `ROLLUP`, `CUBE` or `GROUPING SETS` that only starts with a parenthesis, as `(n / 10) * 10` does.
+/// The parser would take that for a list of keys.
+fn enclose_grouping_keys(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is_list_name = |token: &Token| matches!(token, Token::Word(word) if matches!(word.keyword, Keyword::ROLLUP | Keyword::CUBE | Keyword::SETS));
+    if !tokens.iter().any(|it| is_list_name(&it.token)) {
+        return tokens;
+    }
+    let significant = Vec::from_iter(
+        (0..tokens.len()).filter(|index| !matches!(tokens[*index].token, Token::Whitespace(_))),
+    );
+    let get_token =
+        |position: usize| significant.get(position).map_or(&Token::EOF, |index| &tokens[*index].token);
+    // For each open parenthesis or bracket: its position, and for a list of keys the start of the current one.
+    let mut open_lists: Vec<(usize, Option<usize>)> = Vec::new();
+    let mut closing_positions = HashMap::new();
+    let mut insertions = HashMap::new();
+    for (position, index) in significant.iter().enumerate() {
+        let token = get_token(position);
+        if matches!(token, Token::Comma | Token::RParen)
+            && let Some((_, Some(key_start))) = open_lists.last_mut()
+        {
+            if closing_positions.get(key_start).is_some_and(|end| end + 1 < position) {
+                insertions.extend([(significant[*key_start], Token::LParen), (*index, Token::RParen)]);
+            }
+            *key_start = position + 1;
+        }
+        match token {
+            Token::LParen | Token::LBracket | Token::LBrace => {
+                let has_keys = position > 0 && is_list_name(get_token(position - 1));
+                open_lists.push((position, has_keys.then_some(position + 1)));
+            }
+            Token::RParen | Token::RBracket | Token::RBrace => {
+                closing_positions.extend(open_lists.pop().map(|(start, _)| (start, position)));
+            }
+            _ => {}
+        }
+    }
+    let insert_before = |(index, token): (usize, TokenWithSpan)| {
+        insertions.remove(&index).map(|it| TokenWithSpan::new(it, token.span)).into_iter().chain([token])
+    };
+    tokens.into_iter().enumerate().flat_map(insert_before).collect()
 }
 
 /// Reads `interval` in `interval - 1` as a name, and rejects `POSITIONAL JOIN`, whose first word would be an alias.

@@ -19,6 +19,7 @@ mod schema;
 mod statistics;
 pub mod table;
 mod test_hooks;
+mod time_zone;
 mod value;
 mod witness;
 mod workload;
@@ -52,6 +53,7 @@ pub use schema::{
 };
 pub use statistics::{ColumnStatistics, Statistics};
 pub use test_hooks::{DISK_FAULT_VARIABLE, DiskFault, InjectedBug, check_test_hooks};
+pub use time_zone::{normalize_zone_name, parse_time_zone};
 pub use value::{Value, get_f32_order_key, get_f64_order_key, get_prefix_order_key};
 pub use witness::{AppliedLog, LogPosition, WitnessRecord, get_clock_epoch, get_epoch, get_next_epoch_term};
 pub use workload::{

@@ -53,9 +53,9 @@ impl StoredBlock {
 
     /// Like [`Self::read_all`], but reads the disk and leaves nothing in the page cache.
     pub fn check_disk_bytes(&self) -> Result<()> {
-        self.device.evict_cached_pages(self.extent.get_pages_range());
+        self.evict_cached_pages();
         let result = self.read_all();
-        self.device.evict_cached_pages(self.extent.get_pages_range());
+        self.evict_cached_pages();
         result.map(drop)
     }
 
@@ -107,6 +107,10 @@ impl BlockSource for StoredBlock {
     fn prefetch_range(&self, range: Range<u64>) {
         let Extent { offset, length, .. } = self.extent;
         self.device.prefetch_pages(offset + range.start.min(length)..offset + range.end.min(length));
+    }
+
+    fn evict_cached_pages(&self) {
+        self.device.evict_cached_pages(self.extent.get_pages_range());
     }
 
     fn report_corruption(&self) -> bool {

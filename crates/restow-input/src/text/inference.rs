@@ -175,7 +175,8 @@ impl ColumnProfile {
             return DataType::Date32;
         }
         let unit = if self.has_nanoseconds { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
-        DataType::Timestamp(unit, (self.has_offset || options.time_zone.is_some()).then(|| "UTC".into()))
+        let zone = options.time_zone.map(|zone| zone.to_string().into());
+        DataType::Timestamp(unit, zone.or_else(|| self.has_offset.then(|| "UTC".into())))
     }
 }
 

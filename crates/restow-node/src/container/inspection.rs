@@ -104,6 +104,7 @@ pub(super) async fn handle_verify_replica(
         let manifest = manifest.clone();
         service.shared.workers.run_in_background(move || {
             let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
+            view.store.open_block(&manifest.blocks[index])?.evict_cached_pages();
             verify_committed_block(&view, &manifest.blocks[index])
         })
     };

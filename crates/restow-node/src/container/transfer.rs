@@ -247,7 +247,7 @@ impl ContainerReplica {
         let stored = self.open_stored_block(id)?;
         let disk = &self.shared.node.disk;
         let block = stored.clone();
-        if run_blocking(move || block.read_all()).await.is_ok() {
+        if run_blocking(move || block.check_disk_bytes()).await.is_ok() {
             disk.set_group_readable(GroupId::Container(self.key), true);
             return Ok(false);
         }

@@ -124,6 +124,8 @@ impl SegmentReader {
 
     pub fn verify_checksum(&self) -> Result<()> {
         const PIECE_BYTES: u64 = 1 << 20;
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed);
         let mut hasher = Xxh3::new();
         let length = self.segment.get_length();
         for offset in (0..length).step_by(PIECE_BYTES as usize) {

@@ -11,7 +11,7 @@ from typing import Any, Self
 from restow import _native
 from restow._appender import Appender
 from restow._compiler import compile_program
-from restow._input import AppendData, FilePath, TextOptions, export_streams
+from restow._input import AppendData, FilePath, TextOptions, export_streams, is_repeatable
 from restow._parameters import convert_parameters
 from restow._reports import Advice, ContainerOutcome, OrganizeTotals, Receipt, Report
 from restow._result import QueryResult
@@ -155,6 +155,7 @@ class Client:
             "table": table,
             "commit": commit,
             "create": create,
+            "is_repeatable": is_repeatable(data),
             "container_rows": container_rows,
             "write_streams": write_streams,
         }

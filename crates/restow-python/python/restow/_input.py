@@ -2,7 +2,7 @@
 
 import os
 import sys
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence, Sized
 from dataclasses import dataclass
 from typing import Any, Literal, Protocol, TypeAlias
 
@@ -47,7 +47,9 @@ def export_streams(data: object, claim_input: Callable[[object], None]) -> Itera
         yield export_table(data.schema.empty_table())
         yield from map(export_table, data)
     elif (
-        hasattr(data, "__arrow_c_stream__") or is_data_frame(data, "pandas") or not isinstance(data, Iterable)
+        hasattr(data, "__arrow_c_stream__")
+        or is_instance(data, "pandas", "DataFrame")
+        or not isinstance(data, Iterable)
     ):
         yield export_table(data)
     else:
@@ -60,17 +62,22 @@ def export_streams(data: object, claim_input: Callable[[object], None]) -> Itera
             yield export_table(table)
 
 
-def is_data_frame(data: object, module_name: str) -> bool:
-    module = sys.modules.get(module_name)
-    return module is not None and isinstance(data, module.DataFrame)
+def is_instance(data: object, module_name: str, class_name: str) -> bool:
+    """Imports nothing. A module lacks its classes while another thread imports it."""
+    return isinstance(data, getattr(sys.modules.get(module_name), class_name, ()))
+
+
+def is_repeatable(data: object) -> bool:
+    """Returns whether `data` is a table in memory, which a failed append leaves whole."""
+    return isinstance(data, Sized) and hasattr(data, "__arrow_c_stream__")
 
 
 def export_table(table: Any) -> object:
-    if is_data_frame(table, "pandas"):
+    if is_instance(table, "pandas", "DataFrame"):
         table = convert_pandas_frame(table)
-    elif is_data_frame(table, "polars"):
+    elif is_instance(table, "polars", "DataFrame"):
         table = convert_polars_frame(table)
-    elif "pandas" in sys.modules and isinstance(table, sys.modules["pandas"].Series):
+    elif is_instance(table, "pandas", "Series"):
         table = convert_pandas_series(table)
     if not hasattr(table, "__arrow_c_stream__"):
         raise TypeError(

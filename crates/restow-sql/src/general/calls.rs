@@ -199,12 +199,11 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
                 arguments[1] = cast(arguments[1].clone(), Timestamp(TimeUnit::Microsecond, None));
             }
             if let Some(origin) = arguments.get_mut(2) {
-                *origin = cast(origin.clone(), Timestamp(TimeUnit::Nanosecond, zone));
+                // Nanoseconds reach only from 1677 to 2262.
+                let unit = if let Timestamp(unit, _) = types[2] { unit } else { get_text_unit(origin) };
+                *origin = cast(origin.clone(), Timestamp(unit, zone));
             }
-            if !matches!(arguments[0].as_literal(), Some(ScalarValue::IntervalMonthDayNano(Some(width))) if width.months != 0)
-            {
-                return Ok(Some(call_function(BIN_TIME, arguments)));
-            }
+            return Ok(Some(call_function(BIN_TIME, arguments)));
         }
         ("date_part", [_, Duration(_)]) => {
             arguments[1] = call_function(TO_INTERVAL, vec![arguments[1].clone()])
@@ -229,7 +228,10 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
                 && let Some(zone) = get_text(&arguments[0]) =>
         {
             let unit = if let Timestamp(unit, _) = source { *unit } else { TimeUnit::Microsecond };
-            let zoned = cast(arguments[1].clone(), Timestamp(unit, Some(zone.into())));
+            let zoned = cast(
+                arguments[1].clone(),
+                Timestamp(unit, Some(restow_types::normalize_zone_name(zone).into())),
+            );
             let name = if matches!(source, Timestamp(_, Some(_))) { TO_LOCAL_TIME } else { FROM_LOCAL_TIME };
             return Ok(Some(call_function(name, vec![zoned])));
         }

@@ -28,7 +28,7 @@ use super::common_type::{unify_branches, unify_expression, unify_rows};
 use super::expression::{COMPARISON_OPERATORS, convert_comparison_operator, rewrite_nodes};
 use super::floats::canonicalize_operands;
 use super::functions::replace_cast;
-use super::geography::expand_geography_call;
+use super::geography::{expand_geography_call, mark_geography_conditions};
 use super::number_origins::{Origin, Origins};
 use super::overflow::check_overflow;
 use super::recursive_types::choose_recursive_types;
@@ -99,7 +99,8 @@ impl Binder {
 
     fn bind_nodes(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let prepare_node = |node| {
-            let node = unify_branches(node, &self.origins.borrow())?.data;
+            let mut node = unify_branches(node, &self.origins.borrow())?.data;
+            mark_geography_conditions(&mut node);
             self.origins.replace_with(|origins| origins.for_inputs(&node.inputs()));
             // Its schema is recomputed, since the types of a work table below it may have changed.
             Ok(Transformed::yes(node))

@@ -18,7 +18,7 @@ use restow_types::{ColumnId, ColumnType, Value, serialize};
 
 use super::expression::convert_comparison_operator;
 use super::floats::canonicalize_operands;
-use super::functions::{BIN_TIME, TRUNCATE_TIME};
+use super::functions::{BIN_TIME, TRUNCATE_TIME, find_epoch_nanoseconds};
 use super::geography::find_region;
 use super::lookup::find_lookup;
 use super::node_functions::{Operation, Step, install_scan_functions};
@@ -318,8 +318,7 @@ impl<'a> ExpressionConverter<'a> {
             ) => {
                 let origin_ns = match origin.first() {
                     None => 0,
-                    Some(Expr::Literal(ScalarValue::TimestampNanosecond(origin, _), _)) => (*origin)?,
-                    Some(_) => return None,
+                    Some(origin) => find_epoch_nanoseconds(origin.as_literal()?)?,
                 };
                 (
                     create_time_bucket(

@@ -12,8 +12,8 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, internal_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-    cast, lit,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
+    ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 use restow_scan::{EARTH_RADIUS_M, Point, Region};
 
@@ -30,10 +30,12 @@ const FUNCTIONS: [(&str, &[&str]); 3] = [
 const MARGIN_DEGREES: f64 = 1e-6;
 
 /// A function that only exists until [`expand_geography_call`] replaces its calls.
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct GeographyFunction {
     name: &'static str,
     parameters: &'static [&'static str],
+    /// Whether the call decides on a row, so that false and null have the same effect.
+    is_condition: bool,
     signature: Signature,
 }
 
@@ -54,8 +56,13 @@ struct Bounds {
 pub(super) fn create_geography_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
     FUNCTIONS.into_iter().map(|(name, parameters)| {
         Arc::new(
-            GeographyFunction { name, parameters, signature: Signature::variadic_any(Volatility::Immutable) }
-                .into(),
+            GeographyFunction {
+                name,
+                parameters,
+                is_condition: false,
+                signature: Signature::variadic_any(Volatility::Immutable),
+            }
+            .into(),
         )
     })
 }
@@ -63,6 +70,28 @@ pub(super) fn create_geography_functions() -> impl Iterator<Item = Arc<ScalarUDF
 /// Returns the region of a call that [`expand_geography_call`] created.
 pub(super) fn find_region(call: &ScalarFunction) -> Option<&Region> {
     call.func.inner().downcast_ref::<RegionTest>().map(|test| &test.region)
+}
+
+/// Marks the calls that only `AND` and `OR` separate from the condition of a filter or a join.
+pub(super) fn mark_geography_conditions(plan: &mut LogicalPlan) {
+    let mut pending = match plan {
+        LogicalPlan::Filter(node) => vec![&mut node.predicate],
+        LogicalPlan::Join(node) if !node.null_aware => node.filter.iter_mut().collect(),
+        _ => return,
+    };
+    while let Some(expr) = pending.pop() {
+        match expr {
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right }) => {
+                pending.extend([&mut **left, &mut **right])
+            }
+            Expr::ScalarFunction(call) => {
+                if let Some(function) = call.func.inner().downcast_ref::<GeographyFunction>() {
+                    call.func = Arc::new(GeographyFunction { is_condition: true, ..function.clone() }.into());
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Returns `None` unless `expr` calls a geography function. `evaluate` returns the value of a constant.
@@ -102,7 +131,7 @@ pub(super) fn expand_geography_call(
             let east = get_number(4, -180.0, 180.0)?;
             let bounds =
                 Bounds { west: corner.lon, south: corner.lat, east, north: get_number(5, corner.lat, 90.0)? };
-            return Ok(Some(bounds.create_predicate(lon, lat)));
+            return Ok(Some(bounds.create_predicate(lon, lat, function.is_condition)));
         }
         "within_radius" => {
             // A `REAL` stands for the number that it was written as, and the center is rounded to it as in a comparison.
@@ -130,7 +159,7 @@ pub(super) fn expand_geography_call(
         false => cast(value.clone(), DataType::Float64),
     };
     let coordinates = [lon, lat].map(convert_coordinate).to_vec();
-    let ranges = Bounds::for_region(&region).create_predicate(lon, lat);
+    let ranges = Bounds::for_region(&region).create_predicate(lon, lat, function.is_condition);
     let test = ScalarUDF::from(RegionTest { region, signature: Signature::any(2, Volatility::Immutable) });
     Ok(Some(ranges.and(test.call(coordinates))))
 }
@@ -166,8 +195,9 @@ impl Bounds {
         Self { west, south: bounds.south.max(-90.0), east, north: bounds.north.min(90.0) }
     }
 
-    /// The longitudes 180 and -180 are one meridian.
-    fn create_predicate(&self, lon: &Expr, lat: &Expr) -> Expr {
+    /// The longitudes 180 and -180 are one meridian. The result is null if a coordinate is, unless `is_condition`
+    /// allows plain ranges, which prune best.
+    fn create_predicate(&self, lon: &Expr, lat: &Expr, is_condition: bool) -> Expr {
         let create_range = |value: &Expr, low: f64, high: f64| value.clone().between(lit(low), lit(high));
         let (west, east) = match (self.west, self.east) {
             (-180.0, east) if east < 180.0 => (180.0, east),
@@ -179,7 +209,12 @@ impl Bounds {
         } else {
             create_range(lon, west, 180.0).or(create_range(lon, -180.0, east))
         };
-        longitudes.and(create_range(lat, self.south, self.north))
+        let latitudes = create_range(lat, self.south, self.north);
+        if is_condition {
+            return longitudes.and(latitudes);
+        }
+        let lacks_only_longitude = lon.clone().is_null().and(lat.clone().is_not_null());
+        longitudes.or(lat.clone().is_null()).and(latitudes.or(lacks_only_longitude))
     }
 }
 

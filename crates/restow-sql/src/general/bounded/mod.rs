@@ -15,6 +15,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
+use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
 
 pub(super) use self::batches::{bound_batches, coalesce_batches, measure_widest_row};
@@ -102,6 +103,10 @@ pub(super) fn bound_operation(expr: Expr, schema: &DFSchema) -> Result<Transform
             claims_order
                 || has_variable_size(&expr, schema)
                 || FRAME_READING_AGGREGATES.contains(&call.fun.name())
+                || windows::skips_null_rows(
+                    call.fun.name(),
+                    call.params.null_treatment == Some(NullTreatment::IgnoreNulls),
+                )
         }
         _ => is_string_operator(&expr),
     };

@@ -44,7 +44,29 @@ struct BoundedAccumulator {
 struct BoundedWindow(Arc<WindowUDF>);
 
 #[derive(Debug)]
-struct BoundedEvaluator(Box<dyn PartitionEvaluator>, ResultCounter);
+struct BoundedEvaluator(Box<dyn PartitionEvaluator>, ResultCounter, Option<TrailingNulls>);
+
+/// `lead` with `IGNORE NULLS` would search all the nulls at the end of a partition again for each row.
+#[derive(Debug, Default)]
+struct TrailingNulls {
+    /// The latest input, and the index after its last value.
+    values: Option<(ArrayRef, usize)>,
+}
+
+impl TrailingNulls {
+    fn shorten_range(&mut self, values: &ArrayRef, range: &Range<usize>) -> Range<usize> {
+        self.values.take_if(|(known, _)| !Arc::ptr_eq(known, values));
+        let (_, end) = self.values.get_or_insert_with(|| {
+            let null_count = (0..values.len()).rev().take_while(|row| values.is_null(*row)).count();
+            (values.clone(), values.len() - null_count)
+        });
+        range.start..range.end.min((*end).max(range.start + 1))
+    }
+}
+
+pub(super) fn skips_null_rows(name: &str, ignores_nulls: bool) -> bool {
+    ignores_nulls && matches!(name, "lag" | "lead")
+}
 
 /// Sums the results of the current batch.
 #[derive(Debug, Default)]
@@ -193,16 +215,17 @@ impl WindowUDFImpl for BoundedWindow {
     }
 
     fn partition_evaluator(&self, arguments: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        Ok(Box::new(BoundedEvaluator(
-            self.0.partition_evaluator_factory(arguments)?,
-            ResultCounter::default(),
-        )))
+        let skips_nulls = skips_null_rows(self.name(), arguments.ignore_nulls());
+        let evaluator = self.0.partition_evaluator_factory(arguments)?;
+        let trailing_nulls = (skips_nulls && !evaluator.is_causal()).then(TrailingNulls::default);
+        Ok(Box::new(BoundedEvaluator(evaluator, ResultCounter::default(), trailing_nulls)))
     }
 }
 
 impl PartitionEvaluator for BoundedEvaluator {
     fn evaluate(&mut self, values: &[ArrayRef], range: &Range<usize>) -> Result<ScalarValue> {
-        self.1.charge_result(self.0.evaluate(values, range)?, 1)
+        let range = self.2.as_mut().map_or(range.clone(), |nulls| nulls.shorten_range(&values[0], range));
+        self.1.charge_result(self.0.evaluate(values, &range)?, 1)
     }
 
     fn evaluate_all(&mut self, values: &[ArrayRef], row_count: usize) -> Result<ArrayRef> {

@@ -34,7 +34,7 @@ pub(super) use self::numbers::{
 pub(super) use self::patterns::{FOLD_CASE, LIKE_PATTERN, REPLACEMENT_PATTERN, TIME_PATTERN};
 pub(super) use self::time::{
     ADD_INTERVAL, BIN_TIME, Calendar, EPOCH_NANOSECONDS, INTERVAL_LENGTH, INTERVAL_SECONDS, SCALE_INTERVAL,
-    TO_INTERVAL, TRUNCATE_TIME, get_counts, has_nanoseconds, normalize_intervals,
+    TO_INTERVAL, TRUNCATE_TIME, find_epoch_nanoseconds, get_counts, has_nanoseconds, normalize_intervals,
 };
 pub(super) use self::time_conversions::{FORMAT_TIME, FROM_LOCAL_TIME, PARSE_TIME, TO_LOCAL_TIME};
 pub(super) use self::wrapper::wrap_faulty_function;

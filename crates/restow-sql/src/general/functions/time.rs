@@ -12,7 +12,7 @@ use arrow::datatypes::{
     DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
 };
 use chrono::{DateTime, Datelike, Days, Months, NaiveDate, NaiveDateTime, TimeDelta};
-use datafusion::common::{DataFusionError, Result, exec_datafusion_err, exec_err, internal_err};
+use datafusion::common::{DataFusionError, Result, ScalarValue, exec_datafusion_err, exec_err, internal_err};
 use datafusion::logical_expr::ScalarUDF;
 use restow_types::get_nanoseconds_per_unit;
 
@@ -22,7 +22,7 @@ use crate::time_zone::{find_local_offset, get_offset};
 
 /// `AddInterval(timestamp, interval)` adds months and days in the timestamp's zone.
 pub(in crate::general) const ADD_INTERVAL: &str = "AddInterval";
-/// `date_bin(width, timestamp[, origin])` for a width without months. The origin is in nanoseconds.
+/// `date_bin(width, timestamp[, origin])`. Months are those of the timestamp's zone.
 pub(in crate::general) const BIN_TIME: &str = "BinTime";
 /// The nanoseconds from the Unix epoch to a date or a timestamp, as a decimal, which holds them for every year.
 pub(in crate::general) const EPOCH_NANOSECONDS: &str = "EpochNanoseconds";
@@ -75,6 +75,12 @@ pub(in crate::general) fn has_nanoseconds(text: &str) -> bool {
 /// Returns the numbers of units in timestamps or durations.
 pub(in crate::general) fn get_counts(array: &dyn Array) -> Result<Int64Array> {
     Ok(cast(array, &DataType::Int64)?.as_primitive::<Int64Type>().clone())
+}
+
+/// Returns `None` unless `value` is a timestamp that nanoseconds can hold.
+pub(in crate::general) fn find_epoch_nanoseconds(value: &ScalarValue) -> Option<i64> {
+    let DataType::Timestamp(unit, _) = value.data_type() else { return None };
+    get_counts(&value.to_array().ok()?).ok()?.iter().next()??.checked_mul(get_nanoseconds_per_unit(unit))
 }
 
 /// The inverse of [`get_counts`].
@@ -134,16 +140,21 @@ impl Calendar {
     pub fn add_interval(&self, count: i64, interval: IntervalMonthDayNano) -> Option<i64> {
         let mut instant = i128::from(count) * self.unit_ns;
         if interval.months != 0 || interval.days != 0 {
-            let time = self.get_local_time(count)?.0;
-            let months = Months::new(interval.months.unsigned_abs());
-            let time = if interval.months < 0 {
-                time.checked_sub_months(months)
-            } else {
-                time.checked_add_months(months)
-            };
+            let time = add_months(self.get_local_time(count)?.0, interval.months);
             instant = self.find_instant(time?.checked_add_signed(TimeDelta::days(interval.days.into()))?)?;
         }
         self.count_units(instant + i128::from(interval.nanoseconds))
+    }
+
+    /// Returns the latest time up to `count` that lies a multiple of `width_months` from the local time `origin`.
+    fn bin_by_months(&self, count: i64, width_months: i32, origin: NaiveDateTime) -> Option<i64> {
+        let time = self.get_local_time(count)?.0;
+        let distance = (time.year() - origin.year()) * 12 + time.month() as i32 - origin.month() as i32;
+        let months = distance.checked_sub(distance.rem_euclid(width_months))?;
+        let find_start = |months| self.count_units(self.find_instant(add_months(origin, months)?)?);
+        find_start(months)
+            .filter(|start| *start <= count)
+            .or_else(|| find_start(months.checked_sub(width_months)?))
     }
 
     /// Truncates the local time to a multiple of `width_ns`, which divides an hour, and keeps its offset.
@@ -158,6 +169,12 @@ impl Calendar {
     fn truncate_to_date(&self, count: i64, truncate: fn(NaiveDate) -> Option<NaiveDate>) -> Option<i64> {
         self.count_units(self.find_instant(truncate(self.get_local_time(count)?.0.date())?.into())?)
     }
+}
+
+/// A day that the resulting month lacks becomes its last.
+fn add_months(time: NaiveDateTime, month_count: i32) -> Option<NaiveDateTime> {
+    let months = Months::new(month_count.unsigned_abs());
+    if month_count < 0 { time.checked_sub_months(months) } else { time.checked_add_months(months) }
 }
 
 fn add_intervals(arguments: &[ArrayRef], data_type: &DataType) -> Result<ArrayRef> {
@@ -179,13 +196,27 @@ fn bin_times(arguments: &[ArrayRef], data_type: &DataType) -> Result<ArrayRef> {
     let origins = arguments
         .get(2)
         .map_or_else(|| Ok(Int64Array::from_value(0, counts.len())), |origins| get_counts(origins))?;
+    let origin_calendar = arguments
+        .get(2)
+        .map_or(Ok(Calendar { unit_ns: 1, zone: None }), |origins| Calendar::new(origins.data_type()))?;
     let bin_time = |((width, count), origin): ((IntervalMonthDayNano, i64), i64)| {
+        if let IntervalMonthDayNano { months: months @ 1.., days: 0, nanoseconds: 0 } = width {
+            let origin = origin_calendar.get_local_time(origin);
+            return origin
+                .and_then(|(origin, _)| calendar.bin_by_months(count, months, origin))
+                .ok_or_else(create_range_error);
+        }
         let Some(width_ns @ 1..) = get_interval_nanoseconds(width) else {
-            return exec_err!("the width of date_bin must be positive, and a constant if it has months");
+            return exec_err!(
+                "the width of date_bin must be positive, and have either months or shorter units"
+            );
         };
         let instant = i128::from(count) * calendar.unit_ns;
         calendar
-            .count_units(instant - (instant - i128::from(origin)).rem_euclid(width_ns.into()))
+            .count_units(
+                instant
+                    - (instant - i128::from(origin) * origin_calendar.unit_ns).rem_euclid(width_ns.into()),
+            )
             .ok_or_else(create_range_error)
     };
     let widths = convert_to_intervals(&arguments[0])?;

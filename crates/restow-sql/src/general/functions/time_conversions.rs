@@ -119,7 +119,7 @@ fn parse_time(text: &str, pattern: &str) -> Option<DateTime<Utc>> {
     let (text, pattern, zone) = match pattern.trim_end().strip_suffix(" %Z") {
         Some(pattern) => {
             let (text, name) = text.trim_end().rsplit_once(' ')?;
-            (text, pattern, Some(name.parse().ok()?))
+            (text, pattern, Some(restow_types::parse_time_zone(name).ok()?))
         }
         None if pattern.contains("%Z") => return None,
         None => (text, pattern, None),

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{JoinType, Result, ScalarValue, Spans, plan_err};
+use datafusion::common::{DFSchema, JoinType, Result, ScalarValue, Spans, plan_err};
+use datafusion::functions::expr_fn::nullif;
 use datafusion::functions_aggregate::expr_fn::{bool_or, count, first_value, max, min};
 use datafusion::logical_expr::expr::SetQuantifier;
-use datafusion::logical_expr::utils::conjunction;
+use datafusion::logical_expr::utils::{conjunction, disjunction};
 use datafusion::logical_expr::{
-    Aggregate, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery, binary_expr,
-    case, lit, when,
+    Aggregate, Expr, ExprSchemable, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, Subquery,
+    binary_expr, case, lit, when,
 };
 
 use super::correlation::split_select_list;
@@ -35,6 +36,9 @@ struct Membership {
     operator: Operator,
     is_negated: bool,
 }
+
+/// Makes a join's condition from the comparison, its subjects and the subquery's values.
+type AdaptComparison = fn(Expr, &[Expr], &[Expr]) -> Expr;
 
 impl OuterRows {
     pub fn new(plan: LogicalPlan) -> Self {
@@ -89,14 +93,24 @@ impl Membership {
         }
     }
 
-    /// Returns whether the least or the greatest value of the subquery decides the test.
-    fn is_decided_by_extreme(&self) -> bool {
-        use Operator::{Gt, GtEq, Lt, LtEq};
-        matches!(self.operator, Lt | LtEq | Gt | GtEq) && {
+    /// Returns whether the least and the greatest value of the subquery decide the test.
+    fn is_decided_by_extreme(&self, outer_schema: &DFSchema) -> bool {
+        use Operator::{Gt, GtEq, Lt, LtEq, NotEq};
+        matches!(self.operator, Lt | LtEq | Gt | GtEq | NotEq) && {
             let data_type = self.subquery.schema().field(0).data_type();
-            data_type.is_numeric() || data_type.is_temporal()
+            // Beside another type, text is converted, and has another order.
+            let is_compared_as_text =
+                || self.subjects[0].get_type(outer_schema).is_ok_and(|it| it.is_string());
+            data_type.is_numeric()
+                || data_type.is_temporal()
+                || data_type.is_string() && is_compared_as_text()
         }
     }
+}
+
+/// Returns whether any of `values` is null.
+fn test_any_null(values: &[Expr]) -> Expr {
+    disjunction(values.iter().cloned().map(Expr::is_null)).unwrap_or(lit(false))
 }
 
 impl Rewriter {
@@ -105,7 +119,7 @@ impl Rewriter {
         if let Some(test) = Membership::from_expression(&conjunct)?
             && !test.subjects.iter().any(needs_join)
             && !test.subjects.iter().any(contains_random)
-            && !test.is_decided_by_extreme()
+            && !test.is_decided_by_extreme(rows.plan.schema())
             && if test.subjects.is_empty() {
                 !list_outer_columns(&test.subquery).is_empty()
             } else {
@@ -113,7 +127,7 @@ impl Rewriter {
             }
         {
             let join_type = if test.is_negated { JoinType::LeftAnti } else { JoinType::LeftSemi };
-            return self.join_matches(rows, &test, join_type, |comparison| comparison);
+            return self.join_matches(rows, &test, join_type, |comparison, _, _| comparison);
         }
         let predicate = self.replace_subqueries(rows, conjunct)?;
         rows.plan = add_filter(std::mem::take(&mut rows.plan), [predicate])?;
@@ -153,20 +167,28 @@ impl Rewriter {
         let subquery = &test.subquery;
         let [subject, other_subjects @ ..] = test.subjects.as_slice() else {
             if !list_outer_columns(subquery).is_empty() {
-                return self.mark_matches(rows, test, |comparison| comparison);
+                return self.mark_matches(rows, test, |comparison, _, _| comparison);
             }
             let first_row =
                 LogicalPlanBuilder::from(project_plan(subquery.clone(), [lit(true)])?).limit(0, Some(1))?;
             return Ok(self.evaluate_scalar(rows, &first_row.build()?)?.is_not_null());
         };
         let column = list_columns(subquery.schema()).swap_remove(0);
-        let has_match = if test.is_decided_by_extreme() {
-            let is_above = matches!(test.operator, Operator::Gt | Operator::GtEq);
-            let call = if is_above { min(column.clone()) } else { max(column.clone()) };
-            let extreme = self.evaluate_scalar(rows, &aggregate_plan(subquery.clone(), vec![call])?)?;
-            binary_expr(subject.clone(), test.operator, extreme)
+        let has_match = if test.is_decided_by_extreme(rows.plan.schema()) {
+            let calls = match test.operator {
+                Operator::Gt | Operator::GtEq => vec![min(column.clone())],
+                Operator::Lt | Operator::LtEq => vec![max(column.clone())],
+                _ => vec![min(column.clone()), max(column.clone())],
+            };
+            let mut comparisons = Vec::new();
+            for call in calls {
+                let input = if comparisons.is_empty() { subquery.clone() } else { self.copy_plan(subquery)? };
+                let extreme = self.evaluate_scalar(rows, &aggregate_plan(input, vec![call])?)?;
+                comparisons.push(binary_expr(subject.clone(), test.operator, extreme));
+            }
+            disjunction(comparisons).unwrap_or(lit(false))
         } else {
-            self.mark_matches(rows, test, |comparison| comparison)?
+            self.mark_matches(rows, test, |comparison, _, _| comparison)?
         };
         let copy = self.copy_plan(subquery)?;
         let is_unknown = if other_subjects.is_empty() {
@@ -175,17 +197,24 @@ impl Rewriter {
                 self.evaluate_scalar(rows, &aggregate_plan(copy, vec![bool_or(column.is_null())])?)?;
             case(has_null).when(lit(true), lit(true)).when(lit(false), subject.clone().is_null()).end()?
         } else {
-            self.mark_matches(rows, test, Expr::is_null)?
+            // Only a pair with a null is unknown. These equalities are keys by which a hash join finds such pairs.
+            let has_one_null_side = self.mark_matches(rows, test, |comparison, subjects, values| {
+                test_any_null(subjects).eq(!test_any_null(values)).and(comparison.is_null())
+            })?;
+            has_one_null_side.or(self.mark_matches(rows, test, |comparison, subjects, values| {
+                let subject_key = nullif(test_any_null(subjects), lit(false));
+                subject_key.eq(test_any_null(values)).and(comparison.is_null())
+            })?)
         };
         when(has_match, lit(true)).when(is_unknown, lit(ScalarValue::Boolean(None))).otherwise(lit(false))
     }
 
-    /// Returns whether `adapt(comparison)` is true for any row of the subquery.
+    /// Returns whether the adapted comparison is true for any row of the subquery.
     fn mark_matches(
         &mut self,
         rows: &mut OuterRows,
         test: &Membership,
-        adapt: fn(Expr) -> Expr,
+        adapt: AdaptComparison,
     ) -> Result<Expr> {
         self.join_matches(rows, test, JoinType::LeftMark, adapt)?;
         let schema = rows.plan.schema();
@@ -197,7 +226,7 @@ impl Rewriter {
         rows: &mut OuterRows,
         test: &Membership,
         join_type: JoinType,
-        adapt: fn(Expr) -> Expr,
+        adapt: AdaptComparison,
     ) -> Result<()> {
         let (subquery, values) = if test.subjects.is_empty() {
             (test.subquery.clone(), Vec::new())
@@ -206,13 +235,18 @@ impl Rewriter {
         };
         let correlation = self.correlate_rows(subquery, &rows.source)?;
         let input = self.create_join_input(correlation, values)?;
-        let pairs = test.subjects.iter().cloned().zip(input.values);
+        let pairs = test.subjects.iter().cloned().zip(input.values.iter().cloned());
         let comparison =
             conjunction(pairs.map(|(subject, value)| binary_expr(subject, test.operator, value)));
         rows.join(
             input.rows,
             join_type,
-            conjunction(input.condition.into_iter().chain(comparison.map(adapt))),
+            conjunction(
+                input
+                    .condition
+                    .into_iter()
+                    .chain(comparison.map(|it| adapt(it, &test.subjects, &input.values))),
+            ),
         )
     }
 
