@@ -38,8 +38,8 @@ That case failed in 5 of 5 runs before the random gap, 3 of them with this loss,
 history had more than two fences for each second until the newer one began. A log without a quorum still continues from its longest replica if
 as many survivors have that history as the other.
 
-**Still open**, and reproduced: a lost history can [win a log's election](open-lost-snapshot-replaces-newer-log.md),
-[have a forced recovery of its own](open-lost-recovery-replaces-newer-rows.md), or [reuse expired ids](open-lost-expiry-blocks-reused-id.md).
+**Still open**, and reproduced: a lost history can [win a log's election](lost-snapshot-replaces-newer-log.md),
+[have a forced recovery of its own](lost-recovery-replaces-newer-rows.md), or [reuse expired ids](lost-expiry-blocks-reused-id.md).
 
 **Tests.** `a_voter_whose_lost_history_has_more_fences_replaces_no_newer_rows`, `a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows`,
 `a_node_that_is_neither_a_holder_nor_a_member_wins_no_election`, and the unit tests of `diverged_logs.rs`. The second replaces an expected failure

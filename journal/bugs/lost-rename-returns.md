@@ -12,7 +12,7 @@ The report names no rename.
 restates in the inventory each one that a node's copy contradicts. The adopting command is unchanged, so old logs replay as before.
 
 **What remains.** Without that quorum the survivors may be stale, so the nodes' renames still apply. The estimate, unlike the final report, can show a lost name.
-[Restarts](open-restarts-apply-lost-renames.md) also remove the quorum, and a node can [keep a lost name](open-node-keeps-lost-rename.md).
+[Restarts](restarts-apply-lost-renames.md) also remove the quorum, and a node can [keep a lost name](node-keeps-lost-rename.md).
 
 **Test.** `a_recovery_applies_no_rename_of_a_lost_history`, which was an expected failure.
 `a_lost_rename_stays_lost_without_a_quorum_of_the_later_history` is expected to fail.

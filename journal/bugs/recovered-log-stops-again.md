@@ -1,6 +1,6 @@
 # A log stopped again just after its forced recovery
 
-**Found by** the model that fixed the [return of lost containers](open-lost-containers-return.md), in the logs of that test.
+**Found by** the model that fixed the [return of lost containers](lost-containers-return.md), in the logs of that test.
 
 **Symptom.** A second after its forced recovery, a table's log reported lost commits again. The running command forced it a second time.
 

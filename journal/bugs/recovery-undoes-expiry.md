@@ -1,6 +1,6 @@
 # A recovery brings back containers whose expiry some survivors know
 
-**Open, after a fix that was undone.**
+**Fixed** with [incarnations](../incarnations.md).
 
 **Found by** a model that had not written the code (the operator's tools). It was a regression of [an earlier fix](release-of-reused-container-id.md).
 
@@ -21,7 +21,11 @@ its placement, and returning rows are the smaller harm, so the attempt was undon
 **Rejected.** Comparing only the origins: a container that was open on the old disks has the same origin, and can have taken appends since.
 Inferring an expiry from that of a later container would delete rows on a guess, since a recovery also releases containers.
 
-A node that knew the expiry [keeps its replica](returned-container-loses-replica.md) of such a container.
+**Fix.** A node with a release of a lost history now quarantines it before it takes part in anything. So every release that a recovery sees is
+of its own history, and it applies them all. Nodes store their releases, so that a restart does not forget one.
 
-**Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows` and `an_expiry_that_no_survivor_knows_stays_in_effect` are
-expected to fail.
+**What remains.** An expiry that no survivor has learned is lost like any other entry of the directory. Nothing that survives differs from a
+cluster without it.
+
+**Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows`, and the same for a restarted node.
+`an_expiry_that_no_survivor_knows_stays_in_effect` is expected to fail.

@@ -19,17 +19,6 @@ impl Client {
         lost_nodes: &[NodeId],
         scope: RecoveryScope,
     ) -> Result<RecoveryReport> {
-        self.recover_cluster_with_drops(lost_nodes, scope, Vec::new()).await
-    }
-
-    /// Like [`Self::recover_cluster`], which fails with `InvalidInput` if it would repeat the lost drop of a table that
-    /// may have taken appends since. This drops such a table if `confirmed_drops` has its name.
-    pub async fn recover_cluster_with_drops(
-        &self,
-        lost_nodes: &[NodeId],
-        scope: RecoveryScope,
-        confirmed_drops: Vec<String>,
-    ) -> Result<RecoveryReport> {
         let live_nodes = self.list_live_nodes(lost_nodes).await?;
         // Every caller chooses the same node, which runs one recovery at a time.
         let coordinator = *live_nodes.iter().min().ok_or_else(|| {
@@ -37,7 +26,7 @@ impl Client {
                 "every node of the cluster file is named as lost; add a surviving node to the file",
             )
         })?;
-        let request = RecoverCluster { scope, live_nodes, lost_nodes: lost_nodes.to_vec(), confirmed_drops };
+        let request = RecoverCluster { scope, live_nodes, lost_nodes: lost_nodes.to_vec() };
         let call = async { Ok(self.get_pool().call(coordinator, &request).await) };
         match self.run_until_deadline(call).await {
             Ok(result) if scope == RecoveryScope::Cluster => Ok(self.salvage_containers(result?).await),

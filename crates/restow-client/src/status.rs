@@ -169,6 +169,7 @@ impl NodeReport {
                 .chain(self.link_problems.iter().cloned())
                 .chain(disk_problems)
                 .chain(replica_problems)
+                .chain(status.into_iter().flat_map(|status| status.history_problems.clone()))
                 .chain(status.into_iter().flat_map(|status| status.overloads.clone()))
                 .collect(),
         }

@@ -16,7 +16,6 @@ pub type RequestId = u64;
 pub enum Request {
     Propose { command: Bytes, required_term: Option<u64> },
     ReadBarrier,
-    ConfirmCommit(LogPosition),
     StoreCheckpoint,
     RewriteCheckpoint,
     TransferLeadership(NodeId),

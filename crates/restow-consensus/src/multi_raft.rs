@@ -237,6 +237,10 @@ impl<M: StateMachine> MultiRaft<M> {
         self.change_replica(group_id, |replica| replica.receive_observation(position));
     }
 
+    pub fn confirm_incarnation(&mut self, group_id: GroupId) {
+        self.change_replica(group_id, Replica::confirm_incarnation);
+    }
+
     pub fn report_divergence(&mut self, group_id: GroupId, term: u64) {
         self.change_replica(group_id, |replica| replica.report_divergence(term));
     }

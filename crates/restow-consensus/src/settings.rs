@@ -28,8 +28,6 @@ pub const PING_TICKS: u32 = 40;
 pub const WITNESS_DELAY_TICKS: u32 = 8;
 /// Replicas that have restarted on recent disks wait this long for a silent voter, which may be restarting too.
 pub const RECENT_DISK_WAIT_TICKS: u64 = 40;
-/// Replicas that continue without a silent voter skip this many terms, so that they reuse none that only it remembers.
-pub const UNCONFIRMED_TERM_GAP: u64 = 1 << 16;
 pub const READ_TIMEOUT_TICKS: u32 = 40;
 pub const REQUEST_TIMEOUT_TICKS: u32 = 100;
 /// A snapshot transfer without progress is restarted after this long, and dropped after five times as long.

@@ -13,30 +13,19 @@ pub struct Checkpoint {
     pub membership: Membership,
     /// The result of [`StateMachine::create_snapshot`].
     pub state: Bytes,
-    /// The last entry of each of the latest terms before that of `position`, oldest first. A group with a witness has none.
-    pub term_ends: Vec<LogPosition>,
 }
 
 impl Record for Checkpoint {
     const NAME: &'static str = "the checkpoint";
-    type V1 = CheckpointV2;
+    type V1 = Self;
 
     fn deserialize_v2(body: &[u8]) -> Result<Self> {
-        deserialize::<CheckpointV2>(body).map(Into::into)
+        deserialize(body)
     }
-}
 
-/// Format version 1 has the same encoding.
-#[derive(Serialize, Deserialize)]
-pub struct CheckpointV2 {
-    position: LogPosition,
-    membership: Membership,
-    state: Bytes,
-}
-
-impl From<CheckpointV2> for Checkpoint {
-    fn from(CheckpointV2 { position, membership, state }: CheckpointV2) -> Self {
-        Self { position, membership, state, term_ends: Vec::new() }
+    /// Version 3 also has the last position of each of the latest terms.
+    fn deserialize_v3(body: &[u8]) -> Result<Self> {
+        deserialize::<(Self, Vec<LogPosition>)>(body).map(|(checkpoint, _)| checkpoint)
     }
 }
 

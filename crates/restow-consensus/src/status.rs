@@ -76,8 +76,9 @@ pub enum NonVotingReason {
     MajorityCorrupt { corrupt: Vec<NodeId> },
     /// The log ends before `min_log_position`, the best position among the peers.
     CatchingUp { min_log_position: LogPosition },
-    /// A majority has restarted, so the embedder must call [`GroupHandle::report_observation`](crate::GroupHandle).
-    AwaitingObservers,
+    /// A majority has restarted, so the embedder must call [`GroupHandle::confirm_incarnation`](crate::GroupHandle).
+    /// The log ends at `last`, and `replicas` have answered this one, itself included.
+    AwaitingIncarnation { last: LogPosition, replicas: Vec<NodeId> },
     /// The group has continued without acknowledged commits.
     Diverged,
 }
@@ -95,7 +96,7 @@ impl fmt::Display for NonVotingReason {
                     "most replicas restarted, and wait for the table's log to confirm their commits"
                 )
             }
-            Self::AwaitingObservers => {
+            Self::AwaitingIncarnation { .. } => {
                 write!(
                     formatter,
                     "most replicas restarted, and wait for other nodes to confirm their commits"
@@ -141,19 +142,8 @@ pub struct GroupStatus {
     /// The applied membership.
     pub membership: Membership,
     pub non_voting_reason: Option<NonVotingReason>,
-    /// Whether the replica may vote, or could until [`NonVotingReason::Diverged`] stopped it. Its log then has every
-    /// entry that it has acknowledged.
-    pub has_passed_gate: bool,
     /// Why the replica accepts no writes: a failed write to the log store, or a state that cannot be restored.
     pub failure: Option<String>,
     /// Whether the replica hears its leader and has still not stored what was committed 5 seconds ago.
     pub is_lagging: bool,
-}
-
-impl GroupStatus {
-    /// Returns whether a log without observers has ever continued after a restart of a majority or a forced recovery.
-    /// Every disk may then have been an old copy, so the counters in its state may repeat lost values.
-    pub fn may_have_lost_entries(&self) -> bool {
-        self.term >= crate::settings::UNCONFIRMED_TERM_GAP
-    }
 }

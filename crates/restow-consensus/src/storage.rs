@@ -57,12 +57,29 @@ pub struct LogHeader {
 }
 
 /// A replica's part of the log store.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StoredGroup {
     pub header: LogHeader,
     /// The entries after `header.start`.
     pub entries: Vec<Entry>,
     pub checkpoint: Option<Checkpoint>,
+}
+
+impl Record for StoredGroup {
+    const NAME: &'static str = "the copy of a Raft log";
+    type V1 = Self;
+}
+
+impl StoredGroup {
+    /// Returns the position of the entry at `index`, or the nearest one that the log has.
+    pub fn get_position(&self, index: u64) -> LogPosition {
+        let start = self.header.start;
+        let entries = &self.entries[..self.entries.len().min(index.saturating_sub(start.index) as usize)];
+        entries.last().map_or(start, |entry| LogPosition {
+            term: entry.term,
+            index: start.index + entries.len() as u64,
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default)]

@@ -4,6 +4,7 @@ pub mod container;
 pub mod directory;
 pub mod exchange;
 pub mod global_index;
+pub mod history;
 pub mod index_feed;
 pub mod index_shuffle;
 pub mod index_verification;

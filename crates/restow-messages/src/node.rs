@@ -133,6 +133,8 @@ pub struct NodeStatus {
     pub queue: QueueStatus,
     /// Describes each container that the node leads and that rejects appends until its merges catch up.
     pub overloads: Vec<String>,
+    /// Describes the data that the node has quarantined, and the peers that it rejects for their histories.
+    pub history_problems: Vec<String>,
     /// By method, the requests that the process has handled.
     pub request_counts: BTreeMap<String, u64>,
 }

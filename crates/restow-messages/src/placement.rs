@@ -195,15 +195,6 @@ pub struct SurvivingReplica {
     pub last_position: LogPosition,
     /// What the replica of a container has applied.
     pub container: Option<ContainerPosition>,
-    /// Present for a replica of a log that has stopped because the log has lost acknowledged commits.
-    pub divergence: Option<DivergedReplica>,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct DivergedReplica {
-    pub applied_position: LogPosition,
-    /// Whether the replica could vote when it stopped.
-    pub has_passed_gate: bool,
 }
 
 impl Request for PreviewRecovery {
@@ -226,10 +217,6 @@ pub struct ForceRecovery {
     /// The nodes whose inventories the recovered group takes over.
     pub live_nodes: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
-    /// The directory adopts no container of these tables from this id on, since those are of a lost history.
-    pub container_id_limits: std::collections::BTreeMap<restow_types::TableId, restow_types::ContainerId>,
-    /// Whether a quorum has continued from old disks with this replica, so that what its log lacks is of a lost history.
-    pub has_continued: bool,
 }
 
 impl Request for ForceRecovery {

@@ -6,12 +6,11 @@ use restow_types::container::{AppendRecord, CommitId, ContainerDefinition};
 use restow_types::directory::{Assignment, NodeInfo, Placement, RenameList, TokenDelta, Topology};
 use restow_types::table::{ContainerPosition, Publication};
 use restow_types::{
-    BlockId, ColumnId, ColumnType, ContainerId, ContainerKey, ContainerVersion, Error, GroupId, Lineage,
-    LogPosition, NodeId, TableId,
+    BlockId, ColumnId, ColumnType, ContainerKey, ContainerVersion, Error, GroupId, LogPosition, NodeId,
+    TableId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::table::TableLogPosition;
 use crate::{Access, Channel, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,8 +29,6 @@ pub struct RecoverCluster {
     /// Every node that is neither lost nor removed.
     pub live_nodes: Vec<NodeId>,
     pub lost_nodes: Vec<NodeId>,
-    /// The names of the tables whose lost drops the recovery may repeat; see [`GroupLoss::needs_drop_confirmation`].
-    pub confirmed_drops: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -62,13 +59,6 @@ pub struct GroupLoss {
     pub lost_blocks: Vec<LostBlock>,
     /// The nodes that know of a drop of the table, which the others still hold. The recovery repeats that drop.
     pub dropping_nodes: Vec<NodeId>,
-    /// Whether the table may have taken appends since that drop was lost. The recovery is then rejected, unless
-    /// [`RecoverCluster::confirmed_drops`] names the table.
-    pub needs_drop_confirmation: bool,
-    /// Whether the table's log has continued from old disks, so that appends which it had lost may return.
-    pub has_lost_history: bool,
-    /// The containers that only the lost history has, and that stay out of the table.
-    pub excluded_containers: Vec<ContainerId>,
 }
 
 impl Request for RecoverCluster {
@@ -117,10 +107,6 @@ pub struct ReadInventory {
 pub struct NodeInventory {
     pub replicas: Vec<StoredReplica>,
     pub directory_copy: Option<DirectoryCopy>,
-    /// The commits that the node knows and that their logs have not confirmed. They include those that a log has lost.
-    pub unconfirmed_commits: Vec<LogCommit>,
-    /// The position of each table's log when this run of the node last acknowledged an append to that table.
-    pub append_positions: BTreeMap<TableId, LogPosition>,
 }
 
 /// A replica that has a record on the node's disk.
@@ -136,21 +122,6 @@ pub struct StoredReplica {
     pub is_unreadable: bool,
     /// Present for an open replica of a container.
     pub applied: Option<AppliedContainer>,
-    /// Present for an open replica of a table's log.
-    pub table_log: Option<AppliedTableLog>,
-    /// Whether the replica has stopped because its group has continued without acknowledged commits.
-    pub is_diverged: bool,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct AppliedTableLog {
-    pub position: LogPosition,
-    pub container_count: u32,
-    pub is_dropped: bool,
-    /// The sets of which a commit needs a majority.
-    pub voter_sets: Vec<BTreeSet<NodeId>>,
-    /// Whether the replica may vote, or could until it diverged.
-    pub has_passed_gate: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -171,8 +142,6 @@ pub struct DirectoryCopy {
     pub table_count: u32,
     pub dropped_tables: BTreeSet<TableId>,
     pub released_containers: BTreeSet<ContainerKey>,
-    /// For each table, the number after the greatest container id in the node's own replica of the directory.
-    pub container_counts: BTreeMap<TableId, u32>,
     pub topology: Topology,
     pub renames: RenameList,
     pub token_version: u64,
@@ -349,52 +318,6 @@ pub struct AbandonFile {
 impl Request for AbandonFile {
     const METHOD: &'static str = "container.abandon_file";
     const IS_READ_ONLY: bool = false;
-    type Response = ();
-
-    fn get_required_access(&self) -> Access<'_> {
-        Access::Node
-    }
-}
-
-/// Makes a node remove its replica of a container whose id the table has skipped, unless that has a leader. The file is
-/// renamed, not deleted.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct RemoveLostReplica {
-    pub key: ContainerKey,
-}
-
-impl Request for RemoveLostReplica {
-    const METHOD: &'static str = "replica.remove_lost_replica";
-    const IS_READ_ONLY: bool = false;
-    type Response = ();
-
-    fn get_required_access(&self) -> Access<'_> {
-        Access::Node
-    }
-}
-
-/// An entry of the directory or of a table's log that has committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogCommit {
-    pub group: GroupId,
-    /// The default for the directory.
-    pub lineage: Lineage,
-    pub position: LogPosition,
-}
-
-impl From<TableLogPosition> for LogCommit {
-    fn from(TableLogPosition { table, lineage, position }: TableLogPosition) -> Self {
-        Self { group: GroupId::Table(table), lineage, position }
-    }
-}
-
-/// Fails, and stops the log until a forced recovery, if it has lost the commit.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ConfirmCommit(pub LogCommit);
-
-impl Request for ConfirmCommit {
-    const METHOD: &'static str = "replica.confirm_commit";
-    const IS_READ_ONLY: bool = true;
     type Response = ();
 
     fn get_required_access(&self) -> Access<'_> {

@@ -283,7 +283,6 @@ impl Request for Publish {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TableLogPosition {
     pub table: TableId,
-    pub lineage: Lineage,
     pub position: LogPosition,
 }
 
@@ -298,23 +297,6 @@ impl Request for RecordLogPosition {
     const METHOD: &'static str = "table.record_log_position";
     const IS_READ_ONLY: bool = false;
     type Response = ();
-
-    fn get_required_access(&self) -> Access<'_> {
-        Access::Node
-    }
-}
-
-/// Returns the greatest position of a table's log that a node has heard of.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReadLogPosition {
-    pub table: TableId,
-    pub lineage: Lineage,
-}
-
-impl Request for ReadLogPosition {
-    const METHOD: &'static str = "table.read_log_position";
-    const IS_READ_ONLY: bool = true;
-    type Response = LogPosition;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

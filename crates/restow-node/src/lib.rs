@@ -6,6 +6,7 @@
 pub mod container;
 mod directory;
 mod global_index;
+mod history;
 mod node;
 mod organize;
 mod process;
@@ -15,6 +16,7 @@ mod repair;
 mod replicas;
 mod table_log;
 
+pub use history::{QuarantinedContainer, read_quarantine};
 pub use node::{Node, check_leadership, convert_consensus_error};
 pub use organize::organizer::{OrganizerFactory, OrganizerResources};
 pub use process::log_writer::LogWriter;

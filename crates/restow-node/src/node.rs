@@ -11,10 +11,10 @@ use restow_consensus::{Consensus, ConsensusError, GroupHandle, NonVotingReason};
 use restow_protocol::{Authenticator, ClusterConfig, ConnectionPool, HandlerError, Request, TableHandle};
 use restow_types::{Error, NodeId, Result, TableId};
 
+use crate::history::{History, KnownCommits};
 use crate::process::disk::Disk;
 use crate::process::memory::MemoryLimit;
 use crate::repair::Announcements;
-use crate::table_log::observers::TableLogPositions;
 
 /// How long one call of a node to a leader is retried.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,7 +31,8 @@ pub struct Node {
     pub container_directory: PathBuf,
     pub(crate) disk: Arc<Disk>,
     pub(crate) announcements: Announcements,
-    pub(crate) table_log_positions: TableLogPositions,
+    pub(crate) history: History,
+    pub(crate) known_commits: KnownCommits,
     /// How long each node took to answer this one's latest liveness probe, if it answered.
     pub(crate) probe_durations: RwLock<HashMap<NodeId, Duration>>,
     /// The blocks that its replicas have copied while their groups had no leader.

@@ -45,6 +45,6 @@ pub use table_handle::TableHandle;
 #[cfg(feature = "fuzzing")]
 pub use transport::fuzzing;
 pub use transport::{
-    Credentials, Delegate, Delivery, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity, Stream,
-    is_connection_thread, serve,
+    Credentials, Delegate, Delivery, HistoryFence, MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES, ServerIdentity,
+    Stream, is_connection_thread, serve,
 };

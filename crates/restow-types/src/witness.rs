@@ -1,7 +1,6 @@
 //! Log positions, and the table log's record of each container's Raft group (invariant I11).
 
 use std::fmt;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -9,20 +8,8 @@ use crate::Error;
 
 /// The high bits of a term are its epoch. Only a fence or a forced recovery starts a new one.
 const EPOCH_SHIFT: u32 = 32;
-/// The Unix time of 2024-01-01.
-const CLOCK_ORIGIN: Duration = Duration::from_secs(1_704_067_200);
-const CLOCK_EPOCH_MS: u128 = 500;
-/// Leaves 2^26 epochs below the greatest term that a replica accepts. The clock reaches it in 2056.
-const MAX_CLOCK_EPOCH: u32 = (1 << 31) - (1 << 26);
-
-/// Returns the minimum epoch of a fence at `unix_time`, or 0 if that time is out of range.
-///
-/// A table log that continues from old disks has forgotten its latest fences. With this minimum, its next ones still
-/// exceed those, so a replica that returns with the lost history wins no election. No other property depends on it.
-pub fn get_clock_epoch(unix_time: Duration) -> u32 {
-    let epoch = u32::try_from(unix_time.saturating_sub(CLOCK_ORIGIN).as_millis() / CLOCK_EPOCH_MS);
-    epoch.ok().filter(|epoch| *epoch <= MAX_CLOCK_EPOCH).unwrap_or(0)
-}
+/// Leaves 2^26 epochs below the greatest term that a replica accepts.
+const MAX_SKIPPED_EPOCH: u32 = (1 << 31) - (1 << 26);
 
 /// Returns the epoch of `term`. An entry that was committed and not published can be lost between epochs.
 pub fn get_epoch(term: u64) -> u64 {
@@ -74,7 +61,7 @@ impl WitnessRecord {
     /// Like [`Self::fence_terms`], but skips the epochs before `min_epoch`.
     pub fn fence_terms_from(&mut self, min_epoch: u32) {
         self.fence_terms();
-        self.fence_term = self.fence_term.max(u64::from(min_epoch.min(MAX_CLOCK_EPOCH)) << EPOCH_SHIFT);
+        self.fence_term = self.fence_term.max(u64::from(min_epoch.min(MAX_SKIPPED_EPOCH)) << EPOCH_SHIFT);
     }
 
     /// Records `position`, which a leader has applied and which has that leader's term.
@@ -102,14 +89,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_fence_advances_with_any_clock_and_stays_a_valid_term() {
+    fn a_fence_advances_with_any_minimum_epoch_and_stays_a_valid_term() {
         let mut record = WitnessRecord::default();
-        let seconds = [0, 1_800_000_000, 1_800_000_000, 1_750_000_000, u64::MAX];
-        let epochs = seconds.map(|seconds| {
-            record.fence_terms_from(get_clock_epoch(Duration::from_secs(seconds)));
+        let epochs = [0, 1000, 1000, 500, 0].map(|min_epoch| {
+            record.fence_terms_from(min_epoch);
             get_epoch(record.fence_term)
         });
-        assert_eq!(epochs, [1, 191_865_600, 191_865_601, 191_865_602, 191_865_603]);
+        assert_eq!(epochs, [1, 1000, 1001, 1002, 1003]);
         record.fence_terms_from(u32::MAX);
         assert!(record.fence_term < u64::MAX / 2);
     }

@@ -53,6 +53,9 @@ pub enum FaultKind {
     /// Two replicas of the newest container restart from old disks, and later get their current ones back. The third
     /// sometimes lags. Only injected if named
     TwoOldDisks,
+    /// All nodes but one continue from old disks, and that one returns with appends, columns and names that they have
+    /// lost. Only injected if named
+    LostHistory,
     /// Every write and sync of one node fails with EIO. Only injected if named
     FailedWrite,
     /// One node's reads fail with EIO. Only injected if named
@@ -83,6 +86,7 @@ impl FaultKind {
                 | Self::LoseMajority
                 | Self::HiddenRollback
                 | Self::TwoOldDisks
+                | Self::LostHistory
         )
     }
 
@@ -95,6 +99,7 @@ impl FaultKind {
                 | Self::Rollback
                 | Self::HiddenRollback
                 | Self::TwoOldDisks
+                | Self::LostHistory
                 | Self::FlipRunning
                 | Self::FlipStopped
         )

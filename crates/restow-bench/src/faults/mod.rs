@@ -8,6 +8,7 @@ mod index_coverage;
 mod injection;
 mod kinds;
 mod load;
+mod lost_history;
 mod membership;
 mod old_disks;
 mod queries;
@@ -107,9 +108,11 @@ pub struct Report {
 }
 
 pub async fn run_faults(options: Options) -> Result<Report> {
-    if options.faults.contains(&FaultKind::TwoOldDisks) && !(options.single_faults && options.nodes >= 5) {
+    let has_old_disks =
+        options.faults.iter().any(|kind| matches!(kind, FaultKind::TwoOldDisks | FaultKind::LostHistory));
+    if has_old_disks && !(options.single_faults && options.nodes >= 5) {
         return Err(Error::invalid_input(
-            "--faults two-old-disks needs --single-faults and --nodes 5 or more",
+            "--faults two-old-disks and lost-history need --single-faults and --nodes 5 or more",
         ));
     }
     if let Some(directory) = &options.output_directory {

@@ -15,6 +15,7 @@ mod membership;
 mod node;
 mod organize;
 mod program;
+mod quarantine;
 mod recover;
 mod reorganize;
 mod sql;
@@ -68,6 +69,8 @@ pub enum Command {
     Export(transfer::ExportArguments),
     /// Append the rows of exported files to a table, and restore their layout
     Import(transfer::ImportArguments),
+    /// Write the containers that a node has quarantined to files for `restow import`
+    ExportQuarantine(quarantine::Arguments),
     /// Write one version of a table, with its options, row ids, layout and indexes, to a directory
     Backup(backup::Arguments),
     /// Create a table from a backup
@@ -113,6 +116,7 @@ impl Command {
             Self::Export(arguments) => transfer::run_export(arguments).await,
             Self::Backup(arguments) => backup::run_backup(arguments).await,
             Self::Restore(arguments) => backup::run_restore(arguments).await,
+            Self::ExportQuarantine(arguments) => quarantine::run(&arguments),
             Self::Import(arguments) => transfer::run_import(arguments).await,
         }
     }

@@ -10,15 +10,12 @@ use crate::output::{print_json, print_line, warn_after_commit};
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The stopped nodes whose data is gone. They must never start with that data again
+    /// The stopped nodes whose data is gone. One that starts with that data quarantines its later commits
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     lost: Vec<String>,
     /// Carry out the recovery. Without it, the command only shows what would be lost
     #[arg(long)]
     accept_data_loss: bool,
-    /// Allow the recovery to repeat a lost drop of this table, with the rows that it has taken since. Repeatable
-    #[arg(long, value_name = "NAME")]
-    drop_table: Vec<String>,
     #[command(flatten)]
     client: ClientOptions,
     /// Print one JSON object
@@ -52,7 +49,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     }
     let is_applied = arguments.accept_data_loss;
     let scope = if is_applied { RecoveryScope::Cluster } else { RecoveryScope::Estimate };
-    let report = client.recover_cluster_with_drops(&lost_nodes, scope, arguments.drop_table).await?;
+    let report = client.recover_cluster(&lost_nodes, scope).await?;
     let output_result = print_report(&client, &report, is_applied, arguments.json);
     if report.has_changes {
         warn_after_commit(output_result);
@@ -112,7 +109,7 @@ fn create_group_report(client: &Client, loss: &GroupLoss) -> GroupReport {
         table: loss.group.get_table().map(|_| loss.table_name.clone()),
         source: loss.source.map(|node| client.get_pool().get_node_name(node)),
         max_lost_row_count: loss.max_lost_row_count,
-        loss: describe_loss(client, loss) + &describe_lost_blocks(loss) + &describe_lost_history(loss),
+        loss: describe_loss(client, loss) + &describe_lost_blocks(loss),
     }
 }
 
@@ -121,15 +118,13 @@ fn describe_loss(client: &Client, loss: &GroupLoss) -> String {
     let kept = loss.kept.unwrap_or_default();
     match (loss.group, loss.published, loss.max_lost_row_count) {
         (GroupId::Directory, ..) => {
-            "it may LOSE the latest tables, containers, drops and token changes that no running node has, and recently \
-             expired rows may RETURN"
+            "it may LOSE the latest tables, containers, drops, expiries and token changes that no running node has"
                 .to_owned()
         }
         (GroupId::Table(_), ..) if !loss.dropping_nodes.is_empty() => format!(
             "table {table:?} is DROPPED with all its rows, because nodes {:?} know of a drop that the directory has \
-             lost; a recovery that names them as lost keeps it{}",
+             lost; a recovery that names them as lost keeps it",
             Vec::from_iter(loss.dropping_nodes.iter().map(|node| client.get_pool().get_node_name(*node))),
-            if loss.needs_drop_confirmation { ", and any other needs --drop-table" } else { "" }
         ),
         (GroupId::Table(_), ..) => format!(
             "table {table:?} may LOSE its latest version numbers and column names, and any container without a \
@@ -161,25 +156,6 @@ fn describe_lost_blocks(loss: &GroupLoss) -> String {
         "; it will LOSE the {row_count} rows of blocks [{}], which no replica has intact; its other rows get new row \
          ids, and the table's earlier versions expire",
         ids.join(", ")
-    )
-}
-
-fn describe_lost_history(loss: &GroupLoss) -> String {
-    if !loss.has_lost_history || loss.group == GroupId::Directory || !loss.dropping_nodes.is_empty() {
-        return String::new();
-    }
-    let ids = Vec::from_iter(loss.excluded_containers.iter().map(ToString::to_string));
-    let returning_appends = if ids.is_empty() {
-        "those appends".to_owned()
-    } else {
-        format!(
-            "containers [{}] of that history stay LOST, but its appends to earlier containers",
-            ids.join(", ")
-        )
-    };
-    format!(
-        "; its log has continued from old disks without acknowledged appends; {returning_appends} may RETURN, and are \
-         then there twice if you have loaded them again"
     )
 }
 

@@ -58,6 +58,15 @@ async fn history_is_clean_while_two_disks_of_a_container_are_old() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_while_a_node_returns_with_a_lost_history() {
+    let options = parse_options("--seed 1 --duration 20s --single-faults --faults lost-history");
+    let report = run_faults(options).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert!(report.summary.coverage["quarantines"] > 0, "{report}");
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_request_fails_while_one_node_lacks_a_working_disk_or_descriptors() {
     let faults = "failed-write,failed-read,hung-read,nearly-full-disk,no-inodes,no-descriptors";
     let options = parse_options(&format!("--seed 1 --duration 40s --single-faults --faults {faults}"));

@@ -6,7 +6,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use restow_format::ContainerFile;
+use restow_format::{BlockStore, ContainerFile};
 
 use restow_rewrite::{
     ContainerView, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
@@ -61,6 +61,30 @@ impl ExportedContainer {
         let exported: Self = deserialize(parts.next().unwrap_or_default())?;
         exported.schema.validate()?;
         Ok(Some(exported))
+    }
+
+    /// Writes the blocks of the manifest from `store` to `path`, and returns their bytes.
+    ///
+    /// The file appears at `path` only once it is complete and durable.
+    pub fn write_file(&self, store: &dyn BlockStore, path: &Path) -> Result<u64> {
+        let describe_failure =
+            |cause| Error::invalid_input(format!("cannot write {}: {cause}", path.display()));
+        let partial_path = tempfile::TempPath::try_from_path(path.with_added_extension("partial"))
+            .map_err(describe_failure)?;
+        let file = ContainerFile::create(&partial_path, Default::default())?;
+        for block in &self.manifest.blocks {
+            let block_source = store.open_block(block)?;
+            file.write_block(block.id, &read_block(block_source.as_ref(), &block.fingerprint)?.bytes)?;
+        }
+        file.write_checkpoint(
+            [EXPORT_MAGIC, EXPORT_VERSION.as_bytes(), b"\n", &serialize(self)].concat().into(),
+        )?;
+        partial_path.persist(path).map_err(|error| describe_failure(error.error))?;
+        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        std::fs::File::open(directory.unwrap_or(Path::new(".")))
+            .and_then(|directory| directory.sync_all())
+            .map_err(describe_failure)?;
+        Ok(self.manifest.blocks.iter().map(|block| block.fingerprint.length).sum())
     }
 
     pub fn open_file(path: &Path) -> Result<(Self, ContainerFile)> {
@@ -120,26 +144,7 @@ impl Client {
             container,
             manifest: source.manifest.clone(),
         };
-        let write_file = move || {
-            let describe_failure =
-                |cause| Error::invalid_input(format!("cannot write {}: {cause}", path.display()));
-            let partial_path = tempfile::TempPath::try_from_path(path.with_added_extension("partial"))
-                .map_err(describe_failure)?;
-            let file = ContainerFile::create(&partial_path, Default::default())?;
-            for block in &source.manifest.blocks {
-                let block_source = source.get_view().store.open_block(block)?;
-                file.write_block(block.id, &read_block(block_source.as_ref(), &block.fingerprint)?.bytes)?;
-            }
-            file.write_checkpoint(
-                [EXPORT_MAGIC, EXPORT_VERSION.as_bytes(), b"\n", &serialize(&exported)].concat().into(),
-            )?;
-            partial_path.persist(&path).map_err(|error| describe_failure(error.error))?;
-            let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-            std::fs::File::open(directory.unwrap_or(Path::new(".")))
-                .and_then(|directory| directory.sync_all())
-                .map_err(describe_failure)?;
-            Ok(source.manifest.blocks.iter().map(|block| block.fingerprint.length).sum())
-        };
+        let write_file = move || exported.write_file(source.get_view().store, &path);
         self.run_until_deadline(run_blocking(write_file)).await
     }
 

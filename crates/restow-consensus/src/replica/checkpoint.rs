@@ -77,12 +77,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     fn wrap_applied_state(&self, state: Vec<u8>) -> Checkpoint {
-        Checkpoint {
-            position: self.applied,
-            membership: self.membership.clone(),
-            state: state.into(),
-            term_ends: self.term_ends.clone(),
-        }
+        Checkpoint { position: self.applied, membership: self.membership.clone(), state: state.into() }
     }
 
     pub(super) fn start_checkpoint_if_due(&mut self, effects: &mut Effects<M::Output>) {

@@ -1,20 +1,15 @@
-//! Stops a group that has continued without acknowledged entries, which takes a majority of old disks.
+//! Stops a group that has continued without acknowledged entries, until a forced recovery.
 //!
-//! A replica sees that when another log contradicts an entry that it has committed, and a container's leader when the
-//! witness has published a state that it lacks. A node that is no longer a member asks whether the log has the commits
-//! that it knows. Every replica then stays non-voting until a forced recovery.
+//! A container's leader sees that when the witness has published a state that it lacks, and any replica when another
+//! log contradicts an entry that it has committed. Incarnations keep such logs apart, so the second is a last defense.
 
-use restow_types::{Error, NodeId, get_epoch};
+use restow_types::{NodeId, get_epoch};
 
 use super::Replica;
 use super::gate::Gate;
 use super::inbound::Sender;
-use crate::effects::RequestId;
 use crate::message::Body;
-use crate::{ConsensusError, LogPosition, StateMachine};
-
-/// A commit of an earlier term than these cannot be checked.
-const MAX_TERM_END_COUNT: usize = 1024;
+use crate::{LogPosition, StateMachine};
 
 impl<M: StateMachine> Replica<M> {
     pub(super) fn is_diverged(&self) -> bool {
@@ -31,7 +26,7 @@ impl<M: StateMachine> Replica<M> {
         self.abandon_proposals("the group has lost acknowledged commits");
         self.blocked_appends.clear();
         self.snapshots.incoming = None;
-        self.gate = Some(Gate::for_divergence(self.is_corrupt(), self.gate.is_none(), &mut self.random));
+        self.gate = Some(Gate::for_divergence(self.is_corrupt(), &mut self.random));
         self.get_other_members().into_iter().for_each(|peer| self.send_request(peer, Body::Diverged));
     }
 
@@ -60,34 +55,6 @@ impl<M: StateMachine> Replica<M> {
             self.raft.term
         });
         false
-    }
-
-    /// Called before an entry of `term` is applied.
-    pub(super) fn record_term_end(&mut self, term: u64) {
-        if term != self.applied.term && self.witness.is_none() {
-            self.term_ends.drain(..self.term_ends.len().saturating_sub(MAX_TERM_END_COUNT - 1));
-            self.term_ends.push(self.applied);
-        }
-    }
-
-    /// Stops the group if the applied log lacks the committed entry at `position`, even if that part is compacted.
-    pub(super) fn confirm_commit(
-        &mut self,
-        request_id: RequestId,
-        position: LogPosition,
-    ) -> Result<(), ConsensusError> {
-        let term_end =
-            self.term_ends.iter().copied().chain([self.applied]).rfind(|end| end.term <= position.term);
-        let is_lost = get_epoch(position.term) == get_epoch(self.applied.term)
-            && term_end.is_some_and(|end| end.term < position.term || end.index < position.index);
-        if !is_lost {
-            self.complete_request(request_id, None);
-            return Ok(());
-        }
-        let message = format!("{} lacks the committed entry at {position}", self.group_id);
-        tracing::error!("{message}");
-        self.report_divergence(self.raft.term);
-        Err(ConsensusError::NotSubmitted(Error::unavailable(message)))
     }
 
     /// Stops a leader that has missed the report. One of a later epoch comes from a recovery, and is followed.

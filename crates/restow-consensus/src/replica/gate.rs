@@ -5,7 +5,7 @@
 //! From then on it accepts entries, and it votes once its durable log has reached the minimum log position.
 //!
 //! Several disks can be old at once. If the replicas that are recovering or silent form a majority, the replies are
-//! *unconfirmed*: a container then asks its witness, and a log waits for the silent voters and asks its observers.
+//! *unconfirmed*: a container then asks its witness, and a log waits for the silent voters and for an incarnation.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,9 +19,7 @@ use super::witness::get_state_order;
 use super::{Replica, to_raft_id};
 use crate::effects::WitnessCall;
 use crate::message::{Body, ReplicaReport};
-use crate::settings::{
-    QUORUM_TIMEOUT_TICKS, RECENT_DISK_WAIT_TICKS, RETRY_TICKS, UNCONFIRMED_TERM_GAP, WITNESS_DELAY_TICKS,
-};
+use crate::settings::{QUORUM_TIMEOUT_TICKS, RECENT_DISK_WAIT_TICKS, RETRY_TICKS, WITNESS_DELAY_TICKS};
 use crate::{LogPosition, Membership, NonVotingReason, StateMachine};
 
 pub struct Gate {
@@ -35,21 +33,23 @@ pub struct Gate {
     is_corrupt: bool,
     /// The published position at the fence that this replica requested.
     witness_min_log_position: Option<LogPosition>,
-    observation: Observation,
+    continuation: Continuation,
+    /// The greatest commit that a node outside the group has recorded.
+    observed_position: LogPosition,
     /// Whether the group has lost acknowledged entries; see `divergence`.
     pub is_diverged: bool,
-    /// Whether the replica was voting when it learned of that.
-    pub was_voting: bool,
     /// The ticks since the gate's creation or its last progress.
     pub stalled_ticks: u32,
 }
 
-/// What the nodes outside the group have seen of its log.
-#[derive(Clone, Copy, PartialEq)]
-enum Observation {
-    Unneeded,
-    Pending,
-    Received(LogPosition),
+/// Whether the replica may continue from its minimum log position.
+#[derive(PartialEq)]
+enum Continuation {
+    Confirmed,
+    /// The reports of these replicas are unconfirmed. The replica follows no leader, which may be a deposed one.
+    AwaitingIncarnation(Vec<NodeId>),
+    /// The embedder has confirmed an incarnation.
+    Granted,
 }
 
 impl Gate {
@@ -62,16 +62,16 @@ impl Gate {
             copy: CopyProgress::default(),
             is_corrupt,
             witness_min_log_position: None,
-            observation: Observation::Unneeded,
+            continuation: Continuation::Confirmed,
+            observed_position: LogPosition::default(),
             is_diverged: false,
-            was_voting: false,
             stalled_ticks: 0,
         }
     }
 
     /// Returns a gate that never opens.
-    pub fn for_divergence(is_corrupt: bool, was_voting: bool, random: &mut ChaCha8Rng) -> Self {
-        Self { is_probing: false, is_diverged: true, was_voting, ..Self::new(is_corrupt, random) }
+    pub fn for_divergence(is_corrupt: bool, random: &mut ChaCha8Rng) -> Self {
+        Self { is_probing: false, is_diverged: true, ..Self::new(is_corrupt, random) }
     }
 }
 
@@ -162,6 +162,12 @@ impl<M: StateMachine> Replica<M> {
         self.gate.as_ref().is_some_and(|gate| gate.min_log_position.is_none())
     }
 
+    pub(super) fn is_awaiting_incarnation(&self) -> bool {
+        self.gate
+            .as_ref()
+            .is_some_and(|gate| matches!(gate.continuation, Continuation::AwaitingIncarnation(_)))
+    }
+
     pub(super) fn is_corrupt(&self) -> bool {
         self.gate.as_ref().is_some_and(|gate| gate.is_corrupt)
     }
@@ -173,8 +179,13 @@ impl<M: StateMachine> Replica<M> {
         }
         if let Some(min_log_position) = gate.min_log_position {
             let is_caught_up = self.get_last_position() >= min_log_position;
-            return Some(match gate.observation {
-                Observation::Pending if is_caught_up => NonVotingReason::AwaitingObservers,
+            return Some(match &gate.continuation {
+                Continuation::AwaitingIncarnation(replicas) if is_caught_up => {
+                    NonVotingReason::AwaitingIncarnation {
+                        last: self.get_last_position(),
+                        replicas: replicas.clone(),
+                    }
+                }
                 _ => NonVotingReason::CatchingUp { min_log_position },
             });
         }
@@ -208,7 +219,9 @@ impl<M: StateMachine> Replica<M> {
             pending_memberships,
             is_empty: self.gate.is_some() && log.last_index() == 0,
             is_corrupt: self.is_corrupt(),
-            is_recovering: self.gate.is_some(),
+            // Until a leader has committed, each restarted peer must ask for the incarnation too, since it may win.
+            is_recovering: self.gate.is_some()
+                || self.branch_position.is_some_and(|branch| self.applied <= branch),
             has_recent_disk: self.has_recent_disk && !self.is_corrupt(),
         }
     }
@@ -277,6 +290,7 @@ impl<M: StateMachine> Replica<M> {
         if let Some(published) = gate.witness_min_log_position.filter(|_| evidence.is_quorum()) {
             self.adopt_min_log_position(term, best_position.max(published));
         } else if evidence.is_sufficient() && evidence.is_confirmed() {
+            self.set_continuation(Continuation::Confirmed);
             self.adopt_min_log_position(term, best_position);
         } else if self.witness.is_none() {
             self.adopt_unconfirmed_evidence(&evidence);
@@ -297,41 +311,35 @@ impl<M: StateMachine> Replica<M> {
         if !evidence.is_sufficient() || (has_silent_voter && self.tick_count < wait_ticks) {
             return;
         }
-        let mut term_gap = if has_silent_voter { UNCONFIRMED_TERM_GAP } else { 0 };
-        if has_silent_voter && !self.has_observers {
-            // An earlier run from these same disks may have skipped the fixed gap too.
-            term_gap += self.random.random_range(1..UNCONFIRMED_TERM_GAP);
-        }
-        if let Some(gate) = self.gate.as_mut().filter(|_| self.has_observers)
-            && gate.observation == Observation::Unneeded
+        if self.needs_incarnation
+            && self.gate.as_ref().is_some_and(|gate| gate.continuation != Continuation::Granted)
         {
-            gate.observation = Observation::Pending;
-            // An observer that is down may know terms of an earlier run from these same disks. One replica skips
-            // a random number, preferably the one that campaigns first, so that a position names one entry.
-            let recovering = evidence.reports.iter().filter(|(_, report)| report.is_recovering);
-            let first =
-                recovering.map(|(node, _)| *node).min_by_key(|node| Some(*node) != self.election.first_voter);
-            if first == Some(self.node_id) {
-                term_gap += self.random.random_range(1..UNCONFIRMED_TERM_GAP);
-            }
+            self.set_continuation(Continuation::AwaitingIncarnation(
+                evidence.reports.keys().copied().collect(),
+            ));
         }
-        // See `GroupStatus::may_have_lost_entries`. A log has no entry before the first round of a new group.
-        let is_restart = self.raft.raft_log.last_index() > 0
-            && self.gate.as_ref().is_some_and(|gate| gate.min_log_position.is_none());
-        let min_term = if is_restart && !self.has_observers { UNCONFIRMED_TERM_GAP } else { 0 };
-        let term = min_term.max(evidence.get_highest_term()) + term_gap;
-        self.adopt_min_log_position(term, evidence.get_best_position());
+        self.adopt_min_log_position(evidence.get_highest_term(), evidence.get_best_position());
+    }
+
+    fn set_continuation(&mut self, continuation: Continuation) {
+        if let Some(gate) = &mut self.gate {
+            gate.continuation = continuation;
+        }
+    }
+
+    pub fn confirm_incarnation(&mut self) {
+        if self.is_awaiting_incarnation() {
+            self.set_continuation(Continuation::Granted);
+            self.branch_position = Some(self.get_last_position());
+            self.wake_peers();
+        }
     }
 
     /// Records that the entry at `position` had committed before this replica opened, or since.
     pub fn receive_observation(&mut self, position: LogPosition) {
-        let Some(gate) = self.gate.as_mut().filter(|gate| gate.observation == Observation::Pending) else {
-            return;
-        };
-        gate.observation = Observation::Received(position);
+        let Some(gate) = self.gate.as_mut().filter(|gate| gate.min_log_position.is_some()) else { return };
+        gate.observed_position = gate.observed_position.max(position);
         gate.min_log_position = gate.min_log_position.max(Some(position));
-        // A forced recovery must start an epoch after that of `position`.
-        self.observe_term(position.term);
     }
 
     pub(super) fn receive_fence(&mut self, record: WitnessRecord) {
@@ -347,10 +355,7 @@ impl<M: StateMachine> Replica<M> {
     fn adopt_min_log_position(&mut self, term: u64, min_log_position: LogPosition) {
         let Some(gate) = &mut self.gate else { return };
         gate.is_probing = false;
-        gate.min_log_position = Some(match gate.observation {
-            Observation::Received(position) => min_log_position.max(position),
-            Observation::Unneeded | Observation::Pending => min_log_position,
-        });
+        gate.min_log_position = Some(min_log_position.max(gate.observed_position));
         gate.stalled_ticks = 0;
         self.observe_term(term);
         if self.raft.vote == raft::INVALID_ID {
@@ -361,7 +366,7 @@ impl<M: StateMachine> Replica<M> {
     }
 
     pub(super) fn open_gate_if_caught_up(&mut self) {
-        let gate = self.gate.as_ref().filter(|gate| gate.observation != Observation::Pending);
+        let gate = self.gate.as_ref().filter(|_| !self.is_awaiting_incarnation());
         let Some(min_log_position) = gate.and_then(|gate| gate.min_log_position) else { return };
         if self.get_position(self.raft.raft_log.persisted) < min_log_position
             || self.is_restoring()
@@ -391,7 +396,10 @@ impl<M: StateMachine> Replica<M> {
         gate.stalled_ticks = gate.stalled_ticks.saturating_add(1);
         let stalled_ticks = gate.stalled_ticks;
         // Reports go stale: a peer may recover, or crash before it syncs the entry at the minimum log position.
-        if !has_leader && stalled_ticks.is_multiple_of(2 * QUORUM_TIMEOUT_TICKS) {
+        let is_waiting = matches!(gate.continuation, Continuation::AwaitingIncarnation(_));
+        let probe_interval_ticks =
+            if is_waiting { QUORUM_TIMEOUT_TICKS / 2 } else { 2 * QUORUM_TIMEOUT_TICKS };
+        if !has_leader && stalled_ticks.is_multiple_of(probe_interval_ticks) {
             if !gate.is_probing {
                 gate.nonce = self.random.random();
                 gate.reports.clear();

@@ -64,6 +64,9 @@ impl<M: StateMachine> Replica<M> {
             }
             // The term may have been rolled back, so the replica could follow a deposed leader.
             _ if self.is_awaiting_peers() => {}
+            Body::Append(_) | Body::Heartbeat { .. } | Body::ReadProbe(_) | Body::TimeoutNow
+                if self.is_awaiting_incarnation() => {}
+            Body::SnapshotChunk(chunk) if chunk.is_from_leader && self.is_awaiting_incarnation() => {}
             Body::Append(segment) => self.receive_append(sender, segment),
             Body::AppendResponse { index, rejection_hint } => {
                 self.receive_append_response(sender, index, rejection_hint);

@@ -105,7 +105,6 @@ impl<M: StateMachine> Replica<M> {
             return self.halt(format!("cannot restore the snapshot at {position}: {error}"));
         }
         self.applied = position;
-        self.term_ends = snapshot.term_ends.clone();
         if !self.is_restoring() {
             self.checkpoints.record_received_snapshot(snapshot);
         }

@@ -73,8 +73,6 @@ pub struct Replica<M: StateMachine> {
     state_machine: M,
     /// The position of `state_machine`.
     applied: LogPosition,
-    /// See [`Checkpoint::term_ends`](crate::Checkpoint).
-    term_ends: Vec<LogPosition>,
     /// The membership at `applied`, or that of a snapshot which is being synced.
     membership: Membership,
     /// The entry of this leader that must be published before it leaves joint consensus.
@@ -89,7 +87,9 @@ pub struct Replica<M: StateMachine> {
     /// `Some` while the replica is non-voting.
     gate: Option<gate::Gate>,
     witness: Option<witness::WitnessClient>,
-    has_observers: bool,
+    needs_incarnation: bool,
+    /// The last entry when the embedder confirmed an incarnation.
+    branch_position: Option<LogPosition>,
     silent_voter_ticks: u64,
     has_recent_disk: bool,
     payload_check: lost_payload::PayloadCheck,
@@ -178,7 +178,6 @@ impl<M: StateMachine> Replica<M> {
             is_ready_leader: self.is_ready_leader(),
             membership: self.membership.clone(),
             non_voting_reason: self.get_non_voting_reason(),
-            has_passed_gate: self.gate.as_ref().is_none_or(|gate| gate.was_voting),
             failure: self.get_failure().cloned(),
             is_lagging: self.slowness.is_lagging,
         }
@@ -275,7 +274,6 @@ impl<M: StateMachine> Replica<M> {
             } else if !entry.data.is_empty() {
                 output = Some(self.state_machine.apply(position, &entry.data));
             }
-            self.record_term_end(position.term);
             self.applied = position;
             self.raft.raft_log.applied = position.index;
             self.checkpoints.bytes_since_checkpoint += log::get_entry_bytes(&entry);

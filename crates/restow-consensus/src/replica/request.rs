@@ -57,7 +57,6 @@ impl<M: StateMachine> Replica<M> {
                 self.submit_proposal(request_id, command, required_term)
             }
             Request::ReadBarrier => self.submit_read(request_id),
-            Request::ConfirmCommit(position) => self.confirm_commit(request_id, position),
             Request::StoreCheckpoint => {
                 self.add_waiter(request_id, Condition::Checkpoint { index: self.applied.index })
             }

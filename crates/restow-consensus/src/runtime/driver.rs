@@ -72,6 +72,7 @@ pub enum Input {
     WitnessCallCompleted(ReplicaKey, Result<WitnessRecord>),
     FenceObserved { group_id: GroupId, fence_term: u64 },
     Observation(ReplicaKey, LogPosition),
+    Incarnation(ReplicaKey),
     Divergence { key: ReplicaKey, term: u64 },
     Stop,
 }
@@ -225,6 +226,11 @@ impl Driver {
                     self.core.report_observation(key.group_id, position);
                 }
             }
+            Input::Incarnation(key) => {
+                if self.is_open(key) {
+                    self.core.confirm_incarnation(key.group_id);
+                }
+            }
             Input::Divergence { key, term } => {
                 if self.is_open(key) {
                     self.core.report_divergence(key.group_id, term);
@@ -242,7 +248,7 @@ impl Driver {
             peer_hints,
             is_trusted,
             may_have_lost_log,
-            has_observers,
+            needs_incarnation,
             silent_voter_timeout,
             has_recent_disk,
             checkpoint_store,
@@ -255,7 +261,7 @@ impl Driver {
             peer_hints,
             skips_recovery_gate: is_trusted && is_new && !self.closed_groups.contains(&group_id),
             has_witness: witness.is_some(),
-            has_observers,
+            needs_incarnation,
             silent_voter_ticks: silent_voter_timeout.div_duration_f64(TICK_INTERVAL) as u64,
             has_recent_disk: has_recent_disk && !is_new,
             stored,

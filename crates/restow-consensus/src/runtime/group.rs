@@ -120,8 +120,13 @@ impl GroupHandle {
         let _ = self.inputs.send(Input::FenceObserved { group_id: self.key.group_id, fence_term });
     }
 
-    /// Answers [`NonVotingReason::AwaitingObservers`](crate::NonVotingReason) with the greatest committed position that
-    /// a node has recorded. The replica votes only once its log has reached it.
+    /// Answers [`NonVotingReason::AwaitingIncarnation`](crate::NonVotingReason): no node that has answered knows a later
+    /// commit, and no other can reach the group with one.
+    pub fn confirm_incarnation(&self) {
+        let _ = self.inputs.send(Input::Incarnation(self.key));
+    }
+
+    /// The other answer: a node knows the commit at `position`. The replica votes only once its log has reached it.
     pub fn report_observation(&self, position: LogPosition) {
         let _ = self.inputs.send(Input::Observation(self.key, position));
     }
@@ -129,13 +134,6 @@ impl GroupHandle {
     /// Reports that the leader of `term` lacks a published state. The group then stops until a forced recovery.
     pub fn report_divergence(&self, term: u64) {
         let _ = self.inputs.send(Input::Divergence { key: self.key, term });
-    }
-
-    /// Fails unless the log has the entry at `position`, which has committed. If the group has lost that entry without a
-    /// forced recovery, it stops until one.
-    pub async fn confirm_commit(&self, position: LogPosition) -> Result<(), ConsensusError> {
-        self.wait_for_read_barrier().await?;
-        self.submit_request(Request::ConfirmCommit(position)).await.map(drop)
     }
 
     /// Returns the last entry that `force_recovery` on this replica would keep. Every later commit would be lost,

@@ -108,9 +108,8 @@ pub struct GroupOptions {
     /// Whether an earlier disk of this node may have held the replica. If it has no stored state, it then counts as
     /// having lost synced writes until it has caught up, and a majority of such replicas needs a forced recovery.
     pub may_have_lost_log: bool,
-    /// Whether nodes outside the group record its committed positions. If a majority has restarted, the replica votes
-    /// only after [`GroupHandle::report_observation`].
-    pub has_observers: bool,
+    /// Whether the replica votes only after [`GroupHandle::confirm_incarnation`] if a majority has restarted.
+    pub needs_incarnation: bool,
     /// How long a replica without a witness waits for a silent voter, if the voters that are silent or have restarted
     /// form a majority.
     pub silent_voter_timeout: Duration,
@@ -130,7 +129,7 @@ impl GroupOptions {
             peer_hints: Vec::new(),
             is_trusted: false,
             may_have_lost_log: false,
-            has_observers: false,
+            needs_incarnation: false,
             silent_voter_timeout: Duration::MAX,
             has_recent_disk: false,
             checkpoint_store: None,
@@ -341,7 +340,7 @@ impl Consensus {
         let threads = &self.threads;
         let group_id = options.group_id;
         let mut lifecycle = threads.lock_lifecycle(group_id).await;
-        let stored = call_thread(&threads.log_tasks, |reply| LogTask::Load(group_id, reply)).await??;
+        let stored = self.load_group(group_id).await?;
         let external_checkpoint = match options.checkpoint_store.clone() {
             Some(store) => {
                 threads.flush_checkpoints(&lifecycle).await?;
@@ -364,6 +363,11 @@ impl Consensus {
         lifecycle.may_have_queued_checkpoint = true;
         let (key, watches) = call_thread(&threads.inputs, |reply| Input::Open(group, reply)).await??;
         Ok(Group::new(key, threads.inputs.clone(), watches))
+    }
+
+    /// Returns what the log store has of the replica, whether or not it is open.
+    pub async fn load_group(&self, group_id: GroupId) -> Result<StoredGroup> {
+        call_thread(&self.threads.log_tasks, |reply| LogTask::Load(group_id, reply)).await?
     }
 
     /// Closes the replica if it is open, and deletes its log. A later `open_group` starts empty.

@@ -95,7 +95,7 @@ impl<W: Workload> World<W> {
             peer_hints: self.membership.get_nodes().into_iter().collect(),
             skips_recovery_gate: is_trusted || self.bug == Some(InjectedBug::VoteWithOldDisk),
             has_witness: self.config.has_witness,
-            has_observers: false,
+            needs_incarnation: false,
             silent_voter_ticks: SILENT_VOTER_TICKS,
             has_recent_disk: false,
             stored: node.disk.log.clone(),

@@ -14,9 +14,7 @@ use crate::effects::{Outcome, Request, RequestId};
 use crate::message::{Body, Envelope, Message};
 use crate::multi_raft::MultiRaft;
 use crate::replica::ReplicaOptions;
-use crate::settings::{
-    ELECTION_TIMEOUT_TICKS, IDLE_DELAY_TICKS, MAX_LAG_TICKS, RETRY_TICKS, SizeLimits, UNCONFIRMED_TERM_GAP,
-};
+use crate::settings::{ELECTION_TIMEOUT_TICKS, IDLE_DELAY_TICKS, MAX_LAG_TICKS, RETRY_TICKS, SizeLimits};
 use crate::storage::StoredGroup;
 use crate::{GroupStatus, LogPosition, NonVotingReason, StateMachine};
 
@@ -35,7 +33,7 @@ struct Script {
     is_sync_stalled: bool,
     /// Whether a replica that starts empty knows that its disk was replaced.
     marks_empty_disks: bool,
-    has_observers: bool,
+    needs_incarnation: bool,
     disks: BTreeMap<u32, Disk>,
     /// How many of a node's ticks its syncs take.
     sync_ticks: BTreeMap<u32, u32>,
@@ -73,7 +71,7 @@ impl Script {
             peer_hints: Vec::new(),
             skips_recovery_gate: is_trusted,
             has_witness: false,
-            has_observers: self.has_observers,
+            needs_incarnation: self.needs_incarnation,
             silent_voter_ticks: SILENT_VOTER_TICKS,
             has_recent_disk: false,
             stored: if group_id == GROUP { self.disks[&node].log.clone() } else { StoredGroup::default() },
@@ -236,8 +234,8 @@ fn any_emptied_disks_either_keep_a_commit_or_elect_no_leader() {
 }
 
 /// Returns a group of five whose nodes 0 to 3 have restarted without its last commits, and the state with them.
-fn restart_four_old_disks(has_observers: bool) -> (Script, Vec<u8>) {
-    let mut script = Script { has_observers, ..Script::start(5) };
+fn restart_four_old_disks(needs_incarnation: bool) -> (Script, Vec<u8>) {
+    let mut script = Script { needs_incarnation, ..Script::start(5) };
     let old_disks = script.disks.clone();
     (1..4).for_each(|id| script.propose(0, id));
     script.deliver_among(&[0, 1, 2, 3, 4]);
@@ -313,13 +311,17 @@ fn restarted_replicas_elect_no_leader_below_an_observed_position() {
     (0..2 * SILENT_VOTER_TICKS).for_each(|_| script.tick_among(&[0, 1, 2, 3]));
     let position = LogPosition { term: script.statuses[&4].term, index: 4 };
     for node in 0..4 {
-        assert_eq!(script.statuses[&node].non_voting_reason, Some(NonVotingReason::AwaitingObservers));
+        let reason = &script.statuses[&node].non_voting_reason;
+        assert!(matches!(reason, Some(NonVotingReason::AwaitingIncarnation { .. })), "{reason:?}");
         script.run_on(node, |core| core.report_observation(GROUP, position));
     }
     (0..200).for_each(|_| script.tick_among(&[0, 1, 2, 3]));
     let expected_reason = Some(NonVotingReason::CatchingUp { min_log_position: position });
     assert!((0..4).all(|node| script.statuses[&node].non_voting_reason == expected_reason));
-    let (leader, _) = script.elect_among(&[0, 1, 2, 3, 4]);
+    let nodes = [0, 1, 2, 3, 4];
+    (0..100).for_each(|_| script.tick_among(&nodes));
+    (0..4).for_each(|node| script.run_on(node, |core| core.confirm_incarnation(GROUP)));
+    let (leader, _) = script.elect_among(&nodes);
     assert_eq!(script.read_state(leader), expected_state);
 }
 
@@ -499,16 +501,22 @@ fn a_node_that_is_neither_a_holder_nor_a_member_wins_no_election() {
     }
 }
 
+/// Node 0 has kept running, but an election that only the lost disks and node 4 knew may have deposed it.
 #[test]
-fn two_runs_from_the_same_disks_without_a_silent_voter_use_different_terms() {
-    let mut script = Script::start(5);
-    let old_disks = script.disks.clone();
+fn restarted_replicas_neither_vote_nor_follow_a_leader_before_their_incarnation() {
+    let mut script = Script { needs_incarnation: true, ..Script::start(5) };
+    let disks = script.disks.clone();
+    (1..4).for_each(|node| script.start_with_disk(node, disks[&node].clone(), false));
     let nodes = [0, 1, 2, 3];
-    let terms = [(); 2].map(|()| {
-        script.messages.clear();
-        nodes.into_iter().for_each(|node| script.start_with_disk(node, old_disks[&node].clone(), false));
-        (0..SILENT_VOTER_TICKS + 100).for_each(|_| script.tick_among(&nodes));
-        nodes.iter().map(|node| &script.statuses[node]).find(|status| status.is_ready_leader).unwrap().term
-    });
-    assert!(terms[0].abs_diff(terms[1]) % UNCONFIRMED_TERM_GAP > 100, "{terms:?}");
+    for id in 0..3 * SILENT_VOTER_TICKS {
+        script.propose(0, id);
+        script.tick_among(&nodes);
+    }
+    assert!(script.outcomes.values().all(|outcome| outcome.is_err()));
+    for node in 1..4 {
+        let reason = &script.statuses[&node].non_voting_reason;
+        assert!(matches!(reason, Some(NonVotingReason::AwaitingIncarnation { .. })), "{reason:?}");
+        script.run_on(node, |core| core.confirm_incarnation(GROUP));
+    }
+    script.elect_among(&nodes);
 }

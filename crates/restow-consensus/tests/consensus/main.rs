@@ -2,6 +2,7 @@
 #![allow(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod cluster;
+mod history_model;
 mod lifecycle;
 mod limits;
 mod log_store;

@@ -1,7 +1,8 @@
-//! Exhaustive checks of `recovery_model`. Each variant of a design that removes one rule must fail.
+//! Exhaustive checks of `recovery_model` and `history_model`. Each variant of a design that removes one rule must fail.
 
-use stateright::{Checker, Model};
+use stateright::{Checker, HasDiscoveries, Model};
 
+use crate::history_model::{HistoryDesign, HistoryModel};
 use crate::recovery_model::{Design, RecoveryModel, Voters};
 
 const THREE_VOTERS: Voters = (0b111, 0b111);
@@ -108,4 +109,57 @@ fn gate_is_safe_with_any_number_of_emptied_disks() {
 fn gate_is_unsafe_unless_an_emptied_replica_is_marked_until_it_has_caught_up() {
     expect_counterexample_with(Design::UnmarkedEmptyDisks, THREE_VOTERS, 2);
     expect_counterexample_with(Design::MarkedUntilFirstEntry, THREE_VOTERS, 2);
+}
+
+/// The bounds are the numbers of commits, of copies of the state, and of continuations.
+fn create_history_model(design: HistoryDesign, bounds: [u8; 3]) -> HistoryModel {
+    let [max_commits, max_copies, max_continuations] = bounds;
+    HistoryModel { design, max_commits, max_copies, max_continuations }
+}
+
+fn check_history_model(bounds: [u8; 3]) {
+    let model = create_history_model(HistoryDesign::Incarnations, bounds);
+    let checker = model.checker().threads(4).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("{bounds:?}: {} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn expect_history_counterexample(design: HistoryDesign, bounds: [u8; 3], property: &'static str) {
+    let checker = create_history_model(design, bounds).checker().threads(4);
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_bfs().join();
+    println!("{property}: {:?}", checker.assert_any_discovery(property).into_actions());
+}
+
+#[test]
+fn incarnations_keep_a_returning_node_from_changing_a_newer_history() {
+    [[3, 0, 1], [2, 1, 1], [1, 0, 2], [2, 0, 2]].into_iter().for_each(check_history_model);
+}
+
+#[test]
+#[ignore = "visits millions of states; run it with --release"]
+fn incarnations_are_safe_in_longer_histories() {
+    [[1, 0, 3], [3, 2, 1], [3, 0, 2], [2, 1, 2]].into_iter().for_each(check_history_model);
+}
+
+#[test]
+fn term_gaps_let_a_returning_node_change_a_newer_history_in_four_ways() {
+    for (bounds, property) in [
+        ([3, 0, 2], "no lost log wins an election"),
+        ([2, 0, 2], "no lost forced recovery is followed"),
+        ([1, 0, 3], "no forced recovery adopts a lost history"),
+        ([2, 1, 2], "no node copies a lost entry"),
+    ] {
+        expect_history_counterexample(HistoryDesign::TermGaps, bounds, property);
+    }
+}
+
+#[test]
+fn incarnations_are_unsafe_without_the_handshake_the_veto_or_the_common_participants() {
+    expect_history_counterexample(
+        HistoryDesign::NoHandshake,
+        [2, 0, 2],
+        "no lost forced recovery is followed",
+    );
+    expect_history_counterexample(HistoryDesign::NoVeto, [2, 2, 1], "no node copies a lost entry");
+    expect_history_counterexample(HistoryDesign::ClockDecides, [1, 0, 2], "no newer history is quarantined");
 }

@@ -247,27 +247,3 @@ async fn forced_recovery_keeps_one_survivor_and_replaces_the_state_of_returning_
         assert!(returned.group.get_status().membership.learners.contains(&NodeId(node)));
     }
 }
-
-#[tokio::test]
-async fn a_log_that_is_asked_for_a_lost_commit_stops_even_after_a_checkpoint() {
-    let mut cluster = Cluster::start(1).await;
-    cluster.commit("first").await;
-    let kept_position = cluster.replicas[&0].group.wait_for_read_barrier().await.unwrap();
-    copy_directory(&cluster.get_path(0), &cluster.get_path("backup")).unwrap();
-    cluster.commit("lost").await;
-    let lost_position = cluster.replicas[&0].group.wait_for_read_barrier().await.unwrap();
-    cluster.stop_node(0);
-    fs::remove_dir_all(cluster.get_path(0)).unwrap();
-    fs::rename(cluster.get_path("backup"), cluster.get_path(0)).unwrap();
-    let group = cluster.start_node(0).await.group;
-    cluster.commit("second").await;
-    group.store_checkpoint().await.unwrap();
-    cluster.stop_node(0);
-
-    let group = cluster.start_node(0).await.group;
-    cluster.commit("third").await;
-    group.confirm_commit(kept_position).await.unwrap();
-    group.confirm_commit(lost_position).await.unwrap_err();
-    wait_until("the log stops", || group.get_status().non_voting_reason == Some(NonVotingReason::Diverged))
-        .await;
-}

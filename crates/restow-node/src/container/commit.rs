@@ -73,10 +73,6 @@ async fn commit_and_publish(
         Err(rejection) => return Err(leadership.confirm_conflict(rejection.into()).await.into()),
     };
     let commit = leadership.publish_receipt(receipt).await?;
-    if name_version.is_some() {
-        let replica = &leadership.replica;
-        replica.shared.node.table_log_positions.record_append(replica.key.table);
-    }
     Ok(CommitUploadResponse::Committed(commit))
 }
 

@@ -227,8 +227,12 @@ impl ContainerService {
     }
 
     fn get_file_path(&self, key: ContainerKey) -> PathBuf {
-        self.shared.node.container_directory.join(format!("{}-{}.restow", key.table, key.container))
+        self.shared.node.container_directory.join(get_container_file_name(key))
     }
+}
+
+pub(crate) fn get_container_file_name(key: ContainerKey) -> String {
+    format!("{}-{}.restow", key.table, key.container)
 }
 
 fn describe_file_error(path: &Path, error: io::Error) -> Error {

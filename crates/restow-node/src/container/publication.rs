@@ -165,7 +165,7 @@ impl Leadership {
             let request = self.create_publish_request(base, deadline).await?;
             match table.call_leader(&request, deadline).await? {
                 PublishResponse::Published { version: table_version, needs_import, log_position } => {
-                    node.table_log_positions.record_in_memory(log_position);
+                    node.known_commits.record_in_memory(log_position);
                     let Publication { version, manifest_hash, .. } = request.publication;
                     self.replica.schedule_expiry(version);
                     let versions = ContainerVersion(previous_version.unwrap_or(version).0 + 1)..=version;

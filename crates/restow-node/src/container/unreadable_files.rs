@@ -64,25 +64,6 @@ impl ContainerService {
         Ok(())
     }
 
-    /// Renames the file of a replica that is about to be removed, since it may have the only copy of its rows.
-    pub async fn preserve_lost_file(&self, key: ContainerKey) -> Result<()> {
-        if let Ok(replica) = self.get_replica(key) {
-            // Without it, the file lacks at most its latest commits.
-            _ = replica.group.store_checkpoint().await;
-            run_blocking(move || {
-                replica.storage.file.detach_path();
-                Ok(())
-            })
-            .await?;
-        }
-        if self.may_have_file(key).await {
-            let path = self.get_file_path(key);
-            tracing::error!("{} is of a container that its table has lost; renaming it", path.display());
-            run_blocking(move || rename_file(&path, "lost")).await?;
-        }
-        Ok(())
-    }
-
     async fn should_replace_file(&self, key: ContainerKey) -> Result<bool> {
         self.check_other_files().await?;
         let entry = self.read_published_entry(key).await?;

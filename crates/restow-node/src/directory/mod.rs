@@ -7,7 +7,7 @@ mod tokens;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::{join_all, try_join_all};
 use parking_lot::RwLock;
@@ -30,6 +30,7 @@ use tokio::sync::watch;
 
 use self::table_names::RenewalTimes;
 use crate::Node;
+use crate::history::{ContinuationQueue, continue_directory};
 use crate::process::data_directory::FOUNDER_MISMATCH_MESSAGE;
 use crate::repair::{Coordinator, probe_nodes};
 use crate::replicas::replicated::{Replicated, ReplicatedState};
@@ -63,8 +64,9 @@ pub struct DirectoryService {
     pub(crate) renewal_times: RenewalTimes,
     /// The version of the renames that every responsive node has applied. It is locked while the nodes are asked.
     applied_rename_version: tokio::sync::Mutex<u64>,
-    /// The latest term in which this node has committed `RecoveryCommand::SkipVersions`.
-    version_skip_term: AtomicU64,
+    /// Whether the replica votes in an incarnation that has yet to commit.
+    is_awaiting_incarnation: AtomicBool,
+    pub(crate) continuations: ContinuationQueue,
 }
 
 impl DirectoryService {
@@ -75,14 +77,16 @@ impl DirectoryService {
             health: watch::Sender::default(),
             renewal_times: Arc::default(),
             applied_rename_version: Default::default(),
-            version_skip_term: AtomicU64::new(0),
+            is_awaiting_incarnation: AtomicBool::new(false),
+            continuations: ContinuationQueue::default(),
         })
     }
 
-    pub async fn open_replica(&self, options: GroupOptions) -> Result<GroupHandle> {
+    pub async fn open_replica(self: &Arc<Self>, options: GroupOptions) -> Result<GroupHandle> {
         let initial_state = DirectoryState::new(self.node.config.cluster.iter_founders().map(describe_node));
         let replica = Arc::new(Replicated::open(&self.node.consensus, options, initial_state).await?);
         *self.replica.write() = Some(Arc::clone(&replica));
+        tokio::spawn(continue_directory(Arc::clone(self), Arc::clone(&replica)));
         let group = replica.get_group();
         let node = Arc::clone(&self.node);
         let health = self.health.clone();
@@ -97,7 +101,21 @@ impl DirectoryService {
         self.node.consensus.remove_group(GroupId::Directory).await
     }
 
+    pub(crate) fn set_awaiting_incarnation(&self, is_awaiting: bool) {
+        self.is_awaiting_incarnation.store(is_awaiting, Ordering::Release);
+    }
+
+    /// Returns the replica if it may serve requests.
     pub(crate) fn get_replica(&self) -> Result<Arc<Replicated<DirectoryState>>> {
+        if self.is_awaiting_incarnation.load(Ordering::Acquire) {
+            return Err(Error::unavailable(
+                "the directory has restarted, and has yet to commit its incarnation",
+            ));
+        }
+        self.get_open_replica()
+    }
+
+    pub(crate) fn get_open_replica(&self) -> Result<Arc<Replicated<DirectoryState>>> {
         let replica = self.replica.read().clone();
         replica.ok_or_else(|| {
             Error::unavailable(format!("node {} has no replica of the directory", self.node.id))
@@ -153,7 +171,7 @@ impl DirectoryService {
         request_id: RequestId,
         command: DirectoryCommand,
     ) -> Result<(), HandlerError> {
-        let command = self.avoid_lost_ids(command).await?;
+        let command = self.avoid_lost_ids(command)?;
         self.get_replica()?
             .propose(&DirectoryCommand::ApplyOnce { request_id, command: Box::new(command) })
             .await
@@ -304,7 +322,8 @@ impl DirectoryService {
                 self.node.id
             )));
         }
-        Ok(replica.read_applied(|state| state.create_assignment_page(request.node, request.cursor)))
+        let page = replica.read_applied(|state| state.create_assignment_page(request.node, request.cursor));
+        Ok(AssignmentPage { position: replica.get_applied_position(), ..page })
     }
 
     async fn get_placement(

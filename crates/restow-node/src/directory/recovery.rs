@@ -2,11 +2,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::time::UNIX_EPOCH;
 
 use restow_protocol::messages::recovery::{ConfirmTable, ListPlacements, MarkNodesLost};
-use restow_protocol::messages::token::ReadAccess;
 use restow_protocol::{HandlerError, Router};
 use restow_state::directory::{DirectoryCommand, DirectoryState, Placement, RecoveryCommand};
 use restow_types::{GroupId, TableId};
@@ -18,32 +15,19 @@ impl DirectoryService {
         router.register(self, Self::list_placements);
         router.register(self, Self::mark_nodes_lost);
         router.register(self, Self::confirm_table);
+        router.register(self, Self::add_incarnation);
+        router.register(self, Self::continue_table_log);
     }
 
-    /// Keeps a client's `command` from repeating a table id, a token id or a version of entries that old disks have lost.
-    /// Nothing may show such a loss until a node that knows those entries returns.
-    pub(super) async fn avoid_lost_ids(
-        &self,
-        command: DirectoryCommand,
-    ) -> Result<DirectoryCommand, HandlerError> {
-        let replica = self.get_replica()?;
-        replica.check_leadership()?;
-        let status = replica.get_group().get_status();
-        if !status.may_have_lost_entries() {
-            return Ok(command);
-        }
-        if matches!(command, DirectoryCommand::CreateTable { .. }) {
+    /// Keeps a new table from getting the id of a lost one, which clients may have cached.
+    pub(super) fn avoid_lost_ids(&self, command: DirectoryCommand) -> Result<DirectoryCommand, HandlerError> {
+        let has_incarnation =
+            |state: &DirectoryState| state.get_incarnations().iter().any(|it| it.directory.is_some());
+        if matches!(command, DirectoryCommand::CreateTable { .. })
+            && self.get_replica()?.read_applied(has_incarnation)
+        {
             let min_id = TableId(rand::random_range(TableId::RANDOM_RANGE));
             return Ok(DirectoryCommand::CreateTableWithId { min_id, command: Box::new(command) });
-        }
-        if self.version_skip_term.load(Ordering::Relaxed) != status.term {
-            let token_version = replica.read_linearizable(|state| state.get_tokens().get_version()).await?;
-            let request = ReadAccess { token_version, table_count: 0, rename_version: u64::MAX };
-            let tokens = self.node.authenticator.create_update(&request, 0).tokens;
-            let min_version = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            let skip = RecoveryCommand::SkipVersions { min_version, tokens };
-            replica.propose(&DirectoryCommand::Recover(skip)).await?;
-            self.version_skip_term.store(status.term, Ordering::Relaxed);
         }
         Ok(command)
     }

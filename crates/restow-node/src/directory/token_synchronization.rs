@@ -101,9 +101,6 @@ async fn follow_directory(node: &Node, authenticator: &Authenticator, has_change
     loop {
         let request = authenticator.create_read_request();
         let update = reader.call_replica(&request).await;
-        if update.as_ref().is_ok_and(|update| authenticator.clear_lost_tables(update.table_prefix)) {
-            continue;
-        }
         if let Some(update) = update.ok().filter(|update| !update.is_empty()) {
             let has_more = update.table_names.len() == MAX_UPDATE_TABLE_NAMES;
             authenticator.apply_update(update);

@@ -42,7 +42,7 @@ pub(crate) async fn organize_unclaimed_tables(
     let watch_table = create_organizer(OrganizerResources {
         create_pool: Box::new(move || {
             ConnectionPool::new(
-                Credentials::for_node(&pool_node.config, pool_node.id),
+                Credentials::for_node(&pool_node.config, pool_node.id).with_history(&pool_node.history.fence),
                 &pool_node.pool.list_nodes(),
             )
         }),

@@ -88,6 +88,11 @@ pub struct DataDirectory {
     pub topology_file: PathBuf,
     pub access_file: PathBuf,
     pub heartbeat_file: PathBuf,
+    pub dropped_tables_file: PathBuf,
+    pub history_file: PathBuf,
+    pub known_commits_file: PathBuf,
+    pub segment_directory: PathBuf,
+    pub quarantine_directory: PathBuf,
     _lock: File,
 }
 
@@ -111,6 +116,11 @@ impl DataDirectory {
             topology_file: path.join("topology.json"),
             access_file: path.join("access.json"),
             heartbeat_file: path.join("raft/heartbeat"),
+            dropped_tables_file: path.join("dropped_tables.json"),
+            history_file: path.join("incarnations.json"),
+            known_commits_file: path.join("known-commits.json"),
+            segment_directory: path.join("tables"),
+            quarantine_directory: path.join("quarantine"),
             _lock: lock_directory(path).map_err(describe)?,
         };
         let expected = Identity::new(config, node_id);
@@ -138,6 +148,8 @@ impl DataDirectory {
             if let Ok(access) = read_json_file::<AccessSnapshot>(&directory.access_file) {
                 write_checksummed_file(&directory.access_file, &access)?;
             }
+            // Version 3 kept the positions of table logs there.
+            _ = fs::remove_file(path.join("table-logs.json"));
             write_checksummed_file(&identity_path, &expected)?;
         }
         let subdirectories =
@@ -155,6 +167,12 @@ impl DataDirectory {
             File::open(synced).and_then(|file| file.sync_all()).map_err(describe)?;
         }
         Ok(directory)
+    }
+
+    /// Makes the directory treat the logs that this disk lacks from now on as those of a lost disk.
+    pub fn renew_disk_id(&mut self) -> Result<()> {
+        self.disk_id = rand::random();
+        write_checksummed_file(&self.log_directory.join("disk.json"), &DiskIdentity { id: self.disk_id })
     }
 }
 

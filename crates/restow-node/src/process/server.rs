@@ -20,6 +20,7 @@ use crate::Node;
 use crate::container::ContainerService;
 use crate::directory::DirectoryService;
 use crate::directory::token_synchronization::{read_access_snapshot, read_peer_access, synchronize_access};
+use crate::history::{History, KnownCommits};
 use crate::organize::organizer::{OrganizerFactory, organize_unclaimed_tables};
 use crate::process::data_directory::DataDirectory;
 use crate::process::disk::Disk;
@@ -79,13 +80,16 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         (None, None) => entry.address.clone(),
     };
     let data_directory = data_directory.or(entry.data_dir.clone()).unwrap_or(settings.data_dir.clone());
-    let data_directory = wait_for_disk(|| DataDirectory::open(&data_directory, &config, id)).await?;
-    let identity = ServerIdentity::new(&config, id, read_access_snapshot(&data_directory.access_file))?;
-    let credentials = Credentials::for_node(&config, id);
+    let mut data_directory = wait_for_disk(|| DataDirectory::open(&data_directory, &config, id)).await?;
+    let history = block_in_place(|| History::open(id, &config, &data_directory))?;
+    let credentials = Credentials::for_node(&config, id).with_history(&history.fence);
     let pool = Arc::new(ConnectionPool::new(credentials, &config.cluster.nodes));
     let consensus_config = ConsensusConfig::new(id, &data_directory.log_directory);
     let sender = Arc::new(PoolSender(Arc::clone(&pool)));
     let consensus = wait_for_disk(|| Consensus::start(consensus_config.clone(), sender.clone())).await?;
+    history.finish_quarantine(id, &mut data_directory, &consensus).await?;
+    let mut identity = ServerIdentity::new(&config, id, read_access_snapshot(&data_directory.access_file))?;
+    identity.history = Some(Arc::clone(&history.fence));
     // Until here, a refused connection sends callers to other nodes at once.
     let listener = bind_listener(&address)
         .await
@@ -102,13 +106,16 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         container_directory,
         disk,
         announcements: Announcements::default(),
-        table_log_positions: Default::default(),
+        history,
+        known_commits: KnownCommits::open(data_directory.known_commits_file.clone()),
         probe_durations: Default::default(),
         leaderless_copy_count: Default::default(),
         tables: Default::default(),
     });
 
     let authenticator = Arc::clone(&identity.authenticator);
+    let writer = Arc::clone(&node);
+    tokio::spawn(async move { writer.known_commits.store_changes().await });
     let access_file = data_directory.access_file.clone();
     tokio::spawn(synchronize_access(Arc::clone(&node), Arc::clone(&authenticator), access_file));
     let mut router = start_services(
@@ -268,6 +275,7 @@ impl StatusService {
             memory: self.memory_limit.read_status(self.queries.get_cache_bytes()),
             queue: self.queries.get_queue_status(),
             overloads: self.containers.list_overloads(),
+            history_problems: self.replicas.node.history.list_problems(&self.replicas.node),
             request_counts: crate::process::metrics::count_requests(),
         }
     }

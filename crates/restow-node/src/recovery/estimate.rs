@@ -11,11 +11,11 @@ use futures::{StreamExt, stream};
 use restow_protocol::TableHandle;
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::messages::recovery::{
-    AppliedContainer, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, StoredReplica,
+    AppliedContainer, DirectoryCopy, FindForkBase, FindLostBlocks, GroupLoss, LostBlock, StoredReplica,
 };
 use restow_state::directory::Placement;
 use restow_state::table::{ContainerPosition, TableSnapshot};
-use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, TableId};
+use restow_types::{ContainerKey, Error, GroupId, NodeId, TableId};
 
 use super::inventory::Inventories;
 use super::plan::Plan;
@@ -43,7 +43,7 @@ pub(super) struct Survey<'a> {
     pub placements: &'a BTreeMap<GroupId, Placement>,
     pub replicas: BTreeMap<GroupId, Vec<(NodeId, &'a StoredReplica)>>,
     table_names: BTreeMap<TableId, &'a str>,
-    pub inventories: &'a Inventories,
+    inventories: &'a Inventories,
 }
 
 impl<'a> Survey<'a> {
@@ -129,10 +129,23 @@ impl<'a> Survey<'a> {
             max_lost_row_count: applied.is_some_and(|applied| applied.is_sealed).then_some(0),
             lost_blocks: Vec::new(),
             dropping_nodes: Vec::new(),
-            needs_drop_confirmation: false,
-            has_lost_history: !group.is_container() && self.is_diverged(group),
-            excluded_containers: Vec::new(),
         }
+    }
+
+    /// Describes the tables that the directory's recovery drops, although most replicas of their logs still exist.
+    fn list_repeated_drops(&self) -> Vec<GroupLoss> {
+        let describe_drop = |(&group, placement): (&GroupId, &Placement)| {
+            let GroupId::Table(table) = group else { return None };
+            let knows_drop = |copy: &DirectoryCopy| copy.dropped_tables.contains(&table);
+            let nodes =
+                self.inventories.iter().filter(|(_, it)| it.directory_copy.as_ref().is_some_and(knows_drop));
+            let dropping_nodes = Vec::from_iter(nodes.map(|(node, _)| *node));
+            (!dropping_nodes.is_empty() && self.get_replicas(group).len() > placement.replicas.len() / 2)
+                .then(|| GroupLoss { dropping_nodes, ..self.describe_group(group) })
+        };
+        let placements =
+            self.placements.iter().filter(|_| self.plan.groups.contains_key(&GroupId::Directory));
+        placements.filter_map(describe_drop).collect()
     }
 
     /// Returns `None` if the log is unavailable, and `Some(None)` if the table has been dropped.
@@ -185,32 +198,13 @@ impl LossEstimate {
             let loss = self.groups.entry(*group).or_insert_with(|| survey.describe_group(*group));
             loss.source = Some(plan.source);
         }
-        // Until the directory's recovery, this node can know a table by a name of a lost history.
+        // Until the directory's recovery, this node can know a table by an earlier name.
         for loss in self.groups.values_mut() {
             let table =
                 loss.group.get_table().filter(|id| survey.placements.contains_key(&GroupId::Table(*id)));
-            if let Some(table) = table.filter(|_| !loss.needs_drop_confirmation) {
+            if let Some(table) = table {
                 loss.table_name = survey.get_table_name(table);
             }
-        }
-        self.add_lost_histories(survey);
-    }
-
-    fn add_lost_histories(&mut self, survey: &Survey<'_>) {
-        for loss in self.groups.values_mut().filter(|loss| !loss.group.is_container()) {
-            loss.has_lost_history |= survey.is_diverged(loss.group);
-        }
-        for (table, limit) in survey.find_container_id_limits() {
-            let get_group = |container| GroupId::Container(ContainerKey { table, container });
-            let groups = survey.placements.range(get_group(limit)..=get_group(ContainerId::MAX));
-            let containers = Vec::from_iter(groups.filter_map(|(group, _)| match group {
-                GroupId::Container(key) => Some(key.container),
-                _ => None,
-            }));
-            containers.iter().for_each(|container| _ = self.groups.remove(&get_group(*container)));
-            let group = GroupId::Table(table);
-            self.groups.entry(group).or_insert_with(|| survey.describe_group(group)).excluded_containers =
-                containers;
         }
         self.groups.extend(survey.list_repeated_drops().into_iter().map(|loss| (loss.group, loss)));
     }

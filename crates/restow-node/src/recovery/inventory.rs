@@ -7,7 +7,7 @@ use restow_protocol::messages::directory::ListContainers;
 use restow_protocol::messages::recovery::{NodeInventory, ReadInventory};
 use restow_state::directory::{Assignment, ClusterInventory, InitialReplica, Placement};
 use restow_state::table::TableInventory;
-use restow_types::{ContainerId, ContainerKey, Error, GroupId, NodeId, Result, TableId};
+use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
 use crate::Node;
 
@@ -67,28 +67,14 @@ pub(super) fn merge_inventories(inventories: &Inventories) -> ClusterInventory {
             cluster.tokens = copy.tokens.clone();
         }
     }
-    // The release may be an entry that old disks have lost, and the live replica that of a new container with the same id.
-    cluster.released_containers.retain(|key| !cluster.holders.contains_key(&GroupId::Container(*key)));
     cluster
 }
 
-/// Leaves out the containers of each table in `container_id_limits` from that id on.
-pub async fn collect_cluster_inventory(
-    node: &Node,
-    live_nodes: &[NodeId],
-    container_id_limits: &BTreeMap<TableId, ContainerId>,
-) -> Result<ClusterInventory> {
-    let mut cluster = merge_inventories(&read_inventories(node, live_nodes, None).await?);
-    let is_kept =
-        |key: &ContainerKey| container_id_limits.get(&key.table).is_none_or(|limit| key.container < *limit);
-    cluster.placements.retain(|group, _| !matches!(group, GroupId::Container(key) if !is_kept(key)));
-    cluster.holders.retain(|group, _| cluster.placements.contains_key(group));
-    cluster.released_containers.retain(is_kept);
-    Ok(cluster)
+pub async fn collect_cluster_inventory(node: &Node, live_nodes: &[NodeId]) -> Result<ClusterInventory> {
+    Ok(merge_inventories(&read_inventories(node, live_nodes, None).await?))
 }
 
-/// The directory must be available. It has every container that has a replica, even after its own recovery, unless it
-/// has continued from old disks. The ids of the containers that only `live_nodes` then have are skipped.
+/// The directory must be available. It has every container that has a replica, even after its own recovery.
 pub async fn collect_table_inventory(
     node: &Node,
     table: TableId,
@@ -98,18 +84,12 @@ pub async fn collect_table_inventory(
     let holders = BTreeSet::from_iter(directory.placements.values().flat_map(Placement::list_holders));
     let mut nodes = &holders - &directory.lost_nodes;
     nodes.extend(live_nodes);
-    let placed_count = directory.count_container_ids();
-    let mut container_count = placed_count;
+    let container_count = directory.count_container_ids();
     let mut containers = BTreeMap::new();
     for (holder, inventory) in read_inventories(node, &Vec::from_iter(nodes), Some(table)).await? {
         for replica in inventory.replicas {
             let Some(definition) = replica.definition else { continue };
-            container_count = container_count.max(definition.id.0 + 1);
-            let placement = directory.placements.get(&definition.id);
-            if !holders.contains(&holder)
-                || definition.id.0 >= placed_count
-                || placement.is_some_and(|it| it.supersedes_replica(holder, &replica.assignment.placement))
-            {
+            if !holders.contains(&holder) || definition.id.0 >= container_count {
                 continue;
             }
             let (_, position) = containers.entry(definition.id).or_insert((definition, Default::default()));

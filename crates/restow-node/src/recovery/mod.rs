@@ -3,10 +3,8 @@
 //! Each round starts from what the nodes report, and every step is idempotent. So a recovery that was interrupted is
 //! completed by the next one.
 
-mod diverged_logs;
 mod estimate;
 mod inventory;
-mod lost_history;
 mod plan;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -69,10 +67,10 @@ impl RecoveryService {
     async fn recover_cluster(self: Arc<Self>, request: RecoverCluster) -> Result<RecoveryReport> {
         let task = tokio::spawn(async move {
             let _guard = self.lock.lock().await;
-            let RecoverCluster { scope, live_nodes, lost_nodes, confirmed_drops } = &request;
+            let RecoverCluster { scope, live_nodes, lost_nodes } = &request;
             self.node.pool.discover_nodes(live_nodes).await;
             let has_changes = AtomicBool::new(false);
-            Recovery { node: &self.node, scope: *scope, live_nodes, lost_nodes, confirmed_drops, has_changes }
+            Recovery { node: &self.node, scope: *scope, live_nodes, lost_nodes, has_changes }
                 .run_rounds()
                 .await
         });
@@ -85,7 +83,6 @@ struct Recovery<'a> {
     scope: RecoveryScope,
     live_nodes: &'a [NodeId],
     lost_nodes: &'a [NodeId],
-    confirmed_drops: &'a [String],
     /// Set before a change is submitted, since a call that fails can still take effect.
     has_changes: AtomicBool,
 }
@@ -180,7 +177,6 @@ impl Recovery<'_> {
             return Ok(outcome);
         }
         if directory_plan.is_some() {
-            self.check_repeated_drops(&survey)?;
             let group = GroupId::Directory;
             self.run_steps(&mut outcome, [(group, self.force_group(&plan, &survey, group))]).await;
             return Ok(outcome);
@@ -212,7 +208,6 @@ impl Recovery<'_> {
             outcome.is_provisional = plan.is_provisional;
             outcome.leaderless_copy_count = plan.leaderless_copy_count;
             self.reconcile_tables(&mut outcome, &plan, &placements).await;
-            outcome.failures.extend(self.remove_lost_replicas(&survey).await.err());
             let waiting_groups = plan.waiting_groups.iter().filter(|group| placements.contains_key(group));
             let describe_wait =
                 |group| Error::unavailable(format!("{group} still waits for its other replicas"));
@@ -269,8 +264,6 @@ impl Recovery<'_> {
             other_survivors: plan.other_survivors.clone(),
             live_nodes: self.live_nodes.to_vec(),
             lost_nodes: self.lost_nodes.to_vec(),
-            container_id_limits: survey.find_container_id_limits(),
-            has_continued: plan.has_continued,
         };
         self.record_change();
         self.node.pool.call(plan.source, &request).await?;

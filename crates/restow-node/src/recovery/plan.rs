@@ -7,19 +7,14 @@ use restow_protocol::messages::placement::{PreviewRecovery, RecoveryPreview, Sur
 use restow_types::{Error, GroupId, NodeId, Result};
 
 use super::Recovery;
-use super::diverged_logs::find_continued_history;
 use super::estimate::Survey;
 
 /// The forced recovery of one group.
 pub(super) struct GroupPlan {
-    /// The survivor with the longest log, within the history that a quorum has continued if there is one.
+    /// The survivor with the longest log.
     pub source: NodeId,
     pub replica: SurvivingReplica,
     pub other_survivors: Vec<NodeId>,
-    /// The term of each survivor's last entry.
-    pub last_terms: BTreeMap<NodeId, u64>,
-    /// See [`ForceRecovery::has_continued`](restow_protocol::messages::placement::ForceRecovery::has_continued).
-    pub has_continued: bool,
 }
 
 #[derive(Default)]
@@ -75,17 +70,9 @@ impl Recovery<'_> {
                 plan.is_provisional = true;
                 plan.waiting_groups.extend((!is_stalled).then_some(group));
             }
-            let last_terms = survivors.iter().map(|(node, it)| (*node, it.last_position.term)).collect();
-            if is_stalled {
-                let quorum_index = find_continued_history(&survivors);
-                if quorum_index.is_none() {
-                    self.check_single_history(group, &survivors)?;
-                }
-                let (source, replica) = survivors.remove(quorum_index.unwrap_or(survivors.len() - 1));
-                let has_continued = quorum_index.is_some();
+            if let Some((source, replica)) = survivors.pop().filter(|_| is_stalled) {
                 let other_survivors = survivors.into_iter().map(|(node, _)| node).collect();
-                plan.groups
-                    .insert(group, GroupPlan { source, replica, other_survivors, last_terms, has_continued });
+                plan.groups.insert(group, GroupPlan { source, replica, other_survivors });
             }
         }
         Ok(plan)

@@ -1,20 +1,21 @@
 //! The operator's recovery of a group that has lost a majority, or its only copies of a published commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use restow_consensus::{GroupHandle, GroupStatus, Membership, NonVotingReason, Role};
+use restow_protocol::messages::history::AddIncarnation;
 use restow_protocol::messages::placement::{
-    DivergedReplica, ForceRecovery, GetPlacement, PreviewRecovery, RecoveryPreview, ResetPlacement,
-    Resynchronize, SurvivingReplica,
+    ForceRecovery, GetPlacement, PreviewRecovery, RecoveryPreview, ResetPlacement, Resynchronize,
+    SurvivingReplica,
 };
 use restow_protocol::messages::recovery::{DirectoryCopy, NodeInventory, ReadInventory, StoredReplica};
 use restow_protocol::messages::table::{RewindContainer, UpdateWitness};
 use restow_protocol::messages::token::ReadAccess;
-use restow_state::directory::{self, ClusterInventory, DirectoryCommand};
+use restow_state::directory::{self, ClusterInventory, DirectoryCommand, StartIncarnation, TableBranch};
 use restow_state::table::{self, ContainerPosition, Publication, TableCommand, WitnessUpdate};
 use restow_types::{
     ContainerKey, Error, ErrorKind, GroupId, Lineage, LogPosition, NodeId, Result, TableId, serialize_record,
@@ -22,6 +23,7 @@ use restow_types::{
 
 use super::{OpenReplica, ReplicaManager, ReplicaRecord};
 use crate::container::run_blocking;
+use crate::history::{add_incarnation, create_forced_incarnation, spread_incarnations};
 use crate::node::CALL_TIMEOUT;
 use crate::recovery::{collect_cluster_inventory, collect_table_inventory};
 
@@ -127,7 +129,9 @@ impl ReplicaManager {
         let mut described_tables = BTreeSet::new();
         let mut replicas = Vec::new();
         for ((group, replica), record) in open_replicas.into_iter().zip(records) {
-            let Some(ReplicaRecord { mut assignment, definition, first_disk_id }) = record else { continue };
+            let Some(ReplicaRecord { mut assignment, definition, first_disk_id, .. }) = record else {
+                continue;
+            };
             assignment.table.take_if(|table| !described_tables.insert(table.id));
             let status = replica.ok().map(|replica| replica.group.get_status());
             let reason = status.as_ref().and_then(|status| status.non_voting_reason.as_ref());
@@ -137,11 +141,6 @@ impl ReplicaManager {
                 }
                 _ => None,
             };
-            let table_log = match group {
-                GroupId::Table(table) => self.table_logs.describe_applied_log(table),
-                _ => None,
-            };
-            let is_diverged = reason == Some(&NonVotingReason::Diverged);
             let is_intact = match reason {
                 None => status.is_some(),
                 Some(NonVotingReason::CatchingUp { .. } | NonVotingReason::Diverged) => false,
@@ -158,32 +157,9 @@ impl ReplicaManager {
                 is_sole_voter,
                 is_unreadable,
                 applied,
-                table_log,
-                is_diverged,
             });
         }
-        Ok(NodeInventory {
-            replicas,
-            directory_copy: request.table.is_none().then(|| self.copy_directory()),
-            unconfirmed_commits: self.node.table_log_positions.unconfirmed_commits.list_commits(),
-            append_positions: self.node.table_log_positions.get_append_positions(),
-        })
-    }
-
-    /// See [`DirectoryCopy::container_counts`].
-    fn count_directory_containers(&self) -> BTreeMap<TableId, u32> {
-        let Ok(replica) = self.directory.get_replica() else { return BTreeMap::new() };
-        replica.read_applied(|state| {
-            let count_containers = |table| {
-                let placed_ids = state.iter_container_placements(table).map(|(key, _)| key.container);
-                placed_ids.chain(state.iter_released_containers(table)).max().map_or(0, |id| id.0 + 1)
-            };
-            let tables = state.iter_placements().filter(|(group, _)| !group.is_container());
-            tables
-                .filter_map(|(group, _)| group.get_table())
-                .map(|table| (table, count_containers(table)))
-                .collect()
-        })
+        Ok(NodeInventory { replicas, directory_copy: request.table.is_none().then(|| self.copy_directory()) })
     }
 
     fn copy_directory(&self) -> DirectoryCopy {
@@ -200,8 +176,7 @@ impl ReplicaManager {
                 .map(|id| id.0 + 1)
                 .fold(self.authenticator.count_consecutive_table_ids(), u32::max),
             dropped_tables,
-            released_containers: self.released_containers.lock().keys().copied().collect(),
-            container_counts: self.count_directory_containers(),
+            released_containers: self.node.known_commits.list_released_containers(),
             topology: self.node.pool.subscribe_to_topology().borrow().clone(),
             renames: access.renames.unwrap_or_default(),
             token_version: versions.token_version,
@@ -242,10 +217,7 @@ impl ReplicaManager {
         let status = handle.get_status();
         let holders_after_moves =
             self.needs_former_members(group, &status, &request.lost_nodes).then(|| self.list_holders(group));
-        let GroupStatus { membership, non_voting_reason, has_passed_gate, .. } = status;
-        let divergence = (self.get_applied_commit(group))
-            .filter(|_| non_voting_reason == Some(NonVotingReason::Diverged))
-            .map(|commit| DivergedReplica { applied_position: commit.position, has_passed_gate });
+        let GroupStatus { membership, non_voting_reason, .. } = status;
         let is_awaiting_peers = matches!(non_voting_reason, Some(NonVotingReason::AwaitingPeers { .. }));
         let (waits_for_lost_data, min_log_position) = match non_voting_reason {
             Some(NonVotingReason::MajorityCorrupt { .. } | NonVotingReason::Diverged) => (true, None),
@@ -253,7 +225,7 @@ impl ReplicaManager {
                 (missing.iter().any(|node| request.lost_nodes.contains(node)), None)
             }
             Some(NonVotingReason::CatchingUp { min_log_position }) => (false, Some(min_log_position)),
-            Some(NonVotingReason::AwaitingObservers) | None => (false, None),
+            Some(NonVotingReason::AwaitingIncarnation { .. }) | None => (false, None),
         };
         let container = match group {
             GroupId::Container(key) => Some(self.get_publication(key)?),
@@ -267,7 +239,6 @@ impl ReplicaManager {
             holders_after_moves,
             min_log_position,
             last_position,
-            divergence,
             container: container
                 .map(|it| ContainerPosition { version: it.version, row_count: it.statistics.row_count }),
         }))
@@ -293,15 +264,8 @@ impl ReplicaManager {
     }
 
     pub(super) async fn force_recovery(self: Arc<Self>, request: ForceRecovery) -> Result<()> {
-        let ForceRecovery {
-            group,
-            expected_last_position,
-            other_survivors,
-            live_nodes,
-            lost_nodes,
-            container_id_limits,
-            has_continued,
-        } = request;
+        let ForceRecovery { group, expected_last_position, other_survivors, live_nodes, lost_nodes } =
+            request;
         let replica = self.get_open_replica(group)?;
         let _guard = replica.membership_lock.lock().await;
         // Checked before the table log changes, and again by the recovery itself.
@@ -312,25 +276,37 @@ impl ReplicaManager {
             )));
         }
         let survivors: Vec<_> = [self.node.id].into_iter().chain(other_survivors).collect();
+        let create_incarnation = |branch| {
+            create_forced_incarnation(&self.node, group, &replica.group, branch, &live_nodes, &lost_nodes)
+        };
         let command = match group {
             GroupId::Directory => {
-                let mut inventory =
-                    collect_cluster_inventory(&self.node, &live_nodes, &container_id_limits).await?;
-                if has_continued {
-                    // The replica may not know that its last renames have committed.
-                    replica.group.force_commit(last_position).await?;
-                    self.directory
-                        .get_replica()?
-                        .read_applied(|state| state.keep_table_names(&mut inventory));
-                }
-                let inventory =
-                    Box::new(ClusterInventory { survivors: survivors.clone(), lost_nodes, ..inventory });
-                serialize_record(&DirectoryCommand::Recover(directory::RecoveryCommand::AdoptInventory(
-                    inventory,
-                )))
+                let inventory = collect_cluster_inventory(&self.node, &live_nodes).await?;
+                let inventory = ClusterInventory {
+                    survivors: survivors.clone(),
+                    lost_nodes: lost_nodes.clone(),
+                    ..inventory
+                };
+                let start = StartIncarnation {
+                    incarnation: create_incarnation(TableBranch {
+                        position: last_position,
+                        ..Default::default()
+                    })
+                    .await?,
+                    known: self.node.history.fence.get_incarnations().to_vec(),
+                    replica_runs: Default::default(),
+                    copied_versions: Default::default(),
+                };
+                let command =
+                    directory::RecoveryCommand::StartIncarnation(Box::new(start), Some(Box::new(inventory)));
+                serialize_record(&DirectoryCommand::Recover(command))
             }
             GroupId::Table(table) => {
                 let inventory = collect_table_inventory(&self.node, table, &live_nodes).await?;
+                let incarnation =
+                    create_incarnation(self.table_logs.describe_branch(table, last_position)?).await?;
+                add_incarnation(&self.node, &AddIncarnation { incarnation, ..AddIncarnation::default() })
+                    .await?;
                 let lineage = Lineage(rand::random());
                 serialize_record(&TableCommand::Recover(table::RecoveryCommand::Start { lineage, inventory }))
             }
@@ -342,8 +318,13 @@ impl ReplicaManager {
             }
         };
         replica.group.force_recovery(last_position, command.into()).await?;
-        // The directory's command has reset its own placement. After a failure, the next round resets any other.
-        if group == GroupId::Directory { Ok(()) } else { self.reset_placement(group, &survivors).await }
+        if group == GroupId::Directory {
+            // Its command has reset its own placement.
+            spread_incarnations(&self.node, &*self.directory.get_open_replica()?).await;
+            return Ok(());
+        }
+        // After a failure, the next round does this.
+        self.reset_placement(group, &survivors).await
     }
 
     /// Returns once the placement shows the forced recovery, in which `survivors[0]` became the only voter.

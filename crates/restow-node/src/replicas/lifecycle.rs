@@ -26,24 +26,13 @@ impl ReplicaManager {
         let mut backoff = Backoff::new(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
         loop {
             if *drop_signal.borrow_and_update() {
-                if self.delete_dropped_replica(group, &mut drop_signal).await {
-                    let mut replicas = self.replicas.lock();
-                    if *drop_signal.borrow() {
-                        replicas.remove(&group);
-                        return;
-                    }
-                    // The release was revoked during the deletion, so the replica starts again as an empty one.
-                    record = None;
-                    _ = replica.send_replace(Err(Error::unavailable("the replica is opening")));
-                }
-                continue;
+                self.delete_dropped_replica(group).await;
+                self.replicas.lock().remove(&group);
+                return;
             }
             let assignment = assignments.borrow_and_update().clone();
             let is_holder = assignment.placement.list_holders().contains(&self.node.id);
-            let removal = self.remove_superseded_replica(&assignment, &mut record, &replica).await;
-            let result = if removal.is_err() {
-                removal
-            } else if is_holder {
+            let result = if is_holder {
                 self.hold_replica(assignment, &mut record, &replica).await
             } else {
                 self.release_replica(assignment, &mut record, &replica).await
@@ -70,14 +59,10 @@ impl ReplicaManager {
         }
     }
 
-    /// Returns `false`, and keeps the replica, if `drop_signal` changes within the version retention.
-    async fn delete_dropped_replica(&self, group: GroupId, drop_signal: &mut watch::Receiver<bool>) -> bool {
+    async fn delete_dropped_replica(&self, group: GroupId) {
         // The wait starts when this process learns of the drop, so a restart only lengthens it (invariant I9).
         let retention = self.node.config.version_retention;
-        if tokio::time::timeout(retention.saturating_add(retention / 16), drop_signal.changed()).await.is_ok()
-        {
-            return false;
-        }
+        tokio::time::sleep(retention.saturating_add(retention / 16)).await;
         if let GroupId::Container(key) = group {
             self.containers.mark_expired(key);
         }
@@ -86,7 +71,6 @@ impl ReplicaManager {
             tokio::time::sleep(MAX_RETRY_DELAY).await;
         }
         tracing::info!("removed the replica of {group}, which was dropped or has expired");
-        true
     }
 
     /// The record is written first and removed last, so every replica on disk has one.
@@ -104,8 +88,12 @@ impl ReplicaManager {
             Some(record) => record.first_disk_id,
             None => (!self.logs_of_earlier_disks.lock().contains(&assignment.group)).then_some(self.disk_id),
         };
-        let record =
-            self.update_record(record, ReplicaRecord { assignment, definition, first_disk_id }).await?;
+        let record = self
+            .update_record(
+                record,
+                ReplicaRecord { assignment, definition, first_disk_id, directory_position: None },
+            )
+            .await?;
         let placement = &record.assignment.placement;
         let open_replica = replica.borrow().clone();
         let (group, membership_lock) = match open_replica {
@@ -113,13 +101,9 @@ impl ReplicaManager {
                 group.set_peer_hints(placement.replicas.clone());
                 (group, membership_lock)
             }
-            Err(_) => {
-                let group = self.open_replica(record).await?;
-                self.record_applied_commit(record.assignment.group);
-                (group, Arc::default())
-            }
+            Err(_) => (self.open_replica(record).await?, Arc::default()),
         };
-        // A log must hear from a former member, whose commits can show that it has diverged.
+        // A log must follow a new member even if the directory, which has its placement, is down.
         if record.assignment.group.is_container() {
             group.set_holders(placement.list_holders());
         }
@@ -139,20 +123,19 @@ impl ReplicaManager {
         replica: &watch::Sender<Result<OpenReplica>>,
     ) -> Result<()> {
         let Assignment { group, placement, .. } = assignment.clone();
-        let held_assignment = record.as_ref().map(|record| record.assignment.clone());
-        if let Some(held) = held_assignment.filter(|it| it.placement.list_holders().contains(&self.node.id)) {
-            // Only an open log shows its commits. One that cannot open is deleted all the same.
-            if !group.is_container() && replica.borrow().is_err() {
-                _ = self.hold_replica(held, record, replica).await;
-            }
-            self.confirm_known_commits(group).await?;
+        if record.as_ref().is_some_and(|it| it.assignment.placement.list_holders().contains(&self.node.id)) {
             // Only a forced recovery can have made it that, and the placement follows.
             let status = self.get_open_replica(group).map(|replica| replica.group.get_status());
             if status.is_ok_and(|it| it.role == Role::Leader && self.is_sole_voter(&it.membership)) {
                 return Err(Error::unavailable("the replica is the only voter of its group"));
             }
         }
-        let new_record = ReplicaRecord { assignment, definition: None, first_disk_id: Some(self.disk_id) };
+        let new_record = ReplicaRecord {
+            assignment,
+            definition: None,
+            first_disk_id: Some(self.disk_id),
+            directory_position: None,
+        };
         let result = self.update_record(record, new_record).await.map(drop);
         let close_replica = || replica.send_replace(Err(Error::unavailable("the replica has moved"))).is_ok();
         // The record may need the space, the inode or the descriptor of the file. A container without its file
@@ -176,10 +159,11 @@ impl ReplicaManager {
     async fn update_record<'a>(
         &self,
         record: &'a mut Option<ReplicaRecord>,
-        new_record: ReplicaRecord,
+        mut new_record: ReplicaRecord,
     ) -> Result<&'a ReplicaRecord> {
         let get_version = |record: &ReplicaRecord| record.assignment.placement.version;
         if record.as_ref().map(get_version) != Some(get_version(&new_record)) {
+            new_record.directory_position = Some(self.node.known_commits.get_position(GroupId::Directory));
             let _write = self.node.disk.track_write();
             new_record.write(&self.record_directory).await?;
         }
@@ -200,12 +184,17 @@ impl ReplicaManager {
         // A change can start before the first replicas have opened. A node that leaves `replicas` returns to them
         // only with an open replica, so in this run it has either been there since the placement or opened it before.
         options.is_trusted = placement.replicas.contains(&self.node.id)
-            && (initial_replicas.iter())
-                .any(|replica| replica.node == self.node.id && replica.boot_nonce == Some(self.boot_nonce));
+            && (initial_replicas.iter()).any(|replica| {
+                replica.node == self.node.id && replica.boot_nonce == Some(self.node.history.run_id)
+            });
         // A container's table log proves what it has acknowledged. The logs have no such witness.
         options.may_have_lost_log =
             !group.is_container() && !self.has_begun_on_this_disk(record.first_disk_id);
-        options.has_observers = matches!(group, GroupId::Table(_));
+        options.needs_incarnation = match group {
+            GroupId::Directory => self.had_directory_record || options.may_have_lost_log,
+            GroupId::Table(_) => true,
+            GroupId::Container(_) => false,
+        };
         options.has_recent_disk = self.has_recent_disk;
         options.silent_voter_timeout = self.node.config.repair_delay;
         match (*group, table, record.definition) {
@@ -222,7 +211,7 @@ impl ReplicaManager {
         first_disk_id.map_or(is_upgraded_disk(self.disk_id), |id| id == self.disk_id)
     }
 
-    pub(super) async fn delete_replica(&self, group: GroupId) -> Result<()> {
+    async fn delete_replica(&self, group: GroupId) -> Result<()> {
         match group {
             // Its record stays, so that a founder does not create the directory again.
             GroupId::Directory => return self.directory.remove_replica().await,

@@ -5,20 +5,18 @@
 //! disk. A replica is deleted only when the directory has committed the drop of its table, the release of its
 //! container, or a later placement without it, and never because it is not listed.
 
-pub(crate) mod commit_checks;
 mod dropped_tables;
 mod forced_recovery;
 mod handover;
 mod health;
 mod lifecycle;
-mod lost_containers;
 mod membership;
-mod record;
+pub(crate) mod record;
 pub(crate) mod replicated;
 pub(crate) mod stored_record;
 mod synchronization;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -28,7 +26,7 @@ use parking_lot::Mutex;
 use restow_consensus::GroupHandle;
 use restow_protocol::messages::directory::TableLocation;
 use restow_protocol::{Authenticator, Router, TableHandle};
-use restow_state::directory::{Assignment, Placement, get_recovery_epoch};
+use restow_state::directory::Assignment;
 use restow_types::{ContainerKey, Error, GroupId, Result, TableId};
 use tokio::sync::{Notify, watch};
 
@@ -45,25 +43,24 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 
 pub struct ReplicaManager {
-    node: Arc<Node>,
-    directory: Arc<DirectoryService>,
-    table_logs: Arc<TableLogService>,
+    pub(crate) node: Arc<Node>,
+    pub(crate) directory: Arc<DirectoryService>,
+    pub(crate) table_logs: Arc<TableLogService>,
     containers: Arc<ContainerService>,
     authenticator: Arc<Authenticator>,
-    record_directory: PathBuf,
+    pub(crate) record_directory: PathBuf,
     disk_id: u64,
+    /// Whether the node had a record of the directory at its start. Otherwise it may be founding the cluster.
+    had_directory_record: bool,
     /// Whether the previous process ran on this disk until just before this one started.
     has_recent_disk: bool,
     /// It has a group before that group is assigned.
     logs_of_earlier_disks: Mutex<BTreeSet<GroupId>>,
     /// Makes the node register again, and read its assignments from the start.
     directory_recovery: Notify,
-    /// Identifies this run of the node's process.
-    boot_nonce: u64,
     is_registered: AtomicBool,
     replicas: Mutex<BTreeMap<GroupId, ReplicaSlot>>,
-    /// Each with the placement of this node's replica at the release, if it had one.
-    released_containers: Mutex<HashMap<ContainerKey, Option<Placement>>>,
+    released_containers: Mutex<HashSet<ContainerKey>>,
     /// It includes the drops that earlier runs of the node have seen.
     dropped_tables: watch::Sender<DroppedTables>,
 }
@@ -108,23 +105,24 @@ impl ReplicaManager {
             authenticator,
             record_directory,
             disk_id: data_directory.disk_id,
+            had_directory_record: has_directory_record,
             has_recent_disk: has_recent_heartbeat(&data_directory.heartbeat_file),
             logs_of_earlier_disks: Mutex::default(),
             directory_recovery: Notify::new(),
-            boot_nonce: rand::random(),
             is_registered: AtomicBool::new(false),
             replicas: Mutex::default(),
             released_containers: Mutex::default(),
-            dropped_tables: open_dropped_tables(
-                data_directory.topology_file.with_file_name("dropped_tables.json"),
-            ),
+            dropped_tables: open_dropped_tables(data_directory.dropped_tables_file.clone()),
         });
         for record in records {
+            manager
+                .node
+                .known_commits
+                .record_directory_position(record.directory_position.unwrap_or_default(), &[]);
             manager.assign_replica(record.assignment.clone(), Some(record));
         }
-        tokio::spawn(Arc::clone(&manager).run_commit_checks());
         tokio::spawn(Arc::clone(&manager).hand_over_leaderships());
-        tokio::spawn(Arc::clone(&manager).follow_directory(has_directory_record));
+        tokio::spawn(Arc::clone(&manager).follow_directory());
         let heartbeat_manager = Arc::clone(&manager);
         let is_disk_current = move || heartbeat_manager.is_disk_current();
         tokio::spawn(write_heartbeats(data_directory.heartbeat_file.clone(), is_disk_current));
@@ -137,12 +135,11 @@ impl ReplicaManager {
         router.register(self, Self::wait_for_catch_up);
         router.register(self, Self::list_retained_containers);
         router.register(self, Self::list_held_containers);
-        router.register(self, Self::confirm_commit);
         router.register(self, Self::preview_recovery);
         router.register(self, Self::read_inventory);
         router.register(self, Self::force_recovery);
         router.register(self, Self::resynchronize);
-        router.register(self, Self::remove_lost_replica);
+        self.register_history_handlers(router);
     }
 
     pub fn is_registered(&self) -> bool {
@@ -156,6 +153,18 @@ impl ReplicaManager {
         };
         self.has_recent_disk
             || (self.is_registered() && self.list_live_replicas().into_iter().all(is_current))
+    }
+
+    /// Lists the replicas, each with its handle if it is open.
+    pub(crate) fn list_replica_handles(&self) -> Vec<(GroupId, Option<GroupHandle>)> {
+        self.list_live_replicas()
+            .into_iter()
+            .map(|(group, replica)| (group, replica.ok().map(|it| it.group)))
+            .collect()
+    }
+
+    pub(crate) fn count_dropped_tables(&self) -> usize {
+        self.dropped_tables.borrow().ids.len()
     }
 
     fn list_live_replicas(&self) -> Vec<(GroupId, Result<OpenReplica>)> {
@@ -177,16 +186,14 @@ impl ReplicaManager {
 
     fn is_dropped(&self, group: GroupId) -> bool {
         group.get_table().is_some_and(|table| self.table_logs.is_dropped(table))
-            || matches!(group, GroupId::Container(key) if self.released_containers.lock().contains_key(&key))
+            || matches!(group, GroupId::Container(key) if self.released_containers.lock().contains(&key))
     }
 
     /// Passes a newer assignment to the task that owns the replica, or starts that task.
     fn assign_replica(self: &Arc<Self>, assignment: Assignment, record: Option<ReplicaRecord>) {
         let mut replicas = self.replicas.lock();
         if let Some(slot) = replicas.get(&assignment.group) {
-            if self.is_superseded(&slot.assignment.borrow(), &assignment) {
-                tokio::spawn(Arc::clone(self).confirm_superseding_assignment(assignment));
-            } else if assignment.placement.version > slot.assignment.borrow().placement.version {
+            if assignment.placement.version > slot.assignment.borrow().placement.version {
                 slot.assignment.send_replace(assignment);
             }
             return;
@@ -223,32 +230,9 @@ impl ReplicaManager {
             .send_if_modified(|known| tables.iter().filter(|id| known.ids.insert(**id)).count() > 0);
         tables.into_iter().for_each(|table| self.table_logs.mark_dropped(table));
         let replicas = self.replicas.lock();
-        self.released_containers.lock().extend(containers.into_iter().map(|key| {
-            (
-                key,
-                replicas.get(&GroupId::Container(key)).map(|slot| slot.assignment.borrow().placement.clone()),
-            )
-        }));
+        self.released_containers.lock().extend(containers);
         for (_, slot) in replicas.iter().filter(|(group, _)| self.is_dropped(**group)) {
             slot.drop_signal.send_if_modified(|is_dropped| !std::mem::replace(is_dropped, true));
-        }
-    }
-
-    /// Cancels the deletion of a released container's replica, if a later forced recovery has placed that container again.
-    fn revoke_release(&self, Assignment { group, placement, .. }: &Assignment) {
-        let GroupId::Container(key) = group else { return };
-        let is_placed_again = |held: &Placement| {
-            get_recovery_epoch(placement.version) > get_recovery_epoch(held.version)
-                && !placement.has_other_origin(held)
-        };
-        let replicas = self.replicas.lock();
-        let mut releases = self.released_containers.lock();
-        if releases.get(key).and_then(Option::as_ref).is_some_and(is_placed_again) {
-            releases.remove(key);
-            drop(releases);
-            if let Some(slot) = replicas.get(group).filter(|_| !self.is_dropped(*group)) {
-                slot.drop_signal.send_replace(false);
-            }
         }
     }
 }

@@ -8,7 +8,7 @@ use restow_protocol::{read_checksummed_file, write_checksummed_file};
 use restow_state::container::ContainerDefinition;
 use restow_state::directory::Assignment;
 use restow_state::v1;
-use restow_types::{ContainerKey, DiskFault, Error, ErrorKind, GroupId, Record, Result};
+use restow_types::{ContainerKey, DiskFault, Error, ErrorKind, GroupId, LogPosition, Record, Result};
 use serde::{Deserialize, Serialize};
 
 /// A replica's first state derives from its record, so a flipped digit would fork it from its peers.
@@ -19,6 +19,9 @@ pub struct ReplicaRecord {
     pub definition: Option<ContainerDefinition>,
     /// The disk on which the replica began, unless it may have begun on an unknown earlier one.
     pub first_disk_id: Option<u64>,
+    /// The placement depends on no later entry of the directory. The checksum of an earlier format covers no such field.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub directory_position: Option<LogPosition>,
 }
 
 impl Record for ReplicaRecord {
@@ -45,7 +48,7 @@ impl ReplicaRecord {
 
     /// Returns `None` if the replica has no record yet, or a corrupt one.
     pub fn read(group: GroupId, directory: &Path) -> Result<Option<Self>> {
-        let path = get_path(group, directory);
+        let path = get_record_path(group, directory);
         let describe = |error| Error::unavailable(format!("cannot read {}: {error}", path.display()));
         match std::fs::read(&path) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
@@ -54,7 +57,7 @@ impl ReplicaRecord {
     }
 
     pub async fn write(&self, directory: &Path) -> Result<()> {
-        let path = get_path(self.assignment.group, directory);
+        let path = get_record_path(self.assignment.group, directory);
         DiskFault::check_creation().and_then(|()| DiskFault::check_write()).map_err(Error::unavailable)?;
         let record = self.clone();
         tokio::task::spawn_blocking(move || write_checksummed_file(&path, &record))
@@ -63,7 +66,7 @@ impl ReplicaRecord {
     }
 
     pub async fn remove(group: GroupId, directory: &Path) -> Result<()> {
-        let path = get_path(group, directory);
+        let path = get_record_path(group, directory);
         match tokio::fs::remove_file(&path).await {
             Err(error) if error.kind() != std::io::ErrorKind::NotFound => {
                 Err(Error::internal(format!("cannot delete {}: {error}", path.display())))
@@ -73,7 +76,7 @@ impl ReplicaRecord {
     }
 }
 
-fn get_path(group: GroupId, directory: &Path) -> PathBuf {
+pub fn get_record_path(group: GroupId, directory: &Path) -> PathBuf {
     directory.join(match group {
         GroupId::Directory => "directory.json".to_owned(),
         GroupId::Table(table) => format!("table-{table}-log.json"),
@@ -95,6 +98,7 @@ impl From<ReplicaRecordV1> for ReplicaRecord {
             assignment: old.assignment.into(),
             definition: old.definition.map(Into::into),
             first_disk_id: None,
+            directory_position: None,
         }
     }
 }

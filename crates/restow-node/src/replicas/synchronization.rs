@@ -1,6 +1,5 @@
 //! Registers the node with the directory, and follows the directory's decisions about it.
 
-use std::collections::HashSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -20,7 +19,8 @@ use crate::repair::DirectoryReader;
 const FOUNDING_WARNING_INTERVAL: Duration = Duration::from_secs(10);
 
 impl ReplicaManager {
-    pub(super) async fn follow_directory(self: Arc<Self>, mut has_directory_record: bool) {
+    pub(super) async fn follow_directory(self: Arc<Self>) {
+        let mut has_directory_record = self.had_directory_record;
         loop {
             tokio::select! {
                 never = self.read_assignments(has_directory_record) => match never {},
@@ -32,9 +32,6 @@ impl ReplicaManager {
     /// Makes the node register again, and read its assignments from the start.
     pub(super) fn repeat_registration(&self) {
         self.is_registered.store(false, Ordering::Release);
-        // The recovered directory repeats the releases that it has kept, and may assign any other container again.
-        let replicas = self.replicas.lock();
-        self.released_containers.lock().retain(|key, _| replicas.contains_key(&GroupId::Container(*key)));
         self.directory_recovery.notify_one();
     }
 
@@ -45,10 +42,18 @@ impl ReplicaManager {
         };
         let mut reader = DirectoryReader::new(&self.node, &self.node.announcements.assignments);
         let topology_version = self.node.pool.subscribe_to_topology().borrow().version;
-        let mut cursor = AssignmentCursor { topology_version, ..AssignmentCursor::default() };
-        let mut assigned_groups = Some(HashSet::new());
+        let incarnation_count = self.node.history.fence.get_incarnations().len();
+        let mut cursor =
+            AssignmentCursor { topology_version, incarnation_count, ..AssignmentCursor::default() };
         loop {
-            if let Ok(page) = reader.call_replica(&ReadAssignments { node: self.node.id, cursor }).await {
+            if let Ok(mut page) = reader.call_replica(&ReadAssignments { node: self.node.id, cursor }).await {
+                let incarnations = std::mem::take(&mut page.incarnations);
+                if !incarnations.is_empty()
+                    && Arc::clone(self).adopt_incarnations(None, incarnations).await.is_err()
+                {
+                    tokio::time::sleep(MAX_RETRY_DELAY).await;
+                    continue;
+                }
                 // After a forced recovery, the cursor does not match the directory's lists.
                 let [known_epoch, epoch] =
                     [cursor, page.next_cursor].map(|it| get_recovery_epoch(it.topology_version));
@@ -61,9 +66,6 @@ impl ReplicaManager {
                 }
                 let has_more = page.has_more;
                 cursor = page.next_cursor;
-                if let Some(groups) = &mut assigned_groups {
-                    groups.extend(self.list_matching_groups(&page.assignments));
-                }
                 self.apply_page(page);
                 if has_more {
                     continue;
@@ -72,9 +74,6 @@ impl ReplicaManager {
             if cursor.group_count < assignment_count {
                 reader.wait_before_retry().await;
             } else {
-                if let Some(groups) = assigned_groups.take() {
-                    self.check_unassigned_containers(&groups).await;
-                }
                 self.is_registered.store(true, Ordering::Release);
                 reader.wait_for_change().await;
             }
@@ -145,7 +144,7 @@ impl ReplicaManager {
         let info = describe_node(entry.expect("the node's id comes from its configuration"));
         let request = RegisterNode {
             info,
-            boot_nonce: self.boot_nonce,
+            boot_nonce: self.node.history.run_id,
             disk_id: self.disk_id,
             founder_hash: cluster.hash_founders(),
         };
@@ -163,13 +162,13 @@ impl ReplicaManager {
     }
 
     fn apply_page(self: &Arc<Self>, page: AssignmentPage) {
+        self.node.known_commits.record_directory_position(page.position, &page.released_containers);
         if let Some(delta) = page.topology_delta {
             self.node.pool.apply_topology_delta(delta);
         }
         self.node
             .authenticator
             .record_drops(page.dropped_tables.iter().copied().zip(page.drop_token_versions));
-        page.assignments.iter().for_each(|assignment| self.revoke_release(assignment));
         self.mark_dropped(page.dropped_tables, page.released_containers);
         for assignment in page.assignments.into_iter().filter(|assignment| !self.is_dropped(assignment.group))
         {

@@ -19,7 +19,7 @@ pub(crate) mod version_relay;
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::RwLock;
@@ -38,9 +38,7 @@ use restow_state::table::{
     ContainerEntry, Publication, RecoveryCommand, RestoreStep, TableCommand, TableState, WitnessUpdate,
     create_dropped_table_error,
 };
-use restow_types::{
-    AppliedLog, ContainerId, GroupId, Lineage, Result, TableId, TableVersion, WitnessRecord, get_clock_epoch,
-};
+use restow_types::{AppliedLog, ContainerId, GroupId, Lineage, Result, TableId, TableVersion, WitnessRecord};
 
 use self::retention::apply_retention;
 use self::segment_store::{SegmentStore, ignore_missing_file};
@@ -106,7 +104,7 @@ impl TableLogService {
         router.register(self, segment_tasks::handle_copy_segment);
         router.register_with_payload(self, segment_tasks::handle_read_segment);
         router.register(self, segment_tasks::handle_verify_logs);
-        observers::TableLogPositions::start_service(&self.node, router);
+        router.register(self, Self::record_log_position);
         router.register(self, Self::publish);
         router.register(self, Self::check_open_container);
         router.register(self, Self::update_witness);
@@ -164,6 +162,7 @@ impl TableLogService {
     /// Records that the directory has committed the drop of `table`.
     pub fn mark_dropped(&self, table: TableId) {
         self.dropped_tables.write().insert(table);
+        self.node.known_commits.forget_dropped_table(table);
     }
 
     pub fn is_dropped(&self, table: TableId) -> bool {
@@ -283,7 +282,7 @@ impl TableLogService {
     async fn update_witness(self: Arc<Self>, request: UpdateWitness) -> Result<WitnessRecord, HandlerError> {
         let UpdateWitness { table, container, mut update } = request;
         if update == WitnessUpdate::FenceTerms {
-            let min_epoch = get_clock_epoch(UNIX_EPOCH.elapsed().unwrap_or_default());
+            let min_epoch = self.node.history.get_min_fence_epoch(table).try_into().unwrap_or(u32::MAX);
             update = WitnessUpdate::FenceTermsFrom { min_epoch };
         }
         if update != WitnessUpdate::PublishPosition(Default::default()) {

@@ -7,17 +7,19 @@ use std::time::Instant;
 use futures::{StreamExt, stream};
 use restow_protocol::messages::directory::{DirectoryContainers, ListContainers, ReleaseContainer};
 use restow_protocol::messages::recovery::{
-    AppliedTableLog, ConfirmTable, ContainerStateReport, FindRecordedAppends, FollowSeal, ReadContainerState,
-    ReadIdArchive, ReconcileTable, SalvageContainer,
+    ConfirmTable, ContainerStateReport, FindRecordedAppends, FollowSeal, ReadContainerState, ReadIdArchive,
+    ReconcileTable, SalvageContainer,
 };
 use restow_protocol::{HandlerError, Request};
 use restow_state::container::{AppendRecord, CommitId};
-use restow_state::directory::TableEntry;
+use restow_state::directory::{TableBranch, TableEntry};
 use restow_state::table::{
     ContainerEntry, RECOVERED_COLUMN_PREFIX, RecoveryCommand, RecoveryStep, StreamCommand, TableCommand,
     TableSnapshot, TableState, WitnessUpdate,
 };
-use restow_types::{ContainerId, ContainerKey, ContainerVersion, Error, GroupId, Lineage, Result, TableId};
+use restow_types::{
+    ContainerId, ContainerKey, ContainerVersion, Error, GroupId, Lineage, LogPosition, Result, TableId,
+};
 
 use super::segment_tasks::SegmentedLog;
 use super::{RETRY_DELAY, TableLogService};
@@ -59,19 +61,11 @@ pub(super) async fn confirm_earlier_restore(replica: Arc<SegmentedLog>, entry: T
 }
 
 impl TableLogService {
-    /// Returns `None` unless this node has an open replica of the log.
-    pub fn describe_applied_log(&self, table: TableId) -> Option<AppliedTableLog> {
-        let log = self.get_log(table).ok()?;
-        let status = log.get_group().get_status();
-        let (container_count, is_dropped) =
-            log.read_applied(|state| (state.get_container_count(), state.is_dropped()));
-        Some(AppliedTableLog {
-            position: log.get_applied_position(),
-            container_count,
-            is_dropped,
-            voter_sets: status.membership.get_voter_sets().cloned().collect(),
-            has_passed_gate: status.has_passed_gate,
-        })
+    pub fn describe_branch(&self, table: TableId, position: LogPosition) -> Result<TableBranch> {
+        let log = self
+            .get_log(table)
+            .map_err(|_| Error::unavailable(format!("the log of table {table} is not open")))?;
+        Ok(log.read_applied(|state| state.describe_branch(position)))
     }
 
     pub(super) async fn reconcile_table(

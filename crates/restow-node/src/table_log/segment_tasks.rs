@@ -11,7 +11,7 @@ use restow_protocol::{Attempt, Backoff, CallError, FailoverPolicy, HandlerError}
 use restow_state::table::{RunInput, Segment, SegmentContents, TableCommand, TableState};
 use restow_types::{Error, GroupId, NodeId, Result, TableId};
 
-use super::observers::{collect_positions, report_positions};
+use super::observers::{report_positions, request_incarnations};
 use super::segment_store::SegmentStore;
 use super::{TableLog, TableLogService};
 use crate::Node;
@@ -41,7 +41,7 @@ impl SegmentedLog {
             () = self.copy_missing_segments() => {}
             () = self.scrub_segments() => {}
             _ = report_positions(&self.node, &self.log) => {}
-            _ = collect_positions(&self.node, &self.log) => {}
+            _ = request_incarnations(&self.node, &self.log) => {}
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use restow_types::directory::{Permissions, ROOT_USER, Right, TableListPrefix, TokenList, TokenVerifier};
+use restow_types::directory::{Permissions, ROOT_USER, Right, TokenList, TokenVerifier};
 use restow_types::{Error, NodeId, Record, Result, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -104,17 +104,6 @@ impl Authenticator {
             table_count: names.first_names.len(),
             rename_version: names.renames.get_version(),
         }
-    }
-
-    /// Forgets the tables if they do not start with the directory's `prefix`, and returns whether it did.
-    pub fn clear_lost_tables(&self, prefix: TableListPrefix) -> bool {
-        let mut names = self.table_names.write();
-        let has_lost_tables = names.ids.compute_prefix(prefix.table_count) != prefix;
-        if has_lost_tables {
-            names.ids = Default::default();
-            names.first_names.clear();
-        }
-        has_lost_tables
     }
 
     /// Applies a response, even after later ones. Revoked tokens lose their connections.

@@ -6,6 +6,7 @@
 //!    verifier.
 //! 3. The caller sends its client key, masked with another keyed hash. The server unmasks it and checks its
 //!    hash against the verifier.
+//! 4. Two nodes compare their histories; see `history_fence`.
 //!
 //! This is the construction of SCRAM (RFC 5802), with the server's proof first, which is safe for random secrets.
 //! The token is never sent, and a verifier does not suffice to authenticate. All sizes are fixed.
@@ -22,6 +23,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::delegation::HandshakeTokens;
+use super::history_fence::{HistoryFence, compare_histories};
 use super::socket_limits::ClientConnections;
 use crate::security::{AcceptedStream, ClientTls, ServerTls, TokenRejection, is_client_key_valid};
 use crate::{AccessSnapshot, Authenticator, Caller, ClusterConfig, ClusterFile, Token};
@@ -96,6 +98,7 @@ pub struct Credentials {
     node: Option<NodeId>,
     pub(super) tokens: HandshakeTokens,
     tls: ClientTls,
+    history: Option<Arc<HistoryFence>>,
 }
 
 impl Credentials {
@@ -104,6 +107,7 @@ impl Credentials {
             node: None,
             tokens: HandshakeTokens::new(cluster.token.clone()),
             tls: ClientTls::new(&cluster.tls),
+            history: None,
         }
     }
 
@@ -124,6 +128,11 @@ impl Credentials {
             ..Self::for_client(&config.cluster)
         }
     }
+
+    /// Makes a node connect only to the nodes that have its history.
+    pub fn with_history(self, history: &Arc<HistoryFence>) -> Self {
+        Self { history: Some(Arc::clone(history)), ..self }
+    }
 }
 
 /// What a server presents, and checks callers against.
@@ -133,6 +142,8 @@ pub struct ServerIdentity {
     /// The nodes that have authenticated themselves.
     pub connected_nodes: Arc<Mutex<BTreeSet<NodeId>>>,
     pub(super) client_connections: ClientConnections,
+    /// With it, the server accepts only the nodes that have its history.
+    pub history: Option<Arc<HistoryFence>>,
     tls: ServerTls,
 }
 
@@ -146,6 +157,7 @@ impl ServerIdentity {
             authenticator: Arc::new(Authenticator::new(&config.cluster.token, &config.node_token, snapshot)),
             connected_nodes: Arc::default(),
             client_connections: ClientConnections::default(),
+            history: None,
             tls: ServerTls::new(&config.ca_key, id, host.as_slice(), config.cluster.tls.tls_on_loopback)?,
         })
     }
@@ -242,7 +254,11 @@ pub async fn authenticate_server(
         return Ok(Err(TokenRejection::Invalid.into()));
     }
     let mask = hash_transcript(&verifier.stored_key, &hello, &nonce);
-    stream.send(&apply_mask(token.compute_client_key(), mask)).await.map(Ok)
+    stream.send(&apply_mask(token.compute_client_key(), mask)).await?;
+    if credentials.node.is_some() {
+        compare_histories(stream, credentials.history.as_ref(), target).await?;
+    }
+    Ok(Ok(()))
 }
 
 fn describe_rejection(status: u8, target: NodeId) -> Error {
@@ -315,6 +331,9 @@ async fn authenticate_caller(stream: &mut Stream, identity: &ServerIdentity) -> 
     if target != identity.id {
         return reject(stream, WRONG_NODE, "the caller expects another node at this address").await;
     }
+    if let (NodeId(0), Some(history)) = (node, &identity.history) {
+        history.wait_for_first_peer().await;
+    }
     let claim = match node {
         NodeId(0) => authenticator.find_client(TokenId(fields.get_u64_le())).await,
         node => Ok(authenticator.find_node(node)),
@@ -334,7 +353,10 @@ async fn authenticate_caller(stream: &mut Stream, identity: &ServerIdentity) -> 
     if !is_client_key_valid(&client_key, &verifier) {
         return Err(io::Error::other("the caller's token is wrong"));
     }
-    identity.connected_nodes.lock().extend(caller.node);
+    if let Some(node) = caller.node {
+        compare_histories(stream, identity.history.as_ref(), node).await?;
+        identity.connected_nodes.lock().insert(node);
+    }
     Ok(caller)
 }
 

@@ -14,6 +14,7 @@ mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handshake;
+mod history_fence;
 mod outbox;
 mod request_body;
 mod request_budget;
@@ -31,6 +32,7 @@ pub use delegation::Delegate;
 pub(crate) use forwarding::open_stream;
 pub use frame::{MAX_MESSAGE_BYTES, MAX_PAYLOAD_BYTES};
 pub use handshake::{Credentials, ServerIdentity, Stream};
+pub use history_fence::HistoryFence;
 pub use outbox::Delivery;
 pub(crate) use request_budget::RequestBudget;
 pub(crate) use response::ResponseMessage;

@@ -18,6 +18,8 @@ impl DirectoryState {
     }
 
     /// Returns what `node` has not read at `cursor`. A replica that is behind `cursor` returns nothing.
+    ///
+    /// The state does not know its log position, so the caller sets that.
     pub fn create_assignment_page(&self, node: NodeId, cursor: AssignmentCursor) -> AssignmentPage {
         let unread_groups = self.get_assignment_log(node).get(cursor.group_count..).unwrap_or_default();
         let groups = &unread_groups[..unread_groups.len().min(MAX_PAGE_ASSIGNMENTS)];
@@ -34,10 +36,16 @@ impl DirectoryState {
                 .collect(),
             released_containers: released_containers.collect(),
             topology_delta: self.topology.get_delta(cursor.topology_version),
+            incarnations: match self.incarnations.len() > cursor.incarnation_count {
+                true => self.incarnations.clone(),
+                false => Vec::new(),
+            },
+            position: Default::default(),
             next_cursor: AssignmentCursor {
                 group_count: cursor.group_count + groups.len(),
                 dropped_table_count: cursor.dropped_table_count + dropped_tables.len(),
                 topology_version: cursor.topology_version.max(self.topology.version),
+                incarnation_count: cursor.incarnation_count.max(self.incarnations.len()),
             },
             has_more: groups.len() < unread_groups.len(),
         }

@@ -62,6 +62,7 @@ impl From<DirectoryStateV2> for DirectoryState {
             names: old.names,
             requests: Default::default(),
             drop_token_versions: Default::default(),
+            incarnations: Vec::new(),
         }
     }
 }
@@ -123,6 +124,7 @@ impl From<v1::DirectoryState> for DirectoryState {
             names: Default::default(),
             requests: Default::default(),
             drop_token_versions: Default::default(),
+            incarnations: Vec::new(),
         }
     }
 }

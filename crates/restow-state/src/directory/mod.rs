@@ -3,6 +3,7 @@
 mod announcements;
 mod assignments;
 mod balancing;
+mod incarnations;
 mod migration;
 mod names;
 mod nodes;
@@ -22,6 +23,7 @@ use restow_types::{
 };
 
 pub use announcements::{Announcer, BackgroundIntervals};
+pub use incarnations::StartIncarnation;
 pub use names::{NameChange, NameCommand};
 pub use placement::{ChangeStep, compute_weight};
 pub use placement_groups::find_placement_group;
@@ -134,6 +136,7 @@ pub struct DirectoryState {
     requests: requests::RequestLog,
     /// The token list's version before its first change after a drop, by the length of `dropped_tables` then.
     drop_token_versions: BTreeMap<usize, u64>,
+    incarnations: Vec<Incarnation>,
 }
 
 impl DirectoryState {
@@ -155,6 +158,7 @@ impl DirectoryState {
             names: names::NameState::default(),
             requests: requests::RequestLog::default(),
             drop_token_versions: BTreeMap::new(),
+            incarnations: Vec::new(),
         };
         state.set_placement(GroupId::Directory, Some(Placement::for_founders(state.nodes.keys().copied())));
         state

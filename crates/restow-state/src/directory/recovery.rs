@@ -6,8 +6,8 @@ use restow_types::{ContainerKey, GroupId, NodeId, TableId, TableSchema};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    DirectoryState, NameChange, NodeEntry, NodeState, Placement, RenameList, ReplicaChange, TableEntry,
-    TokenDelta, Topology,
+    DirectoryState, NameChange, NodeEntry, NodeState, Placement, RenameList, ReplicaChange, StartIncarnation,
+    TableEntry, TokenDelta, Topology,
 };
 
 /// More than the changes that a forced recovery can lose.
@@ -22,20 +22,21 @@ pub fn get_recovery_epoch(topology_version: u64) -> u64 {
     topology_version / VERSION_GAP
 }
 
-/// Every command but the first is idempotent.
+/// Every command that adopts no inventory is idempotent.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RecoveryCommand {
-    /// Commits together with a forced recovery of the directory.
+    /// Only in a log of format version 3, together with its forced recovery.
     AdoptInventory(Box<ClusterInventory>),
     /// Repairs the replicas of these nodes at once, and places none on them until they start again.
     MarkNodesLost(Vec<NodeId>),
     /// Records that a table which was staged or restored is complete, by listing its name among the renames. Every
     /// node copies that list, so the fact outlives the directory and the table's log.
     ConfirmTable(TableId),
-    /// Moves the versions of the tokens and of the renames to at least `min_version`, which is a time. A node that has
-    /// learned lost entries would otherwise ignore the changes that repeat their versions. `tokens` has what the
-    /// proposer's node knows of such entries.
+    /// Only in a log of format version 3. Adopts `tokens`, and moves the versions of the tokens and of the renames to at
+    /// least `min_version`.
     SkipVersions { min_version: u64, tokens: Option<TokenDelta> },
+    /// With an inventory, it commits together with a forced recovery of the directory.
+    StartIncarnation(Box<StartIncarnation>, Option<Box<ClusterInventory>>),
 }
 
 /// The latest of what the surviving nodes have learned from the directory.
@@ -104,38 +105,13 @@ impl DirectoryState {
         self.names.renames.get_name(table).is_some()
     }
 
-    /// Changes `inventory` so that its adoption renames no table of this state, which has continued from old disks. A
-    /// table of the lost history gets a suffix if its name is taken.
-    pub fn keep_table_names(&self, inventory: &mut ClusterInventory) {
-        let ClusterInventory { renames, tables, dropped_tables, .. } = inventory;
-        // The adoption ignores a list whose version is not later.
-        renames.skip_versions(self.names.renames.get_version().saturating_sub(renames.get_version()));
-        let mut taken_names = BTreeSet::new();
-        for id in self.table_ids.values().filter(|id| !dropped_tables.contains(id)) {
-            let Some(name) = self.names.renames.get_name(*id).or(self.get_table(*id).map(|it| &it.name))
-            else {
-                continue;
-            };
-            taken_names.insert(name.to_ascii_lowercase());
-            if renames.get_name(*id).is_some_and(|listed_name| listed_name != name) {
-                renames.set_name(*id, name.clone());
-            }
-        }
-        let is_adopted =
-            |id: &TableId| self.get_table(*id).is_none() || self.names.staged_tables.contains(id);
-        for (id, entry) in tables.iter().filter(|(id, _)| is_adopted(id) && !dropped_tables.contains(id)) {
-            // A staged table has no name until the list has it.
-            let name = renames.get_name(*id).or((!entry.is_dropped).then_some(&entry.name));
-            if let Some(name) = name.filter(|name| taken_names.contains(&name.to_ascii_lowercase())).cloned()
-            {
-                renames.set_name(*id, create_recovered_name(name, *id, |name| taken_names.contains(name)));
-            }
-        }
-    }
-
     pub(super) fn apply_recovery_command(&mut self, command: RecoveryCommand) {
         match command {
             RecoveryCommand::AdoptInventory(inventory) => self.adopt_inventory(*inventory),
+            RecoveryCommand::StartIncarnation(command, inventory) => {
+                self.start_incarnation(*command);
+                inventory.into_iter().for_each(|inventory| self.adopt_inventory(*inventory));
+            }
             RecoveryCommand::MarkNodesLost(nodes) => self.mark_nodes_lost(&nodes),
             RecoveryCommand::SkipVersions { min_version, tokens } => {
                 tokens.into_iter().for_each(|tokens| self.tokens.apply_delta(tokens));

@@ -6,8 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use restow_types::directory::TableBranch;
 use restow_types::{
     Column, ColumnId, ColumnType, ContainerId, Error, Lineage, LogPosition, NodeId, Result, TableSchema,
+    get_epoch,
 };
 use serde::{Deserialize, Serialize};
 
@@ -116,6 +118,19 @@ impl TableState {
             | TableCommand::InvalidateName
             | TableCommand::Drop => Ok(()),
             _ => self.check_recovered(),
+        }
+    }
+
+    /// Describes the log for an incarnation that continues from the entry at `position`.
+    pub fn describe_branch(&self, position: LogPosition) -> TableBranch {
+        let witnesses = self.container_records.values().map(|record| record.witness);
+        let open_entry = self.snapshot.containers.iter().find(|entry| !entry.publication.is_sealed);
+        let open_entry = open_entry.or(self.streams.pending_containers.front());
+        TableBranch {
+            position,
+            max_epoch: witnesses.map(|it| get_epoch(it.fence_term.max(it.published.term))).max().unwrap_or(0),
+            first_open_container: open_entry
+                .map_or(ContainerId(self.container_count), |entry| entry.definition.id),
         }
     }
 

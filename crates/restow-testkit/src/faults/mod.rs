@@ -10,6 +10,7 @@ use std::process::Command;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use restow_client::ClusterFile;
 use restow_test_files::{clear_directory, copy_directory, list_files};
 use restow_types::{Error, Result};
 
@@ -138,12 +139,29 @@ impl FaultCluster {
         clear_directory(&self.get_undo_directory(index)).map_err(Error::internal)
     }
 
-    /// Copies the disk of a running node for [`Self::restore_disk`]. The node is paused meanwhile.
+    /// Copies the disk of a node for [`Self::restore_disk`]. A running node is paused meanwhile.
     pub fn copy_disk(&self, index: usize) -> Result<()> {
+        let copy_files = || {
+            copy_directory(&self.processes.get_data_directory(index), &self.get_copy_directory(index))
+                .map_err(Error::internal)
+        };
+        if !self.processes.is_node_running(index) {
+            return copy_files();
+        }
         self.processes.pause_node(index)?;
-        let result =
-            copy_directory(&self.processes.get_data_directory(index), &self.get_copy_directory(index));
-        self.processes.resume_node(index).and(result.map_err(Error::internal))
+        let result = copy_files();
+        self.processes.resume_node(index).and(result)
+    }
+
+    /// Returns a cluster file whose clients bypass the proxies, so that no network fault affects them.
+    pub fn get_direct_cluster_file(&self) -> Result<ClusterFile> {
+        let mut file = ClusterFile::read(&self.processes.get_cluster_file())?;
+        file.nodes = self.processes.get_nodes().to_vec();
+        for node in &mut file.nodes {
+            node.address =
+                network::get_listen_address(node.address.parse().map_err(Error::internal)?).to_string();
+        }
+        Ok(file)
     }
 
     pub fn has_disk_copy(&self, index: usize) -> bool {

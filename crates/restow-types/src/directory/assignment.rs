@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Placement, TableEntry, Topology};
-use crate::{ContainerKey, GroupId, NodeId, TableId};
+use super::{Incarnation, Placement, TableEntry, Topology};
+use crate::{ContainerKey, GroupId, LogPosition, NodeId, TableId};
 
 /// What a node should read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub struct AssignmentCursor {
     pub group_count: usize,
     pub dropped_table_count: usize,
     pub topology_version: u64,
+    pub incarnation_count: usize,
 }
 
 /// The placement of a group that a node must hold, or has held.
@@ -41,6 +42,10 @@ pub struct AssignmentPage {
     /// The containers that the node has held, and that data retention has removed.
     pub released_containers: Vec<ContainerKey>,
     pub topology_delta: Option<Topology>,
+    /// The whole list if it is longer than the cursor's, and otherwise empty.
+    pub incarnations: Vec<Incarnation>,
+    /// The page depends on no later entry of the directory.
+    pub position: LogPosition,
     pub next_cursor: AssignmentCursor,
     /// Whether the assignment log continues after `next_cursor`.
     pub has_more: bool,

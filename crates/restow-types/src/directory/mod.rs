@@ -1,6 +1,7 @@
 //! What clients and nodes exchange with the directory.
 
 mod assignment;
+mod incarnation;
 mod node;
 mod permissions;
 mod placement;
@@ -9,6 +10,7 @@ mod tokens;
 mod topology;
 
 pub use assignment::{Announcement, Assignment, AssignmentCursor, AssignmentPage};
+pub use incarnation::{DirectoryBranch, DirectoryVersions, HistoryDifference, Incarnation, TableBranch};
 pub use node::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};
 pub use placement::{CONTAINER_REPLICA_COUNT, InitialReplica, Placement, ReplicaChange, get_replica_count};

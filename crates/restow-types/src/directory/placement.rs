@@ -77,12 +77,6 @@ impl Placement {
             || self.initial_replicas.iter().zip(&other.initial_replicas).any(differs)
     }
 
-    /// Returns whether the replica that `node` got under `held` is of another container. A voter keeps its replica in
-    /// any case, since that may have acknowledged commits under this placement.
-    pub fn supersedes_replica(&self, node: NodeId, held: &Self) -> bool {
-        self.has_other_origin(held) && !self.replicas.contains(&node)
-    }
-
     pub fn get_final_replicas(&self) -> &[NodeId] {
         self.change
             .as_ref()

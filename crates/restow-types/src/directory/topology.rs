@@ -53,6 +53,12 @@ impl Topology {
         }
     }
 
+    /// Keeps only the nodes that `version` had, and makes any topology of the directory replace them.
+    pub fn forget_changes_after(&mut self, version: u64) {
+        self.nodes.retain(|_, node| node.changed_at <= version);
+        self.version = self.version.min(1);
+    }
+
     /// Returns the replica of the directory that announces changes to `node`, and that `node` then reads them from.
     /// In a large cluster, the followers share that work.
     pub fn choose_announcer(&self, node: NodeId, leader: NodeId) -> NodeId {

@@ -6,6 +6,7 @@ mod command;
 mod coverage;
 mod disk_faults;
 mod failures;
+mod lost_history;
 mod low_space;
 mod node_faults;
 mod relays;

@@ -510,7 +510,6 @@ async fn a_recovered_directory_keeps_the_moves_that_it_has_lost() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "expired rows have returned")]
 async fn a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows() {
     let version_retention = Some(Duration::from_secs(1));
     let options = ClusterOptions { node_count: 5, version_retention, ..ClusterOptions::default() };
@@ -549,7 +548,7 @@ async fn a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_knew_an_expiry_keeps_its_replica_of_a_container_that_a_recovery_brings_back() {
+async fn a_stale_replica_does_not_undo_an_expiry_that_a_restarted_node_knew() {
     let retention = Duration::from_secs(20);
     let options =
         ClusterOptions { node_count: 5, version_retention: Some(retention), ..ClusterOptions::default() };
@@ -567,23 +566,23 @@ async fn a_node_that_knew_an_expiry_keeps_its_replica_of_a_container_that_a_reco
         })
         .unwrap();
     let key = snapshot.get_container_key(entry.definition.id);
-    wait_until("the joined node knows the expiry", async || {
-        let reports = scenario.client.get_status().await;
-        let report = reports.iter().find(|report| report.node.id == joined_node);
-        report.and_then(|it| it.status.as_ref().ok()).is_some_and(|status| {
-            status.replicas.iter().all(|replica| replica.group != GroupId::Container(key))
-        })
+    let path = scenario.cluster.get_data_directory(joined_node.0 as usize - 1).join("known-commits.json");
+    wait_until("the joined node has stored the expiry", async || {
+        let file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        file["contents"]["released_containers"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|it| it["container"] == key.container.0)
     })
     .await;
-    let deletion_time = tokio::time::Instant::now() + retention + retention / 8;
     scenario.lost_nodes = vec![1, 2, 3, 4];
-    (1..5).for_each(|index| scenario.cluster.kill_node(index));
+    scenario.cluster.kill_all_nodes();
     scenario.start_stopped_nodes().await;
 
     scenario.run_recovery(true).await;
-    tokio::time::sleep_until(deletion_time).await;
     scenario.wait_for_full_groups().await;
-    assert!(scenario.client.get_table_snapshot(TABLE).await.unwrap().get_container(key.container).is_some());
+    assert!(scenario.client.get_table_snapshot(TABLE).await.unwrap().get_container(key.container).is_none());
     assert_replicas_agree(&scenario.cluster).await;
 }
 

@@ -1,6 +1,6 @@
 use restow_protocol::messages::{
-    container, directory, global_index, index_feed, index_shuffle, index_verification, node, placement,
-    query, recovery, streams, table, token, workload,
+    container, directory, global_index, history, index_feed, index_shuffle, index_verification, node,
+    placement, query, recovery, streams, table, token, workload,
 };
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
@@ -171,12 +171,13 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     check_requests!(Level::Monitor; node::GetMetrics);
     check_requests!(Level::Node; recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
         recovery::ConfirmTable, recovery::ReconcileTable, recovery::ReadContainerState, recovery::ReadIdArchive,
-        recovery::FetchCorruptBlock, recovery::AbandonFile, recovery::ConfirmCommit, recovery::RemoveLostReplica,
+        recovery::FetchCorruptBlock, recovery::AbandonFile,
         recovery::FindRecordedAppends, recovery::FindForkBase, recovery::FindLostBlocks, recovery::FollowSeal);
     check_requests!(Level::Node;
         streams::ReportStreamLoad, streams::DrainAppends,
         container::PushBlock, container::FetchBlock, table::FindAppends, table::ImportAppends,
-        table::CopySegment, table::ReadSegment, table::Publish, table::RecordLogPosition, table::ReadLogPosition,
+        table::CopySegment, table::ReadSegment, table::Publish, table::RecordLogPosition,
+        history::ReadKnownCommits, history::ContinueTableLog, history::AddIncarnation, history::AdoptIncarnations,
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,
         directory::AnnounceChange, directory::SetContainerWeights, token::ReadAccess, token::ReadPeerAccess, token::ReadTokenVersion,
         directory::ReleaseContainer, container::CheckDisk, container::FindGarbage, index_feed::ReadOutline,

@@ -57,7 +57,6 @@ fn a_record_that_does_not_decode_fails_the_opening_and_stays() {
                 position: LogPosition::default(),
                 membership: Membership::default(),
                 state: "state".into(),
-                term_ends: Vec::new(),
             };
             let write = GroupWrite {
                 group_id: GroupId::Directory,

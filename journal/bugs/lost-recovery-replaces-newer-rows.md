@@ -1,6 +1,6 @@
 # A lost history with a forced recovery of its own replaces newer rows
 
-**Open. No fix was tried**, since no time was left to test a change of the recovery. Found by a model that had not written the code, while it tested
+**Fixed** by [incarnations](../incarnations.md). Found by a model that had not written the code, while it tested
 the fix of [a lost history that replaced newer rows](lost-history-replaces-newer-rows.md). The build before that fix has it too.
 
 **Symptom.** Four of five nodes return to old disks and continue. The fifth returns with the lost history, and `cluster recover` runs.
@@ -11,10 +11,4 @@ The lost history had a forced recovery. The second recovery exited with 0, and t
 the other replicas have yet to follow. So the logs usually do not stop: they follow the fifth node as soon as it returns, before any command. From reading, a
 container can still keep the newer history, which the log's publications then do not match.
 
-**A fix would need** each epoch to record which replicas took part in its recovery, and at which positions. A replica that has committed
-beyond its recorded position would then stop the log instead of following.
-
-**Workaround.** With the fifth node emptied before its start, one run passed. Naming it as lost after its return still gave `Corruption` in one run.
-
-**Test.** None. One that showed the loss of a newer column was not kept: it ended otherwise in 4 of 11 runs.
-In the one that was examined, the directory had stopped first.
+**Test.** `a_lost_history_with_a_forced_recovery_of_its_own_is_not_followed`.

@@ -1,6 +1,6 @@
 # A node checks rights by the table names of a lost history
 
-**Open. No fix was tried**, since no time was left to test a change of the recovery. Found by a model that had not written the code, while it tested
+**Fixed** by [incarnations](../incarnations.md). Found by a model that had not written the code, while it tested
 the fix of [a lost history that replaced newer rows](lost-history-replaces-newer-rows.md). The build before that fix has it too.
 
 **Symptom.** Four of five nodes return to old disks and continue. The fifth returns with the lost history, and `cluster recover` runs.
@@ -10,8 +10,4 @@ queries, in two runs. It could not read the table that had taken that name in th
 **Cause.** From reading: `merge_inventories` keeps only the copy of the renames with the greatest version, so `keep_table_names` never sees the
 fifth node's entries. `RenameList::apply_delta` only adds entries, so that node keeps them.
 
-**A fix would need** the recovery to restate the name of every table that any node's copy contradicts.
-
-**Workaround.** With the fifth node emptied before its start, one run passed. So did one in which it was named as lost, and then started empty.
-
-**Test.** `a_node_forgets_a_lost_rename_after_the_recovery` is expected to fail.
+**Test.** `a_node_forgets_the_names_tokens_and_drops_of_a_lost_history`.

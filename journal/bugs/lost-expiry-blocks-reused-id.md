@@ -1,6 +1,6 @@
 # A node treats new containers as expired if a lost history had expired their ids
 
-**Open. No fix was tried**, since no time was left to test a change of the recovery. Found by a model that had not written the code, while it tested
+**Fixed** by [incarnations](../incarnations.md). Found by a model that had not written the code, while it tested
 the fix of [a lost history that replaced newer rows](lost-history-replaces-newer-rows.md). The build before that fix fails too, partly with other symptoms.
 
 **Symptom.** Four of five nodes return to old disks and continue. The fifth returns with the lost history, and `cluster recover` runs.
@@ -11,8 +11,4 @@ one returned four rows of the lost history. Without the retention, one run passe
 **Cause.** From reading: `read_inventory` omits released replicas, so the recovered log reuses their ids. `repeat_registration` keeps those releases,
 and `revoke_release` requires the same origin, so the node treats the new container as the released one.
 
-**A fix would need** the inventory to list released replicas, so that the log skips their ids, or a node to discard a released replica of another origin.
-
-**Workaround.** With the fifth node killed and emptied before its return, one run passed. So did one in which it was named as lost, and then started empty.
-
-**Test.** None. The failure needs the new containers to start within the version retention of the lost ones, and its symptom varies.
+**Test.** `a_paused_node_treats_no_new_container_as_one_that_has_expired_in_a_lost_history`.

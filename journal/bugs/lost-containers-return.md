@@ -1,6 +1,6 @@
 # Containers of a lost history return with a recovery of the directory
 
-**Fixed where a quorum proves the loss, and otherwise open.** Found by a model that had not written the code, while it tested the fix of
+**Fixed** by [incarnations](../incarnations.md), which replaced the partial fix below. Found by a model that had not written the code, while it tested the fix of
 [container ids after old disks](container-id-after-old-disks.md).
 
 **Symptom.** Four of five nodes return to old disks, and the table takes fewer containers than it has lost. The fifth node returns, and after
@@ -29,12 +29,4 @@ container's new leader publishes again. In 2 of 10 runs, a table without later a
 The second and third facts are only in memory, so a restart can lose them too. From reading, a lost append can also return in a container that
 both histories have, or whose id the later one has used but not placed.
 
-**Tests.** `a_recovered_directory_adopts_no_container_of_a_lost_history`, which was an expected failure, and
-`a_table_without_later_appends_gets_the_containers_of_its_lost_history_back`.
-`a_lost_history_stays_lost_without_a_quorum_of_the_later_one` is expected to fail.
-
-These tests wait for the placement of the new container before the fifth node starts. The case of an id that is used but not placed has no test.
-The log's leader requests the placement as soon as it has applied the seal, and nothing lets a test stop the directory between those two steps.
-Without the wait, the outcome would depend on that race.
-
-**Cost.** One new request, and a few fields in a node's inventory. The renamed files stay for the operator to delete.
+**Test.** `lost_appends_and_renames_stay_lost_without_a_majority_of_the_newer_history`.

@@ -1,6 +1,6 @@
 # A lost history wins a table log's election, and replaces the newer log
 
-**Open. No fix was tried**, since no time was left to test a change of the consensus. Found by a model that had not written the code, while it tested
+**Fixed** by [incarnations](../incarnations.md). Found by a model that had not written the code, while it tested
 the fix of [a lost history that replaced newer rows](lost-history-replaces-newer-rows.md). The build before that fix has it too.
 
 **Symptom.** Four of five nodes return to old disks and continue. The fifth returns with the lost history, and `cluster recover` runs.
@@ -11,8 +11,4 @@ The lost history had 4,000 appends and five restarts, and the four nodes restart
 `install_received_snapshot` passes only the snapshot's tail to `check_commit`. Those positions all have a greater index and term, so it finds no conflict.
 The log stops about 5 s later, when every node already holds the lost history. It may serve that history until then; no query was sent.
 
-**A fix would need** to compare the snapshot's `term_ends` with the replica's committed position before the installation, and to stop the log on a conflict.
-
-**Workaround.** With the fifth node emptied before its start, one run passed. Naming it as lost after its return lost the column in 2 of 2 runs, and rows in one.
-
-**Test.** None. The outcome depends on the random terms of each restart, and on which node wins the election.
+**Test.** `a_long_lost_history_wins_no_election_although_the_other_nodes_restart_as_it_returns`.

@@ -1,0 +1,57 @@
+//! Partitions with the rows of a lost history, whose row ids the newer history uses again.
+
+use std::time::Duration;
+
+use restow_protocol::messages::history::ReadKnownCommits;
+use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
+use restow_types::{GroupId, TableId};
+
+use super::*;
+use crate::repair::lost_history::wait_for_quarantine;
+use crate::repair::old_disks::{copy_disks, restart_from_copies};
+
+/// One more than the replicas of the table's log and of its container, and the log's other observers.
+const NODE_COUNT: usize = 13;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_only_partitions_of_a_lost_history_gives_them_up() {
+    let repair_delay = Some(Duration::from_secs(5));
+    let options = ClusterOptions { node_count: NODE_COUNT, repair_delay, ..ClusterOptions::default() };
+    let mut fixture = Fixture::start_with_fixed_layout(options).await;
+    fixture.create_table(1_000_000).await;
+    fixture.append_ids(0..1000).await;
+    let config = ClusterConfig::read(&fixture.cluster.get_directory().join("nodes.json")).unwrap();
+    let pool = ConnectionPool::new(Credentials::for_node(&config, NodeId(1)), &config.cluster.nodes);
+    let request = ReadKnownCommits { logs: vec![GroupId::Table(TableId(0))] };
+    let mut uninformed_nodes = Vec::new();
+    for node in &config.cluster.nodes {
+        if pool.call(node.id, &request).await.unwrap().logs.is_empty() {
+            uninformed_nodes.push(node.id);
+        }
+    }
+    let node = uninformed_nodes.pop().unwrap();
+    let returning = node.0 as usize - 1;
+    fixture.create_index([(); 4].map(|()| vec![node])).await;
+    check_indexed_query(&fixture.client, RANGE).await;
+    let others = Vec::from_iter((0..NODE_COUNT).filter(|index| *index != returning));
+    copy_disks(&fixture.cluster, &others);
+
+    // The first record to reach the file can be from before the copies.
+    let path = fixture.cluster.get_data_directory(returning).join("known-commits.json");
+    for start in [50_000, 60_000, 70_000] {
+        let contents = std::fs::read(&path).ok();
+        fixture.append_ids(start..start + 10_000).await;
+        check_indexed_query(&fixture.client, RANGE).await;
+        wait_until("the node stores a commit", async || std::fs::read(&path).ok() != contents).await;
+    }
+    fixture.cluster.kill_all_nodes();
+    restart_from_copies(&mut fixture.cluster, &others);
+    fixture.client = fixture.cluster.create_client();
+    wait_until("the table returns", async || fixture.client.get_table_snapshot(TABLE).await.is_ok()).await;
+    fixture.append_ids(1000..31_000).await;
+
+    fixture.cluster.spawn_node(returning).unwrap();
+    wait_for_quarantine(&fixture.cluster, returning).await;
+    check_indexed_query(&fixture.client, RANGE).await;
+    check_indexed_query(&fixture.client, LOOKUP).await;
+}

@@ -1,0 +1,106 @@
+//! The requests that start and spread incarnations.
+
+use std::collections::BTreeMap;
+
+use restow_types::directory::{DirectoryVersions, Incarnation, TableBranch};
+use restow_types::{GroupId, LogPosition, NodeId, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Access, Request};
+
+/// Asks a node what it knows of `logs`, before they continue without proof that they have every commit.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadKnownCommits {
+    pub logs: Vec<GroupId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NodeKnowledge {
+    /// Identifies this run of the node's process.
+    pub run_id: u64,
+    /// It omits the logs of which the node knows nothing.
+    pub logs: BTreeMap<GroupId, LogKnowledge>,
+    pub directory_versions: DirectoryVersions,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LogKnowledge {
+    /// The greatest position that is known to have committed.
+    pub position: LogPosition,
+    /// The greatest epoch among the replicas of the table's containers.
+    pub max_epoch: u64,
+}
+
+impl Request for ReadKnownCommits {
+    const METHOD: &'static str = "history.read_known_commits";
+    const IS_READ_ONLY: bool = true;
+    type Response = NodeKnowledge;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Asks the directory's leader whether a table's log may continue from `branch` after a restart of most of its replicas.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContinueTableLog {
+    pub table: TableId,
+    pub branch: TableBranch,
+    /// The replicas that have answered the caller. All of them must take part.
+    pub replicas: Vec<NodeId>,
+    /// One of these must take part too, unless none is in service.
+    pub awaited_observers: Vec<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Continuation {
+    /// The replica may vote once its node has this many incarnations.
+    Granted { incarnation_count: usize },
+    /// A node knows this later commit.
+    Behind(LogPosition),
+}
+
+impl Request for ContinueTableLog {
+    const METHOD: &'static str = "directory.continue_table_log";
+    const IS_READ_ONLY: bool = false;
+    type Response = Continuation;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Commits an incarnation, and passes it to its participants. See `StartIncarnation` of the directory for the fields.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct AddIncarnation {
+    pub incarnation: Incarnation,
+    pub replica_runs: BTreeMap<NodeId, u64>,
+    pub copied_versions: BTreeMap<NodeId, DirectoryVersions>,
+}
+
+impl Request for AddIncarnation {
+    const METHOD: &'static str = "directory.add_incarnation";
+    const IS_READ_ONLY: bool = false;
+    /// The number of incarnations afterwards.
+    type Response = usize;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// Gives a node the directory's whole list.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AdoptIncarnations {
+    pub incarnations: Vec<Incarnation>,
+}
+
+impl Request for AdoptIncarnations {
+    const METHOD: &'static str = "history.adopt_incarnations";
+    const IS_READ_ONLY: bool = false;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}

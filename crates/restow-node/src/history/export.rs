@@ -1,0 +1,131 @@
+//! Reads the containers of a quarantine, without a node.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use restow_consensus::{Checkpoint, StoredGroup};
+use restow_format::{BlockKind, ContainerFile, DataBlockMetadata};
+use restow_state::container::ContainerState;
+use restow_state::directory::TableEntry;
+use restow_state::table::{RECOVERED_COLUMN_PREFIX, TableOptions, TableState};
+use restow_types::{
+    Column, ColumnId, ColumnType, ContainerKey, Error, GroupId, Manifest, Record, Result, TableSchema,
+    deserialize_record,
+};
+
+use super::quarantine::get_log_path;
+use crate::container::get_container_file_name;
+use crate::replicas::record::ReplicaRecord;
+
+pub struct QuarantinedContainer {
+    pub key: ContainerKey,
+    /// The table's name when the node got the replica.
+    pub table_name: String,
+    pub table_options: TableOptions,
+    pub schema: Arc<TableSchema>,
+    /// It includes the replica's last entries, which may not have committed.
+    pub manifest: Arc<Manifest>,
+    pub path: PathBuf,
+}
+
+/// Returns the state after every entry of the quarantined log of `group`. `apply` gets the term of each command.
+fn replay_log<S: Record, C: Record>(
+    directory: &Path,
+    group: GroupId,
+    initial_state: S,
+    external_checkpoint: Option<Checkpoint>,
+    apply: impl Fn(&mut S, u64, C),
+) -> Result<S> {
+    let path = get_log_path(group, directory);
+    let log: StoredGroup = match std::fs::read(&path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => StoredGroup::default(),
+        result => deserialize_record(
+            &result
+                .map_err(|error| Error::invalid_input(format!("cannot read {}: {error}", path.display())))?,
+        )?,
+    };
+    let is_in_log =
+        |checkpoint: &Checkpoint| log.get_position(checkpoint.position.index) == checkpoint.position;
+    let checkpoints = external_checkpoint.iter().chain(&log.checkpoint);
+    let checkpoint = checkpoints.max_by_key(|checkpoint| (is_in_log(checkpoint), checkpoint.position));
+    let mut state =
+        checkpoint.map_or(Ok(initial_state), |checkpoint| deserialize_record(&checkpoint.state))?;
+    let applied_index = checkpoint.map_or(0, |checkpoint| checkpoint.position.index);
+    if checkpoint.map_or(log.header.start.index == 0, is_in_log) {
+        let entries = log.entries.iter().skip((applied_index - log.header.start.index) as usize);
+        for entry in entries.filter(|entry| !entry.is_membership && !entry.data.is_empty()) {
+            apply(&mut state, entry.term, deserialize_record(&entry.data)?);
+        }
+    }
+    Ok(state)
+}
+
+/// Adds the columns that the blocks store and `schema` lacks. Only the table's log has their names.
+fn add_unnamed_columns(schema: &mut TableSchema, manifest: &Manifest, file: &ContainerFile) -> Result<()> {
+    let named_count = schema.columns.len() as u32;
+    for (block, data) in manifest.iter_data_blocks() {
+        for id in data.statistics.columns.iter_ids().filter(|id| id.0 > named_count) {
+            for id in (schema.columns.len() as u32 + 1..=id.0).map(ColumnId) {
+                let name = format!("{RECOVERED_COLUMN_PREFIX}{id}");
+                schema.columns.push(Column { id, name, column_type: ColumnType::String });
+            }
+            let source = restow_format::BlockStore::open_block(file, block)?;
+            let metadata = DataBlockMetadata::read(&*source, &block.fingerprint, BlockKind::Data)?;
+            if let Some(column_type) = metadata.get_column_type(id) {
+                schema.columns[id.0 as usize - 1].column_type = column_type.clone();
+            }
+        }
+    }
+    Ok(())
+}
+
+fn read_container(
+    directory: &Path,
+    key: ContainerKey,
+    table: TableEntry,
+    state: ContainerState,
+) -> Result<QuarantinedContainer> {
+    let path = directory.join(get_container_file_name(key));
+    let file = ContainerFile::open_read_only(&path)?;
+    let bytes = file.read_checkpoint()?;
+    let checkpoint = (!bytes.is_empty()).then(|| deserialize_record(&bytes)).transpose()?;
+    let apply_commit = |state: &mut ContainerState, term, command| _ = state.apply(term, command);
+    let state = replay_log(directory, GroupId::Container(key), state, checkpoint, apply_commit)?;
+    let manifest: Arc<Manifest> = state.get_manifest(state.get_version())?.into();
+
+    let log =
+        TableState::new(table.id, table.initial_schema, table.options).with_lineage(table.initial_lineage);
+    let log = replay_log(directory, GroupId::Table(key.table), log, None, |log, _, command| {
+        _ = log.apply(command)
+    })?;
+    let mut schema = TableSchema::clone(&log.get_snapshot().schema);
+    add_unnamed_columns(&mut schema, &manifest, &file)?;
+    let table_options = TableOptions { is_restoring: false, ..table.options };
+    Ok(QuarantinedContainer {
+        key,
+        table_name: table.name,
+        table_options,
+        schema: Arc::new(schema),
+        manifest,
+        path,
+    })
+}
+
+/// Returns each container of the quarantine in `directory`, or why it cannot be read.
+pub fn read_quarantine(directory: &Path) -> Result<Vec<(ContainerKey, Result<QuarantinedContainer>)>> {
+    let records = ReplicaRecord::read_all(directory).map_err(|error| Error::invalid_input(error.message))?;
+    let is_quarantined = |record: &ReplicaRecord| get_log_path(record.assignment.group, directory).exists();
+    if !records.iter().any(is_quarantined) {
+        return Err(Error::invalid_input(format!(
+            "{} has no quarantined replica; use a path that `restow status` names",
+            directory.display()
+        )));
+    }
+    let read_record = |ReplicaRecord { assignment, definition, .. }| {
+        let GroupId::Container(key) = assignment.group else { return None };
+        Some((key, read_container(directory, key, assignment.table?, ContainerState::new(definition?))))
+    };
+    let mut containers = Vec::from_iter(records.into_iter().filter_map(read_record));
+    containers.sort_by_key(|(key, _)| *key);
+    Ok(containers)
+}

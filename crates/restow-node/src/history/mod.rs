@@ -1,0 +1,239 @@
+//! Keeps a node with a lost history from changing a newer one (invariant I14).
+//!
+//! 1. A log that continues without proof that it has every commit first asks the nodes, and commits an incarnation with
+//!    its branch position and the nodes that have answered (`continuation`).
+//! 2. Nodes with different lists of incarnations exchange nothing but those lists (`restow_protocol::HistoryFence`).
+//! 3. A node that took no part in an incarnation compares what it knows (`knowledge`) with the branch before it adopts
+//!    the list. If it is past the branch, it first restarts without those replicas (`quarantine`).
+//!
+//! The new list is durable before the node connects under it, and the decision to quarantine before any file moves.
+
+mod continuation;
+mod export;
+mod knowledge;
+mod known_commits;
+mod quarantine;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use restow_consensus::Consensus;
+use restow_protocol::messages::history::AdoptIncarnations;
+use restow_protocol::{ClusterConfig, HistoryFence, Router, read_checksummed_file, write_checksummed_file};
+use restow_types::directory::{HistoryDifference, Incarnation};
+use restow_types::{Error, ErrorKind, GroupId, NodeId, Record, Result, TableId};
+use serde::{Deserialize, Serialize};
+
+pub use self::continuation::{
+    ContinuationQueue, add_incarnation, continue_directory, continue_table_log, create_forced_incarnation,
+    spread_incarnations,
+};
+pub use self::export::{QuarantinedContainer, read_quarantine};
+pub use self::known_commits::KnownCommits;
+use self::quarantine::{BranchLimits, Quarantines};
+use crate::Node;
+use crate::container::run_blocking;
+use crate::process::data_directory::DataDirectory;
+use crate::replicas::ReplicaManager;
+
+/// A node that restarts more often before it learns of an incarnation no longer counts as its participant.
+const MAX_RUN_ID_COUNT: usize = 16;
+/// A peer that has not connected with its other history for this long may have given that up.
+const CONFLICT_EXPIRY: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct StoredHistory {
+    incarnations: Vec<Incarnation>,
+    /// The latest runs of the node on this disk.
+    run_ids: Vec<u64>,
+    pending_quarantine: Option<PendingQuarantine>,
+}
+
+impl Record for StoredHistory {
+    const NAME: &'static str = "the list of incarnations";
+    type V1 = Self;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct PendingQuarantine {
+    /// The list that the node adopts afterwards.
+    incarnations: Vec<Incarnation>,
+    /// The logs of which the node knows a commit that is lost. Some of that knowledge ends with the process.
+    lost_logs: BTreeSet<GroupId>,
+}
+
+pub struct History {
+    pub fence: Arc<HistoryFence>,
+    /// Identifies this run of the node's process.
+    pub run_id: u64,
+    path: PathBuf,
+    /// Locked while a list is adopted.
+    stored: tokio::sync::Mutex<StoredHistory>,
+    /// For each peer with a history that is not known to be older or newer: its first own incarnation, and when it
+    /// last connected.
+    conflicts: Mutex<BTreeMap<NodeId, (u64, Instant)>>,
+    quarantines: Arc<Quarantines>,
+}
+
+impl History {
+    /// Reads the list. Without it, the node counts as having missed every incarnation.
+    pub fn open(node: NodeId, config: &ClusterConfig, data_directory: &DataDirectory) -> Result<Self> {
+        let path = data_directory.history_file.clone();
+        let mut stored = match read_checksummed_file::<StoredHistory>(&path) {
+            Err(error) if error.kind == ErrorKind::InvalidInput => return Err(error),
+            result => result.unwrap_or_default(),
+        };
+        let run_id = rand::random();
+        stored.run_ids.drain(..stored.run_ids.len().saturating_sub(MAX_RUN_ID_COUNT - 1));
+        stored.run_ids.push(run_id);
+        // A node on a full disk must start all the same.
+        if let Err(error) = write_checksummed_file(&path, &stored) {
+            tracing::warn!("cannot store the id of this run: {error}");
+        }
+        Ok(Self {
+            fence: HistoryFence::new(node, stored.incarnations.clone(), config.cluster.nodes.len() > 1),
+            run_id,
+            path,
+            stored: stored.into(),
+            conflicts: Mutex::default(),
+            quarantines: Arc::default(),
+        })
+    }
+
+    /// Carries out the quarantine for which the previous process has ended, before any replica opens.
+    pub async fn finish_quarantine(
+        &self,
+        node: NodeId,
+        data_directory: &mut DataDirectory,
+        consensus: &Consensus,
+    ) -> Result<()> {
+        let mut stored = self.stored.lock().await;
+        if let Some(PendingQuarantine { incarnations, lost_logs }) = stored.pending_quarantine.clone() {
+            let difference = HistoryDifference::new(&stored.incarnations, &incarnations);
+            let limits = BranchLimits::new(&difference, node, &stored.run_ids);
+            quarantine::remove_lost_history(data_directory, consensus, &limits, &lost_logs).await?;
+            self.store_incarnations(&mut stored, incarnations).await?;
+        }
+        self.quarantines.watch_directory(data_directory.quarantine_directory.clone());
+        Ok(())
+    }
+
+    async fn store_history(&self, stored: &mut StoredHistory, changed: StoredHistory) -> Result<()> {
+        let path = self.path.clone();
+        *stored = run_blocking(move || write_checksummed_file(&path, &changed).map(|()| changed)).await?;
+        Ok(())
+    }
+
+    async fn store_incarnations(
+        &self,
+        stored: &mut StoredHistory,
+        incarnations: Vec<Incarnation>,
+    ) -> Result<()> {
+        let changed =
+            StoredHistory { incarnations, run_ids: stored.run_ids.clone(), pending_quarantine: None };
+        self.store_history(stored, changed).await?;
+        self.conflicts.lock().clear();
+        self.fence.set_incarnations(Arc::new(stored.incarnations.clone()));
+        Ok(())
+    }
+
+    /// Returns the least epoch for a fence of one of the table's containers; see `TableBranch::max_epoch`.
+    pub fn get_min_fence_epoch(&self, table: TableId) -> u64 {
+        let incarnations = self.fence.get_incarnations();
+        let branches = incarnations.iter().filter_map(|incarnation| incarnation.tables.get(&table));
+        branches.map(|branch| branch.max_epoch + 1).max().unwrap_or(0)
+    }
+
+    /// Records that `peer` has `difference`, and returns whether that history is the newer one.
+    fn is_superseded(&self, peer: NodeId, difference: &HistoryDifference) -> bool {
+        let mut conflicts = self.conflicts.lock();
+        conflicts.retain(|node, (_, time)| *node != peer && time.elapsed() < CONFLICT_EXPIRY);
+        let Some(first) = difference.missed.first() else { return false };
+        conflicts.insert(peer, (first.id, Instant::now()));
+        difference.is_superseded(|node| conflicts.get(&node).is_some_and(|(id, _)| *id == first.id))
+    }
+
+    /// Describes the quarantined data, and the peers that this node rejects for their histories.
+    pub fn list_problems(&self, node: &Node) -> Vec<String> {
+        // A peer with a lost history gives it up by itself, unless too few of the nodes that could decide are up.
+        let conflicts = self.conflicts.lock().clone().into_iter();
+        let peers = conflicts
+            .filter(|(peer, (_, time))| time.elapsed() < CONFLICT_EXPIRY && node.pool.is_suspected(*peer));
+        let describe_conflict = |(peer, _)| {
+            format!(
+                "node {:?} has another history, and neither is known to be the newer one; start the missing nodes, or \
+                 stop the nodes of one history and name them in `restow cluster recover --lost`",
+                node.pool.get_node_name(peer)
+            )
+        };
+        self.quarantines.list_descriptions().into_iter().chain(peers.map(describe_conflict)).collect()
+    }
+}
+
+impl ReplicaManager {
+    pub(crate) fn register_history_handlers(self: &Arc<Self>, router: &mut Router) {
+        let manager = Arc::clone(self);
+        self.node.history.fence.set_reconciler(move |peer, incarnations| {
+            let adoption = Arc::clone(&manager).adopt_incarnations(Some(peer), incarnations);
+            adoption.map(|result| _ = result.inspect_err(|error| tracing::warn!("{error}"))).boxed()
+        });
+        router.register(self, async |manager: Arc<Self>, request: AdoptIncarnations| {
+            manager.adopt_incarnations(None, request.incarnations).await
+        });
+        router.register(self, Self::read_known_commits);
+    }
+
+    /// Adopts `incarnations` if they extend this node's list, or are the newer history of `peer`. The end of the caller's
+    /// connection does not stop that.
+    pub(crate) async fn adopt_incarnations(
+        self: Arc<Self>,
+        peer: Option<NodeId>,
+        incarnations: Vec<Incarnation>,
+    ) -> Result<()> {
+        let task = tokio::spawn(async move {
+            let history = &self.node.history;
+            let mut stored = history.stored.lock().await;
+            let known = history.fence.get_incarnations();
+            let difference = HistoryDifference::new(&known, &incarnations);
+            let is_extension = difference.own.is_empty() && !difference.missed.is_empty();
+            if !is_extension && !peer.is_some_and(|peer| history.is_superseded(peer, &difference)) {
+                return Ok(());
+            }
+            let limits = BranchLimits::new(&difference, self.node.id, &stored.run_ids);
+            let result = self.join_history(&mut stored, incarnations, &limits).await;
+            if result.is_err() {
+                history.fence.set_incarnations(known);
+            }
+            result.map_err(|error| error.with_context("cannot adopt the incarnations of the other nodes"))
+        });
+        task.await.map_err(Error::internal)?
+    }
+
+    /// Restarts the process if the node has anything past `limits`.
+    async fn join_history(
+        &self,
+        stored: &mut StoredHistory,
+        incarnations: Vec<Incarnation>,
+        limits: &BranchLimits,
+    ) -> Result<()> {
+        let history = &self.node.history;
+        if !limits.is_empty() {
+            // Otherwise a peer with the lost history could pass it on after the check.
+            history.fence.isolate_node();
+            let lost_logs = self.find_lost_logs(limits).await?;
+            let consensus = &self.node.consensus;
+            let replicas =
+                quarantine::list_lost_replicas(&self.record_directory, consensus, limits, &lost_logs).await?;
+            if !lost_logs.is_empty() || !replicas.is_empty() {
+                let pending_quarantine = Some(PendingQuarantine { incarnations, lost_logs });
+                history.store_history(stored, StoredHistory { pending_quarantine, ..stored.clone() }).await?;
+                quarantine::restart_process();
+            }
+        }
+        history.store_incarnations(stored, incarnations).await
+    }
+}

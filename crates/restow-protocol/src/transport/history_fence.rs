@@ -1,0 +1,192 @@
+//! Connects two nodes only while they have the same incarnations (invariant I14).
+//!
+//! After authentication, both send the id of their last incarnation. If those differ, both send their whole lists, each
+//! node adopts the other's if that is the newer one, and both send their ids again. A connection ends when either node
+//! adopts an incarnation in which the other took no part.
+//!
+//! Clients have no list. A node that has just started serves them once it has met a peer, or after a short wait.
+
+use std::io;
+use std::pin::Pin;
+use std::sync::{Arc, OnceLock};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use restow_types::directory::Incarnation;
+use restow_types::{NodeId, deserialize, serialize};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
+use tokio::sync::{SetOnce, watch};
+use tokio::time::{Instant, timeout_at};
+
+use super::handshake::{ReadHalf, Stream};
+
+/// The id of a process that has the nodes' token but no data, such as a tool.
+const NO_HISTORY_ID: u64 = 0;
+const EMPTY_HISTORY_ID: u64 = 1;
+const MAX_LIST_BYTES: u64 = 1 << 30;
+/// Shorter than a client waits for a handshake.
+const FIRST_PEER_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Reconciler = Box<dyn Fn(NodeId, Vec<Incarnation>) -> BoxFuture<'static, ()> + Send + Sync>;
+
+#[derive(Clone)]
+struct FenceState {
+    incarnations: Arc<Vec<Incarnation>>,
+    is_isolated: bool,
+    /// Counts the isolations, so that a connection notices one that has already ended.
+    isolation_count: u64,
+}
+
+impl FenceState {
+    fn get_history_id(&self) -> u64 {
+        self.incarnations.last().map_or(EMPTY_HISTORY_ID, |incarnation| incarnation.id)
+    }
+}
+
+pub struct HistoryFence {
+    state: watch::Sender<FenceState>,
+    reconciler: OnceLock<Reconciler>,
+    node: NodeId,
+    has_met_peer: SetOnce<()>,
+    /// Set by the first client.
+    first_peer_deadline: OnceLock<Instant>,
+}
+
+impl HistoryFence {
+    pub fn new(node: NodeId, incarnations: Vec<Incarnation>, has_peers: bool) -> Arc<Self> {
+        let state =
+            FenceState { incarnations: Arc::new(incarnations), is_isolated: false, isolation_count: 0 };
+        Arc::new(Self {
+            state: watch::Sender::new(state),
+            reconciler: OnceLock::new(),
+            node,
+            has_met_peer: SetOnce::new_with((!has_peers).then_some(())),
+            first_peer_deadline: OnceLock::new(),
+        })
+    }
+
+    pub(super) async fn wait_for_first_peer(&self) {
+        let deadline = *self.first_peer_deadline.get_or_init(|| Instant::now() + FIRST_PEER_TIMEOUT);
+        _ = timeout_at(deadline, self.has_met_peer.wait()).await;
+    }
+
+    /// Makes each peer with another list call `reconcile`, which may then call [`Self::set_incarnations`].
+    pub fn set_reconciler(
+        &self,
+        reconcile: impl Fn(NodeId, Vec<Incarnation>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+    ) {
+        _ = self.reconciler.set(Box::new(reconcile));
+    }
+
+    pub fn get_incarnations(&self) -> Arc<Vec<Incarnation>> {
+        Arc::clone(&self.state.borrow().incarnations)
+    }
+
+    pub async fn wait_for_incarnations(&self, count: usize) {
+        _ = self.state.subscribe().wait_for(|state| state.incarnations.len() >= count).await;
+    }
+
+    /// Ends every connection to a node, and accepts none until [`Self::set_incarnations`].
+    pub fn isolate_node(&self) {
+        self.state.send_modify(|state| {
+            state.is_isolated = true;
+            state.isolation_count += 1;
+        });
+    }
+
+    pub fn set_incarnations(&self, incarnations: Arc<Vec<Incarnation>>) {
+        self.state.send_modify(|state| {
+            state.incarnations = incarnations;
+            state.is_isolated = false;
+        });
+    }
+
+    /// Returns once the connection that `peer` has opened at `admitted` must end.
+    async fn wait_for_exclusion(self: Arc<Self>, peer: NodeId, admitted: FenceState) {
+        let is_excluded = |state: &FenceState| {
+            let mut later = state.incarnations.iter().skip(admitted.incarnations.len());
+            state.isolation_count != admitted.isolation_count
+                || later.any(|it| !it.participants.contains_key(&peer))
+        };
+        _ = self.state.subscribe().wait_for(is_excluded).await;
+    }
+}
+
+async fn exchange_id(stream: &mut Stream, id: u64) -> io::Result<u64> {
+    stream.writer.write_u64_le(id).await?;
+    stream.writer.flush().await?;
+    stream.reader.read_u64_le().await
+}
+
+async fn exchange_list(stream: &mut Stream, incarnations: &Vec<Incarnation>) -> io::Result<Vec<Incarnation>> {
+    let Stream { reader, writer } = stream;
+    let send = async {
+        let bytes = serialize(incarnations);
+        writer.write_all(&[&(bytes.len() as u64).to_le_bytes(), &bytes[..]].concat()).await?;
+        writer.flush().await
+    };
+    let receive = async {
+        let length = reader.read_u64_le().await?.min(MAX_LIST_BYTES);
+        let mut bytes = Vec::new();
+        reader.take(length).read_to_end(&mut bytes).await?;
+        deserialize(&bytes).map_err(io::Error::other)
+    };
+    Ok(tokio::try_join!(send, receive)?.1)
+}
+
+/// Runs on both ends of a connection between two nodes, after its authentication.
+pub(super) async fn compare_histories(
+    stream: &mut Stream,
+    fence: Option<&Arc<HistoryFence>>,
+    peer: NodeId,
+) -> io::Result<()> {
+    let Some(fence) = fence else { return exchange_id(stream, NO_HISTORY_ID).await.map(drop) };
+    let mut state = fence.state.borrow().clone();
+    let mut peer_id = exchange_id(stream, state.get_history_id()).await?;
+    if peer_id == NO_HISTORY_ID {
+        return Ok(());
+    }
+    if peer_id != state.get_history_id() {
+        let incarnations = exchange_list(stream, &state.incarnations).await?;
+        if let Some(reconcile) = fence.reconciler.get() {
+            reconcile(peer, incarnations).await;
+        }
+        state = fence.state.borrow().clone();
+        peer_id = exchange_id(stream, state.get_history_id()).await?;
+    }
+    if peer_id != state.get_history_id() || state.is_isolated {
+        return Err(create_mismatch_error());
+    }
+    if peer != fence.node {
+        _ = fence.has_met_peer.set(());
+    }
+    let reader = std::mem::replace(&mut stream.reader, Box::new(tokio::io::empty()));
+    let exclusion = Arc::clone(fence).wait_for_exclusion(peer, state).boxed().fuse();
+    stream.reader = Box::new(FencedReader { reader, exclusion });
+    Ok(())
+}
+
+fn create_mismatch_error() -> io::Error {
+    io::Error::other("the two nodes have different histories; see `restow status`")
+}
+
+/// Fails once `exclusion` has completed.
+struct FencedReader {
+    reader: ReadHalf,
+    exclusion: Fuse<BoxFuture<'static, ()>>,
+}
+
+impl AsyncRead for FencedReader {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        if self.exclusion.is_terminated() || self.exclusion.poll_unpin(context).is_ready() {
+            return Poll::Ready(Err(create_mismatch_error()));
+        }
+        Pin::new(&mut self.reader).poll_read(context, buffer)
+    }
+}
