@@ -98,7 +98,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     }
     let operations = Operation::list_from_entries(entries);
     for operation in &operations {
-        check_error(operation, retention_us, &mut verdict);
+        check_error(operation, &operations, retention_us, &mut verdict);
         check_reply(operation, &mut verdict);
     }
     let commits = commits::check_commits(&operations, &mut verdict);
@@ -112,7 +112,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     verdict
 }
 
-fn check_error(operation: &Operation, retention_us: u64, verdict: &mut Verdict) {
+fn check_error(operation: &Operation, operations: &[Operation], retention_us: u64, verdict: &mut Verdict) {
     let Some(error) = operation.get_error() else { return };
     let request = operation.request;
     let is_append = matches!(request, Request::Append { .. } | Request::ReuseId { .. });
@@ -125,7 +125,7 @@ fn check_error(operation: &Operation, retention_us: u64, verdict: &mut Verdict) 
                 || matches!(request, Request::Create { .. } | Request::Drop { .. } | Request::Race { .. })
                 || matches!(request, Request::ChangePartitions | Request::CommitPartitions { .. })
         }
-        ErrorKind::Conflict => is_reorganization,
+        ErrorKind::Conflict => is_reorganization || races::is_justified_conflict(operation, operations),
         ErrorKind::InvalidInput => matches!(request, Request::ReuseId { .. } | Request::Race { .. }),
         ErrorKind::VersionExpired => !is_append,
         _ => false,

@@ -31,6 +31,20 @@ pub(super) fn check_races(operations: &[Operation], verdict: &mut Verdict) {
     }
 }
 
+/// A replacement that reads its own table may conflict only if another statement can have changed a table meanwhile.
+pub(super) fn is_justified_conflict(operation: &Operation, operations: &[Operation]) -> bool {
+    let Request::Race { round, statement: RacingStatement::Rebuild { .. } } = *operation.request else {
+        return false;
+    };
+    operations.iter().any(|other| {
+        matches!(*other.request, Request::Race { round: other_round, statement }
+            if other_round == round && !matches!(statement, RacingStatement::Select { .. }))
+            && other.id != operation.id
+            && other.start_us <= operation.end_us
+            && (other.end_us >= operation.start_us || other.get_reply().is_none())
+    })
+}
+
 fn is_rejected(operation: &Operation) -> bool {
     operation.get_error().is_some_and(|error| error.kind == ErrorKind::InvalidInput)
 }
