@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use restow_types::{AppliedLog, GroupId, NodeId};
+use restow_types::{GroupId, NodeId, VoterLog};
 
 use crate::message::Message;
 use crate::storage::WriteBatch;
@@ -55,7 +55,7 @@ pub struct Effects<O> {
     pub witness_calls: Vec<(GroupId, WitnessCall)>,
     pub statuses: Vec<(GroupId, GroupStatus)>,
     /// Must be visible to readers before `write_batch` is written, since that write can commit an entry.
-    pub applied_logs: Vec<(GroupId, Option<AppliedLog>)>,
+    pub voter_logs: Vec<(GroupId, Option<VoterLog>)>,
     pub outcomes: Vec<(RequestId, Outcome<O>)>,
 }
 
@@ -68,7 +68,7 @@ impl<O> Default for Effects<O> {
             checkpoints: Vec::new(),
             witness_calls: Vec::new(),
             statuses: Vec::new(),
-            applied_logs: Vec::new(),
+            voter_logs: Vec::new(),
             outcomes: Vec::new(),
         }
     }

@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use restow_types::table::{OutlineUpdate, TableSnapshot, VersionSummary};
+use restow_types::table::TableSnapshot;
 use restow_types::{
-    AppliedLog, BlockId, Column, ContentHash, GlobalIndexId, KeyAxis, KeyCell, Lineage, NodeId, PartitionId,
-    RowIdSet, SegmentHeader, TableId,
+    BlockId, Column, ContentHash, GlobalIndexId, KeyAxis, KeyCell, Lineage, NodeId, PartitionId, RowIdSet,
+    SegmentHeader, TableId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -44,76 +44,9 @@ impl RowSource {
         sources.take(MAX_ROW_SOURCES).collect()
     }
 
-    /// Removes the leading rows that are in `row_ids`. Returns whether any row id remains.
-    pub fn remove_first_rows(&mut self, row_ids: &RowIdSet) -> bool {
-        let remaining = self.get_row_ids().to_difference(row_ids);
-        let Some((_, offsets)) = remaining.iter_container_ranges().next() else { return false };
-        self.row_count = self.row_count.saturating_sub(offsets.start - self.row_offsets.start);
-        self.row_offsets.start = offsets.start;
-        true
-    }
-
     pub fn get_row_ids(&self) -> RowIdSet {
         RowIdSet::for_container(self.manifest.container, self.row_offsets.clone())
     }
-}
-
-/// A linearizable read by the leader of the table's log. `None` is a dropped table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadOutline {
-    pub table: TableId,
-    pub known: Option<VersionSummary>,
-}
-
-impl Request for ReadOutline {
-    const METHOD: &'static str = "table.read_outline";
-    const IS_READ_ONLY: bool = true;
-    /// With the sources of the rows that `known` lacks.
-    type Response = Option<(OutlineUpdate, Vec<RowSource>)>;
-
-    fn get_required_access(&self) -> Access<'_> {
-        Access::Node
-    }
-}
-
-/// One replica's part of a quorum read. It answers once it has applied its whole log.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReadReplicaOutline(pub ReadOutline);
-
-impl Request for ReadReplicaOutline {
-    const METHOD: &'static str = "table.read_replica_outline";
-    const IS_READ_ONLY: bool = true;
-    /// `None` if the caller must ask the leader.
-    type Response = Option<(AppliedLog, (OutlineUpdate, Vec<RowSource>))>;
-
-    fn get_required_access(&self) -> Access<'_> {
-        Access::Node
-    }
-}
-
-/// The leader of the table's log answers. The list is empty in another lineage.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ListRowSources {
-    pub table: TableId,
-    pub lineage: Lineage,
-    pub row_ids: RowIdSet,
-}
-
-impl Request for ListRowSources {
-    const METHOD: &'static str = "table.list_row_sources";
-    const IS_READ_ONLY: bool = true;
-    type Response = Vec<RowSource>;
-
-    fn get_required_access(&self) -> Access<'_> {
-        Access::Node
-    }
-}
-
-/// For each listed partition, all the rows of its cell that have one of `row_ids`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NewRows {
-    pub row_ids: RowIdSet,
-    pub batches: Vec<EncodedPartitionRows>,
 }
 
 /// The rows of some partitions of one index, in one batch. A batch for each would cost more than its few rows.
@@ -126,19 +59,45 @@ pub struct EncodedPartitionRows {
     pub payload: Bytes,
 }
 
-/// Like [`ReadOutline`], to a relay, which answers from a read that it starts after the request has arrived.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct ReadFeed {
+/// The rows of one data block for the partitions of one node. It names each partition, also one that gets no row.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockPart {
+    pub destination: NodeId,
     pub table: TableId,
-    pub known: Option<VersionSummary>,
-    pub partitions: Arc<[PartitionId]>,
+    /// The lineage in which the ids of the indexes and the partitions have their meaning.
+    pub lineage: Lineage,
+    pub block_hash: ContentHash,
+    /// One for each index. A `_row_id` here is the row's offset in the block.
+    pub batches: Vec<EncodedPartitionRows>,
 }
 
-impl Request for ReadFeed {
-    const METHOD: &'static str = "index.read_feed";
+impl BlockPart {
+    pub fn sum_bytes(&self) -> usize {
+        let get_bytes = |it: &EncodedPartitionRows| it.payload.len() + size_of_val(&it.row_counts[..]);
+        size_of::<Self>() + self.batches.iter().map(get_bytes).sum::<usize>()
+    }
+}
+
+/// The receiver keeps its own parts until their blocks are published, and forwards the others. It may drop any.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PushRows {
+    pub parts: Vec<BlockPart>,
+}
+
+/// Whether new rows arrive faster than they are written to segments.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Congestion {
+    pub is_receiver_congested: bool,
+    /// The same for any node to which the receiver sends rows.
+    pub is_next_hop_congested: bool,
+}
+
+impl Request for PushRows {
+    const METHOD: &'static str = "index.push_rows";
+    /// It submits no commit.
     const IS_READ_ONLY: bool = true;
-    /// With those of the rows that `known` lacks that the relay still has.
-    type Response = Option<(OutlineUpdate, Vec<NewRows>)>;
+    const CHANNEL: Channel = Channel::Append;
+    type Response = Congestion;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use restow_types::table::ContainerEntry;
 use restow_types::{
-    AppliedLog, BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Lineage, Manifest,
-    NodeId, PageOptions, Result, ScanCursor, ScanStatistics, Stripe, TableId, TableVersion,
+    BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Lineage, Manifest, NodeId,
+    PageOptions, Result, ScanCursor, ScanStatistics, Stripe, TableId, TableVersion, VoterLog,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,7 +94,7 @@ pub struct ScanPageResponse {
     pub service_time: Duration,
     pub load: NodeLoad,
     /// The node's response in a quorum read, if its replica of the table's log has [`ScanPage::assumed_version`].
-    pub table_log: Option<AppliedLog>,
+    pub table_log: Option<VoterLog>,
 }
 
 impl Request for ScanPage {

@@ -8,8 +8,8 @@ use restow_types::table::{
     TableSnapshot, WitnessUpdate,
 };
 use restow_types::{
-    AppliedLog, ContainerId, ContainerVersion, ContentHash, Lineage, LogPosition, NodeId, StoredSize,
-    TableId, TableLayout, TableSchema, TableVersion, WitnessRecord,
+    ContainerId, ContainerVersion, ContentHash, Lineage, LogPosition, NodeId, StoredSize, TableId,
+    TableLayout, TableSchema, TableVersion, VoterLog, WitnessRecord,
 };
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +42,7 @@ impl Request for ReadTable {
     }
 }
 
-/// Reads one replica of the table's log. Only the agreeing responses of a majority are linearizable.
+/// Reads one replica of the table's log. A response is linearizable only if [`VoterLog::is_current`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadTableReplica {
     pub table: TableId,
@@ -52,8 +52,8 @@ pub struct ReadTableReplica {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplicaRead {
-    pub log: AppliedLog,
-    /// Includes every entry up to `log.position`.
+    pub log: VoterLog,
+    /// Includes every entry up to `log.applied`.
     pub update: Option<TableUpdate>,
 }
 
@@ -68,17 +68,26 @@ impl Request for ReadTableReplica {
     }
 }
 
-/// Like [`ReadTable`], to any node that has a replica of one of the table's containers.
+/// Like [`ReadTable`], to any node. It answers from a read that it starts after the request has arrived.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RelayTableRead {
     pub table: TableId,
     pub known_version: Option<TableVersion>,
+    /// Where a relay that knows no replica of the table's log looks for one.
+    pub log_replicas: Vec<NodeId>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RelayedUpdate {
+    pub update: TableUpdate,
+    /// The voters of the table's log, as far as the relay knows them.
+    pub voters: Vec<NodeId>,
 }
 
 impl Request for RelayTableRead {
     const METHOD: &'static str = "table.relay_read";
     const IS_READ_ONLY: bool = true;
-    type Response = Option<TableUpdate>;
+    type Response = Option<RelayedUpdate>;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.table, Right::Reader)
@@ -102,6 +111,7 @@ pub struct TableHeader {
     pub layout: Option<Arc<TableLayout>>,
     /// The sum over all containers.
     pub size: StoredSize,
+    pub has_global_indexes: bool,
 }
 
 impl TableHeader {
@@ -112,6 +122,7 @@ impl TableHeader {
             schema: snapshot.schema.clone(),
             layout: (Some(snapshot.layout_version) > known_version).then(|| snapshot.layout.clone()),
             size: snapshot.sum_sizes(),
+            has_global_indexes: !snapshot.global_indexes.indexes.is_empty(),
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
@@ -11,10 +11,12 @@ use restow_consensus::{Consensus, ConsensusError, GroupHandle, NonVotingReason};
 use restow_protocol::{Authenticator, ClusterConfig, ConnectionPool, HandlerError, Request, TableHandle};
 use restow_types::{Error, NodeId, Result, TableId};
 
+use crate::global_index::GlobalIndexService;
 use crate::history::{History, KnownCommits};
 use crate::process::disk::Disk;
 use crate::process::memory::MemoryLimit;
 use crate::repair::Announcements;
+use crate::table_log::version_relay::TableVersions;
 
 /// How long one call of a node to a leader is retried.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
@@ -39,6 +41,9 @@ pub struct Node {
     pub(crate) leaderless_copy_count: AtomicU64,
     /// The tables of which this node holds a replica of the log or of a container.
     pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,
+    pub(crate) versions: TableVersions,
+    /// Set before the node serves its first request.
+    pub(crate) global_indexes: OnceLock<Arc<GlobalIndexService>>,
 }
 
 impl Node {

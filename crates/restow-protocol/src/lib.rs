@@ -14,9 +14,6 @@ pub mod page_payload;
 mod peers;
 mod pool;
 mod probe;
-mod quorum_read;
-mod read_pacing;
-mod relays;
 mod remote_container;
 mod router;
 mod routing;
@@ -33,7 +30,6 @@ pub use failover::{
 };
 pub use node_settings::{LogFormat, NodeSettings};
 pub use pool::ConnectionPool;
-pub use quorum_read::QuorumReader;
 pub use remote_container::{ReadTimeout, RemoteBlockStore};
 pub use restow_messages::{self as messages, Access, CallError, Channel, HandlerError, Request};
 pub use restow_types::directory::{Permissions, Right};
@@ -41,7 +37,7 @@ pub use router::{Authenticated, HandlerInput, Router};
 pub use security::{
     AccessSnapshot, Authenticator, AuthorityKey, Caller, TlsSettings, Token, create_crypto_provider,
 };
-pub use table_handle::TableHandle;
+pub use table_handle::{LocalReplica, TableHandle};
 #[cfg(feature = "fuzzing")]
 pub use transport::fuzzing;
 pub use transport::{

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::discovery::Discovery;
 use crate::peers::{Peer, Peers};
-use crate::read_pacing::ScanCount;
+use crate::table_handle::ScanCount;
 use crate::transport::Connection;
 use crate::{CallError, Channel, Credentials, Delivery, NodeEntry, NodeLoads, Request};
 

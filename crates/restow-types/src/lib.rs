@@ -21,6 +21,7 @@ pub mod table;
 mod test_hooks;
 mod time_zone;
 mod value;
+mod voter_log;
 mod witness;
 mod workload;
 
@@ -55,7 +56,8 @@ pub use statistics::{ColumnStatistics, Statistics};
 pub use test_hooks::{DISK_FAULT_VARIABLE, DiskFault, InjectedBug, check_test_hooks};
 pub use time_zone::{normalize_zone_name, parse_time_zone};
 pub use value::{Value, get_f32_order_key, get_f64_order_key, get_prefix_order_key};
-pub use witness::{AppliedLog, LogPosition, WitnessRecord, get_epoch, get_next_epoch_term};
+pub use voter_log::VoterLog;
+pub use witness::{LogPosition, WitnessRecord, get_epoch, get_next_epoch_term};
 pub use workload::{
     KdTreeLayout, MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, QueryClass, QuerySample, QueryShape, RangeTest,
     ReviewResult, ReviewTrigger, TableLayout, TopKShape, WeightedPredicate, Workload,

@@ -28,15 +28,6 @@ pub struct LogPosition {
     pub index: u64,
 }
 
-/// The log of a voter that has applied every entry that it holds.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AppliedLog {
-    /// The last entry.
-    pub position: LogPosition,
-    /// The voters at `position`.
-    pub voters: Vec<crate::NodeId>,
-}
-
 impl fmt::Display for LogPosition {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "index {} of term {}", self.index, self.term)

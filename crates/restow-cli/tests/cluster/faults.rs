@@ -115,6 +115,11 @@ async fn checker_detects_a_stale_version_read() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn checker_detects_a_node_that_confirms_versions_by_a_lease() {
+    assert_bug_is_detected(InjectedBug::ConfirmByLease, "--faults reset-connections", &[StaleVersion]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn checker_detects_a_skipped_conflict_check() {
     assert_bug_is_detected(
         InjectedBug::SkipConflictCheck,

@@ -14,7 +14,7 @@ use restow_protocol::TableHandle;
 use restow_sandbox::Program;
 use restow_scan::ScanPlan;
 use restow_sql::{BatchStream, RunningScan, TableReader};
-use restow_types::{AppliedLog, ContainerId, Error, NodeId, Result, TableSchema, TableVersion};
+use restow_types::{ContainerId, Error, NodeId, Result, TableSchema, TableVersion, VoterLog};
 use tokio::sync::oneshot;
 
 use super::{PreparedScan, ScanStream, TableView};
@@ -32,13 +32,13 @@ pub(super) struct WitnessSlot(Mutex<WitnessState>);
 enum WitnessState {
     #[default]
     Open,
-    Claimed(NodeId, oneshot::Receiver<AppliedLog>),
+    Claimed(NodeId, oneshot::Receiver<VoterLog>),
     Closed,
 }
 
 impl WitnessSlot {
     /// Returns where to send the log that `node` reports, unless the slot is claimed or closed.
-    pub fn claim_for_node(&self, node: NodeId) -> Option<oneshot::Sender<AppliedLog>> {
+    pub fn claim_for_node(&self, node: NodeId) -> Option<oneshot::Sender<VoterLog>> {
         let mut state = self.0.lock();
         matches!(*state, WitnessState::Open).then(|| {
             let (sender, receiver) = oneshot::channel();
@@ -48,7 +48,7 @@ impl WitnessSlot {
     }
 
     /// Closes the slot.
-    fn take_witness(&self) -> Option<(NodeId, impl Future<Output = Option<AppliedLog>> + use<>)> {
+    fn take_witness(&self) -> Option<(NodeId, impl Future<Output = Option<VoterLog>> + use<>)> {
         match std::mem::replace(&mut *self.0.lock(), WitnessState::Closed) {
             WitnessState::Claimed(node, receiver) => Some((node, receiver.map(Result::ok))),
             _ => None,

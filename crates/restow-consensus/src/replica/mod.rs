@@ -153,7 +153,7 @@ impl<M: StateMachine> Replica<M> {
             self.published_status = Some(status.clone());
             effects.statuses.push((self.group_id, status));
         }
-        self.publish_applied_log(effects);
+        self.publish_voter_log(effects);
         effects.outcomes.append(&mut self.outcomes);
         write
     }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
-use restow_types::{AppliedLog, Error, NodeId};
+use restow_types::{Error, NodeId, VoterLog};
 
 use super::Replica;
 use super::inbound::Sender;
@@ -44,8 +44,8 @@ pub struct Reads {
     unconfirmed: VecDeque<Reader>,
     /// Confirmed readers, each with the position that must be applied.
     unapplied: Vec<(Reader, LogPosition)>,
-    /// The position of the latest item of [`Effects::applied_logs`].
-    published_position: Option<LogPosition>,
+    /// The latest item of [`Effects::voter_logs`].
+    published_log: Option<VoterLog>,
 }
 
 impl Reads {
@@ -57,7 +57,7 @@ impl Reads {
             destination: None,
             unconfirmed: VecDeque::new(),
             unapplied: Vec::new(),
-            published_position: None,
+            published_log: None,
         }
     }
 
@@ -183,21 +183,22 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    /// A replica counts in a client's quorum read only while it would count in a commit, and has no entry that may
-    /// be committed without its state showing it.
-    pub(super) fn publish_applied_log(&mut self, effects: &mut Effects<M::Output>) {
+    /// A replica counts in a quorum read only while it would count in a commit.
+    pub(super) fn publish_voter_log(&mut self, effects: &mut Effects<M::Output>) {
         let is_eligible = self.gate.is_none()
             && self.fatal_failure.is_none()
             && !self.is_restoring()
             && !self.membership.is_joint()
-            && self.membership.is_voter(self.node_id)
-            && self.raft.raft_log.last_index() == self.applied.index;
-        let position = is_eligible.then_some(self.applied);
-        if std::mem::replace(&mut self.reads.published_position, position) != position {
-            let voters = self.membership.voters.iter().copied().collect();
-            effects
-                .applied_logs
-                .push((self.group_id, position.map(|position| AppliedLog { position, voters })));
+            && self.membership.is_voter(self.node_id);
+        let log = is_eligible.then(|| VoterLog {
+            applied: self.applied,
+            last: self.get_last_position(),
+            is_leader: self.is_ready_leader() && self.raft.raft_log.committed == self.applied.index,
+            voters: self.membership.voters.iter().copied().collect(),
+        });
+        if self.reads.published_log != log {
+            self.reads.published_log.clone_from(&log);
+            effects.voter_logs.push((self.group_id, log));
         }
     }
 

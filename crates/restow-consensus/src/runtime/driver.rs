@@ -7,7 +7,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::time::Instant;
 
 use bytes::Bytes;
-use restow_types::{AppliedLog, Error, GroupId, NodeId, Result, WitnessRecord, deserialize, serialize};
+use restow_types::{Error, GroupId, NodeId, Result, VoterLog, WitnessRecord, deserialize, serialize};
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 
@@ -42,7 +42,7 @@ pub struct ReplicaKey {
 #[derive(Clone)]
 pub struct GroupWatches {
     pub status: watch::Receiver<GroupStatus>,
-    pub applied_log: watch::Receiver<Option<AppliedLog>>,
+    pub voter_log: watch::Receiver<Option<VoterLog>>,
 }
 
 pub struct NewGroup {
@@ -80,7 +80,7 @@ pub enum Input {
 struct OpenGroup {
     key: ReplicaKey,
     status: watch::Sender<GroupStatus>,
-    applied_log: watch::Sender<Option<AppliedLog>>,
+    voter_log: watch::Sender<Option<VoterLog>>,
     witness: Option<(Arc<dyn Witness>, Handle)>,
     checkpoint_store: Option<Arc<dyn CheckpointStore>>,
 }
@@ -272,9 +272,9 @@ impl Driver {
         self.last_id += 1;
         let key = ReplicaKey { group_id, generation: self.last_id };
         let status = watch::Sender::default();
-        let applied_log = watch::Sender::default();
-        let watches = GroupWatches { status: status.subscribe(), applied_log: applied_log.subscribe() };
-        self.groups.insert(group_id, OpenGroup { key, status, applied_log, witness, checkpoint_store });
+        let voter_log = watch::Sender::default();
+        let watches = GroupWatches { status: status.subscribe(), voter_log: voter_log.subscribe() };
+        self.groups.insert(group_id, OpenGroup { key, status, voter_log, witness, checkpoint_store });
         // The caller must see the replica's own status, not the default.
         self.dispatch_effects();
         Ok((key, watches))
@@ -283,16 +283,16 @@ impl Driver {
     fn close_group(&mut self, group_id: GroupId) {
         self.core.close_group(group_id);
         if let Some(group) = self.groups.remove(&group_id) {
-            group.applied_log.send_replace(None);
+            group.voter_log.send_replace(None);
             self.closed_groups.insert(group_id);
         }
     }
 
     fn dispatch_effects(&mut self) {
         let effects = self.core.take_effects();
-        for (group_id, applied_log) in effects.applied_logs {
+        for (group_id, voter_log) in effects.voter_logs {
             if let Some(group) = self.groups.get(&group_id) {
-                group.applied_log.send_replace(applied_log);
+                group.voter_log.send_replace(voter_log);
             }
         }
         self.send_messages(effects.messages);

@@ -6,7 +6,7 @@ use std::ops::Deref;
 use std::sync::mpsc::Sender;
 
 use bytes::Bytes;
-use restow_types::{AppliedLog, NodeId, Result};
+use restow_types::{NodeId, Result, VoterLog};
 use tokio::sync::{oneshot, watch};
 
 use super::create_shutdown_error;
@@ -159,14 +159,9 @@ impl GroupHandle {
         Ok(())
     }
 
-    /// Returns the log if this replica is a voter that has applied all of it. It sends no message and wakes no thread.
-    pub fn get_applied_log(&self) -> Option<AppliedLog> {
-        self.watches.applied_log.borrow().clone()
-    }
-
-    /// Waits until [`Self::get_applied_log`] has a value. Returns `None` once the replica is removed.
-    pub async fn wait_for_applied_log(&self) -> Option<AppliedLog> {
-        self.watches.applied_log.clone().wait_for(Option::is_some).await.ok()?.clone()
+    /// Returns the log if this replica counts in a quorum read. It sends no message and wakes no thread.
+    pub fn get_voter_log(&self) -> Option<VoterLog> {
+        self.watches.voter_log.borrow().clone()
     }
 
     pub fn get_status(&self) -> GroupStatus {

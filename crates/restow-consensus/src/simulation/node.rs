@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rand::Rng;
-use restow_types::{AppliedLog, GroupId, NodeId};
+use restow_types::{GroupId, NodeId, VoterLog};
 
 use super::disk::Disk;
 use super::machine::{Payloads, RecordingMachine, encode_command};
@@ -32,7 +32,7 @@ pub enum PendingRequest {
 pub struct Process<M: StateMachine> {
     pub core: MultiRaft<RecordingMachine<M>>,
     pub status: GroupStatus,
-    applied_log: Option<AppliedLog>,
+    voter_log: Option<VoterLog>,
     pub unsynced_batches: VecDeque<WriteBatch>,
     pub requests: BTreeMap<RequestId, PendingRequest>,
     checked_position: LogPosition,
@@ -109,7 +109,7 @@ impl<W: Workload> World<W> {
         node.process = Some(Process {
             core,
             status: GroupStatus::default(),
-            applied_log: None,
+            voter_log: None,
             unsynced_batches: VecDeque::new(),
             requests: BTreeMap::new(),
             checked_position: LogPosition::default(),
@@ -183,8 +183,8 @@ impl<W: Workload> World<W> {
             node.has_bad_disk &= status.non_voting_reason.is_some();
             process.status = status;
         }
-        if let Some((_, applied_log)) = effects.applied_logs.into_iter().next_back() {
-            process.applied_log = applied_log;
+        if let Some((_, voter_log)) = effects.voter_logs.into_iter().next_back() {
+            process.voter_log = voter_log;
         }
         if let Some(batch) = effects.write_batch {
             if self.bug == Some(InjectedBug::AcknowledgeBeforeSync) {
@@ -218,14 +218,13 @@ impl<W: Workload> World<W> {
         effects.outcomes.into_iter().try_for_each(|(id, outcome)| self.check_outcome(index, id, outcome))
     }
 
-    /// Checks what a client would read now from the latest of any majority that reports the same voters.
+    /// Checks the state of each replica that a quorum read would accept now.
     fn check_quorum_reads(&self) -> Verdict {
         let processes = || self.nodes.iter().filter_map(|node| node.process.as_ref());
         for process in processes().filter(|_| !self.config.has_witness) {
-            let Some(log) = &process.applied_log else { continue };
-            let logs = processes().filter_map(|other| other.applied_log.as_ref());
-            let count = logs.filter(|it| it.voters == log.voters && it.position <= log.position).count();
-            if count > log.voters.len() / 2 {
+            let Some(log) = &process.voter_log else { continue };
+            let logs = processes().filter_map(|other| other.voter_log.as_ref());
+            if log.is_current(logs) {
                 self.oracle.check_read(&process.get_machine().history, self.oracle.history.len())?;
             }
         }

@@ -8,6 +8,7 @@ mod limits;
 mod log_store;
 mod measurements;
 mod model_check;
+mod quorum_read_model;
 mod recovery;
 mod recovery_model;
 mod replication;

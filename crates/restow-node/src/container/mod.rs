@@ -14,6 +14,7 @@ mod forks;
 mod garbage_collection;
 mod garbage_limit;
 mod hung_reads;
+mod index_feed;
 mod inspection;
 mod leadership;
 mod load_reports;

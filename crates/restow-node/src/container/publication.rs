@@ -231,9 +231,10 @@ impl Leadership {
         }
         let ContainerKey { table, container } = self.replica.key;
         let base_version = base.map_or(ContainerVersion(0), |(version, _)| version);
-        let publication = state.get_publication_after(base_version);
+        let mut publication = state.get_publication_after(base_version);
         let base_hash = base.map_or(publication.manifest_hash, |(_, hash)| hash);
         let appends = state.list_unpublished_appends(base_version);
+        publication.appended_rows = self.replica.describe_fed_rows(&state, &appends);
         Ok(Publish { table, container, publication, base_hash, position, appends })
     }
 }

@@ -69,6 +69,7 @@ pub(super) async fn handle_open_upload(
         }
         UploadPurpose::Append(append) => {
             append.source.iter().try_for_each(SourceRange::validate)?;
+            replica.wait_for_index_capacity().await;
             let Some(guard) = leadership.wait_for_admission(append).await else {
                 return Ok(OpenUploadResponse::Busy { retry_delay: RETRY_DELAY });
             };
@@ -199,9 +200,13 @@ impl Leadership {
         let store = self.replica.store_block(id, block.bytes.clone(), class);
         let validate = async {
             let Some(schema) = append_schema else { return Ok(None) };
-            let validate = move || validate_appended_block(&block, &schema, preceding_row_count);
+            let validated_block = block.clone();
+            let validate = move || validate_appended_block(&validated_block, &schema, preceding_row_count);
             let result = self.replica.shared.workers.run_for_append(validate).await;
-            result.map(Some).map_err(|error| error.with_context(format_args!("uploaded block {id}")))
+            let rows = result.map_err(|error| error.with_context(format_args!("uploaded block {id}")))?;
+            let row_positions = preceding_row_count..preceding_row_count + rows.info.statistics.row_count;
+            self.replica.feed_indexes(block.clone(), row_positions).await;
+            Ok(Some(rows))
         };
         let check_id = async {
             let is_first_append_block = class == TransferClass::Append && id.index == 0;

@@ -14,9 +14,7 @@ use rand::seq::SliceRandom;
 use restow_format::{DataBlockReader, EncodedBlock};
 use restow_partition::{RowExtractor, SegmentWriter, SourceBlock};
 use restow_protocol::FailoverPolicy;
-use restow_protocol::messages::index_feed::{
-    ListRowSources, ListSegments, MAX_ROW_SOURCES, ReadSegmentBlock, RowSource,
-};
+use restow_protocol::messages::index_feed::{ListSegments, MAX_ROW_SOURCES, ReadSegmentBlock, RowSource};
 use restow_types::{Error, NodeId, Partition, PartitionId, Result, RowIdSet, SegmentHeader};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
@@ -48,7 +46,7 @@ pub(super) struct Fill {
 impl IndexFollower {
     pub(super) async fn fill_partitions(self: &Arc<Self>) -> Infallible {
         let mut fills = JoinSet::new();
-        // When relays are late, all nodes miss rows, and their fetches would slow the replicas that take the appends.
+        // When the feed is late, all nodes miss rows, and their fetches would slow the replicas that take the appends.
         // So copies that no query reads get them at a random later time.
         let mut deferral_end: Option<Instant> = None;
         loop {
@@ -200,9 +198,9 @@ impl Fill {
     }
 
     pub(super) async fn list_sources(&self, row_ids: &RowIdSet) -> Result<Vec<RowSource>> {
-        let table = self.follower.table;
-        let lineage = self.state.outline.summary.lineage;
-        self.follower.call_table_leader(&ListRowSources { table, lineage, row_ids: row_ids.clone() }).await
+        // The manifests of the fill's own version may have expired.
+        let state = self.follower.get_state().filter(|it| it.snapshot.lineage == self.state.snapshot.lineage);
+        Ok(state.map_or(Vec::new(), |state| RowSource::list_sources(&state.snapshot, row_ids)))
     }
 
     pub(super) async fn write_run(&self, mut writer: SegmentWriter) -> Result<SegmentWriter> {

@@ -1,70 +1,66 @@
-//! Follows one table's log for this node's partitions: reads its versions, and adds each version's new rows.
-//!
-//! `feed` has the reads. This file has what they produce: the latest version, and this node's copies in it.
+//! Follows one table's log for this node's partitions: turns each version that is read into the state of its copies.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use restow_partition::{IndexLayout, PartitionFingerprint, PartitionStore};
-use restow_protocol::messages::index_feed::{ExtractionTarget, ReadFeed};
-use restow_protocol::{QuorumReader, Request};
-use restow_state::table::TableOutline;
-use restow_types::{Error, GlobalIndex, GlobalIndexId, NodeId, PartitionId, Result, TableId};
+use restow_protocol::messages::index_feed::ExtractionTarget;
+use restow_protocol::messages::placement::GetPlacement;
+use restow_protocol::{Backoff, TableHandle};
+use restow_state::table::{TableOutline, TableSnapshot};
+use restow_types::{Error, GlobalIndex, GlobalIndexId, GroupId, PartitionId, Result, TableId};
 use tokio::sync::{Notify, watch};
+use tokio::time::sleep;
 
-use super::new_rows::DecodedRows;
-use super::relay::{RelayBuffer, TreePosition};
+use super::pushed_rows::PartQueue;
 use super::{GlobalIndexService, PartitionCopy, run_while_ok};
+use crate::node::CALL_TIMEOUT;
 
+/// The pause between reads that no query asks for. It grows while the table does not change.
+const IDLE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(10));
+/// The same while rows are pushed. Their publications are listed only for a while.
+const FED_READ_INTERVAL: Duration = Duration::from_millis(100);
+/// Rows that were pushed get this long after their publication to arrive, before they are fetched.
+const PUSH_GRACE_PERIOD: Duration = Duration::from_millis(25);
 /// Longer than the pause between idle reads, so that it lasts from one to the next.
 const RECORD_SUSPENSION: Duration = Duration::from_secs(12);
-/// Each scan moves the smoothed wait by this fraction of its difference.
-const SCAN_WAIT_DIVISOR: u32 = 8;
-/// Queries stop waiting once no version read has succeeded for this long. A relay's read waits up to 2 s for new rows.
+/// Queries stop waiting once no version read has succeeded for this long.
 const MAX_VERSION_WAIT: Duration = Duration::from_millis(2500);
 /// Missed rows are fetched at once for this long after a query.
 const QUERIED_PERIOD: Duration = Duration::from_secs(10);
 
 /// A table version, and this node's partitions in it.
 pub struct FollowerState {
+    pub snapshot: Arc<TableSnapshot>,
     pub outline: TableOutline,
     pub copies: Arc<HashMap<PartitionId, Arc<PartitionCopy>>>,
     pub(super) directory: PathBuf,
-    /// The keys of `copies`, sorted.
-    pub(super) partition_ids: Arc<[PartitionId]>,
     pub(super) layouts: Arc<HashMap<GlobalIndexId, (Arc<IndexLayout>, SchemaRef)>>,
-    pub(super) position: Arc<TreePosition>,
-}
-
-/// The outcome of the latest read that has ended. The state is `None` for a dropped table.
-pub(super) struct FinishedRead {
-    pub(super) number: u64,
-    pub(super) result: Result<Option<Arc<FollowerState>>>,
 }
 
 pub struct IndexFollower {
     pub(super) service: Arc<GlobalIndexService>,
     pub(super) table: TableId,
-    pub(super) started_read_count: AtomicU64,
-    /// The number of the latest read that a caller waits for.
-    pub(super) requested_read: watch::Sender<u64>,
-    pub(super) finished_read: watch::Sender<FinishedRead>,
+    versions: Arc<TableHandle>,
     /// The start of the first version read since the last one that succeeded.
-    pub(super) version_request_time: Mutex<Option<Instant>>,
+    version_request_time: Mutex<Option<Instant>>,
     query_time: Mutex<Option<Instant>>,
-    /// The result of the latest read that succeeded.
+    /// Held while the state changes, and while a pushed part looks for its publication.
+    pub(super) is_stopped: Mutex<bool>,
     state: Mutex<Option<Arc<FollowerState>>>,
-    pub(super) relay_buffer: Mutex<RelayBuffer>,
-    pub(super) quorum: QuorumReader,
-    /// How long recent scans have waited for a core, smoothed.
-    pub(super) scan_wait: Mutex<Duration>,
-    /// Signalled when the state changes, and when a fill adds rows.
+    pub(super) part_queue: Mutex<PartQueue>,
+    /// Signalled when the state changes, and when rows are added.
     pub(super) coverage_changes: watch::Sender<()>,
+    pub(super) read_wakeup: Notify,
+    pub(super) part_wakeup: Notify,
+    /// Notified when a copy lacks rows that are probably on their way.
+    lag_wakeup: Notify,
     pub(super) fill_wakeup: Notify,
     pub(super) merge_wakeup: Notify,
 }
@@ -72,18 +68,18 @@ pub struct IndexFollower {
 impl IndexFollower {
     pub(super) fn start(service: Arc<GlobalIndexService>, table: TableId) -> Arc<Self> {
         let follower = Arc::new(Self {
+            versions: service.node.versions.get_handle(table),
             service,
             table,
-            started_read_count: AtomicU64::new(0),
-            requested_read: watch::Sender::new(1),
-            finished_read: watch::Sender::new(FinishedRead { number: 0, result: Ok(None) }),
             version_request_time: Mutex::default(),
             query_time: Mutex::default(),
+            is_stopped: Mutex::default(),
             state: Mutex::default(),
-            relay_buffer: Mutex::default(),
-            quorum: QuorumReader::new(&[]),
-            scan_wait: Mutex::default(),
+            part_queue: Mutex::default(),
             coverage_changes: watch::Sender::new(()),
+            read_wakeup: Notify::new(),
+            part_wakeup: Notify::new(),
+            lag_wakeup: Notify::new(),
             fill_wakeup: Notify::new(),
             merge_wakeup: Notify::new(),
         });
@@ -98,17 +94,24 @@ impl IndexFollower {
 
     /// Returns the result of a read that starts after this call (promise P3), or `None` for a dropped table.
     pub async fn read_current_state(&self) -> Result<Option<Arc<FollowerState>>> {
-        let number = self.started_read_count.load(Ordering::SeqCst) + 1;
-        self.requested_read
-            .send_if_modified(|requested| std::mem::replace(requested, number.max(*requested)) < number);
-        let mut reads = self.finished_read.subscribe();
-        reads.wait_for(|read| read.number >= number).await.map_err(Error::internal)?.result.clone()
+        let now = Instant::now();
+        self.version_request_time.lock().get_or_insert(now);
+        let snapshot = self.versions.read_snapshot_unless_dropped(now + CALL_TIMEOUT).await?;
+        *self.version_request_time.lock() = None;
+        let Some(snapshot) = snapshot else {
+            self.read_wakeup.notify_one();
+            return Ok(None);
+        };
+        let includes_snapshot = |state: &Arc<FollowerState>| {
+            state.snapshot.lineage == snapshot.lineage && state.snapshot.version >= snapshot.version
+        };
+        self.get_state().filter(includes_snapshot).map_or_else(|| self.advance_state(), Ok).map(Some)
     }
 
     /// Like [`Self::read_current_state`], but fails early on an isolated node, whose clients can still ask others.
     pub async fn read_state_for_query(&self) -> Result<Option<Arc<FollowerState>>> {
         let check_connectivity = || {
-            if self.is_isolated() || self.is_version_read_late(MAX_VERSION_WAIT) {
+            if self.versions.is_isolated() || self.is_version_read_late(MAX_VERSION_WAIT) {
                 return Err(Error::unavailable(format!(
                     "the node cannot read the version of table {} from a relay or from the table log",
                     self.table
@@ -121,16 +124,6 @@ impl IndexFollower {
 
     pub(super) fn is_version_read_late(&self, max_wait: Duration) -> bool {
         self.version_request_time.lock().is_some_and(|time| time.elapsed() >= max_wait)
-    }
-
-    /// Returns whether the node reaches neither a relay nor a majority of the table log's voters.
-    fn is_isolated(&self) -> bool {
-        let node = &self.service.node;
-        let is_reachable = |other: &NodeId| *other == node.id || !node.pool.is_suspected(*other);
-        let voters = self.quorum.list_voters();
-        !voters.is_empty()
-            && voters.iter().filter(|voter| is_reachable(voter)).count() <= voters.len() / 2
-            && !self.get_state().is_some_and(|state| state.position.relays.iter().any(is_reachable))
     }
 
     pub fn subscribe_to_coverage(&self) -> watch::Receiver<()> {
@@ -154,101 +147,143 @@ impl IndexFollower {
         self.query_time.lock().is_some_and(|time| time.elapsed() < QUERIED_PERIOD)
     }
 
-    pub fn record_scan_wait(&self, wait: Duration) {
-        let mut scan_wait = self.scan_wait.lock();
-        *scan_wait = (*scan_wait * (SCAN_WAIT_DIVISOR - 1) + wait) / SCAN_WAIT_DIVISOR;
-    }
-
     pub fn flush_tail_if_due(&self, copy: &PartitionCopy) {
         if copy.store.is_flush_due() {
             self.merge_wakeup.notify_one();
         }
     }
 
-    pub(super) async fn relay_feed(&self, request: ReadFeed) -> Result<<ReadFeed as Request>::Response> {
-        self.relay_buffer.lock().subscribe(&request.partitions, Instant::now());
-        let Some(state) = self.read_current_state().await? else { return Ok(None) };
-        let summary = &state.outline.summary;
-        let known = request.known.as_ref().filter(|known| known.lineage == summary.lineage);
-        let entries = known.map_or(Vec::new(), |known| {
-            self.relay_buffer.lock().select_entries(&summary.row_ids.to_difference(&known.row_ids))
-        });
-        let rows =
-            entries.iter().map(|rows| rows.encode_partitions(&request.partitions)).collect::<Result<_>>()?;
-        // The buffer is emptied only after the state of a new lineage is set.
-        if self.get_state().is_none_or(|latest| latest.outline.summary.lineage != summary.lineage) {
-            return Err(Error::unavailable("the table's lineage has changed"));
-        }
-        Ok(Some((state.outline.to_update(known), rows)))
-    }
-
-    pub(super) async fn call_table_leader<R: Request>(&self, request: &R) -> Result<R::Response> {
-        Ok(self.service.call_table_leader(self.table, request).await?.0)
-    }
-
     async fn run_tasks(self: Arc<Self>) {
-        let is_unused = tokio::select! {
-            is_unused = self.follow_table() => is_unused,
+        tokio::select! {
+            () = self.follow_table() => {}
+            never = self.add_queued_parts() => match never {},
+            never = self.request_late_rows() => match never {},
             never = self.fill_partitions() => match never {},
             never = self.merge_segments() => match never {},
         };
+        *self.is_stopped.lock() = true;
         *self.state.lock() = None;
-        if is_unused {
-            let directory = self.get_table_directory();
-            _ = tokio::task::spawn_blocking(|| std::fs::remove_dir_all(directory)).await;
-        }
+        let directory = self.get_table_directory();
+        _ = tokio::task::spawn_blocking(|| std::fs::remove_dir_all(directory)).await;
         self.service.followers.write().remove(&self.table);
-        self.finished_read.send_modify(|read| {
-            read.number = u64::MAX;
-            if !matches!(read.result, Ok(None)) {
-                read.result = Err(Error::unavailable("the node has stopped following the table"));
-            }
-        });
+        self.service.staged_parts.lock().remove_parts(Some(self.table));
     }
 
-    /// Adds `rows` to the partitions, and makes `state` the latest.
-    pub(super) fn publish_state(&self, state: &Arc<FollowerState>, rows: &[DecodedRows]) -> Result<()> {
-        self.service.add_new_rows(state, rows)?;
-        let previous = self.state.lock().replace(state.clone());
-        let summary = &state.outline.summary;
-        let previous_summary = previous.as_ref().map(|it| &it.outline.summary);
-        if previous_summary.is_some_and(|previous| previous.lineage != summary.lineage) {
-            *self.relay_buffer.lock() = RelayBuffer::default();
+    /// Reads the version when no query does. Returns once the table is dropped or has no partition here.
+    async fn follow_table(&self) {
+        let mut backoff = IDLE_BACKOFF;
+        let mut previous_version = None;
+        loop {
+            let is_recent =
+                self.versions.get_last_read_time().is_some_and(|it| it.elapsed() < FED_READ_INTERVAL);
+            let result =
+                if is_recent { self.advance_state().map(Some) } else { self.read_current_state().await };
+            match result {
+                Ok(None) => return,
+                Ok(Some(state)) => {
+                    self.suspend_workload_record(&state);
+                    if previous_version.replace(state.snapshot.version) != Some(state.snapshot.version) {
+                        backoff.reset_delay();
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!("cannot read the version of table {}: {error}", self.table);
+                    let request = GetPlacement { group: GroupId::Table(self.table) };
+                    if let Ok(None) = self.service.node.call_directory(&request).await {
+                        return;
+                    }
+                }
+            }
+            tokio::select! {
+                () = sleep(backoff.take_delay()) => {}
+                () = self.read_wakeup.notified() => sleep(FED_READ_INTERVAL).await,
+            }
+            self.service.staged_parts.lock().remove_parts(None);
+            let mut is_stopped = self.is_stopped.lock();
+            if !self.is_queried() && self.get_state().is_some_and(|state| state.copies.is_empty()) {
+                *is_stopped = true;
+                return;
+            }
         }
-        // The queries that an index is about to take over must not make organizers rewrite the containers for them.
+    }
+
+    async fn request_late_rows(&self) -> Infallible {
+        loop {
+            self.lag_wakeup.notified().await;
+            let Some(state) = self.get_state() else { continue };
+            sleep(PUSH_GRACE_PERIOD).await;
+            if state.needs_fill() {
+                self.fill_wakeup.notify_one();
+            }
+        }
+    }
+
+    /// Makes the latest snapshot that this node has read the state, after adding the pushed rows that it publishes.
+    fn advance_state(&self) -> Result<Arc<FollowerState>> {
+        let is_stopped = self.is_stopped.lock();
+        let snapshot = self.versions.get_cached_snapshot().filter(|_| !*is_stopped);
+        let snapshot =
+            snapshot.ok_or_else(|| Error::unavailable("the node has stopped following the table"))?;
+        let previous = self.get_state().filter(|state| state.snapshot.lineage == snapshot.lineage);
+        if let Some(state) = previous.clone().filter(|state| state.snapshot.version >= snapshot.version) {
+            return Ok(state);
+        }
+        let state = Arc::new(self.create_state(snapshot, previous.as_deref())?);
+        let are_rows_pushed =
+            previous.as_ref().map_or(Ok(false), |it| self.add_published_rows(&state, it))?;
+        *self.state.lock() = Some(state.clone());
+
+        let summary = &state.outline.summary;
+        let has_only_new_rows = previous.is_some_and(|previous| {
+            let previous = &previous.outline.summary;
+            previous.indexes_version == summary.indexes_version
+                && summary.row_ids.contains_set(&previous.row_ids)
+        });
+        if !has_only_new_rows {
+            self.merge_wakeup.notify_one();
+        }
+        if !(has_only_new_rows && are_rows_pushed) {
+            self.fill_wakeup.notify_one();
+        }
+        self.suspend_workload_record(&state);
+        self.report_new_rows(&state);
+        Ok(state)
+    }
+
+    /// The queries that an index is about to take over must not make organizers rewrite the containers for them.
+    fn suspend_workload_record(&self, state: &FollowerState) {
         if !state.outline.global_indexes.indexes.iter().all(GlobalIndex::is_readable) {
             self.service.workload.suspend_record(self.table, RECORD_SUSPENSION);
         }
-        if previous_summary != Some(summary) {
-            self.coverage_changes.send_replace(());
-            self.fill_wakeup.notify_one();
-        }
-        let has_only_new_rows = previous_summary.is_some_and(|previous| {
-            (previous.lineage, previous.indexes_version) == (summary.lineage, summary.indexes_version)
-                && summary.row_ids.contains_set(&previous.row_ids)
-        });
-        if !has_only_new_rows || state.copies.values().any(|copy| copy.store.is_flush_due()) {
-            self.merge_wakeup.notify_one();
-        }
-        Ok(())
     }
 
-    pub(super) fn create_state(
+    /// Wakes the queries that wait for rows, and the tasks that the copies of `state` now need.
+    pub(super) fn report_new_rows(&self, state: &FollowerState) {
+        self.coverage_changes.send_replace(());
+        if state.needs_fill() {
+            self.lag_wakeup.notify_one();
+        }
+        if state.copies.values().any(|copy| copy.store.is_flush_due()) {
+            self.merge_wakeup.notify_one();
+        }
+    }
+
+    /// `previous` has the lineage of `snapshot`.
+    fn create_state(
         &self,
-        outline: TableOutline,
+        snapshot: Arc<TableSnapshot>,
         previous: Option<&FollowerState>,
     ) -> Result<FollowerState> {
-        let previous = previous.filter(|state| state.outline.summary.lineage == outline.summary.lineage);
+        let outline = snapshot.to_outline();
         if let Some(state) =
             previous.filter(|it| it.outline.summary.indexes_version == outline.summary.indexes_version)
         {
             return Ok(FollowerState {
+                snapshot,
                 outline,
                 copies: state.copies.clone(),
                 directory: state.directory.clone(),
-                partition_ids: state.partition_ids.clone(),
                 layouts: state.layouts.clone(),
-                position: state.position.clone(),
             });
         }
         let own_id = self.service.node.id;
@@ -273,14 +308,11 @@ impl IndexFollower {
             layouts.insert(index.id, (layout.clone(), layout.create_schema()));
         }
         self.service.fan_out.remove_served_classes(self.table, &outline.global_indexes);
-        let mut partition_ids = Vec::from_iter(copies.keys().copied());
-        partition_ids.sort_unstable();
         Ok(FollowerState {
-            position: Arc::new(TreePosition::new(&outline.global_indexes.list_nodes(), own_id)),
+            snapshot,
             outline,
             copies: Arc::new(copies),
             directory,
-            partition_ids: partition_ids.into(),
             layouts: Arc::new(layouts),
         })
     }
@@ -293,6 +325,17 @@ impl IndexFollower {
 type IndexPartitions = (GlobalIndexId, Vec<PartitionId>);
 
 impl FollowerState {
+    fn needs_fill(&self) -> bool {
+        let row_ids = &self.outline.summary.row_ids;
+        self.copies.values().any(|copy| {
+            let contents = copy.store.get_contents();
+            let coverage = contents.get_coverage();
+            !copy.is_built()
+                || !(coverage.contains_set(row_ids)
+                    || coverage.contains_set(&self.select_required_rows(copy, row_ids)))
+        })
+    }
+
     /// Returns the selected partitions of each index that has any, and their cells in the same order.
     pub(super) fn list_targets(
         &self,

@@ -1,7 +1,7 @@
 //! Keeps this node's partitions of global indexes. docs/global-indexes.md describes the design.
 //!
-//! Each table with partitions here has a `follower`, which reads table versions and new rows, directly or through a
-//! `relay`. `fill` copies the rows that a partition lacks from other copies or, through `build` and `shuffle`, from the
+//! Each table with partitions here has a `follower`, which reads its versions. `feed` pushes the rows of appends through
+//! `feed_links` to the `pushed_rows` of each node. `fill` copies the rows that a partition lacks from other copies or, through `build` and `shuffle`, from the
 //! containers, and `merge` keeps its segments few. `query::partition_scan` serves the queries.
 
 mod build;
@@ -11,12 +11,13 @@ mod disk_health;
 mod extraction;
 mod fan_out;
 mod feed;
+mod feed_links;
 mod fill;
 mod follower;
 mod merge;
 mod new_rows;
 mod pacing;
-mod relay;
+mod pushed_rows;
 mod sample;
 mod shared_page;
 mod shuffle;
@@ -34,7 +35,7 @@ use parking_lot::{Mutex, RwLock};
 use restow_protocol::messages::global_index::{
     ReadIndexReport, ReadStaleOutline, RelayStaleOutline, SamplePartition,
 };
-use restow_protocol::messages::index_feed::{ListSegments, ReadFeed, ReadSegmentBlock};
+use restow_protocol::messages::index_feed::{ListSegments, ReadSegmentBlock};
 use restow_protocol::{Request, Router};
 use restow_scheduler::{Priority, WorkerPool, get_core_count};
 use restow_state::table::TableOutline;
@@ -69,6 +70,8 @@ pub struct GlobalIndexService {
     followers: RwLock<HashMap<TableId, Arc<IndexFollower>>>,
     pub fan_out: FanOutRecords,
     shuffles: shuffle::Shuffles,
+    links: Arc<feed_links::FeedLinks>,
+    staged_parts: Mutex<pushed_rows::StagedParts>,
     /// For the rows that queries wait for.
     urgent_workers: WorkerPool,
     /// For other nodes' builds, which this node's own must not delay.
@@ -81,7 +84,8 @@ pub struct GlobalIndexService {
     /// The same for the fills of copies that have fallen behind.
     catch_up_permits: Semaphore,
     build_bytes: usize,
-    /// The limit of one fetch of new rows, and of the rows that wait for a flush.
+    /// The limit of one fetch of new rows, of the pushed rows that wait for their publication, and of those that wait for a
+    /// flush.
     new_row_bytes: usize,
     pacer: pacing::CallPacer,
     /// When the disk last rejected a write of a fill.
@@ -103,6 +107,8 @@ impl GlobalIndexService {
             build_bytes,
             new_row_bytes: share_bytes as usize,
             pacer: pacing::CallPacer::new(count_nodes_on_host(&node.config, node.id), get_core_count()),
+            links: feed_links::FeedLinks::new(node.pool.clone(), node.id, share_bytes as usize),
+            staged_parts: Mutex::default(),
             node,
             containers,
             workload,
@@ -122,6 +128,7 @@ impl GlobalIndexService {
             catch_up_permits: Semaphore::new(build::CONCURRENT_SLICE_COUNT as usize),
             fill_rejection_time: Mutex::default(),
         });
+        service.node.global_indexes.get_or_init(|| service.clone());
         for entry in std::fs::read_dir(&service.directory).into_iter().flatten().flatten() {
             if let Ok(table) = entry.file_name().to_string_lossy().parse() {
                 service.get_follower(TableId(table));
@@ -131,9 +138,7 @@ impl GlobalIndexService {
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
-        router.register(self, async |service: Arc<Self>, request: ReadFeed| {
-            service.get_follower(request.table).relay_feed(request).await
-        });
+        router.register(self, Self::receive_rows);
         router.register_with_payload(self, |service, request, _| service.extract_rows(request));
         router.register_with_payload(self, |service, request, _| service.read_segment_block(request));
         router.register_with_payload(self, |service, request, _| service.shuffle_rows(request));

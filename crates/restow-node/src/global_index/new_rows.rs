@@ -1,20 +1,21 @@
-//! Brings a few recent rows from the containers into the tails of partitions, while queries wait for them.
+//! Fetches a few recent rows that the row feed has not delivered into the tails of partitions, while queries wait.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use restow_partition::{MAX_TAIL_BYTES, RowSlice};
 use restow_protocol::messages::index_feed::{
-    EncodedPartitionRows, ExtractedRows, ExtractionCursor, ExtractionTarget, MAX_ROW_SOURCES, NewRows,
-    RowSource,
+    EncodedPartitionRows, ExtractedRows, ExtractionCursor, ExtractionTarget, MAX_ROW_SOURCES, RowSource,
 };
-use restow_protocol::page_payload::{decode_batches, encode_batches, get_decoded_size};
-use restow_types::{Error, GlobalIndexId, PartitionId, Result, RowIdSet};
+use restow_protocol::page_payload::{decode_batches, get_decoded_size};
+use restow_types::{Error, PartitionId, Result, RowIdSet};
 
+use super::feed::start_feed_timer;
 use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy};
 
 /// Queries wait for at most this many of the table's rows. More are left to `fill`.
@@ -25,35 +26,8 @@ const NEW_ROWS_TIMEOUT: Duration = Duration::from_secs(2);
 /// For each listed partition, all the rows of its cell that have one of `row_ids`.
 pub(super) struct DecodedRows {
     pub row_ids: RowIdSet,
-    /// Each list is of one index, and shares one batch. A partition can be in several.
-    batches: Vec<(GlobalIndexId, Vec<(PartitionId, RowSlice)>)>,
-}
-
-impl DecodedRows {
-    fn iter_slices(&self) -> impl Iterator<Item = &(PartitionId, RowSlice)> {
-        self.batches.iter().flat_map(|(_, slices)| slices)
-    }
-
-    pub fn estimate_bytes(&self) -> usize {
-        self.iter_slices().map(|(_, slice)| slice.estimate_bytes()).sum()
-    }
-
-    /// Returns the rows of `partitions`, which are sorted.
-    pub fn encode_partitions(&self, partitions: &[PartitionId]) -> Result<NewRows> {
-        let mut batches = Vec::new();
-        for (index, slices) in &self.batches {
-            let slices = Vec::from_iter(slices.iter().filter(|(id, _)| partitions.binary_search(id).is_ok()));
-            if let Some(rows) = RowSlice::join_slices(slices.iter().map(|(_, slice)| slice))? {
-                let row_counts = slices.iter().map(|(id, slice)| (*id, slice.count_rows() as u32)).collect();
-                batches.push(EncodedPartitionRows {
-                    index: *index,
-                    row_counts,
-                    payload: encode_batches(&[rows])?,
-                });
-            }
-        }
-        Ok(NewRows { row_ids: self.row_ids.clone(), batches })
-    }
+    /// A partition can have several.
+    slices: Vec<(PartitionId, RowSlice)>,
 }
 
 impl IndexFollower {
@@ -68,6 +42,7 @@ impl IndexFollower {
         if row_count > MAX_NEW_ROWS || sources.len() >= MAX_ROW_SOURCES {
             return Err(Error::unavailable(format!("{row_count} new rows are too many to wait for")));
         }
+        let _timer = start_feed_timer("fetch");
         let (partitions, targets) = state.list_targets(is_selected);
         let total_bytes = AtomicUsize::new(0);
         let fetch_source = async |source: &RowSource| {
@@ -92,7 +67,11 @@ impl IndexFollower {
                 }
                 cursor = page.next_cursor;
             }
-            state.decode_rows(NewRows { row_ids: source.get_row_ids(), batches })
+            let slices = batches.iter().map(|batch| state.decode_partition_rows(batch, 0));
+            Ok(DecodedRows {
+                row_ids: source.get_row_ids(),
+                slices: slices.collect::<Result<Vec<_>>>()?.concat(),
+            })
         };
         let fetches = try_join_all(sources.iter().map(fetch_source));
         tokio::time::timeout(NEW_ROWS_TIMEOUT, fetches).await.map_err(Error::unavailable)?
@@ -105,22 +84,26 @@ fn create_empty_page(targets: &[ExtractionTarget]) -> ExtractedRows {
 }
 
 impl FollowerState {
-    /// Leaves out the indexes that have been dropped.
-    pub(super) fn decode_rows(&self, NewRows { row_ids, batches }: NewRows) -> Result<DecodedRows> {
-        let mut decoded = Vec::new();
-        for EncodedPartitionRows { index, row_counts, payload } in batches {
-            let Some((_, schema)) = self.layouts.get(&index) else { continue };
-            let batch = decode_batches(schema, payload)?.pop();
-            let mut rows = RowSlice::from(batch.unwrap_or_else(|| RecordBatch::new_empty(schema.clone())));
-            let slices =
-                row_counts.into_iter().map(|(id, count)| Some((id, rows.split_first_rows(count as usize)?)));
-            let slices = slices.collect::<Option<_>>().filter(|_| rows.count_rows() == 0);
-            decoded.push((
-                index,
-                slices.ok_or_else(|| Error::internal("a batch of new rows has other row counts"))?,
-            ));
+    /// Adds `row_id_base` to each `_row_id`. Returns nothing for an index that this version lacks.
+    pub(super) fn decode_partition_rows(
+        &self,
+        EncodedPartitionRows { index, row_counts, payload }: &EncodedPartitionRows,
+        row_id_base: i64,
+    ) -> Result<Vec<(PartitionId, RowSlice)>> {
+        let Some((_, schema)) = self.layouts.get(index) else { return Ok(Vec::new()) };
+        let batch = decode_batches(schema, payload.clone())?.pop();
+        let mut batch = batch.unwrap_or_else(|| RecordBatch::new_empty(schema.clone()));
+        if row_id_base != 0 {
+            let mut columns = batch.columns().to_vec();
+            columns[0] =
+                Arc::new(columns[0].as_primitive::<Int64Type>().unary::<_, Int64Type>(|id| id + row_id_base));
+            batch = RecordBatch::try_new(schema.clone(), columns)?;
         }
-        Ok(DecodedRows { row_ids, batches: decoded })
+        let mut rows = RowSlice::from(batch);
+        let slices =
+            row_counts.iter().map(|(id, count)| Some((*id, rows.split_first_rows(*count as usize)?)));
+        let slices = slices.collect::<Option<_>>().filter(|_| rows.count_rows() == 0);
+        slices.ok_or_else(|| Error::internal("a batch of new rows has other row counts"))
     }
 }
 
@@ -133,13 +116,13 @@ impl GlobalIndexService {
             if are_tails_full && is_tail_large(copy) {
                 let contents = copy.store.get_contents();
                 has_added_all_rows &= new_rows.iter().all(|rows| {
-                    rows.iter_slices().all(|(id, _)| *id != copy.id)
+                    rows.slices.iter().all(|(id, _)| *id != copy.id)
                         || contents.get_coverage().contains_set(&rows.row_ids)
                 });
                 continue;
             }
             for rows in new_rows {
-                let slices = rows.iter_slices().filter(|(id, _)| *id == copy.id);
+                let slices = rows.slices.iter().filter(|(id, _)| *id == copy.id);
                 let slices = Vec::from_iter(slices.map(|(_, slice)| slice.clone()));
                 if !slices.is_empty() && !copy.store.get_contents().get_coverage().contains_set(&rows.row_ids)
                 {
@@ -156,6 +139,12 @@ impl GlobalIndexService {
         mut copies: impl Iterator<Item = &'a Arc<PartitionCopy>>,
     ) -> bool {
         copies.any(|copy| is_tail_large(copy)) && self.sum_large_tail_bytes() > self.new_row_bytes
+    }
+
+    /// Returns the bytes of published rows that wait for a flush, or for room in a tail, in all tables.
+    pub(super) fn sum_unflushed_bytes(&self) -> usize {
+        let queued_bytes: usize = self.followers.read().values().map(|it| it.sum_queued_bytes()).sum();
+        queued_bytes + self.sum_large_tail_bytes()
     }
 
     /// Returns the bytes that wait for a flush, in all tables.

@@ -31,7 +31,6 @@ use crate::query::exchange_resources::ExchangeRegistrar;
 use crate::repair::{Announcements, start_topology_service};
 use crate::replicas::ReplicaManager;
 use crate::table_log::TableLogService;
-use crate::table_log::version_relay::relay_table_read;
 
 /// Each keeps several MiB of freed memory.
 const MAX_CONNECTION_THREAD_COUNT: usize = 16;
@@ -111,6 +110,8 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         probe_durations: Default::default(),
         leaderless_copy_count: Default::default(),
         tables: Default::default(),
+        versions: Default::default(),
+        global_indexes: Default::default(),
     });
 
     let authenticator = Arc::clone(&identity.authenticator);
@@ -172,7 +173,6 @@ async fn start_services(
     directory.register_handlers(&mut router);
     let table_logs = TableLogService::new(Arc::clone(&node));
     table_logs.register_handlers(&mut router);
-    router.register(&node, relay_table_read);
     router.register(&authenticator, read_peer_access);
     let containers = ContainerService::new(Arc::clone(&node))?;
     containers.register_handlers(&mut router);

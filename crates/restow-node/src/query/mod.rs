@@ -4,6 +4,7 @@ mod admission;
 mod cache_limit;
 mod container_scan;
 pub(crate) mod exchange_resources;
+mod late_rows;
 mod partition_pages;
 mod partition_scan;
 mod raw_read;

@@ -12,9 +12,11 @@ use restow_protocol::messages::global_index::{
 use restow_protocol::{Authenticated, Caller};
 use restow_types::{Error, ErrorKind, ReadView, Result, RowIdSet};
 
+use super::late_rows::LateRowFilter;
 use super::partition_pages::ScannedRows;
 use super::{MAX_PROGRAM_COUNT, QueryService, check_limit};
 use crate::global_index::{FollowerState, IndexFollower, PartitionCopy, list_uncovered_rows};
+use crate::process::metrics::metric;
 
 /// A query waits this long for a copy that lacks a few rows, and then goes to another.
 const MAX_FILL_WAIT: Duration = Duration::from_millis(300);
@@ -64,8 +66,11 @@ impl QueryService {
             return Ok((PartitionOutcome::Outdated, Bytes::new()));
         };
         *busy_time = arrival_time.elapsed();
-        let copies = self.wait_for_coverage(follower, &state, &request, &view.row_ids).await?;
-        let uncovered_row_ids = list_uncovered_rows(&copies, &view.row_ids, &request.skipped_row_ids);
+        record_stage("version", *busy_time);
+        let mut needed_row_ids = view.row_ids.clone();
+        let copies = self.wait_for_coverage(follower, &state, &request, &mut needed_row_ids).await?;
+        record_stage("rows", arrival_time.elapsed() - *busy_time);
+        let uncovered_row_ids = list_uncovered_rows(&copies, &needed_row_ids, &request.skipped_row_ids);
         let row_ids = view.row_ids.to_difference(&uncovered_row_ids);
         if !uncovered_row_ids.is_empty() {
             if row_ids.is_empty() && copies.iter().any(|(copy, _)| !copy.is_built()) {
@@ -87,7 +92,8 @@ impl QueryService {
             Err(error) => return Err(error),
         };
         *busy_time += service_time;
-        follower.record_scan_wait(queue_time.elapsed().saturating_sub(service_time));
+        record_stage("queue", queue_time.elapsed().saturating_sub(service_time));
+        record_stage("scan", service_time);
         copies.iter().for_each(|(copy, _)| follower.flush_tail_if_due(copy));
         let cells = copies.iter().map(|(copy, _)| copy.store.cell.clone()).collect();
         Ok((
@@ -96,15 +102,17 @@ impl QueryService {
         ))
     }
 
+    /// Removes from `row_ids` the late rows that the scan cannot match.
     async fn wait_for_coverage(
         &self,
         follower: &IndexFollower,
         state: &FollowerState,
         request: &ScanPartitions,
-        row_ids: &RowIdSet,
+        row_ids: &mut RowIdSet,
     ) -> Result<Vec<(Arc<PartitionCopy>, Arc<PartitionContents>)>> {
         let deadline = tokio::time::Instant::now() + MAX_FILL_WAIT;
         let mut changes = follower.subscribe_to_coverage();
+        let mut late_rows = LateRowFilter::new(request);
         let mut copies = Vec::new();
         for id in &request.partitions {
             let create_error = || self.global_indexes.create_missing_copy_error(*id);
@@ -115,9 +123,13 @@ impl QueryService {
                 if !is_built && !request.accepts_unbuilt_copies {
                     return Err(create_error());
                 }
-                if !is_built
-                    || contents.get_coverage().contains_set(&state.select_required_rows(copy, row_ids))
-                {
+                let late_ids =
+                    state.select_required_rows(copy, row_ids).to_difference(contents.get_coverage());
+                if !is_built || late_ids.is_empty() {
+                    break;
+                }
+                if !late_rows.may_match(&state.snapshot, &late_ids).await? {
+                    *row_ids = row_ids.to_difference(&late_ids);
                     break;
                 }
                 // After `Unavailable` the client would scan the containers, which delays the rows even more.
@@ -130,6 +142,16 @@ impl QueryService {
         }
         Ok(copies)
     }
+}
+
+fn record_stage(stage: &str, duration: Duration) {
+    metric!(
+        HistogramVec,
+        "restow_partition_scan_stage_seconds",
+        "Stages of the scans of partitions",
+        stage = stage
+    )
+    .observe(duration.as_secs_f64());
 }
 
 /// Returns the rows to read, and a state that is at least as new. Returns `None` if

@@ -205,7 +205,7 @@ impl ReplicaManager {
         if let Some(table) = &assignment.table {
             self.node.tables.write().entry(table.id).or_insert_with(|| {
                 let replicas = assignment.table_log_replicas.clone();
-                TableHandle::for_relay(
+                TableHandle::new(
                     Arc::clone(&self.node.pool),
                     TableLocation { id: table.id, name: table.name.clone(), replicas },
                 )

@@ -8,7 +8,7 @@ use restow_consensus::{
     Consensus, Group, GroupHandle, GroupOptions, LogPosition, SnapshotEncoder, StateMachine,
 };
 use restow_protocol::HandlerError;
-use restow_types::{AppliedLog, Error, NodeId, Record, Result, serialize_record};
+use restow_types::{Error, NodeId, Record, Result, VoterLog, serialize_record};
 use tokio::sync::watch;
 
 use crate::replicas::stored_record::decode_or_exit;
@@ -78,9 +78,9 @@ impl<S: ReplicatedState> Replicated<S> {
         Ok(self.read_applied(read))
     }
 
-    /// Calls `read` if this replica may take part in a quorum read. The state includes every entry of that log.
-    pub fn read_if_fully_applied<T>(&self, read: impl FnOnce(AppliedLog, &S) -> Option<T>) -> Option<T> {
-        let log = self.group.get_applied_log()?;
+    /// Calls `read` if this replica may take part in a quorum read. The state includes the applied entries of that log.
+    pub fn read_as_voter<T>(&self, read: impl FnOnce(VoterLog, &S) -> Option<T>) -> Option<T> {
+        let log = self.group.get_voter_log()?;
         self.read_applied(|state| read(log, state))
     }
 

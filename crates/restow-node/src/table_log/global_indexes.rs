@@ -1,4 +1,4 @@
-//! The table log's requests about global indexes: their changes, their version reads, and their organizer's lease.
+//! The table log's requests about global indexes: their changes, their definitions, and their organizer's lease.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,16 +8,12 @@ use parking_lot::Mutex;
 use restow_protocol::messages::global_index::{
     ChangeGlobalIndexes, ClaimOrganizerLease, LeaseOutcome, ReadStaleOutline,
 };
-use restow_protocol::messages::index_feed::{ListRowSources, ReadOutline, ReadReplicaOutline, RowSource};
-use restow_protocol::{Authenticated, HandlerError, Request, Router};
-use restow_state::table::{OutlineUpdate, TableCommand, TableOutline, TableState, VersionSummary};
-use restow_types::{InjectedBug, TableId, TableVersion};
-use tokio::time::timeout;
+use restow_protocol::{Authenticated, HandlerError, Router};
+use restow_state::table::{TableCommand, TableOutline};
+use restow_types::{TableId, TableVersion};
 
 use super::TableLogService;
 
-/// A replica that has unapplied entries for longer is left out of a quorum read.
-const MAX_APPLY_WAIT: Duration = Duration::from_millis(100);
 /// Several times the interval between renewals.
 const LEASE_PERIOD: Duration = Duration::from_secs(6);
 /// The claimants that are turned away come back this far apart, within the longest delay.
@@ -75,37 +71,9 @@ impl TableLogService {
     }
 
     pub(super) fn register_index_handlers(self: &Arc<Self>, router: &mut Router) {
-        router.register(self, Self::read_outline);
-        router.register(self, Self::read_replica_outline);
         router.register(self, Self::read_stale_outline);
-        router.register(self, Self::list_row_sources);
         router.register(self, Self::change_global_indexes);
         router.register(self, Self::claim_organizer_lease);
-    }
-
-    async fn read_outline(
-        self: Arc<Self>,
-        ReadOutline { table, known }: ReadOutline,
-    ) -> Result<Option<(OutlineUpdate, Vec<RowSource>)>, HandlerError> {
-        self.read_version(table, |state| describe_changes(state, known.as_ref())).await
-    }
-
-    async fn read_replica_outline(
-        self: Arc<Self>,
-        ReadReplicaOutline(ReadOutline { table, known }): ReadReplicaOutline,
-    ) -> Result<<ReadReplicaOutline as Request>::Response, HandlerError> {
-        if InjectedBug::StaleVersionRead.is_active() {
-            return Ok(None);
-        }
-        let log = self.get_log(table)?;
-        let group = log.get_group();
-        let wait_for_log = timeout(MAX_APPLY_WAIT, group.wait_for_applied_log());
-        let Ok(Some(applied_log)) = wait_for_log.await else { return Ok(None) };
-        let changes = log.read_applied(|state| {
-            (!state.is_dropped() && state.get_recovery().is_none())
-                .then(|| describe_changes(state, known.as_ref()))
-        });
-        Ok(changes.map(|changes| (applied_log, changes)))
     }
 
     async fn read_stale_outline(
@@ -118,17 +86,6 @@ impl TableLogService {
         Ok(self
             .get_log(table)?
             .read_applied(|state| (!state.is_dropped()).then(|| state.get_snapshot().to_outline())))
-    }
-
-    async fn list_row_sources(
-        self: Arc<Self>,
-        request: ListRowSources,
-    ) -> Result<Vec<RowSource>, HandlerError> {
-        let sources = self.read_unless_dropped(request.table, |state| {
-            let snapshot = state.get_snapshot();
-            (snapshot.lineage == request.lineage).then(|| RowSource::list_sources(snapshot, &request.row_ids))
-        });
-        Ok(sources.await?.flatten().unwrap_or_default())
     }
 
     async fn change_global_indexes(
@@ -155,20 +112,6 @@ impl TableLogService {
             Instant::now(),
         ))
     }
-}
-
-/// Returns the outline, and the sources of the rows that `known` lacks.
-fn describe_changes(state: &TableState, known: Option<&VersionSummary>) -> (OutlineUpdate, Vec<RowSource>) {
-    let snapshot = state.get_snapshot();
-    let outline = state.get_snapshot().to_outline();
-    let summary = &outline.summary;
-    let sources = match known {
-        Some(known) if known.lineage == summary.lineage && known.row_ids != summary.row_ids => {
-            RowSource::list_sources(snapshot, &summary.row_ids.to_difference(&known.row_ids))
-        }
-        _ => Vec::new(),
-    };
-    (outline.to_update(known), sources)
 }
 
 #[cfg(test)]

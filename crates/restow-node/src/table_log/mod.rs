@@ -32,13 +32,13 @@ use restow_protocol::messages::table::{
     UpdateWitness,
 };
 use restow_protocol::messages::workload::SetTableLayout;
-use restow_protocol::{Authenticated, HandlerError, Router};
+use restow_protocol::{Authenticated, Caller, HandlerError, Router};
 use restow_state::directory::{TableEntry, find_placement_group};
 use restow_state::table::{
     ContainerEntry, Publication, RecoveryCommand, RestoreStep, TableCommand, TableState, WitnessUpdate,
     create_dropped_table_error,
 };
-use restow_types::{AppliedLog, ContainerId, GroupId, Lineage, Result, TableId, TableVersion, WitnessRecord};
+use restow_types::{ContainerId, GroupId, Lineage, Result, TableId, TableVersion, VoterLog, WitnessRecord};
 
 use self::retention::apply_retention;
 use self::segment_store::{SegmentStore, ignore_missing_file};
@@ -47,7 +47,7 @@ use crate::Node;
 use crate::container::run_blocking;
 use crate::repair::report_container_weights;
 use crate::replicas::replicated::{Replicated, ReplicatedState};
-use crate::table_log::version_relay::{DirectReaders, list_relays};
+use crate::table_log::version_relay::DirectReaders;
 
 const MAX_PLACEMENT_BATCH: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -76,7 +76,7 @@ pub struct TableLogService {
 
 impl TableLogService {
     pub fn new(node: Arc<Node>) -> Arc<Self> {
-        Arc::new(Self {
+        let service = Arc::new(Self {
             node,
             logs: RwLock::default(),
             dropped_tables: RwLock::default(),
@@ -84,12 +84,15 @@ impl TableLogService {
             organizer_leases: Default::default(),
             container_checks: Default::default(),
             log_space: Arc::default(),
-        })
+        });
+        service.node.versions.set_table_logs(service.clone());
+        service
     }
 
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
         router.register(self, Self::read_table);
         router.register(self, Self::read_table_replica);
+        router.register(self, Self::relay_table_read);
         router.register(self, Self::read_table_header);
         router.register(self, Self::read_container_entry);
         router.register(self, Self::read_table_cut);
@@ -177,8 +180,10 @@ impl TableLogService {
         let ReadTable { table, known_version, accepts_relay } = request;
         // A follower refers too, so that many clients do not poll a group that has no leader.
         if accepts_relay && !self.is_dropped(table) && !self.direct_readers.admit_reader(&caller) {
-            let relays =
-                self.get_log(table)?.read_applied(|state| list_relays(self.node.id, state.get_snapshot()));
+            let voters =
+                self.get_log(table)?.get_group().get_voter_log().map_or(Vec::new(), |log| log.voters);
+            let mut relays = self.node.pool.choose_client_relays(table, &voters);
+            relays.retain(|node| *node != self.node.id);
             if !relays.is_empty() {
                 return Ok(Some(TableUpdate::Relays(relays)));
             }
@@ -191,12 +196,22 @@ impl TableLogService {
         self: Arc<Self>,
         Authenticated { caller, request }: Authenticated<ReadTableReplica>,
     ) -> Result<Option<ReplicaRead>, HandlerError> {
-        if !self.direct_readers.admit_reader(&caller)
-            || restow_types::InjectedBug::StaleVersionRead.is_active()
-        {
+        if !self.direct_readers.admit_reader(&caller) {
             return Ok(None);
         }
-        Ok(self.get_log(request.table)?.read_if_fully_applied(|log, state| {
+        self.read_replica(&caller, request)
+    }
+
+    /// Returns this replica's response in a quorum read.
+    fn read_replica(
+        &self,
+        caller: &Caller,
+        request: ReadTableReplica,
+    ) -> Result<Option<ReplicaRead>, HandlerError> {
+        if restow_types::InjectedBug::StaleVersionRead.is_active() {
+            return Ok(None);
+        }
+        Ok(self.get_log(request.table)?.read_as_voter(|log, state| {
             let create_update = |version| caller.create_table_update(state.get_snapshot(), Some(version));
             (!state.is_dropped() && state.get_recovery().is_none())
                 .then(|| ReplicaRead { log, update: request.known_version.map(create_update) })
@@ -204,14 +219,11 @@ impl TableLogService {
     }
 
     /// Returns this replica's response in a quorum read, if it has the given version of `table`.
-    pub fn read_log_at_version(
-        &self,
-        table: TableId,
-        version: (Lineage, TableVersion),
-    ) -> Option<AppliedLog> {
-        self.get_log(table).ok()?.read_if_fully_applied(|log, state| {
+    pub fn read_log_at_version(&self, table: TableId, version: (Lineage, TableVersion)) -> Option<VoterLog> {
+        self.get_log(table).ok()?.read_as_voter(|log, state| {
             let snapshot = state.get_snapshot();
-            (!state.is_dropped() && (snapshot.lineage, snapshot.version) == version).then_some(log)
+            let is_readable = !state.is_dropped() && state.get_recovery().is_none();
+            (is_readable && (snapshot.lineage, snapshot.version) == version).then_some(log)
         })
     }
 

@@ -1,27 +1,31 @@
-//! Relays version reads, so that the load on a table log's leader does not grow with the number of clients.
+//! A node's version reads, for its own queries and for the nodes and clients to which it is a relay.
 //!
-//! The leader serves a few readers itself and names relays to the others. A relay answers each request with a read
-//! that it sent to the leader after the request arrived, which keeps promise P3.
+//! The voters of a table's log serve a few clients themselves, and name relays to the others. A relay answers each
+//! request with a read that it started after the request arrived, which keeps promise P3.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
-use std::sync::Arc;
+use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use rand::seq::SliceRandom;
-use restow_protocol::messages::table::{RelayTableRead, TableUpdate};
-use restow_protocol::{Authenticated, Caller};
-use restow_state::table::TableSnapshot;
-use restow_types::{Error, NodeId, Result};
+use parking_lot::{Mutex, RwLock};
+use restow_protocol::messages::directory::TableLocation;
+use restow_protocol::messages::table::{ReadTableReplica, RelayTableRead, RelayedUpdate};
+use restow_protocol::{Authenticated, Caller, TableHandle};
+use restow_types::{NodeId, Result, TableId};
 
-use crate::Node;
+use super::TableLogService;
 use crate::node::CALL_TIMEOUT;
 
 /// The leader admits clients until it has this many readers in a `READER_WINDOW`. Busy relays take every slot.
 const MAX_DIRECT_READER_COUNT: usize = 16;
 const READER_WINDOW: Duration = Duration::from_secs(1);
-const MAX_RELAY_COUNT: usize = 16;
+/// A whole container list can take longer than the call that needs it.
 const FIRST_READ_TIMEOUT: Duration = Duration::from_secs(60);
+/// A node drops its snapshot of a table once nothing has used it for this long.
+const SNAPSHOT_IDLE_PERIOD: Duration = Duration::from_secs(60);
+/// More than a log has while its replicas move.
+const MAX_REPLICA_HINT_COUNT: usize = 16;
 
 /// The connections that have read versions from this node lately.
 pub struct DirectReaders(Mutex<ReaderWindow>);
@@ -65,30 +69,89 @@ impl DirectReaders {
     }
 }
 
-/// Returns the table's relays in random order. `own_id` is left out, and a stale `snapshot` does no harm.
-pub fn list_relays(own_id: NodeId, snapshot: &TableSnapshot) -> Vec<NodeId> {
-    // These nodes know the table, and stay the same as it grows.
-    let entries = snapshot.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0);
-    let nodes = entries.flat_map(|entry| &entry.replicas).filter(|node| **node != own_id);
-    let mut relays = Vec::from_iter(BTreeSet::from_iter(nodes.take(MAX_RELAY_COUNT).copied()));
-    relays.shuffle(&mut rand::rng());
-    relays
+/// The snapshots of the tables whose versions this node reads.
+#[derive(Default)]
+pub struct TableVersions {
+    table_logs: OnceLock<Arc<TableLogService>>,
+    /// Each flag is set by a use of the handle.
+    handles: RwLock<HashMap<TableId, (Arc<TableHandle>, AtomicBool)>>,
 }
 
-pub async fn relay_table_read(
-    node: Arc<Node>,
-    Authenticated { caller, request }: Authenticated<RelayTableRead>,
-) -> Result<Option<TableUpdate>> {
-    let handle = node.get_table(request.table)?;
-    if handle.get_cached_snapshot().is_none() {
-        // The whole container list can take longer than this call, whose end would cancel its read.
-        let handle = Arc::clone(&handle);
-        let deadline = Instant::now() + FIRST_READ_TIMEOUT;
-        let first_read = tokio::spawn(async move { handle.read_snapshot_unless_dropped(deadline).await });
-        _ = tokio::time::timeout(CALL_TIMEOUT, first_read)
-            .await
-            .map_err(|_| Error::unavailable("the relay is still reading the table's container list"))?;
+impl TableVersions {
+    pub(super) fn set_table_logs(&self, service: Arc<TableLogService>) {
+        self.table_logs.get_or_init(|| service);
     }
-    let snapshot = handle.read_snapshot_unless_dropped(Instant::now() + CALL_TIMEOUT).await?;
-    Ok(snapshot.map(|snapshot| caller.create_table_update(&snapshot, request.known_version)))
+
+    /// Returns this node's member of the table's relay tree. The node need not have a replica of the table.
+    pub fn get_handle(&self, table: TableId) -> Arc<TableHandle> {
+        self.get_handle_with_hint(table, &[])
+    }
+
+    /// Does not count as a use of the handle.
+    pub fn find_handle(&self, table: TableId) -> Option<Arc<TableHandle>> {
+        Some(self.handles.read().get(&table)?.0.clone())
+    }
+
+    fn get_handle_with_hint(&self, table: TableId, log_replicas: &[NodeId]) -> Arc<TableHandle> {
+        if let Some((handle, is_used)) = self.handles.read().get(&table) {
+            is_used.store(true, Ordering::Relaxed);
+            return handle.clone();
+        }
+        let service =
+            self.table_logs.get().expect("the table log service starts before those that read versions");
+        let create_entry = || (service.start_handle(table, log_replicas), AtomicBool::new(true));
+        self.handles.write().entry(table).or_insert_with(create_entry).0.clone()
+    }
+
+    /// Returns whether the table's handle has been removed.
+    fn remove_idle_handle(&self, table: TableId) -> bool {
+        let mut handles = self.handles.write();
+        let is_idle = handles.get(&table).is_none_or(|(handle, is_used)| {
+            !is_used.swap(false, Ordering::Relaxed) && Arc::strong_count(handle) == 1
+        });
+        if is_idle {
+            handles.remove(&table);
+        }
+        is_idle
+    }
+}
+
+impl TableLogService {
+    fn start_handle(self: &Arc<Self>, table: TableId, log_replicas: &[NodeId]) -> Arc<TableHandle> {
+        let node = self.node.clone();
+        let location = node.get_table(table).map(|it| it.get_location().clone()).unwrap_or_else(|_| {
+            let replicas = log_replicas.iter().copied().take(MAX_REPLICA_HINT_COUNT).collect();
+            TableLocation { id: table, name: table.to_string(), replicas }
+        });
+        let service = self.clone();
+        let caller = Caller::for_node(node.id);
+        let read_local_replica = Box::new(move |version| {
+            service.read_replica(&caller, ReadTableReplica { table, known_version: Some(version) }).ok()?
+        });
+        let handle = TableHandle::for_relay(node.pool.clone(), location, node.id, read_local_replica);
+        let first_reader = handle.clone();
+        tokio::spawn(async move {
+            _ = first_reader.read_snapshot_unless_dropped(Instant::now() + FIRST_READ_TIMEOUT).await;
+            drop(first_reader);
+            while !node.versions.remove_idle_handle(table) {
+                tokio::time::sleep(SNAPSHOT_IDLE_PERIOD).await;
+            }
+        });
+        handle
+    }
+
+    pub(super) async fn relay_table_read(
+        self: Arc<Self>,
+        Authenticated { caller, request }: Authenticated<RelayTableRead>,
+    ) -> Result<Option<RelayedUpdate>> {
+        if self.is_dropped(request.table) {
+            return Ok(None);
+        }
+        let handle = self.node.versions.get_handle_with_hint(request.table, &request.log_replicas);
+        let snapshot = handle.read_snapshot_unless_dropped(Instant::now() + CALL_TIMEOUT).await?;
+        Ok(snapshot.map(|snapshot| RelayedUpdate {
+            update: caller.create_table_update(&snapshot, request.known_version),
+            voters: handle.list_voters(),
+        }))
+    }
 }

@@ -1,4 +1,5 @@
 mod coverage_model;
+mod feed_model;
 mod keys;
 mod sorted_runs;
 mod store;

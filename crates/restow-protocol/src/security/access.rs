@@ -108,6 +108,7 @@ impl Caller {
             Some(known_version) => {
                 let mut delta = snapshot.get_delta(known_version);
                 delta.layout.iter_mut().for_each(|(_, layout)| redact_layout(layout));
+                delta.appends.retain(|_| self.node.is_some());
                 TableUpdate::Delta(delta)
             }
             None => {

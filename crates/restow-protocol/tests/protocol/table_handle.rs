@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use restow_protocol::messages::directory::TableLocation;
-use restow_protocol::messages::table::{ReadTable, RelayTableRead, TableUpdate};
+use restow_protocol::messages::table::{ReadTable, RelayTableRead, RelayedUpdate, TableUpdate};
 use restow_protocol::{Router, TableHandle};
 use restow_state::table::{TableCommand, TableOptions, TableState};
 use restow_types::{ContainerId, NodeId, Result, TableId, TableSchema, TableVersion};
@@ -81,10 +81,9 @@ async fn a_slow_relay_sends_the_client_to_another_relay_and_not_to_the_leader() 
             if request.known_version.is_some() && !answers_deltas {
                 std::future::pending::<()>().await;
             }
-            Result::<_>::Ok(Some(
-                restow_protocol::Caller::for_node(NodeId(1))
-                    .create_table_update(state.get_snapshot(), request.known_version),
-            ))
+            let update = restow_protocol::Caller::for_node(NodeId(1))
+                .create_table_update(state.get_snapshot(), request.known_version);
+            Result::<_>::Ok(Some(RelayedUpdate { update, voters: Vec::new() }))
         });
         servers.push(TestServer::start(id, relay).await);
     }

@@ -1,5 +1,6 @@
 //! The state of one container: its versions, blocks, commit ids and closed uploads.
 
+mod appended_rows;
 mod archives;
 mod blocks;
 mod closed_uploads;
@@ -252,6 +253,7 @@ impl ContainerState {
             },
             purged_row_count: self.purged_row_count,
             source_appends: self.list_source_appends_after(published_version).to_vec(),
+            appended_rows: None,
         }
     }
 

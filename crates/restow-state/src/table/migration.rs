@@ -91,6 +91,7 @@ impl From<TableSnapshotV2> for TableSnapshot {
             global_indexes: old.global_indexes,
             containers: old.containers,
             expiry_version: old.expiry_version,
+            recent_appends: Default::default(),
         }
     }
 }
@@ -176,6 +177,7 @@ impl From<v1::TableSnapshot> for TableSnapshot {
             global_indexes: Arc::default(),
             containers,
             expiry_version: Default::default(),
+            recent_appends: Default::default(),
         }
     }
 }

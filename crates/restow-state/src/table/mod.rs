@@ -296,8 +296,13 @@ impl TableState {
         // In a log of format version 1, a container whose forced recovery has lost its seal publishes as an open one.
         publication.is_sealed |= was_sealed;
         let is_new_seal = publication.is_sealed && !was_sealed;
+        let appended_rows = self.take_appended_rows(container, &mut publication)?;
         let change = self.replace_publication(container, publication);
         self.history.record_publication(change);
+        if let Some(rows) = appended_rows {
+            let append = PublishedAppend { version: self.snapshot.version, container, rows };
+            self.snapshot.recent_appends.add_append(Arc::new(append));
+        }
         if is_new_seal {
             self.record_seal(container);
         }

@@ -1,10 +1,22 @@
 //! Keeps a container's published versions in one line of descent (invariant I1).
 
-use restow_types::{ContainerId, ContainerVersion, ContentHash, LogPosition};
+use restow_types::{ContainerId, ContainerVersion, ContentHash, LogPosition, Result};
 
-use super::TableState;
+use super::{AppendedRows, Publication, TableState};
 
 impl TableState {
+    /// Removes and returns the blocks of `publication` that `container` has not published yet.
+    pub(super) fn take_appended_rows(
+        &self,
+        container: ContainerId,
+        publication: &mut Publication,
+    ) -> Result<Option<AppendedRows>> {
+        let Some(mut rows) = publication.appended_rows.take() else { return Ok(None) };
+        let next_offset = self.get_container(container)?.publication.get_next_offset();
+        rows.blocks.retain(|block| next_offset <= block.row_offsets.start);
+        Ok((!rows.blocks.is_empty()).then_some(*rows))
+    }
+
     /// Returns whether `container` may publish `version` with `manifest_hash`, which descends from `base_hash`.
     ///
     /// The manifest hash covers every earlier commit, so an equal hash proves an equal history.

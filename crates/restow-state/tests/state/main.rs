@@ -9,6 +9,7 @@ mod late_requests;
 mod limits;
 mod model;
 mod planner;
+mod recent_appends;
 mod specification;
 mod streams;
 mod table;

@@ -4,6 +4,7 @@ mod changes;
 mod container_list;
 mod history;
 mod outline;
+mod recent_appends;
 mod segment;
 mod snapshot;
 mod streams;
@@ -14,7 +15,8 @@ pub use changes::{
 };
 pub use container_list::ContainerList;
 pub use history::{ContainerFork, ContainerPosition, PublishedVersion, TableCut};
-pub use outline::{OutlineUpdate, TableOutline, VersionSummary};
+pub use outline::{TableOutline, VersionSummary};
+pub use recent_appends::{AppendedBlock, AppendedRows, PublishedAppend, RecentAppends};
 pub use segment::{ChunkLocation, Segment};
 pub use snapshot::{
     ContainerEntry, MAX_WRITE_STREAMS, MIN_AUTOMATIC_ROWS, Publication, TableDelta, TableOptions,

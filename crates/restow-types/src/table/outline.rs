@@ -26,14 +26,6 @@ pub struct TableOutline {
     pub global_indexes: Arc<GlobalIndexes>,
 }
 
-/// An outline without the parts that its receiver has.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OutlineUpdate {
-    pub summary: VersionSummary,
-    schema: Option<Arc<TableSchema>>,
-    global_indexes: Option<Arc<GlobalIndexes>>,
-}
-
 impl VersionSummary {
     pub fn to_read_view(&self) -> ReadView {
         ReadView { lineage: self.lineage, version: self.version, row_ids: self.row_ids.clone() }
@@ -55,30 +47,5 @@ impl TableSnapshot {
             row_ids: self.containers.list_row_ids(),
         };
         TableOutline { summary, schema: self.schema.clone(), global_indexes: self.global_indexes.clone() }
-    }
-}
-
-impl TableOutline {
-    pub fn to_update(&self, known: Option<&VersionSummary>) -> OutlineUpdate {
-        let summary = self.summary.clone();
-        let known = known.filter(|known| known.lineage == summary.lineage);
-        let has_schema = known.is_some_and(|known| known.schema_version == summary.schema_version);
-        let has_indexes = known.is_some_and(|known| known.indexes_version == summary.indexes_version);
-        OutlineUpdate {
-            summary,
-            schema: (!has_schema).then(|| self.schema.clone()),
-            global_indexes: (!has_indexes).then(|| self.global_indexes.clone()),
-        }
-    }
-}
-
-impl OutlineUpdate {
-    /// `known` is the outline whose summary the request named. Returns `None` if a part is missing.
-    pub fn into_outline(self, known: Option<&TableOutline>) -> Option<TableOutline> {
-        Some(TableOutline {
-            summary: self.summary,
-            schema: self.schema.or_else(|| Some(known?.schema.clone()))?,
-            global_indexes: self.global_indexes.or_else(|| Some(known?.global_indexes.clone()))?,
-        })
     }
 }

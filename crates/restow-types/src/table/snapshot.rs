@@ -10,7 +10,7 @@ use crate::{
     NodeId, Result, RowIdSet, Statistics, StoredSize, TableId, TableLayout, TableSchema, TableVersion,
 };
 
-use super::ContainerList;
+use super::{AppendedRows, ContainerList, PublishedAppend, RecentAppends};
 use crate::container::{ContainerDefinition, SourceAppend};
 
 pub const MAX_WRITE_STREAMS: u32 = 1024;
@@ -95,6 +95,9 @@ pub struct Publication {
     /// In order of version. The table log takes them out, so they are empty in a [`ContainerEntry`].
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
     pub source_appends: Vec<SourceAppend>,
+    /// The table log moves these to [`TableSnapshot::recent_appends`].
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub appended_rows: Option<Box<AppendedRows>>,
 }
 
 impl Publication {
@@ -152,6 +155,8 @@ pub struct TableSnapshot {
     pub containers: ContainerList,
     /// The table version in which a container last expired, or 0.
     pub expiry_version: TableVersion,
+    #[serde(skip)]
+    pub recent_appends: RecentAppends,
 }
 
 /// Turns a snapshot of one version into a snapshot of a later one.
@@ -171,6 +176,8 @@ pub struct TableDelta {
     pub expiry_version: TableVersion,
     /// If a container has expired, the ids of those that have not, as sorted ranges.
     pub live_ids: Option<Vec<Range<u32>>>,
+    /// The newest first. Only nodes get them.
+    pub appends: Vec<Arc<PublishedAppend>>,
 }
 
 impl TableSnapshot {
@@ -190,6 +197,7 @@ impl TableSnapshot {
             global_indexes: Arc::default(),
             containers: ContainerList::default(),
             expiry_version: version,
+            recent_appends: RecentAppends::default(),
         }
     }
 
@@ -256,6 +264,7 @@ impl TableSnapshot {
             containers: self.containers.iter_changed_after(known_version).cloned().collect(),
             expiry_version: self.expiry_version,
             live_ids: (self.expiry_version > known_version).then(|| self.containers.list_id_ranges()),
+            appends: self.recent_appends.iter_after(known_version).cloned().collect(),
         }
     }
 
@@ -267,6 +276,9 @@ impl TableSnapshot {
         assert_eq!(delta.lineage, self.lineage, "a snapshot of another lineage must be replaced");
         if delta.version <= self.version {
             return;
+        }
+        for append in delta.appends.into_iter().rev().filter(|append| append.version > self.version) {
+            self.recent_appends.add_append(append);
         }
         self.version = delta.version;
         self.options = delta.options;

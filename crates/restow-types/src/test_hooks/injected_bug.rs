@@ -7,6 +7,8 @@ pub enum InjectedBug {
     AcknowledgeBeforeSync,
     /// Any replica of a table log answers reads from its own state.
     StaleVersionRead,
+    /// A node answers from its previous version read if that began less than 200 ms ago.
+    ConfirmByLease,
     SkipConflictCheck,
     /// Replaced blocks are freed without waiting for the version retention.
     CollectEarly,

@@ -6,6 +6,7 @@ mod command;
 mod coverage;
 mod disk_faults;
 mod failures;
+mod feed;
 mod lost_history;
 mod low_space;
 mod node_faults;
@@ -198,6 +199,12 @@ impl Fixture {
 
     async fn run_statement(&self, statement: &str) {
         self.cluster.create_client().sql(statement, &SqlOptions::default()).await.unwrap();
+    }
+
+    /// Returns how many requests of `method` each node has served.
+    async fn count_requests(&self, method: &str) -> Vec<u64> {
+        let statuses = self.client.get_status().await.into_iter().map(|report| report.status.unwrap());
+        statuses.map(|status| status.request_counts.get(method).copied().unwrap_or(0)).collect()
     }
 
     fn get_partition_directory(&self, node_index: usize) -> PathBuf {

@@ -1,4 +1,4 @@
-//! With more than 8 nodes, most read their versions and new rows through a relay.
+//! In a large cluster, most nodes read their versions through relays, and get new rows through another node.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
@@ -44,17 +44,19 @@ async fn a_query_sees_the_latest_append_while_relays_are_paused_killed_and_empti
     for _ in 0..5 {
         append_and_check(&fixture, &mut row_count).await;
     }
-    // The groups have six nodes, and the first of each is its relay.
-    let reports = fixture.client.get_status().await;
-    for relay in [0, 6, 12] {
-        assert!(reports[relay].status.as_ref().unwrap().request_counts["index.read_feed"] > 0);
-    }
+    let read_counts = fixture.count_requests("table.relay_read").await;
+    let mut relays = Vec::from_iter((0..read_counts.len()).filter(|index| read_counts[*index] > 0));
+    assert!(relays.len() >= 3, "{read_counts:?}");
+    relays.sort_by_key(|index| std::cmp::Reverse(read_counts[*index]));
 
-    fixture.cluster.pause_node(6).unwrap();
-    append_and_check(&fixture, &mut row_count).await;
-    fixture.cluster.resume_node(6).unwrap();
-    append_and_check(&fixture, &mut row_count).await;
-    fixture.cluster.wipe_node(12).unwrap();
+    // The first node of each group of five forwards the new rows of the others.
+    for node in [relays[0], 5] {
+        fixture.cluster.pause_node(node).unwrap();
+        append_and_check(&fixture, &mut row_count).await;
+        fixture.cluster.resume_node(node).unwrap();
+        append_and_check(&fixture, &mut row_count).await;
+    }
+    fixture.cluster.wipe_node(relays[1]).unwrap();
     for _ in 0..3 {
         append_and_check(&fixture, &mut row_count).await;
     }

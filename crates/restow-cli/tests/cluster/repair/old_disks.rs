@@ -232,7 +232,7 @@ async fn check_return_after_replacement(is_in_log: bool) {
         let request = ReadTableReplica { table: restow_types::TableId(0), known_version: Some(version) };
         wait_until("the replica has the whole log", async || {
             let read = client.get_pool().call(cluster.get_nodes()[current].id, &request).await;
-            read.is_ok_and(|read| read.is_some())
+            read.is_ok_and(|read| read.is_some_and(|read| read.log.applied == read.log.last))
         })
         .await;
     } else {

@@ -49,7 +49,7 @@ async fn only_the_organizer_right_reads_query_constants() {
             let direct = ReadTable { table, known_version, accepts_relay: false };
             let (update, _) = pool.call_leader(group, &nodes, &direct, deadline).await.unwrap();
             assert_eq!(contains_constant(&update), expected, "{right}");
-            let relayed = RelayTableRead { table, known_version };
+            let relayed = RelayTableRead { table, known_version, log_replicas: Vec::new() };
             let (update, _) = pool.call_leader(group, &nodes, &relayed, deadline).await.unwrap();
             assert_eq!(contains_constant(&update), expected, "{right}");
         }

@@ -1,0 +1,38 @@
+//! Decides whether a scan of partitions must wait for rows that a copy lacks.
+//!
+//! Rows whose bounds fail the scan's predicates change no answer, whether the copy has all, some or none of them. That
+//! holds only for added rows: a deletion can change any answer.
+
+use restow_protocol::messages::global_index::ScanPartitions;
+use restow_scan::CompiledScan;
+use restow_state::table::TableSnapshot;
+use restow_types::{Result, RowIdSet};
+
+use super::compile_scan;
+use crate::container::run_blocking;
+
+pub(super) struct LateRowFilter<'a> {
+    request: &'a ScanPartitions,
+    /// Few scans meet late rows, so it is compiled on demand.
+    scan: Option<CompiledScan>,
+}
+
+impl<'a> LateRowFilter<'a> {
+    pub fn new(request: &'a ScanPartitions) -> Self {
+        Self { request, scan: None }
+    }
+
+    /// Returns false only if the bounds in `snapshot` prove that no row with one of `row_ids` matches.
+    pub async fn may_match(&mut self, snapshot: &TableSnapshot, row_ids: &RowIdSet) -> Result<bool> {
+        let scan = match self.scan.take() {
+            Some(scan) => scan,
+            None if self.request.programs.is_empty() => compile_scan(&self.request.plan, &[])?,
+            None => {
+                let ScanPartitions { plan, programs, .. } = self.request.clone();
+                run_blocking(move || compile_scan(&plan, &programs)).await?
+            }
+        };
+        let scan = self.scan.insert(scan);
+        Ok(snapshot.may_match_rows(row_ids, |container, bounds| scan.may_match(container, bounds)))
+    }
+}

@@ -1,0 +1,134 @@
+//! Reads a table's version from a majority of its log's voters, in one round trip. [`VoterLog`] has the rule.
+
+use std::pin::pin;
+
+use futures::future::Either;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use restow_types::{NodeId, Result, TableId, TableVersion, VoterLog};
+
+use super::hedged_calls::{CallHistory, CallPlan};
+use crate::ConnectionPool;
+use crate::messages::table::{ReadTableReplica, ReplicaRead, TableUpdate};
+
+/// The leader's own read begins after this many hedge delays. It also replaces a leader that has failed.
+const FALLBACK_DELAY_FACTOR: u32 = 4;
+
+/// A voter whose response needs no call of its own: the reader itself, or the node that runs its scan.
+pub(super) type Witness<F> = Option<(NodeId, F)>;
+
+pub(super) struct QuorumReader {
+    membership: Mutex<Membership>,
+    history: CallHistory,
+    /// See [`CallHistory::sort_nodes`].
+    rotates: bool,
+}
+
+/// As last reported. No answer depends on it.
+#[derive(Default)]
+struct Membership {
+    /// Each reader has another order, which spreads the reads.
+    voters: Vec<NodeId>,
+    leader: Option<NodeId>,
+}
+
+impl QuorumReader {
+    pub fn new(voters: &[NodeId], rotates: bool) -> Self {
+        let reader = Self { membership: Mutex::default(), history: CallHistory::default(), rotates };
+        reader.update_voters(voters);
+        reader
+    }
+
+    /// Returns the changes since `known_version`. It polls `fallback` if the voters prove no version, or are late.
+    pub async fn read_update(
+        &self,
+        pool: &ConnectionPool,
+        table: TableId,
+        known_version: TableVersion,
+        mut witness: Witness<impl Future<Output = Option<ReplicaRead>>>,
+        fallback: impl Future<Output = Result<Option<TableUpdate>>>,
+    ) -> Result<Option<TableUpdate>> {
+        let plan = self.plan_calls(pool, witness.as_ref().map(|(node, _)| *node));
+        let fallback_delay = plan.hedge_delay * FALLBACK_DELAY_FACTOR;
+        let request = &ReadTableReplica { table, known_version: Some(known_version) };
+        let call_node = |node| match witness.take_if(|(witness_node, _)| *witness_node == node) {
+            Some((_, response)) => Either::Left(response),
+            None => Either::Right(async move { pool.call(node, request).await.ok().flatten() }),
+        };
+        let mut responses: Vec<ReplicaRead> = Vec::new();
+        let decide = |node, response: ReplicaRead| {
+            if responses.iter().all(|other| other.log.applied <= response.log.applied) {
+                self.record_log(node, &response.log);
+            }
+            responses.push(response);
+            let is_current = |it: &ReplicaRead| it.log.is_current(responses.iter().map(|other| &other.log));
+            let index = responses.iter().position(is_current)?;
+            responses[index].update.take()
+        };
+        let mut fallback = pin!(fallback);
+        let late_fallback = async {
+            tokio::time::sleep(fallback_delay).await;
+            fallback.as_mut().await
+        };
+        let update = tokio::select! {
+            biased;
+            update = self.history.call_nodes(pool, plan, call_node, decide) => update,
+            result = late_fallback => return result,
+        };
+        match update {
+            Some(update) => Ok(Some(update)),
+            None => fallback.await,
+        }
+    }
+
+    /// Only the leader can answer while an entry is in flight, so it is asked even if it was late, with one voter more.
+    fn plan_calls(&self, pool: &ConnectionPool, witness: Option<NodeId>) -> CallPlan {
+        let (mut nodes, leader) = {
+            let membership = self.membership.lock();
+            (membership.voters.clone(), membership.leader)
+        };
+        let leader = leader.filter(|leader| Some(*leader) != witness && !pool.is_suspected(*leader));
+        let mut first_nodes =
+            Vec::from_iter(nodes.extract_if(.., |it| [witness, leader].contains(&Some(*it))));
+        self.history.sort_nodes(pool, &mut nodes, self.rotates);
+        first_nodes.append(&mut nodes);
+        let spare_count = usize::from(leader.is_some_and(|leader| self.history.is_penalized(leader)));
+        CallPlan {
+            first_count: first_nodes.len() / 2 + 1 + spare_count,
+            hedge_count: first_nodes.len(),
+            hedge_delay: self.history.get_hedge_delay(),
+            nodes: first_nodes,
+        }
+    }
+
+    fn record_log(&self, node: NodeId, log: &VoterLog) {
+        self.update_voters(&log.voters);
+        if log.is_leader {
+            self.membership.lock().leader = Some(node);
+        }
+    }
+
+    /// A reader that knows none of the current voters learns them from `leader`.
+    pub fn record_leader(&self, leader: NodeId) {
+        let mut membership = self.membership.lock();
+        membership.leader = Some(leader);
+        if !membership.voters.contains(&leader) {
+            membership.voters = vec![leader];
+        }
+    }
+
+    pub fn update_voters(&self, voters: &[NodeId]) {
+        let known = &mut self.membership.lock().voters;
+        if known.len() != voters.len() || known.iter().any(|node| !voters.contains(node)) {
+            *known = voters.to_vec();
+            // The responses of a read must be of distinct nodes.
+            known.sort_unstable();
+            known.dedup();
+            known.shuffle(&mut rand::rng());
+        }
+    }
+
+    pub fn list_voters(&self) -> Vec<NodeId> {
+        self.membership.lock().voters.clone()
+    }
+}
