@@ -82,6 +82,8 @@ impl BlockPart {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct PushRows {
     pub parts: Vec<BlockPart>,
+    /// Set for the parts of a large append. The receiver answers once it has ordered and encoded them.
+    pub is_bulk: bool,
 }
 
 /// Whether new rows arrive faster than they are written to segments.
@@ -98,6 +100,10 @@ impl Request for PushRows {
     const IS_READ_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Append;
     type Response = Congestion;
+
+    fn get_channel(&self) -> Channel {
+        if self.is_bulk { Channel::Bulk } else { Self::CHANNEL }
+    }
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

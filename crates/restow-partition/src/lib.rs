@@ -22,6 +22,6 @@ pub use hung_writes::has_hung_write;
 pub use keys::{compute_keys, compute_region, compute_value_key};
 pub use layout::IndexLayout;
 pub use segment::{PartitionFingerprint, Segment, SegmentBlocks};
-pub use segment_writer::SegmentWriter;
+pub use segment_writer::{PreparedSegment, SegmentWriter};
 pub use store::{MAX_TAIL_BYTES, PartitionContents, PartitionStore};
 pub use tail::RowSlice;

@@ -67,6 +67,8 @@ pub struct SegmentBlocks {
     pub decoded_bytes: u64,
     /// `None` for a small segment, which is only in memory.
     pub(crate) path: Option<PathBuf>,
+    /// See [`crate::PreparedSegment`]. Such a segment is only in memory, whatever its size.
+    pub(crate) is_prepared: bool,
     keys: KeyDirectory,
     pub(crate) usage: Mutex<SegmentUsage>,
 }
@@ -85,6 +87,11 @@ impl SegmentBlocks {
         self.keys.may_contain(key)
     }
 
+    /// Returns the bytes in memory of a segment that was prepared before its rows were published, and otherwise 0.
+    pub(crate) fn get_prepared_bytes(&self) -> u64 {
+        if self.is_prepared { self.sum_encoded_bytes() } else { 0 }
+    }
+
     pub fn record_scan(&self, now: Instant) {
         let mut usage = self.usage.lock();
         *usage = SegmentUsage { scan_count: usage.scan_count + 1, time: now };
@@ -92,7 +99,7 @@ impl SegmentBlocks {
 
     pub fn open_block(&self, block: &BlockDescriptor) -> Result<SourceBlock> {
         let reader = DataBlockReader::open(self.store.open_block(block)?, &block.fingerprint)?;
-        Ok(SourceBlock { reader, row_id_base: 0 })
+        Ok(SourceBlock { reader, row_id_base: block.as_data().map_or(0, |data| data.row_offset_base as i64) })
     }
 
     /// Reads a whole block, and checks it against its hash.
@@ -143,7 +150,15 @@ impl Segment {
         let usage = Mutex::new(SegmentUsage { scan_count: 0, time: Instant::now() });
         Ok(Self {
             row_ids,
-            blocks: Arc::new(SegmentBlocks { manifest, store, decoded_bytes, path, keys, usage }),
+            blocks: Arc::new(SegmentBlocks {
+                manifest,
+                store,
+                decoded_bytes,
+                path,
+                is_prepared: false,
+                keys,
+                usage,
+            }),
         })
     }
 

@@ -166,9 +166,17 @@ impl SegmentWriter {
         merged
     }
 
+    /// Encodes the pending rows, whose `_row_id`s are offsets from a base that is not known yet. It writes no file.
+    pub fn prepare_segment(mut self) -> Result<PreparedSegment> {
+        assert!(self.descriptors.is_empty(), "a prepared segment is one run");
+        self.write_run()?;
+        Ok(PreparedSegment(self))
+    }
+
     pub(crate) fn assemble_segment(mut self, row_ids: RowIdSet) -> Result<Segment> {
         let blocks = std::mem::take(&mut self.descriptors);
-        let hashes = Vec::from_iter(blocks.iter().map(|block| block.fingerprint.hash));
+        let get_base = |block: &BlockDescriptor| block.as_data().map(|data| data.row_offset_base);
+        let hashes = Vec::from_iter(blocks.iter().map(|block| (block.fingerprint.hash, get_base(block))));
         let row_count =
             blocks.iter().filter_map(|block| block.as_data()).map(|it| it.statistics.row_count).sum();
         let hash = ContentHash::compute(&serialize(&hashes));
@@ -237,6 +245,32 @@ impl SegmentWriter {
         }
         pieces.retain(|piece| !piece[0].is_empty());
         self.add_block(block, DataBlockInfo { statistics, row_offset_base: 0, row_offsets: start..end })
+    }
+}
+
+/// The ordered and encoded rows of an append that has not committed. Giving them their ids costs nothing for each row.
+pub struct PreparedSegment(SegmentWriter);
+
+impl PreparedSegment {
+    pub fn sum_bytes(&self) -> usize {
+        self.0.blocks.iter().map(|(_, block)| block.bytes.len()).sum()
+    }
+
+    /// The rows are all those of the cell that have one of `row_ids`, the first of which has the offset 0.
+    pub fn into_segment(self, row_ids: RowIdSet) -> Result<Segment> {
+        let mut writer = self.0;
+        let base = row_ids.get_ranges().first().map_or(0, |range| range.start);
+        for descriptor in &mut writer.descriptors {
+            let BlockContent::Data(data) = &mut Arc::make_mut(descriptor).content else { continue };
+            data.row_offset_base = base;
+            data.row_offsets = base + data.row_offsets.start..base + data.row_offsets.end;
+            if !row_ids.contains_range(&data.row_offsets) {
+                return Err(Error::internal(format!("a prepared block has the ids {:?}", data.row_offsets)));
+            }
+        }
+        let mut segment = writer.assemble_segment(row_ids)?;
+        Arc::get_mut(&mut segment.blocks).expect("the segment is new").is_prepared = true;
+        Ok(segment)
     }
 }
 

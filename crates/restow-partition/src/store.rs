@@ -47,6 +47,8 @@ pub struct PartitionContents {
     tail: Arc<Tail>,
     tail_row_ids: RowIdSet,
     coverage: RowIdSet,
+    /// The size of the segments that were prepared before their publication.
+    prepared_bytes: usize,
 }
 
 impl PartitionContents {
@@ -106,6 +108,7 @@ impl PartitionContents {
         let mut segments = Vec::from_iter(kept.cloned().chain(added));
         segments.sort_by_key(|segment| segment.row_ids.get_ranges().first().map(|range| range.start));
         self.coverage = segments.iter().map(|segment| &segment.row_ids).chain([&self.tail_row_ids]).collect();
+        self.prepared_bytes = segments.iter().map(|it| it.blocks.get_prepared_bytes() as usize).sum();
         self.segments = segments.into();
     }
 }
@@ -248,6 +251,26 @@ impl PartitionStore {
 
     pub fn get_tail_bytes(&self) -> usize {
         self.contents.lock().tail.estimate_bytes()
+    }
+
+    /// Returns the bytes in memory beyond those that a copy keeps when it has no flush or merge to do.
+    pub fn get_backlog_bytes(&self) -> usize {
+        let contents = self.get_contents();
+        let byte_counts = [contents.tail.estimate_bytes(), contents.prepared_bytes];
+        byte_counts.iter().map(|count| count.saturating_sub(MAX_TAIL_BYTES)).sum()
+    }
+
+    /// Returns adjacent prepared segments of about `max_bytes` decoded, once they have the size of a full tail in all.
+    pub fn choose_prepared_merge(&self, max_bytes: u64) -> Option<Vec<Segment>> {
+        let contents = self.get_contents();
+        let segments = contents.segments.iter().filter(|_| contents.prepared_bytes >= MAX_TAIL_BYTES);
+        let mut total_bytes = 0;
+        let run = segments.skip_while(|it| !it.blocks.is_prepared).take_while(|it| {
+            let has_room = total_bytes < max_bytes;
+            total_bytes += it.blocks.decoded_bytes;
+            it.blocks.is_prepared && has_room
+        });
+        Some(Vec::from_iter(run.cloned())).filter(|run| !run.is_empty())
     }
 
     pub fn is_flush_due(&self) -> bool {

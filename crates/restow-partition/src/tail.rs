@@ -59,7 +59,7 @@ impl RowSlice {
         Ok((!batches.is_empty()).then(join_batches).transpose()?)
     }
 
-    pub(crate) fn to_batch(&self) -> RecordBatch {
+    pub fn to_batch(&self) -> RecordBatch {
         self.batch.slice(self.rows.start, self.rows.len())
     }
 }

@@ -35,6 +35,10 @@ const MIN_AWAITED_ROW_COUNT: u64 = 1 << 15;
 const MAX_FEED_WAIT: Duration = Duration::from_secs(2);
 /// The rest of a larger append would only evict its own first parts, so `fill` fetches it.
 const MAX_PUSHED_ROW_COUNT: u64 = 1 << 24;
+/// From this row of an append on, its parts become segments before its commit. Tails take the rows before it at once.
+const MIN_BULK_ROW_COUNT: u64 = 1 << 19;
+/// Unless those segments would have fewer rows than this on average.
+const MIN_BULK_SEGMENT_ROW_COUNT: usize = 512;
 /// The parts of a block are taken to have this many times its bytes, until it has been split.
 const SPLIT_GROWTH_FACTOR: usize = 4;
 /// Up to this many nodes get their parts directly.
@@ -74,8 +78,9 @@ impl GlobalIndexService {
         }
         let (delivery, delivered) = oneshot::channel();
         let service = self.clone();
+        let is_bulk = is_awaited && row_positions.end >= MIN_BULK_ROW_COUNT;
         tokio::spawn(async move {
-            if let Err(error) = service.push_block(table, block, Arc::new(delivery)).await {
+            if let Err(error) = service.push_block(table, block, is_bulk, Arc::new(delivery)).await {
                 tracing::debug!("cannot push a block of table {table} to its global indexes: {error}");
             }
         });
@@ -84,19 +89,29 @@ impl GlobalIndexService {
         }
     }
 
-    async fn push_block(&self, table: TableId, block: EncodedBlock, delivery: DeliveryGuard) -> Result<()> {
+    async fn push_block(
+        &self,
+        table: TableId,
+        block: EncodedBlock,
+        is_bulk: bool,
+        delivery: DeliveryGuard,
+    ) -> Result<()> {
         let Some(snapshot) = self.read_indexed_snapshot(table).await? else { return Ok(()) };
         let charge = self.links.charge_bytes(block.bytes.len() * SPLIT_GROWTH_FACTOR)?;
         let timer = start_feed_timer("split");
         let parts = self.urgent_workers.run_job(move || split_block(&snapshot, &block)).await?;
         drop((timer, charge));
         let node_count = parts.len();
-        let is_direct = node_count <= MAX_DIRECT_NODE_COUNT
+        let row_counts = || parts.iter().flat_map(|it| &it.batches).flat_map(|it| &it.row_counts);
+        let row_count: usize = row_counts().map(|(_, count)| *count as usize).sum();
+        let is_bulk = is_bulk && row_count >= row_counts().count() * MIN_BULK_SEGMENT_ROW_COUNT;
+        let is_direct = is_bulk
+            || node_count <= MAX_DIRECT_NODE_COUNT
             || parts.iter().map(BlockPart::sum_bytes).sum::<usize>() >= node_count * MIN_DIRECT_PART_BYTES;
         let group_size = if is_direct { 1 } else { node_count.isqrt() + 1 };
         let mut parts = parts.into_iter().peekable();
         while parts.peek().is_some() {
-            self.links.send_to_group(parts.by_ref().take(group_size).collect(), Some(&delivery));
+            self.links.send_to_group(parts.by_ref().take(group_size).collect(), is_bulk, Some(&delivery));
         }
         Ok(())
     }

@@ -1,4 +1,5 @@
-//! The queues of the row feed, one for each node to which this one sends parts, and the backpressure that they give.
+//! The queues of the row feed, and the backpressure that they give. Each node to which this one sends parts has a link,
+//! and a second one for large appends, which would delay the small ones.
 //!
 //! A link has one call in flight, which carries all that has queued meanwhile. It repeats no call, and drops the parts
 //! for an unresponsive node. A congested node takes its parts as fast as ever, since queries may already wait for
@@ -38,8 +39,14 @@ pub(super) struct FeedLinks {
     /// Beyond this many unacknowledged bytes, parts are dropped.
     max_bytes: usize,
     /// A link is present while its task runs.
-    links: Mutex<HashMap<NodeId, Link>>,
+    links: Mutex<HashMap<LinkKey, Link>>,
     backlog: watch::Sender<Backlog>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct LinkKey {
+    node: NodeId,
+    is_bulk: bool,
 }
 
 #[derive(Default)]
@@ -111,12 +118,17 @@ impl FeedLinks {
     /// Sends `parts` to one of their destinations, which forwards the others.
     ///
     /// All senders choose the first that is responsive, so that its calls carry the parts of many appends.
-    pub fn send_to_group(self: &Arc<Self>, mut parts: Vec<BlockPart>, delivery: Option<&DeliveryGuard>) {
+    pub fn send_to_group(
+        self: &Arc<Self>,
+        mut parts: Vec<BlockPart>,
+        is_bulk: bool,
+        delivery: Option<&DeliveryGuard>,
+    ) {
         parts.retain(|part| !self.pool.is_suspected(part.destination));
         let mut links = self.links.lock();
         let is_stalled = |node: &NodeId| {
             links
-                .get(node)
+                .get(&LinkKey { node: *node, is_bulk })
                 .and_then(|link| link.call_time)
                 .is_some_and(|time| time.elapsed() >= STALL_DURATION)
         };
@@ -127,18 +139,19 @@ impl FeedLinks {
         for part in parts {
             let Ok(mut charge) = self.charge_bytes(part.sum_bytes()) else { return };
             charge._delivery = delivery.cloned();
-            let next_hop = if first_hop == self.own_id { part.destination } else { first_hop };
-            let link = links.entry(next_hop).or_insert_with(|| {
-                tokio::spawn(self.clone().run_link(next_hop));
+            let node = if first_hop == self.own_id { part.destination } else { first_hop };
+            let key = LinkKey { node, is_bulk };
+            let link = links.entry(key).or_insert_with(|| {
+                tokio::spawn(self.clone().run_link(key));
                 Link::default()
             });
             link.queue.push_back((part, charge));
         }
     }
 
-    async fn run_link(self: Arc<Self>, node: NodeId) {
+    async fn run_link(self: Arc<Self>, key: LinkKey) {
         let mut poll_time = Instant::now();
-        while let Some((parts, charges)) = self.take_parts(node) {
+        while let Some((parts, charges)) = self.take_parts(key) {
             let start_time = Instant::now();
             let byte_count: usize = charges.iter().map(|charge| charge.byte_count).sum();
             let mut congestion = None;
@@ -148,11 +161,11 @@ impl FeedLinks {
                     "restow_index_feed_bytes_total",
                     "Bytes of new rows sent to other nodes"
                 )
-                .inc_by(if node == self.own_id { 0 } else { byte_count as u64 });
-                congestion = Some(self.push_parts(node, parts).await.unwrap_or_default());
+                .inc_by(if key.node == self.own_id { 0 } else { byte_count as u64 });
+                congestion = Some(self.push_parts(key, parts).await.unwrap_or_default());
                 poll_time = Instant::now() + CONGESTION_POLL_INTERVAL;
             }
-            self.finish_call(node, congestion);
+            self.finish_call(key, congestion);
             drop(charges);
             if byte_count <= MAX_SMALL_CALL_BYTES {
                 tokio::time::sleep_until((start_time + CALL_INTERVAL).into()).await;
@@ -161,11 +174,11 @@ impl FeedLinks {
     }
 
     /// Returns the parts of the next call, or `None` after removing a link that has nothing to do.
-    fn take_parts(&self, node: NodeId) -> Option<(Vec<BlockPart>, Vec<Charge>)> {
+    fn take_parts(&self, key: LinkKey) -> Option<(Vec<BlockPart>, Vec<Charge>)> {
         let mut links = self.links.lock();
-        let link = links.get_mut(&node)?;
+        let link = links.get_mut(&key)?;
         if link.queue.is_empty() && link.congestion == Congestion::default() {
-            links.remove(&node);
+            links.remove(&key);
             return None;
         }
         link.call_time = Some(Instant::now());
@@ -178,12 +191,16 @@ impl FeedLinks {
         Some(std::iter::from_fn(take_part).unzip())
     }
 
-    async fn push_parts(&self, node: NodeId, parts: Vec<BlockPart>) -> Option<Congestion> {
+    async fn push_parts(
+        &self,
+        LinkKey { node, is_bulk }: LinkKey,
+        parts: Vec<BlockPart>,
+    ) -> Option<Congestion> {
         if self.pool.is_suspected(node) {
             return None;
         }
-        let _timer = start_feed_timer("push");
-        let request = PushRows { parts };
+        let _timer = start_feed_timer(if is_bulk { "bulk push" } else { "push" });
+        let request = PushRows { parts, is_bulk };
         tokio::select! {
             biased;
             response = self.pool.call(node, &request) => response.ok(),
@@ -191,9 +208,9 @@ impl FeedLinks {
         }
     }
 
-    fn finish_call(&self, node: NodeId, congestion: Option<Congestion>) {
+    fn finish_call(&self, key: LinkKey, congestion: Option<Congestion>) {
         let mut links = self.links.lock();
-        let Some(link) = links.get_mut(&node) else { return };
+        let Some(link) = links.get_mut(&key) else { return };
         link.call_time = None;
         if let Some(congestion) = congestion.filter(|it| *it != link.congestion) {
             link.congestion = congestion;

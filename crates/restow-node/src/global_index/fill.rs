@@ -307,7 +307,8 @@ impl Fill {
                     writer.add_block(block, info.clone())?;
                     return writer.store_blocks().map(|()| writer);
                 }
-                let source = SourceBlock { reader: DataBlockReader::from_block(&block)?, row_id_base: 0 };
+                let row_id_base = info.row_offset_base as i64;
+                let source = SourceBlock { reader: DataBlockReader::from_block(&block)?, row_id_base };
                 writer.add_rows(RowExtractor::read_cell(
                     &copy.store.layout,
                     &copy.store.cell,

@@ -263,7 +263,7 @@ impl IndexFollower {
         if state.needs_fill() {
             self.lag_wakeup.notify_one();
         }
-        if state.copies.values().any(|copy| copy.store.is_flush_due()) {
+        if state.copies.values().any(|copy| copy.store.is_flush_due() || copy.store.get_backlog_bytes() > 0) {
             self.merge_wakeup.notify_one();
         }
     }

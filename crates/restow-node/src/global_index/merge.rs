@@ -114,7 +114,9 @@ impl IndexFollower {
             self.merge_wakeup.notify_one();
         }
         let max_bytes = self.service.build_bytes as u64 / SMALL_MERGE_DIVISOR;
-        if let Some(inputs) = copy.store.choose_merge(0..max_bytes) {
+        let inputs =
+            copy.store.choose_prepared_merge(max_bytes).filter(|_| self.service.check_disk().is_ok());
+        if let Some(inputs) = inputs.or_else(|| copy.store.choose_merge(0..max_bytes)) {
             self.run_maintenance(workers, copy, move |copy| copy.store.merge_segments(&inputs, max_bytes))
                 .await;
             self.merge_wakeup.notify_one();

@@ -8,7 +8,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use restow_partition::{MAX_TAIL_BYTES, RowSlice};
+use restow_partition::RowSlice;
 use restow_protocol::messages::index_feed::{
     EncodedPartitionRows, ExtractedRows, ExtractionCursor, ExtractionTarget, MAX_ROW_SOURCES, RowSource,
 };
@@ -152,10 +152,10 @@ impl GlobalIndexService {
         let states =
             Vec::from_iter(self.followers.read().values().filter_map(|follower| follower.get_state()));
         let copies = states.iter().flat_map(|state| state.copies.values());
-        copies.map(|copy| copy.store.get_tail_bytes().saturating_sub(MAX_TAIL_BYTES)).sum()
+        copies.map(|copy| copy.store.get_backlog_bytes()).sum()
     }
 }
 
 fn is_tail_large(copy: &PartitionCopy) -> bool {
-    copy.store.get_tail_bytes() >= MAX_TAIL_BYTES
+    copy.store.get_backlog_bytes() > 0
 }

@@ -8,9 +8,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
+use futures::future::try_join_all;
+use restow_partition::{PreparedSegment, RowSlice};
 use restow_protocol::messages::index_feed::{BlockPart, Congestion, PushRows};
 use restow_state::table::AppendedBlock;
-use restow_types::{ContainerId, ContentHash, Result, RowIdSet, TableId};
+use restow_types::{ContainerId, ContentHash, PartitionId, Result, RowIdSet, TableId};
 
 use super::feed::start_feed_timer;
 use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy};
@@ -24,17 +27,52 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 const MAX_FLUSH_WAIT: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
+struct StagedPart {
+    /// Without its payloads once `segments` replace them.
+    rows: BlockPart,
+    segments: Option<Vec<(PartitionId, PreparedSegment)>>,
+}
+
+impl From<BlockPart> for StagedPart {
+    fn from(rows: BlockPart) -> Self {
+        Self { rows, segments: None }
+    }
+}
+
+impl StagedPart {
+    fn sum_bytes(&self) -> usize {
+        self.rows.sum_bytes() + self.segments.iter().flatten().map(|(_, it)| it.sum_bytes()).sum::<usize>()
+    }
+
+    /// Returns `None` if `state` lacks one of the partitions.
+    fn prepare_segments(mut rows: BlockPart, state: &FollowerState) -> Result<Option<Self>> {
+        let mut segments = Vec::new();
+        for batch in &mut rows.batches {
+            for (id, slice) in state.decode_partition_rows(batch, 0)? {
+                let Some(copy) = state.copies.get(&id) else { return Ok(None) };
+                let mut writer = copy.store.create_writer();
+                writer.add_rows(slice.to_batch());
+                segments.push((id, writer.prepare_segment()?));
+            }
+            batch.payload = Bytes::new();
+        }
+        let partition_count: usize = rows.batches.iter().map(|batch| batch.row_counts.len()).sum();
+        let is_complete = rows.lineage == state.snapshot.lineage && segments.len() == partition_count;
+        Ok(is_complete.then_some(Self { rows, segments: Some(segments) }))
+    }
+}
+
 /// The parts of all tables whose blocks this node has not seen published.
 #[derive(Default)]
 pub(super) struct StagedParts {
-    parts: HashMap<(TableId, ContentHash), (Instant, BlockPart)>,
+    parts: HashMap<(TableId, ContentHash), (Instant, StagedPart)>,
     byte_count: usize,
 }
 
 impl StagedParts {
     /// Evicts the oldest parts beyond `max_bytes`.
-    fn add_part(&mut self, part: BlockPart, max_bytes: usize) {
-        let key = (part.table, part.block_hash);
+    fn add_part(&mut self, part: StagedPart, max_bytes: usize) {
+        let key = (part.rows.table, part.rows.block_hash);
         self.take_part(key);
         self.byte_count += part.sum_bytes();
         self.parts.insert(key, (Instant::now(), part));
@@ -51,7 +89,7 @@ impl StagedParts {
         }
     }
 
-    fn take_part(&mut self, key: (TableId, ContentHash)) -> Option<BlockPart> {
+    fn take_part(&mut self, key: (TableId, ContentHash)) -> Option<StagedPart> {
         let (_, part) = self.parts.remove(&key)?;
         self.byte_count -= part.sum_bytes();
         Some(part)
@@ -68,7 +106,7 @@ impl StagedParts {
 
 /// A part with its row ids. No fill takes those ids for `copies` until it is dropped.
 pub(super) struct PublishedPart {
-    part: BlockPart,
+    part: StagedPart,
     row_ids: RowIdSet,
     copies: Vec<Arc<PartitionCopy>>,
 }
@@ -85,9 +123,9 @@ impl PublishedPart {
             .collect()
     }
 
-    fn new(state: &FollowerState, part: BlockPart, container: ContainerId, block: &AppendedBlock) -> Self {
+    fn new(state: &FollowerState, part: StagedPart, container: ContainerId, block: &AppendedBlock) -> Self {
         let row_ids = RowIdSet::for_container(container, block.row_offsets.clone());
-        let mut copies = Self::list_copies(state, &part, &row_ids);
+        let mut copies = Self::list_copies(state, &part.rows, &row_ids);
         copies.retain(|copy| {
             let mut claimed = copy.claimed_row_ids.lock();
             // A build would lose its whole segment to a few rows that the copy has got meanwhile.
@@ -100,9 +138,16 @@ impl PublishedPart {
         Self { part, row_ids, copies }
     }
 
-    fn add_rows(&self, state: &FollowerState) -> Result<()> {
+    fn add_rows(mut self, state: &FollowerState) -> Result<()> {
         let Some(ids) = self.row_ids.get_ranges().first() else { return Ok(()) };
-        for batch in self.part.batches.iter().filter(|_| self.part.lineage == state.snapshot.lineage) {
+        let is_prepared = self.part.segments.is_some();
+        for (id, segment) in self.part.segments.take().into_iter().flatten() {
+            if let Some(copy) = self.copies.iter().find(|copy| copy.id == id) {
+                copy.store.add_segment(segment.into_segment(self.row_ids.clone())?);
+            }
+        }
+        let rows = &self.part.rows;
+        for batch in rows.batches.iter().filter(|_| !is_prepared && rows.lineage == state.snapshot.lineage) {
             for (id, rows) in state.decode_partition_rows(batch, ids.start as i64)? {
                 if let Some(copy) = self.copies.iter().find(|copy| copy.id == id) {
                     copy.store.append_rows(&self.row_ids, vec![rows])?;
@@ -128,15 +173,41 @@ impl Drop for PublishedPart {
 pub(super) type PartQueue = VecDeque<(Instant, PublishedPart)>;
 
 impl GlobalIndexService {
-    pub(super) async fn receive_rows(self: Arc<Self>, PushRows { parts }: PushRows) -> Result<Congestion> {
+    pub(super) async fn receive_rows(
+        self: Arc<Self>,
+        PushRows { parts, is_bulk }: PushRows,
+    ) -> Result<Congestion> {
         let (own_parts, other_parts): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| part.destination == self.node.id);
-        other_parts.into_iter().for_each(|part| self.links.send_to_group(vec![part], None));
+        other_parts.into_iter().for_each(|part| self.links.send_to_group(vec![part], false, None));
+        let bulk_parts = if is_bulk { own_parts.clone() } else { Vec::new() };
         own_parts.into_iter().for_each(|part| self.get_follower(part.table).stage_part(part));
+        try_join_all(bulk_parts.into_iter().map(|part| self.prepare_part(part))).await?;
         // A node whose disk has failed would never drain.
         let is_receiver_congested =
             self.sum_unflushed_bytes() > self.new_row_bytes / 2 && self.check_disk().is_ok();
         Ok(Congestion { is_receiver_congested, is_next_hop_congested: self.links.is_next_hop_congested() })
+    }
+
+    /// Replaces a staged part by segments, unless it is published first. Queries would otherwise wait at its commit,
+    /// until all the parts of the append have been decoded and flushed.
+    async fn prepare_part(self: &Arc<Self>, part: BlockPart) -> Result<()> {
+        let Some(state) = self.find_state(part.table) else { return Ok(()) };
+        let service = self.clone();
+        let prepare = move || {
+            let key = (part.table, part.block_hash);
+            if !service.staged_parts.lock().parts.contains_key(&key) {
+                return Ok(());
+            }
+            let _timer = start_feed_timer("prepare");
+            let Some(prepared) = StagedPart::prepare_segments(part, &state)? else { return Ok(()) };
+            let mut staged = service.staged_parts.lock();
+            if staged.parts.contains_key(&key) {
+                staged.add_part(prepared, service.new_row_bytes);
+            }
+            Ok(())
+        };
+        self.source_workers.run_job(prepare).await
     }
 }
 
@@ -155,11 +226,11 @@ impl IndexFollower {
         });
         match publication {
             Some((state, container, block)) => {
-                self.add_parts(state, vec![PublishedPart::new(state, part, container, block)]);
+                self.add_parts(state, vec![PublishedPart::new(state, part.into(), container, block)]);
                 self.report_new_rows(state);
             }
             None => {
-                self.service.staged_parts.lock().add_part(part, self.service.new_row_bytes);
+                self.service.staged_parts.lock().add_part(part.into(), self.service.new_row_bytes);
                 self.read_wakeup.notify_one();
             }
         }
@@ -179,7 +250,7 @@ impl IndexFollower {
             Vec::from_iter(new_ids.iter_container_ranges().filter_map(|(id, _)| list_unused_ids(id)));
         let mut known_ids = RowIdSet::from_iter(&unused_ids);
         for copy in state.copies.values().filter(|_| !known_ids.is_empty()) {
-            copy.store.append_rows(&known_ids, Vec::<restow_partition::RowSlice>::new())?;
+            copy.store.append_rows(&known_ids, Vec::<RowSlice>::new())?;
         }
         let mut parts = Vec::new();
         let appends = Vec::from_iter(snapshot.recent_appends.iter_after(previous.snapshot.version));
@@ -198,12 +269,12 @@ impl IndexFollower {
         let mut inline_bytes = 0;
         let are_tails_full = !parts.is_empty() && self.service.are_tails_full(state.copies.values());
         for part in parts {
-            let byte_count = part.part.sum_bytes();
+            let byte_count = if part.part.segments.is_some() { 0 } else { part.part.sum_bytes() };
             if are_tails_full || inline_bytes + byte_count > MAX_INLINE_BYTES {
                 self.queue_part(part);
             } else {
                 inline_bytes += byte_count;
-                self.add_part_or_warn(state, &part);
+                self.add_part_or_warn(state, part);
             }
         }
     }
@@ -220,7 +291,7 @@ impl IndexFollower {
         self.part_queue.lock().iter().map(|(_, part)| part.part.sum_bytes()).sum()
     }
 
-    fn add_part_or_warn(&self, state: &FollowerState, part: &PublishedPart) {
+    fn add_part_or_warn(&self, state: &FollowerState, part: PublishedPart) {
         if let Err(error) = part.add_rows(state) {
             tracing::warn!("cannot add pushed rows to the partitions of table {}: {error}", self.table);
         }
@@ -245,7 +316,7 @@ impl IndexFollower {
                 let follower = self.clone();
                 let state = state.clone();
                 let add_part = move || {
-                    follower.add_part_or_warn(&state, &part);
+                    follower.add_part_or_warn(&state, part);
                     Ok(())
                 };
                 _ = service.urgent_workers.run_job(add_part).await;

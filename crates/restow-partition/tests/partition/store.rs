@@ -280,3 +280,29 @@ fn the_zones_of_a_tail_have_every_row_and_are_few_and_short() {
     assert!(contents.list_tail_zones().iter().all(|(_, rows)| (1..=MAX_ZONE_ROWS).contains(&rows.len())));
     assert_eq!(read_tail_ids(&store), list_cell_rows(contents.get_coverage()));
 }
+
+#[test]
+fn prepared_segments_get_their_row_ids_and_are_merged_into_files() {
+    for has_order in [false, true] {
+        let directory = tempfile::tempdir().unwrap();
+        let store = create_store(directory.path(), has_order);
+        for base in (0..6).map(|index| MAX_CONTAINER_ROWS + index * 2000) {
+            let row_ids = RowIdSet::from_iter(std::iter::once(base..base + 2000));
+            let ids = list_cell_rows(&row_ids);
+            let mut columns = create_rows(&store, &ids).columns().to_vec();
+            columns[0] = Arc::new(Int64Array::from_iter_values(ids.iter().map(|id| id - base as i64)));
+            let mut writer = store.create_writer();
+            writer.add_rows(RecordBatch::try_new(store.layout.create_schema(), columns).unwrap());
+            store.add_segment(writer.prepare_segment().unwrap().into_segment(row_ids).unwrap());
+        }
+        assert_rows_match_coverage(&store);
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
+        assert!(store.get_backlog_bytes() > 0);
+        while let Some(inputs) = store.choose_prepared_merge(1 << 20) {
+            store.merge_segments(&inputs, 1 << 16).unwrap();
+        }
+        assert_rows_match_coverage(&store);
+        assert_eq!(store.get_backlog_bytes(), 0);
+        assert!(std::fs::read_dir(directory.path()).unwrap().count() > 0);
+    }
+}

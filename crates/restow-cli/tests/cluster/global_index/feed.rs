@@ -128,3 +128,32 @@ async fn rows_that_were_split_by_an_earlier_partition_map_reach_the_new_partitio
     assert!(answer.rows[0].starts_with(&format!("{}|", next_id + KEY_COUNT)), "{answer:?}");
     fixture.assert_copies_are_exact().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn segments_that_are_prepared_before_a_large_commit_get_its_row_ids() {
+    const ROW_COUNT: i64 = 1_300_000;
+    let mut next_id = 0;
+    let fixture = start_with_fed_index(100_000_000, &mut next_id).await;
+    let earlier_version = fixture.get_snapshot().await.version;
+    // The blocks of the second append are those of the first, at other offsets.
+    for _ in 0..2 {
+        fixture.append_ids(next_id..next_id + ROW_COUNT).await;
+        for statement in [
+            SUM,
+            "SELECT min(_row_id), max(_row_id), count(*) FROM events WHERE key = 260 AND _row_id > 1200000",
+            "SELECT _row_id, id FROM events WHERE key = 999 ORDER BY _row_id DESC LIMIT 3",
+        ] {
+            check_indexed_query(&fixture.client, statement).await;
+        }
+    }
+    check_indexed_query_at(&fixture.client, SUM, Some(earlier_version)).await;
+    // The halves of a split, and a second copy, are made from those segments.
+    let partitions = fixture.list_partitions().await;
+    fixture
+        .apply_changes(vec![
+            GlobalIndexChange::Split { partition: partitions[1].id, point: SplitPoint { axis: 0, key: 300 } },
+            GlobalIndexChange::SetNodes { partition: partitions[3].id, nodes: vec![NodeId(4), NodeId(1)] },
+        ])
+        .await;
+    fixture.assert_copies_are_exact().await;
+}
