@@ -18,6 +18,8 @@ threads on three nodes: each message passes a network thread and a consensus thr
 
 ## Why it is linearizable
 
+This section and the next two describe the first rule. [The current one](#a-quorum-rule-that-does-not-wait) includes it.
+
 A voter answers only if it has passed the recovery gate, its membership is not joint, and it has applied its whole log. It
 reports that log's last position and the voters there. Suppose that a majority of those voters report the same position.
 The next entry needs a majority of the same voters to commit, so one of them would have had it. None did when it answered,
@@ -65,19 +67,53 @@ parentheses context switches, of `ticks` in two alternating runs:
 
 The machine slowed down during the last run, as its unchanged scan threads show. I had estimated a gain of a tenth; it is about a fifth.
 
-## As built: relays
+## One read for clients and nodes
 
-A client that knows a table reads its version from a majority of the log's replicas, with no message between nodes. If
-their logs differ, it asks the leader. [The journal](version-reads.md) shows why that is linearizable.
+### Problem
 
-A query that reads containers reads the table version once. The table log's leader serves 16 connections a second itself, and sends other
-clients to one of 16 relays. A relay answers all the requests that it holds with one later read of its own. When a read
-takes over 1 ms, the next waits three times the excess, within 40 ms in all. So the leader's load does not grow with the number of clients
-and falls when the leader is busy. A client whose relay takes 300 ms also asks another, and asks the leader only once
-three have failed. An append reads from the leader, which it costs two other calls anyway, so a flood of queries does not pace it.
+On 120 two-core machines, a scan through a global index spent 34 ms on its node for 1 ms of work. A member waited up to 17 ms for its
+next call to its relay, the relay up to 14 ms for its next quorum read, the voters for entries in flight, and the relay 11 ms for the
+new rows, which came in the same response. One relay served each group, so 100 ms of delay on it took the p99 from 235 to 1,375 ms. There
+were two kinds of relay and three quorum reads.
 
-Nodes that are not relays hold no list of a table's containers. A connection closes after a minute
-without use.
+A round trip takes 2 ms there, a call takes 0.3 ms of CPU time on each side, and one hop between idle machines has a p99 of 26 ms.
 
-A client keeps the table's container list, about 1.5 KB per container, and receives only the entries that changed. The
-table log keeps 24 bytes of memory for each published version, for as long as the table exists.
+### Options
+
+These figures are computed, for 60,000 queries a second and a budget of 1,500 calls a second at any one node.
+
+| Option | Serial hops after the scan request | At 120 nodes | At 1,000 nodes | Verdict |
+|---|---|---|---|---|
+| Every node asks the voters | 1 | Reads 80 ms apart, since each asks the leader | 670 ms | Too slow |
+| The client confirms beside its scan | 0, but its own read takes 2 | 60,000 more calls a second, on 40 relays | The same | Doubles the calls. It also needs the scan's version to be the confirmed one, which at 58 appends a second it often is not. |
+| Writers wait for two of each three readers | 1 | 120 calls for each append | 1,000 | Two failures in any group stop all appends, and nothing can revoke a group without a clock. |
+| Two relays at once, in phase | 2 | 20 relays, 10 ms apart; 28,000 calls a second | 58 relays, 20 ms | Twice the calls for the same interval, and phases need clocks that agree. |
+| **One relay for each read, in turn, with overlapping reads** | 2, and 3 above 173 nodes | 8 roots, 5.3 and 9.3 ms apart; 16,500 calls a second | 8, 160 and 832 nodes; 5.3, 13.3 and 3.5 ms | Chosen |
+
+The next read is the hedge of the previous one. It goes to another relay, would have been sent anyway, and answers the earlier callers too.
+So a stalled relay costs one interval and no call. Only a read without a successor needs a hedge of its own.
+
+### A quorum rule that does not wait
+
+Both earlier rules needed a majority with no unapplied entry. That makes every read wait for a stalled leader, and with tens of write
+streams a log is never empty. A voter now always reports its applied position, its last entry, and whether it leads at its commit index.
+`VoterLog::is_current` accepts a state if no log of a majority ends later, or if it is the leader's and no log of a majority has a later
+term. The second half is Raft's ReadIndex, run by the reader in one round trip. A read now waits only if the leader stalls while an entry is in flight.
+
+`quorum_read_model` checks the rule with reports of any age, beside elections, and finds a stale read for each of five weaker rules. The
+simulation checks it on the real replicas after every step. `feed_model` checks the overlapping reads of a node and its relay. The fault
+harness finds `ConfirmByLease`, in which a node reuses a read for 200 ms.
+
+### Nodes hold the container list
+
+The tree first was to carry only the version's row ids. Carrying the same deltas that clients get made one code path of three, and a node
+needs the list anyway: for the bounds of late rows, the replicas of missed ones, and the publications of pushed ones. It costs each node of an index
+1.5 KB a container, which is 6 MB for 4,000, and a read about 600 bytes for each container that has changed.
+
+### What stays
+
+- **Predicted versions.** A lone client's scan still carries one voter's response, now as an ordinary input of the one quorum read. If the
+  scan's node confirmed instead, several Python processes would share its paced reads, and wait 2 ms for a query of 0.3 ms. That is reasoned, not measured.
+- **A query over several cells asks one first.** Asking all at once saves a hop only if they confirm the same version. With 58 appends a
+  second and reads 10 ms apart, about 45% would not, and would scan again. That adds about a tenth to the scans of the mix, and leaves its p99 at two hops.
+- Reads are no longer spaced by the wait of scans. On 120 nodes they take about 3% of a core on a node that is no relay.
