@@ -11,7 +11,7 @@ page of 430 KB repeated every group.
 
 | Option | Outcome |
 |---|---|
-| datafusion-distributed, Ballista | Not used. Both need DataFusion's own physical plans in protobuf, gRPC beside our transport and its rights, and streams between running tasks. |
+| datafusion-distributed, Ballista | Not used. The first, at 4.0.0, is on DataFusion 55, and we are on 56. Both need DataFusion's own physical plans in protobuf, gRPC beside our transport and its rights, and streams between running tasks. |
 | datafusion-proto | Not used. About 30 of our functions and wrappers hold state (lookup tables, programs, bounded windows, ordered merges), and each would need a codec. A field that one forgets gives a wrong answer. |
 | Plan the statement again on each node | Chosen. The client sends the text, the parameters, `now()`, the schemas, the row counts and the results of the subplans. A node runs a stage only if the hash of its plan equals the client's, so a difference costs time and no answer. |
 

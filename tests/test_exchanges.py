@@ -46,6 +46,16 @@ QUERIES = [
     " BETWEEN b.lat AND b.lon",
     "SELECT i16, lat FROM {t} GROUP BY 1, 2 HAVING sum(lat) > (SELECT max(lat) - 1 FROM {t})"
     " AND count(*) < (SELECT count(*) FROM {t} WHERE flag) ORDER BY 1, 2",
+    "SELECT a.id, b.id FROM {t} a, LATERAL (SELECT id FROM {t} WHERE i16 = a.i16 ORDER BY f32 DESC, label"
+    " NULLS FIRST LIMIT 2) b LIMIT 9000",
+    "SELECT id, lag(id) OVER (PARTITION BY u8) FROM (SELECT * FROM {t} ORDER BY f64 DESC, flag OFFSET 0)"
+    " LIMIT 9000",
+    "SELECT i32, label FROM {t} UNION SELECT i16, 'none' FROM {t} UNION SELECT u8, max(label) FROM {t}"
+    " GROUP BY 1 LIMIT 50000",
+    "SELECT count(DISTINCT x), sum(y) FROM (SELECT i32 x, lat y FROM {t} UNION ALL SELECT id, lon FROM {t})"
+    " GROUP BY x % 3 ORDER BY 1, 2",
+    "SELECT id, lag(id) OVER (PARTITION BY x) FROM (SELECT id, u8 x FROM {t} UNION ALL SELECT -id, i8"
+    " FROM {t}) LIMIT 50000",
 ]
 
 

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use restow_types::{Error, NodeId, ScanStatistics, TableId, TokenId};
+use restow_types::{Error, NodeId, OperatorMetrics, ScanStatistics, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 
 use crate::query::ScanTask;
@@ -63,6 +63,10 @@ pub struct TaskReport {
     pub encoded_bytes: u64,
     pub spilled_bytes: u64,
     pub statistics: ScanStatistics,
+    /// Those of the stage's operators, parents first.
+    pub operators: Vec<OperatorMetrics>,
+    /// The most that those operators have reserved at one time.
+    pub peak_memory_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

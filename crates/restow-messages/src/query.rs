@@ -84,6 +84,19 @@ pub struct NodeLoad {
     pub queue_delay: Duration,
     /// For each task of a request with at most [`MAX_HOT_SCAN_TASKS`]: whether many scans read its container.
     pub is_hot: Vec<bool>,
+    /// `None` while a thread for long scans is idle.
+    pub long_scans: Option<LongScanLoad>,
+}
+
+/// What a new long scan of the caller would share a node with.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LongScanLoad {
+    /// The CPU time that long scans get in a second.
+    pub core_count: f32,
+    /// The caller's connection gets one part in this many.
+    pub flow_count: u32,
+    /// The pages between which the connection already divides its part.
+    pub connection_page_count: u32,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! What scans keep between queries: block metadata, a compact summary of each manifest, and the filter cache.
+//! What scans keep between queries: block metadata, a compact summary of each manifest, the filter cache, and partial groups.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,6 +10,7 @@ use restow_types::{ContentHash, Manifest};
 
 use crate::filter_cache::FilterCache;
 use crate::manifest_summary::ManifestSummary;
+use crate::partial_cache::PartialCache;
 
 /// A summary takes 100 to 300 bytes per block, and keeps its manifest alive.
 const SUMMARY_CAPACITY_BLOCKS: u64 = 1 << 19;
@@ -32,6 +33,7 @@ impl Weighter<ContentHash, Arc<ManifestSummary>> for BlockCountWeighter {
 pub struct ScanCache {
     pub(crate) blocks: Arc<BlockCache>,
     pub(crate) filters: FilterCache,
+    pub(crate) partial_groups: PartialCache,
     summaries: Cache<ContentHash, Arc<ManifestSummary>, BlockCountWeighter>,
     created_summary_count: AtomicU64,
 }
@@ -40,7 +42,13 @@ impl ScanCache {
     pub fn new(blocks: Arc<BlockCache>) -> Self {
         let summaries =
             Cache::with_weighter(ESTIMATED_SUMMARY_COUNT, SUMMARY_CAPACITY_BLOCKS, BlockCountWeighter);
-        Self { blocks, filters: FilterCache::new(), summaries, created_summary_count: AtomicU64::new(0) }
+        Self {
+            blocks,
+            filters: FilterCache::new(),
+            partial_groups: PartialCache::new(),
+            summaries,
+            created_summary_count: AtomicU64::new(0),
+        }
     }
 
     pub(crate) fn get_summary(&self, manifest: &Arc<Manifest>) -> Arc<ManifestSummary> {

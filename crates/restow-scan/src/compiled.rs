@@ -16,6 +16,7 @@ use crate::filter_cache::FilterIdentity;
 use crate::index_lookup::IndexableTest;
 use crate::manifest_summary::KeyRange;
 use crate::output::{OutputKind, OutputPlan, TopKPlan};
+use crate::partial_cache::ReusableAggregation;
 use crate::plan::MAX_PLAN_BYTES;
 use crate::predicate::{Predicate, RowSetBounds, split_filter};
 use crate::{ScanPlan, SpillBudget, TopKBound};
@@ -34,6 +35,8 @@ pub struct CompiledScan {
     pub(crate) compile_time: Duration,
     /// Identifies the filter in the filter cache.
     pub(crate) filter_identity: Option<FilterIdentity>,
+    /// Set unless the partial groups of its blocks are never cached.
+    pub(crate) reusable_aggregation: Option<ReusableAggregation>,
     /// A row matches if it passes every predicate and then every residual conjunct.
     pub(crate) predicates: Vec<Predicate>,
     pub(crate) residual: Vec<Node>,
@@ -111,6 +114,7 @@ impl CompiledScan {
             spill_budget: SpillBudget::new(u64::MAX),
             compile_time: Duration::ZERO,
             filter_identity: FilterIdentity::new(plan, &programs),
+            reusable_aggregation: ReusableAggregation::new(plan).filter(|_| programs.is_empty()),
             output: Arc::new(output),
             filter_columns: filter_slots.into_iter().map(|slot| columns[slot].id).collect(),
             residual_slots: deduplicate_slots(residual_slots),
@@ -138,9 +142,18 @@ impl CompiledScan {
         !self.use_pruning || self.get_prunable_top_k().is_none() && self.predicates.iter().all(is_unselective)
     }
 
+    pub fn is_aggregation(&self) -> bool {
+        matches!(&self.output.kind, OutputKind::Aggregates(_))
+    }
+
     /// Returns true if each page repeats the groups that it shares with others, so that fewer pages are less work.
     pub fn has_partial_groups(&self) -> bool {
         matches!(&self.output.kind, OutputKind::Aggregates(aggregation) if aggregation.has_groups_or_lists())
+    }
+
+    /// Returns true if a repeat of the scan is much cheaper on the replicas that have run it.
+    pub fn prefers_same_replicas(&self) -> bool {
+        self.reusable_aggregation.as_ref().is_some_and(|aggregation| aggregation.is_unselective)
     }
 
     pub fn is_filter_infallible(&self) -> bool {

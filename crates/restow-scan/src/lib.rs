@@ -22,6 +22,7 @@ mod manifest_summary;
 mod order;
 mod output;
 mod page;
+mod partial_cache;
 mod plan;
 mod predicate;
 mod query_shape;
@@ -34,7 +35,9 @@ mod summary;
 mod zone;
 mod zone_pruning;
 
-pub use aggregate::{Accumulator, PartialGroups, PartitionMerger, StreamSchema, sort_by_bucket};
+pub use aggregate::{
+    Accumulator, PartialGroups, PartitionMerger, StreamSchema, aggregate_frames, sort_by_bucket,
+};
 pub use cache::ScanCache;
 pub use compiled::CompiledScan;
 pub use expression::evaluate::compute_arithmetic;
@@ -52,7 +55,7 @@ pub use page::{ArrayTarget, Page, ScanTarget};
 pub use plan::{
     Aggregate, AggregateFunction, GroupLimit, MAX_TOP_K_ROWS, ScanOutput, ScanPlan, SortField, SortKey, TopK,
 };
-pub use region::{EARTH_RADIUS_M, MAX_VERTEX_COUNT, Point, Region};
+pub use region::{EARTH_RADIUS_M, MAX_VERTEX_COUNT, Point, PreparedRegion, Region};
 pub use restow_types::{PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
 pub use spill::{SpillBudget, SpillFile};
 pub use summary::ScanSummary;

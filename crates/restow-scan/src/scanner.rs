@@ -13,6 +13,7 @@ use crate::block_scan::BlockScan;
 use crate::columns::ROW_ID_SLOT;
 use crate::interruption::{LimitGuard, limit_page_time};
 use crate::output::{OutputBuffer, OutputKind};
+use crate::partial_cache::{BlockGroups, GroupKey, MIN_CACHED_ROWS};
 use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
 use crate::row_builder::RowBuilder;
 use crate::{
@@ -44,6 +45,8 @@ pub(crate) struct PageState<'a> {
     max_duration: Duration,
     is_set_up: bool,
     limit_guard: Option<LimitGuard>,
+    /// Set once a block has had too many groups to cache, as the others then will.
+    has_many_groups: bool,
 }
 
 impl PageState<'_> {
@@ -142,6 +145,7 @@ impl CompiledScan {
             max_duration: options.max_duration,
             is_set_up: false,
             limit_guard: None,
+            has_many_groups: false,
         };
         let mut cursors: Vec<_> = iter_cursors(arrays, targets).map(Some).collect();
         let mut target_row_counts = Vec::with_capacity(cursors.len());
@@ -235,8 +239,18 @@ impl CompiledScan {
             let resume_position = if finished_count > 0 && page.is_full() {
                 Some(0)
             } else {
+                let is_block_start = zone_position == 0 && page.row_index.is_none();
+                let key = step_scan.create_group_key(step, page).filter(|_| is_block_start);
+                if let Some(groups) = key.and_then(|key| cache.partial_groups.get_groups(&key)) {
+                    page.statistics += groups.statistics;
+                    page.output.merge_groups(&groups.columns)?;
+                    continue;
+                }
                 next_step.inspect(|step| step_scan.prefetch_step(step));
-                step_scan.scan_step(step, zone_position, page)?
+                match key {
+                    Some(key) => step_scan.scan_and_cache_step(step, key, page)?,
+                    None => step_scan.scan_step(step, zone_position, page)?,
+                }
             };
             if let Some(position) = resume_position {
                 return Ok(Some(ScanCursor {
@@ -260,6 +274,38 @@ struct StepScan<'a> {
 }
 
 impl StepScan<'_> {
+    /// Returns `None` unless the groups of the whole step can be cached.
+    fn create_group_key(&self, step: &Step, page: &PageState) -> Option<GroupKey> {
+        let aggregation = self.scan.reusable_aggregation.as_ref()?;
+        let block = &self.target.manifest.blocks[step.position];
+        let data = block.as_data().filter(|data| data.statistics.row_count >= MIN_CACHED_ROWS)?;
+        let is_cacheable = page.options.use_filter_cache
+            && !page.has_many_groups
+            && self.row_limit.is_none()
+            && !self.needs_only_statistics
+            && !matches!(step.path, AccessPath::Covering { .. } | AccessPath::Lookup(_))
+            && aggregation.includes_all_rows(&data.statistics);
+        let row_id_base = self.target.container.get_first_row_id() + data.row_offset_base as i64;
+        is_cacheable.then_some((aggregation.hash, block.fingerprint.hash, row_id_base))
+    }
+
+    /// Like [`Self::scan_step`] from the start of the step, with its groups apart from the page's until its end.
+    fn scan_and_cache_step(&self, step: &Step, key: GroupKey, page: &mut PageState) -> Result<Option<usize>> {
+        let page_output = std::mem::replace(&mut page.output, OutputBuffer::new(self.scan)?);
+        let page_statistics = std::mem::take(&mut page.statistics);
+        let resume_position = self.scan_step(step, 0, page)?;
+        let columns = std::mem::replace(&mut page.output, page_output).into_groups()?;
+        let groups = BlockGroups { columns, statistics: page.statistics };
+        page.statistics += page_statistics;
+        page.output.merge_groups(&groups.columns)?;
+        page.has_many_groups = !groups.is_small();
+        if resume_position.is_none() && groups.is_small() && groups.statistics.rows_scanned >= MIN_CACHED_ROWS
+        {
+            self.cache.partial_groups.insert_groups(key, groups);
+        }
+        Ok(resume_position)
+    }
+
     /// For a scan of every zone, lets the disk read one block while the one before it is scanned. An error is left
     /// to the scan of that block.
     fn prefetch_step(&self, step: &Step) {

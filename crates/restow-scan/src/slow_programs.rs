@@ -33,6 +33,7 @@ impl BlockScan<'_> {
                 return Ok(Some(position));
             }
             let row_count = self.columns.get_zone_rows(index).len();
+            let first_row = page.row_index.unwrap_or(0);
             let mut zones = vec![self.create_zone(index, position)];
             self.columns.release_chunks(index);
             self.apply_predicates(&mut zones)?;
@@ -50,6 +51,7 @@ impl BlockScan<'_> {
                     start = slice.end;
                     if start < rows.len() && page.is_full() {
                         page.row_index = Some(rows[start]);
+                        page.statistics.rows_scanned += u64::from(rows[start] - first_row);
                         return Ok(Some(position));
                     }
                 }
@@ -57,7 +59,7 @@ impl BlockScan<'_> {
             page.row_index = Some(0);
             has_advanced = true;
             page.statistics.zones_read += 1;
-            page.statistics.rows_scanned += row_count as u64;
+            page.statistics.rows_scanned += (row_count as u64).saturating_sub(first_row.into());
         }
         Ok(None)
     }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_sandbox::Program;
 use restow_scan::{ScanPlan, ScanSummary};
-use restow_types::{Error, ErrorKind};
+use restow_types::{Error, ErrorKind, OperatorMetrics};
 use serde::{Deserialize, Serialize};
 
 /// The cluster, as far as the plan of a large query depends on it.
@@ -75,4 +75,8 @@ pub struct StageStatistics {
     pub row_count: u64,
     pub byte_count: u64,
     pub spilled_bytes: u64,
+    /// Those of its operators, parents first.
+    pub operators: Vec<OperatorMetrics>,
+    /// That of the task with the most.
+    pub peak_memory_bytes: u64,
 }

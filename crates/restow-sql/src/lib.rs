@@ -36,6 +36,7 @@ mod work_limits;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Instant;
 
 use arrow::array::{ArrayRef, RecordBatch, StringArray};
@@ -242,11 +243,16 @@ async fn explain_query(query: &Query, analyze: bool, context: &Arc<QueryContext>
             (None, table) => general::plan_query(query, context, table).await?.describe_plan(),
         });
     }
+    context.is_analyzed.store(true, Ordering::Relaxed);
     let started_at = Instant::now();
     let (plan, batches) = start_query(query, context, None).await?;
     let row_count = batches.try_fold(0, |count, batch| future::ok(count + batch.num_rows())).await?;
+    let peak_bytes = context.limits.get_memory().get_peak_bytes();
     let mut lines = plan.describe_plan();
-    lines.push(format!("Result: rows_returned={row_count} elapsed={:.1?}", started_at.elapsed()));
+    lines.push(format!(
+        "Result: rows_returned={row_count} peak_memory_bytes={peak_bytes} elapsed={:.1?}",
+        started_at.elapsed()
+    ));
     Ok(lines)
 }
 

@@ -1,6 +1,6 @@
 //! The state that the scans of one statement share.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use chrono::{DateTime, Utc};
@@ -24,6 +24,8 @@ pub(crate) struct QueryContext {
     pub limits: Arc<WorkLimits>,
     /// The value of `now()`.
     pub started_at: DateTime<Utc>,
+    /// Whether the statement is an `EXPLAIN ANALYZE`.
+    pub is_analyzed: AtomicBool,
     /// Set before the general planner runs.
     statement: OnceLock<String>,
     version: OnceLock<TableVersion>,
@@ -58,6 +60,7 @@ impl QueryContext {
             database,
             options: options.clone(),
             started_at,
+            is_analyzed: AtomicBool::new(false),
             statement: OnceLock::new(),
             version: OnceLock::new(),
             insertion: OnceLock::new(),

@@ -48,7 +48,7 @@ pub use record::{
     Record, STORAGE_FORMAT_VERSION, check_record_version, deserialize_record, serialize_record,
 };
 pub use row_id_set::RowIdSet;
-pub use scan_page::{PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
+pub use scan_page::{OperatorMetrics, PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
 pub use schema::{
     Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit, get_nanoseconds_per_unit,
 };

@@ -116,3 +116,19 @@ impl AddAssign for ScanStatistics {
         self.covering_indexes_used += other.covering_indexes_used;
     }
 }
+
+/// What one operator of a query has yielded, and its own time on all threads, without that of its inputs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorMetrics {
+    pub time: Duration,
+    pub row_count: u64,
+    pub byte_count: u64,
+}
+
+impl AddAssign for OperatorMetrics {
+    fn add_assign(&mut self, other: Self) {
+        self.time += other.time;
+        self.row_count += other.row_count;
+        self.byte_count += other.byte_count;
+    }
+}

@@ -142,6 +142,7 @@ impl Load {
         create_workers("burst", 1).for_each(|worker| _ = workers.spawn(queries::run_bursts(worker)));
         create_workers("scan", 1)
             .for_each(|worker| _ = workers.spawn(queries::run_unoptimized_queries(worker)));
+        create_workers("exchange", 1).for_each(|worker| _ = workers.spawn(queries::run_exchanges(worker)));
         create_workers("slow-scan", 2).for_each(|worker| _ = workers.spawn(queries::run_slow_scans(worker)));
         create_workers("reorganize", 2)
             .for_each(|worker| _ = workers.spawn(reorganizations::run_reorganizations(worker)));

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use futures::future::join_all;
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use restow_client::{SqlOptions, SqlResult};
+use restow_client::{ExchangePolicy, SqlOptions, SqlResult};
 use restow_testkit::history::{
     Answer, Filter, KEY_COUNT, NULL_CELL, Output, Query, Reply, Request, Row, TOP_ROW_COUNT, hash_cells,
     hash_text,
@@ -22,6 +22,7 @@ use super::load::{REQUEST_TIMEOUT, Worker};
 const FILTER_COUNT_PER_KIND: usize = 5;
 const MEAN_INTERACTIVE_INTERVAL_MS: u64 = 40;
 const MEAN_UNOPTIMIZED_INTERVAL_MS: u64 = 300;
+const MEAN_EXCHANGE_INTERVAL_MS: u64 = 500;
 const MEAN_SLOW_SCAN_INTERVAL_MS: u64 = 1000;
 const MEAN_VERSION_READ_INTERVAL_MS: u64 = 400;
 const MEAN_BURST_INTERVAL_MS: u64 = 10_000;
@@ -98,6 +99,12 @@ fn format_sql(table: &str, query: &Query) -> String {
                 "SELECT category, count(*), sum(position), sum(x), max(value) FROM {source} GROUP BY category"
             )
         }
+        // A duplicated or a missing row changes the ranks, and so the rows that the join pairs.
+        Output::StagedGroups => format!(
+            "WITH ranked AS (SELECT *, row_number() OVER (PARTITION BY batch) AS rank FROM {source}) \
+             SELECT a.category, count(*), sum(b.position), sum(a.x), max(b.value) FROM ranked a \
+             FULL JOIN ranked b ON a.batch = b.batch AND a.rank = b.rank GROUP BY 1"
+        ),
         Output::Top => format!("SELECT value FROM {source} ORDER BY value DESC LIMIT {TOP_ROW_COUNT}"),
     }
 }
@@ -161,6 +168,7 @@ impl Worker {
             self.load.add_coverage("answers from global indexes", (summary.partitions_scanned > 0).into());
             let uses_both_paths = summary.partitions_scanned > 0 && summary.containers_scanned > 0;
             self.load.add_coverage("answers from partitions and containers", uses_both_paths.into());
+            self.load.add_coverage("answers from exchanges", (summary.exchange_task_count > 0).into());
             self.load.add_coverage("hedged pages", summary.hedged_request_count);
             Ok(Reply::Answered { version: get_version(&result)?, answer, row_id_checksum: row_ids.checksum })
         };
@@ -245,6 +253,16 @@ pub(super) async fn run_unoptimized_queries(mut worker: Worker) {
         let (no_pushdown, no_index) =
             [(true, false), (false, true), (true, true)][worker.random.random_range(0..3)];
         let query = Query { no_pushdown, no_index, ..worker.choose_query() };
+        _ = worker.run_query(query, REQUEST_TIMEOUT, Duration::ZERO).await;
+    }
+}
+
+/// Runs groupings, windows and joins on the nodes, however small they are.
+pub(super) async fn run_exchanges(mut worker: Worker) {
+    worker.client = worker.client.with_exchange_policy(ExchangePolicy::Always);
+    while worker.wait_for_next_request(MEAN_EXCHANGE_INTERVAL_MS).await {
+        let output = if worker.random.random_bool(0.5) { Output::Groups } else { Output::StagedGroups };
+        let query = Query { output, ..worker.choose_query() };
         _ = worker.run_query(query, REQUEST_TIMEOUT, Duration::ZERO).await;
     }
 }

@@ -22,6 +22,7 @@ async fn history_is_clean_under_faults() {
     for path in [
         "versions from relays",
         "answers from global indexes",
+        "answers from exchanges",
         "changes of partitions",
         "verified partition copies",
         "rounds of racing statements",

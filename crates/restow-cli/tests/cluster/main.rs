@@ -5,6 +5,7 @@ mod availability;
 mod catalog;
 mod cluster_command;
 mod collection_safety;
+mod exchanges;
 mod failover;
 mod faults;
 mod global_index;

@@ -3,7 +3,8 @@
 //! Each unfinished task is in exactly one queued or running request. A page's rows and its cursors arrive
 //! together or not at all, so repeating a failed request on another replica gives no duplicate and no gap.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::{Duration, Instant};
@@ -26,6 +27,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use super::container_pruning::select_containers;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::throttle::ScanSlot;
+use super::work_admission::{ScanWork, WorkAdmission};
 use super::{ExchangePolicy, ScanSummary};
 use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, TableRoutes};
 
@@ -46,6 +48,11 @@ const MAX_STRIPE_COUNT: u32 = 64;
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
 /// A grouping starts again on the nodes once its pages and their plans have this size, unless it is half done.
 const MIN_EXCHANGED_BYTES: u64 = 4 << 20;
+/// The first pages of a filtered scan of a few containers may have found all its rows, so its cost is taken to be at most
+/// this many times theirs.
+const MAX_NARROW_EXTRAPOLATION: f64 = 64.0;
+/// The CPU time of fewer rows is mostly that of starting the scan.
+const MIN_EXTRAPOLATED_ROWS: u64 = 256;
 
 /// Pages that a process filters itself because nodes are busy. Its cores may be those of the nodes.
 static FALLBACK_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(get_core_count().div_ceil(4)));
@@ -82,17 +89,20 @@ pub(super) struct ScanDriver {
     service_time: Duration,
     /// The rows of the containers, until the page that samples them has arrived.
     sampled_row_count: Option<u64>,
-    /// `None` unless the nodes may still take over the merge of the groups.
-    merge_progress: Option<MergeProgress>,
+    progress: ScanProgress,
+    /// The bytes of the pages and their plans. `None` unless the nodes may still take over the merge of the groups.
+    merged_byte_count: Option<u64>,
     /// The result, once they have.
     exchanged_batches: Option<BatchStream>,
+    /// `None` once the scan is admitted.
+    admission: Option<WorkAdmission>,
     pub summary: Arc<Mutex<ScanSummary>>,
 }
 
-/// What merging the groups in this process has cost, and how far it has got.
+/// How far an aggregation has got.
 #[derive(Default)]
-struct MergeProgress {
-    byte_count: u64,
+struct ScanProgress {
+    cpu_time: Duration,
     total_row_count: u64,
     /// The rows of the finished tasks, pruned ones included.
     finished_row_count: u64,
@@ -118,7 +128,9 @@ impl ScanDriver {
             output: VecDeque::new(),
             service_time: Duration::ZERO,
             sampled_row_count: None,
-            merge_progress: None,
+            progress: ScanProgress::default(),
+            merged_byte_count: None,
+            admission: None,
             exchanged_batches: None,
             summary: Arc::default(),
         })
@@ -186,17 +198,20 @@ impl ScanDriver {
             None => Some(select_containers(&self.reader.view, &self.reader.compiled)),
         };
         let Some(tasks) = tasks else { return Ok(()) };
-        let PageReader { view, compiled, is_local, .. } = &*self.reader;
-        if !is_local && tasks.len() < LONG_SCAN_PARALLELISM && compiled.reads_most_rows() {
+        let PageReader { client, view, compiled, is_local, .. } = &*self.reader;
+        // In an overload, whole first pages of the rejected scans would take much of the nodes' time.
+        let needs_sample =
+            || tasks.len() < LONG_SCAN_PARALLELISM || client.shared.scan_resources.last_rejection.is_recent();
+        if !is_local && compiled.reads_most_rows() && needs_sample() {
             let row_counts = tasks.iter().map(|task| view.get_entry(task).publication.statistics.row_count);
             self.sampled_row_count = Some(row_counts.sum()).filter(|count| *count >= MIN_SAMPLED_SCAN_ROWS);
         }
-        if !is_local
-            && compiled.has_partial_groups()
-            && self.reader.client.exchange_policy != ExchangePolicy::Never
-        {
-            let total_row_count = tasks.iter().map(|task| view.get_row_count(view.get_entry(task))).sum();
-            self.merge_progress = Some(MergeProgress { total_row_count, ..MergeProgress::default() });
+        if !is_local && compiled.is_aggregation() {
+            let may_exchange = self.reader.client.exchange_policy != ExchangePolicy::Never;
+            self.merged_byte_count = (may_exchange && compiled.has_partial_groups()).then_some(0);
+            self.progress.total_row_count =
+                tasks.iter().map(|task| view.get_row_count(view.get_entry(task))).sum();
+            self.admission = self.reader.client.get_deadline().map(|_| WorkAdmission::default());
         }
         let mut summary = self.summary.lock();
         summary.containers_scanned = tasks.len() as u64;
@@ -260,16 +275,44 @@ impl ScanDriver {
         Ok(self.output.pop_front())
     }
 
+    fn count_done_rows(&self) -> u64 {
+        self.progress.finished_row_count.max(self.summary.lock().scan.rows_scanned)
+    }
+
     fn is_exchange_due(&self) -> bool {
-        let Some(progress) = &self.merge_progress else { return false };
-        let count_done_rows = || progress.finished_row_count.max(self.summary.lock().scan.rows_scanned);
+        let Some(byte_count) = self.merged_byte_count else { return false };
         self.reader.client.exchange_policy == ExchangePolicy::Always
-            || progress.byte_count >= MIN_EXCHANGED_BYTES && count_done_rows() <= progress.total_row_count / 2
+            || byte_count >= MIN_EXCHANGED_BYTES
+                && self.count_done_rows() <= self.progress.total_row_count / 2
+    }
+
+    /// Decides on a scan that has just proved long, before its pages enter the nodes' queues for long scans.
+    fn admit_long_scan(&mut self) -> Result<()> {
+        let Some(admission) = self.admission.take().filter(WorkAdmission::is_contended) else {
+            return Ok(());
+        };
+        let PageReader { client, view, compiled, .. } = &*self.reader;
+        let Some(deadline) = client.get_deadline() else { return Ok(()) };
+        let tasks = select_containers(view, compiled);
+        let nodes: HashSet<_> = tasks.iter().flat_map(|task| view.get_entry(task).replicas.iter()).collect();
+        let done_row_count = self.count_done_rows();
+        let mut factor =
+            self.progress.total_row_count.saturating_sub(done_row_count) as f64 / done_row_count as f64;
+        if tasks.len() < LONG_SCAN_PARALLELISM && !compiled.reads_most_rows() {
+            factor = factor.min(MAX_NARROW_EXTRAPOLATION);
+        }
+        let work = ScanWork {
+            cpu_time: self.progress.cpu_time.mul_f64(factor),
+            node_count: nodes.len().max(1),
+            request_count: LONG_SCAN_PARALLELISM,
+        };
+        let result = admission.check_work(&work, deadline.saturating_duration_since(Instant::now()));
+        result.inspect_err(|_| client.shared.scan_resources.last_rejection.record_rejection())
     }
 
     /// Returns false if the exchange has failed. The pages then continue where they were.
     async fn start_exchange(&mut self) -> Result<bool> {
-        self.merge_progress = None;
+        self.merged_byte_count = None;
         self.summary.lock().is_exchanged = true;
         self.exchanged_batches = self.reader.aggregate_on_nodes(&self.summary).await?;
         self.retry_deadline = self.reader.client.get_call_deadline();
@@ -341,9 +384,9 @@ impl ScanDriver {
         for (task, outcome) in tasks.into_iter().zip(page.response.outcomes) {
             match outcome {
                 Ok(None) => {
-                    if let Some(progress) = &mut self.merge_progress {
+                    if self.progress.total_row_count > 0 {
                         let view = &self.reader.view;
-                        progress.finished_row_count +=
+                        self.progress.finished_row_count +=
                             view.get_row_count(view.get_entry(&task)) / u64::from(task.stripe.count);
                     }
                 }
@@ -356,6 +399,7 @@ impl ScanDriver {
             }
         }
         self.service_time += page.response.service_time;
+        self.progress.cpu_time += page.response.service_time;
         {
             let mut summary = self.summary.lock();
             summary.scan += page.response.statistics;
@@ -363,8 +407,8 @@ impl ScanDriver {
             summary.hedged_request_count += u64::from(page.is_hedged);
             summary.retry_count += u64::from(!rejected_tasks.is_empty());
         }
-        if let Some(progress) = &mut self.merge_progress {
-            progress.byte_count +=
+        if let Some(byte_count) = &mut self.merged_byte_count {
+            *byte_count +=
                 (self.reader.plan.len() + page.batches.iter().map(measure_batch).sum::<usize>()) as u64;
         }
         if let Some(merger) = &mut self.merger {
@@ -387,6 +431,13 @@ impl ScanDriver {
             }
             if may_divide || estimate >= LONG_SCAN_SERVICE_TIME {
                 part_count = estimate.div_duration_f64(MIN_PART_DURATION) as usize;
+            }
+        }
+        if let Some(admission) = self.admission.as_mut().filter(|_| !unfinished_tasks.is_empty()) {
+            admission.record_load(page.response.load.long_scans);
+            if self.service_time >= LONG_SCAN_SERVICE_TIME && self.count_done_rows() >= MIN_EXTRAPOLATED_ROWS
+            {
+                self.admit_long_scan()?;
             }
         }
         self.continue_tasks(unfinished_tasks, part_count)
@@ -467,6 +518,9 @@ impl ScanDriver {
             }
         }
         let max_task_count = if *is_local { 1 } else { MAX_SCAN_TASKS };
+        let keeps_replicas = !is_local
+            && self.reader.compiled.prefers_same_replicas()
+            && self.summary.lock().containers_scanned >= LONG_SCAN_PARALLELISM as u64;
         let mut requests: Vec<PageRequest> = Vec::new();
         for task in tasks {
             let replicas = get_replicas(&task);
@@ -482,6 +536,9 @@ impl ScanDriver {
                 self.queued_requests.push_back(PageRequest { node, route, tasks: vec![task], retry, delay });
                 continue;
             }
+            let usual_replica =
+                keeps_replicas.then(|| self.find_usual_replica(&task, replicas, &retry)).flatten();
+            let replicas = usual_replica.as_ref().map_or(replicas, std::slice::from_ref);
             let candidates =
                 requests.iter().enumerate().filter(|(_, request)| replicas.contains(&request.node));
             let index = match candidates.min_by_key(|(_, request)| request.tasks.len()) {
@@ -507,6 +564,19 @@ impl ScanDriver {
         }
         self.queued_requests.extend(requests);
         Ok(())
+    }
+
+    /// Returns the replica that every client asks for a cached aggregate of the container, unless it has failed.
+    fn find_usual_replica(&self, task: &ScanTask, replicas: &[NodeId], retry: &RetryState) -> Option<NodeId> {
+        let compute_rank = |node: &NodeId| {
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((task.manifest.container, node))
+        };
+        let pool = self.reader.client.get_pool();
+        replicas
+            .iter()
+            .copied()
+            .min_by_key(compute_rank)
+            .filter(|node| !retry.has_failed(*node) && !pool.is_suspected(*node))
     }
 
     /// A node's load does not include the requests that this scan has yet to send, which would otherwise all go to it.

@@ -11,6 +11,7 @@ mod replica_choice;
 mod replica_lookup;
 mod table_view;
 mod throttle;
+mod work_admission;
 
 use std::pin::Pin;
 use std::sync::{Arc, LazyLock};
@@ -74,6 +75,7 @@ pub(crate) struct ScanResources {
     cache: LazyLock<ScanCache>,
     manifests: LazyLock<Cache<ContentHash, Arc<Manifest>>>,
     replica_searches: ReplicaSearches,
+    last_rejection: work_admission::LastRejection,
 }
 
 impl ScanResources {
@@ -82,6 +84,7 @@ impl ScanResources {
             throttle: Throttle::new(config.throttle),
             index_fallback: Arc::new(Semaphore::new(1)),
             replica_searches: ReplicaSearches::default(),
+            last_rejection: Default::default(),
             cache: LazyLock::new(|| {
                 ScanCache::new(Arc::new(
                     BlockCache::new(METADATA_CACHE_BYTES).with_chunk_cache(CHUNK_CACHE_BYTES),

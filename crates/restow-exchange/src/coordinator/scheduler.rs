@@ -275,6 +275,10 @@ impl Scheduler {
         statistics.row_count += report.row_count;
         statistics.byte_count += report.encoded_bytes;
         statistics.spilled_bytes += report.spilled_bytes;
+        statistics.peak_memory_bytes = statistics.peak_memory_bytes.max(report.peak_memory_bytes);
+        let operator_count = statistics.operators.len().max(report.operators.len());
+        statistics.operators.resize(operator_count, Default::default());
+        statistics.operators.iter_mut().zip(report.operators).for_each(|(total, metrics)| *total += metrics);
 
         let StageState { units, tasks } = &mut self.states[index];
         let units = units.as_mut().expect("a stage that has run has units");

@@ -100,6 +100,8 @@ pub(super) async fn run_task(
         report.spilled_bytes += part.spilled_bytes;
     }
     report.statistics = *task.statistics.lock();
+    report.operators = task.limits.get_operator_metrics();
+    report.peak_memory_bytes = task.limits.get_peak_bytes() as u64;
     task.exchange.outputs.lock().insert(task.request.task, Arc::new(Output::new(chunks)));
     Ok(TaskOutcome::Finished(report))
 }

@@ -3,13 +3,17 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use restow_protocol::messages::query::LONG_SCAN_SERVICE_TIME;
+use parking_lot::Mutex;
+use restow_protocol::messages::query::{LONG_SCAN_SERVICE_TIME, LongScanLoad};
 use restow_protocol::{ClusterConfig, is_connection_thread};
 use restow_scheduler::{AdmissionConfig, Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count};
 use restow_types::{Error, NodeId, Result};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::process::memory::count_nodes_on_host;
+
+/// The weight of the earlier pages in [`ScanPools::long_page_times`].
+const LONG_PAGE_DECAY: f64 = 63.0 / 64.0;
 
 pub(super) struct ScanPools {
     config: AdmissionConfig,
@@ -18,6 +22,8 @@ pub(super) struct ScanPools {
     light: WorkerPool,
     interactive: WorkerPool,
     long: WorkerPool,
+    /// Decaying sums of the CPU time and the wall time of its pages.
+    long_page_times: Mutex<(Duration, Duration)>,
     /// Separate, because these threads wait for other nodes on a cache miss.
     read_cache: WorkerPool,
     /// For pages that run on their connection's own thread.
@@ -40,6 +46,7 @@ impl ScanPools {
             light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4) + 1),
             interactive: WorkerPool::new("scan", Priority::Low, thread_count),
             long: WorkerPool::new("long scan", Priority::Background, thread_count),
+            long_page_times: Mutex::default(),
             read_cache: WorkerPool::new("read cache scan", Priority::Low, thread_count),
             config,
             inline_permits: Semaphore::new(thread_count),
@@ -50,6 +57,22 @@ impl ScanPools {
     /// Returns how long the node would need for its waiting short queries.
     pub fn estimate_queue_delay(&self) -> Duration {
         self.interactive.estimate_total_delay() + self.read_cache.estimate_total_delay()
+    }
+
+    pub fn record_long_page(&self, cpu_time: Duration, wall_time: Duration) {
+        let mut sums = self.long_page_times.lock();
+        *sums = (sums.0.mul_f64(LONG_PAGE_DECAY) + cpu_time, sums.1.mul_f64(LONG_PAGE_DECAY) + wall_time);
+    }
+
+    pub fn get_long_scan_load(&self, owner: &Owner) -> Option<LongScanLoad> {
+        let jobs = self.long.get_backlog(owner).jobs;
+        let thread_count = self.long.get_max_thread_count();
+        let (cpu_time, wall_time) = (jobs.total >= thread_count).then(|| *self.long_page_times.lock())?;
+        (!cpu_time.is_zero()).then(|| LongScanLoad {
+            core_count: thread_count as f32 * cpu_time.div_duration_f32(wall_time).min(1.0),
+            flow_count: (jobs.user_count * jobs.connection_count) as u32,
+            connection_page_count: jobs.of_connection as u32,
+        })
     }
 
     pub fn count_waiting_pages(&self) -> usize {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use restow_advisor::global::FanOutPage;
 use restow_format::BlockStore;
 use restow_protocol::messages::query::{
-    MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
+    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
 };
 use restow_protocol::page_payload::encode_batches;
 use restow_protocol::{Authenticated, Caller};
@@ -37,7 +37,8 @@ impl QueryService {
         let table_log =
             request.assumed_version.and_then(|it| self.table_logs.read_log_at_version(request.table, it));
         let result = self.run_page(&caller, request, arrival_time).await;
-        let load = NodeLoad { queue_delay: self.scans.estimate_queue_delay(), is_hot };
+        let long_scans = self.scans.get_long_scan_load(&super::get_owner(&caller));
+        let load = NodeLoad { queue_delay: self.scans.estimate_queue_delay(), is_hot, long_scans };
         match result {
             Ok((response, payload)) => Ok((ScanPageResponse { load, table_log, ..response }, payload)),
             // As a response, a rejection carries the load, which tells the client where and when to retry.
@@ -105,6 +106,7 @@ impl QueryService {
         versions: &[Result<OpenVersion>],
     ) -> Result<(ScanPageResponse, Bytes)> {
         let start_cpu_time = read_thread_cpu_time();
+        let long_page_start = (request.service_time >= LONG_SCAN_SERVICE_TIME).then(Instant::now);
         let options = limit_page_options(
             &request.options,
             request.service_time,
@@ -145,6 +147,9 @@ impl QueryService {
             ..ScanPageResponse::default()
         };
         self.scans.record_page_duration(response.service_time);
+        if let Some(start_time) = long_page_start {
+            self.scans.record_long_page(response.service_time, start_time.elapsed());
+        }
         let record = FanOutPage {
             fan_out: request.fan_out,
             is_first_page: request.service_time.is_zero(),

@@ -252,6 +252,17 @@ impl Accumulator {
         Ok(Arc::new(results))
     }
 
+    /// Returns the result of each of `sums`. The accumulator sums integers or decimals, and has no group.
+    pub(super) fn finish_integer_sums(
+        &mut self,
+        sums: impl Iterator<Item = IntegerGroupSum>,
+    ) -> Result<ArrayRef> {
+        let sums = Vec::from_iter(sums);
+        let group_count = sums.len();
+        self.states = States::IntegerSums(sums);
+        self.take_results(group_count)
+    }
+
     /// Leaves out the 280 bytes of a float sum whose terms differ greatly in magnitude.
     pub fn get_memory_size(&self) -> usize {
         match &self.states {

@@ -8,6 +8,7 @@ mod few_groups;
 mod first_rows;
 mod float_split;
 mod float_sum;
+mod frames;
 mod group_cache;
 mod groups;
 mod hash_index;
@@ -28,6 +29,7 @@ use distinct::DistinctValues;
 pub use distinct::sort_by_bucket;
 pub use exchange::{PartialGroups, PartitionMerger, StreamSchema};
 use first_rows::FirstRowFilter;
+pub use frames::aggregate_frames;
 pub(crate) use groups::GroupTable;
 use keys::has_variable_width;
 use memoized_key::{MemoizedKey, find_memoized_slot};
@@ -315,6 +317,21 @@ impl Aggregator {
                 _ => build_array(accumulator.get_result_type(), [bound.as_ref()])?,
             };
             accumulator.merge(&states, Some(&[0]), 1)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the groups of another page. The aggregation counts no distinct values.
+    pub fn merge_columns(&mut self, aggregation: &Aggregation, columns: &[ArrayRef]) -> Result<()> {
+        self.aggregate_pending_rows(aggregation)?;
+        let (keys, states) = columns.split_at(aggregation.keys.len());
+        let group_indices = self.groups.add_rows(keys)?;
+        let group_count = self.groups.get_group_count();
+        for (state, other_states) in self.states.iter_mut().zip(states) {
+            let PartialState::Accumulator(accumulator, _) = state else {
+                return Err(Error::internal("a page cannot merge distinct values"));
+            };
+            accumulator.merge(other_states, group_indices.as_deref(), group_count)?;
         }
         Ok(())
     }

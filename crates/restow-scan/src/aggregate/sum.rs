@@ -50,7 +50,7 @@ pub(super) fn merge_states<T: GroupState>(
 }
 
 /// The sum is `low + carry * 2^128`, so no sum of up to 2^63 values overflows.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct IntegerGroupSum {
     low: i128,
     carry: i64,
@@ -59,7 +59,7 @@ pub(super) struct IntegerGroupSum {
 
 impl IntegerGroupSum {
     #[inline(always)]
-    fn add(&mut self, value: i128, count: u64) {
+    pub fn add(&mut self, value: i128, count: u64) {
         let has_overflowed;
         (self.low, has_overflowed) = self.low.overflowing_add(value);
         if has_overflowed {

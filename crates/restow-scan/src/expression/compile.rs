@@ -19,7 +19,7 @@ use super::lookup::LookupTable;
 use super::{ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction};
 use crate::aggregate::MAX_GROUP_KEY_COUNT;
 use crate::columns::{Slot, SlotTable};
-use crate::{MAX_VERTEX_COUNT, Region};
+use crate::{MAX_VERTEX_COUNT, PreparedRegion};
 
 /// The limits apply to a whole plan.
 const MAX_NODE_COUNT: usize = 4096;
@@ -73,7 +73,7 @@ pub(crate) enum Operation {
         width: i64,
         origin: i64,
     },
-    InRegion(Region),
+    InRegion(Arc<PreparedRegion>),
     /// `filter` is compiled on first use, so a client that pushes the scan down never compiles it.
     Program {
         program: Arc<Program>,
@@ -244,7 +244,7 @@ impl<'a> Compiler<'a> {
                 for Node { column_type, .. } in &operands {
                     check_operand(*column_type == ColumnType::Float64, "a region test", column_type)?;
                 }
-                Node::new_boolean(Operation::InRegion(region.clone()), operands)
+                Node::new_boolean(Operation::InRegion(region.prepare().into()), operands)
             }
             Expression::Program { program_index, arguments } => {
                 self.compile_call(*program_index, arguments)?

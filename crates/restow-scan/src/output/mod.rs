@@ -108,6 +108,24 @@ impl OutputBuffer {
         }
     }
 
+    /// Adds the groups of [`Self::into_groups`] of another buffer.
+    pub fn merge_groups(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        match (&self.plan.kind, &mut self.aggregator) {
+            (OutputKind::Aggregates(aggregation), Some(aggregator)) => {
+                aggregator.merge_columns(aggregation, columns)
+            }
+            _ => Err(Error::internal("the output has no groups")),
+        }
+    }
+
+    /// Returns the keys and then the states of an aggregation.
+    pub fn into_groups(self) -> Result<Vec<ArrayRef>> {
+        match (&self.plan.kind, self.aggregator) {
+            (OutputKind::Aggregates(aggregation), Some(aggregator)) => aggregator.into_columns(aggregation),
+            _ => Err(Error::internal("the output has no groups")),
+        }
+    }
+
     fn finish_batch(&mut self) -> Result<()> {
         let row_count = self.pending_rows.get_row_count();
         if row_count > 0 {

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF,
     ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
-use restow_scan::{EARTH_RADIUS_M, Point, Region};
+use restow_scan::{EARTH_RADIUS_M, Point, PreparedRegion, Region};
 
 use super::functions::{WIDEN_REAL, call_function, widen_real};
 use super::polygon::parse_polygon;
@@ -39,9 +39,10 @@ struct GeographyFunction {
     signature: Signature,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug)]
 struct RegionTest {
     region: Region,
+    prepared: PreparedRegion,
     signature: Signature,
 }
 
@@ -160,7 +161,11 @@ pub(super) fn expand_geography_call(
     };
     let coordinates = [lon, lat].map(convert_coordinate).to_vec();
     let ranges = Bounds::for_region(&region).create_predicate(lon, lat, function.is_condition);
-    let test = ScalarUDF::from(RegionTest { region, signature: Signature::any(2, Volatility::Immutable) });
+    let test = ScalarUDF::from(RegionTest {
+        prepared: region.prepare(),
+        region,
+        signature: Signature::any(2, Volatility::Immutable),
+    });
     Ok(Some(ranges.and(test.call(coordinates))))
 }
 
@@ -255,6 +260,12 @@ impl ScalarUDFImpl for GeographyFunction {
     }
 }
 
+impl PartialEq for RegionTest {
+    fn eq(&self, other: &Self) -> bool {
+        self.region == other.region
+    }
+}
+
 /// No coordinate of a region is NaN.
 impl Eq for RegionTest {}
 
@@ -279,7 +290,8 @@ impl ScalarUDFImpl for RegionTest {
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (lon, lat) = (call.args[0].to_array(call.number_rows)?, call.args[1].to_array(call.number_rows)?);
-        let verdicts = self.region.test_points(lon.as_primitive(), lat.as_primitive()).map_err(wrap_error)?;
+        let verdicts =
+            self.prepared.test_points(lon.as_primitive(), lat.as_primitive()).map_err(wrap_error)?;
         Ok(ColumnarValue::Array(Arc::new(verdicts)))
     }
 }

@@ -41,6 +41,7 @@ pub struct QueryMemory {
     scans: Mutex<Vec<Arc<Mutex<ScanSummary>>>>,
     /// The result of a function outlasts its reservation.
     largest_allocation_bytes: AtomicUsize,
+    peak_reserved_bytes: AtomicUsize,
     cancellation: OnceLock<Error>,
 }
 
@@ -69,6 +70,7 @@ impl QueryMemory {
             shared,
             scans: Mutex::default(),
             largest_allocation_bytes: AtomicUsize::new(0),
+            peak_reserved_bytes: AtomicUsize::new(0),
             cancellation: OnceLock::new(),
         }
     }
@@ -85,6 +87,11 @@ impl QueryMemory {
 
     pub(crate) fn check_cancellation(&self) -> Result<(), Error> {
         self.cancellation.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Returns the most that the query's operators have reserved at one time.
+    pub(crate) fn get_peak_bytes(&self) -> usize {
+        self.peak_reserved_bytes.load(Ordering::Relaxed)
     }
 
     pub(crate) fn get_limit_bytes(&self) -> usize {
@@ -172,6 +179,7 @@ impl MemoryPool for QueryMemory {
             );
         }
         self.shared.reserved_bytes.fetch_add(additional, Ordering::Relaxed);
+        self.peak_reserved_bytes.fetch_max(own_bytes, Ordering::Relaxed);
         Ok(())
     }
 

@@ -45,6 +45,7 @@ mod nested_extreme;
 mod node_functions;
 mod null_safe_joins;
 mod number_origins;
+mod operator_metrics;
 mod optimizer;
 mod ordered_merge;
 mod ordinal;
@@ -54,6 +55,7 @@ mod parallel;
 mod percentile_cont;
 mod physical;
 mod placeholders;
+mod plan_text;
 mod planner_hooks;
 mod polygon;
 mod predicate;
@@ -83,6 +85,7 @@ mod zoned_frames;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
@@ -91,7 +94,7 @@ use arrow::error::ArrowError;
 use datafusion::common::{DFSchema, DataFusionError};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::{ExecutionPlan, displayable};
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Query, Statement};
 use futures::StreamExt;
@@ -104,14 +107,13 @@ pub(crate) use self::node_functions::describe_definition;
 pub use self::node_functions::install_scan_functions;
 use self::number_origins::Origin;
 use self::optimizer::OptimizerState;
+use self::plan_text::describe_operators;
 pub use self::predicate::parse_predicate;
 pub(crate) use self::reusable::ReusablePlan;
-use self::scan_exec::ScanExec;
 use self::session::{Catalog, SESSION};
 use self::stages::{DistributablePlan, SubplanLog};
 pub use self::stages::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
 use self::subplans::SubplanRunner;
-use super::explain::describe_scan;
 use super::query::{QueryContext, QueryTable};
 use crate::BatchStream;
 
@@ -158,7 +160,7 @@ async fn create_plan(
         push_down_query(query, &resolved, context, subplan_log.clone()).await?;
     let distributable =
         subplan_log.and_then(|log| DistributablePlan::new(&plan, context, &resolved.tables, log));
-    let root = create_physical_plan(plan).await.map_err(convert_planning_error)?;
+    let root = create_root(plan, context).await.map_err(convert_planning_error)?;
     Ok(GeneralPlan {
         schema,
         origins,
@@ -327,18 +329,17 @@ fn execute_in_context(
     Ok(batches.map_err(convert_execution_error)?.map(|batch| batch.map_err(convert_execution_error)).boxed())
 }
 
-fn describe_operators(root: &Arc<dyn ExecutionPlan>) -> Vec<String> {
-    let mut lines = Vec::new();
-    let mut pending = vec![(root, String::new())];
-    while let Some((node, indentation)) = pending.pop() {
-        let description = match node.downcast_ref::<ScanExec>() {
-            Some(exec) => describe_scan(exec.get_scan()),
-            None => vec![displayable(node.as_ref()).one_line().to_string().trim_end().to_owned()],
-        };
-        lines.extend(description.iter().map(|line| format!("{indentation}{line}")));
-        pending.extend(node.children().into_iter().rev().map(|child| (child, format!("{indentation}  "))));
+/// Like [`create_physical_plan`], and measures the operators of an `EXPLAIN ANALYZE`.
+async fn create_root(
+    plan: LogicalPlan,
+    context: &QueryContext,
+) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+    let root = create_physical_plan(plan).await?;
+    if context.is_analyzed.load(Ordering::Relaxed) {
+        operator_metrics::measure_operators(root)
+    } else {
+        Ok(root)
     }
-    lines
 }
 
 impl GeneralPlan {

@@ -127,6 +127,8 @@ pub enum Output {
     UnionCount,
     /// `category, count(*), sum(position), sum(x), max(value)` for each category.
     Groups,
+    /// The same as `Groups`, from a window, a join and two groupings.
+    StagedGroups,
     /// The [`TOP_ROW_COUNT`] greatest `value`s, each followed by its index in the result.
     Top,
 }
@@ -196,10 +198,12 @@ impl ExpectedAnswers {
             Output::Keys => self.keys,
             Output::Count => Answer::from_rows([[self.rows.row_count]]),
             Output::UnionCount => Answer::from_rows([[2 * self.rows.row_count]]),
-            Output::Groups => Answer::from_rows((0..).zip(&self.groups).filter_map(|(category, group)| {
-                let Group { row_count, position_sum, x_sum, max_value } = *group;
-                Some([category, row_count, position_sum as u64, x_sum.to_bits(), max_value? as u64])
-            })),
+            Output::Groups | Output::StagedGroups => {
+                Answer::from_rows((0..).zip(&self.groups).filter_map(|(category, group)| {
+                    let Group { row_count, position_sum, x_sum, max_value } = *group;
+                    Some([category, row_count, position_sum as u64, x_sum.to_bits(), max_value? as u64])
+                }))
+            }
             Output::Top => {
                 Answer::from_rows((0..).zip(&self.top_values).map(|(index, value)| [*value as u64, index]))
             }

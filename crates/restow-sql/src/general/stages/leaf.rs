@@ -9,7 +9,7 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{DFSchemaRef, Result, Statistics, TableReference, internal_datafusion_err};
-use datafusion::datasource::{DefaultTableSource, provider_as_source};
+use datafusion::datasource::provider_as_source;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableType};
 use datafusion::physical_expr::{EquivalenceProperties, Partitioning, PhysicalExpr};
@@ -51,11 +51,6 @@ pub(super) struct LeafStreams(Mutex<Vec<Option<BatchStream>>>);
 pub(in crate::general) struct LeafExec {
     leaf: Leaf,
     properties: Arc<PlanProperties>,
-}
-
-pub(super) fn find_leaf(plan: &LogicalPlan) -> Option<&Leaf> {
-    let LogicalPlan::TableScan(node) = plan else { return None };
-    node.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
 }
 
 impl LeafStreams {
@@ -113,6 +108,10 @@ impl TableProvider for Leaf {
 }
 
 impl LeafExec {
+    pub fn is_scan(&self) -> bool {
+        self.leaf.source_stage.is_none()
+    }
+
     /// Returns the number of rows that the client has received for this leaf, or `None` on a node.
     pub fn get_received_row_count(&self) -> Option<u64> {
         self.leaf.source_statistics.as_ref().map(|statistics| statistics.lock().row_count)

@@ -20,7 +20,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{Either, select, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_scan::{ScanOutput, ScanSummary};
 use restow_types::{Error, Result};
@@ -32,15 +32,13 @@ pub(super) use self::order_column::is_order_column;
 pub(super) use self::recording::SubplanLog;
 use self::split::{SplitPlan, split_plan};
 pub use self::worker::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
+use super::plan_text::{describe_operators, describe_stage_operators};
 use super::provider::ScanProvider;
-use super::session::create_task_context;
-use super::{
-    convert_execution_error, create_physical_plan, describe_operators, execute_in_context, get_output_type,
-};
+use super::session::{SESSION, create_task_context};
+use super::{convert_execution_error, create_root, execute_in_context, finish_stage_plan, get_output_type};
 use crate::exchange::{
     ExchangeJob, ExchangeOptions, StageDescription, StageInput, StageScan, StageStatistics,
 };
-use crate::explain::describe_scan;
 use crate::query::{QueryContext, QueryTable};
 use crate::{BatchStream, stack};
 
@@ -119,25 +117,30 @@ impl Stage {
             heading += &format!(", partitioned by {}", Vec::from_iter(names).join(", "));
         }
         let mut lines = vec![heading + ":"];
-        let StageStatistics { task_durations, row_count, byte_count, spilled_bytes } =
-            self.statistics.lock().clone();
+        let StageStatistics {
+            task_durations,
+            row_count,
+            byte_count,
+            spilled_bytes,
+            operators,
+            peak_memory_bytes,
+        } = self.statistics.lock().clone();
         if let Some(last) = task_durations.last() {
             lines.push(format!(
                 "  tasks={} median_task={:.1?} last_task={last:.1?} rows={row_count} bytes={byte_count} \
-                 spilled_bytes={spilled_bytes}",
+                 peak_memory_bytes={peak_memory_bytes} spilled_bytes={spilled_bytes}",
                 task_durations.len(),
                 task_durations[task_durations.len() / 2]
             ));
         }
-        let mut pending = vec![(&self.plan, "  ".to_owned())];
-        while let Some((node, indentation)) = pending.pop() {
-            let description = match leaf::find_leaf(node).map(|leaf| leaf.source_stage) {
-                Some(Some(stage)) => vec![format!("Stage {stage}")],
-                Some(None) => self.scan.iter().flat_map(|provider| describe_scan(&provider.scan)).collect(),
-                None => vec![node.display().to_string()],
-            };
-            lines.extend(description.iter().map(|line| format!("{indentation}{line}")));
-            pending.extend(node.inputs().into_iter().rev().map(|input| (input, format!("{indentation}  "))));
+        // It reads no input, so it waits for nothing. A node's plan of the stage is the same.
+        let plan_operators =
+            |plan| SESSION.query_planner().create_physical_plan(&plan, &*SESSION).now_or_never()?.ok();
+        if let Some(root) = finish_stage_plan(self.plan.clone()).ok().and_then(plan_operators) {
+            let scan = self.scan.as_ref().map(|provider| &provider.scan);
+            lines.extend(
+                describe_stage_operators(&root, scan, &operators).iter().map(|line| format!("  {line}")),
+            );
         }
         lines
     }
@@ -220,7 +223,8 @@ impl DistributablePlan {
         match result {
             Err(error) if ExchangeOptions::falls_back(self.options.is_forced, &error) => {
                 self.query.discard_scanned_rows(run_count);
-                let root = create_physical_plan(self.plan.clone()).await.map_err(convert_execution_error)?;
+                let root =
+                    create_root(self.plan.clone(), &self.query).await.map_err(convert_execution_error)?;
                 *self.replacement.lock() = Some(Replacement { stages: Vec::new(), root: root.clone() });
                 super::execute_plan(&root, memory)
             }
@@ -252,7 +256,7 @@ impl DistributablePlan {
             self.query.database.run_exchange(job)
         };
         let results = try_join_all(result_stages.iter().map(run_job)).await?;
-        let root = create_physical_plan(remainder).await.map_err(Error::internal)?;
+        let root = create_root(remainder, &self.query).await.map_err(Error::internal)?;
         *self.replacement.lock() = Some(Replacement { stages, root: root.clone() });
         let memory = self.query.limits.get_memory().clone();
         execute_in_context(&root, create_task_context(memory, LeafStreams::new(results)))

@@ -1,6 +1,7 @@
 //! Plans a recorded statement on a node, and runs the operators of its stages.
 
 use std::sync::Arc;
+use std::task::Poll;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -8,13 +9,15 @@ use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::logical_expr::LogicalPlan;
 use futures::{StreamExt, stream};
-use restow_types::{Error, Result};
+use parking_lot::Mutex;
+use restow_types::{Error, OperatorMetrics, Result};
 
 use super::leaf::LeafStreams;
 use super::recording::{ReplayedStatement, replay_statement};
 use super::split::split_plan;
 use super::{Stage, create_exchange_schema};
 use crate::general::floats::canonicalize_array;
+use crate::general::operator_metrics::{add_metrics, measure_operators};
 use crate::general::session::{SESSION, create_task_context};
 use crate::general::{
     convert_batch, convert_execution_error, execute_in_context, finish_stage_plan, push_down_query,
@@ -26,8 +29,11 @@ use crate::{BatchStream, QueryMemory, stack};
 /// It differs from the seeds of DataFusion's hash tables, which hold the rows of few partitions.
 const PARTITION_SEED: u64 = 0x5245_5354_4f57;
 
-/// The memory and the cancellation of one task.
-pub struct WorkerLimits(Arc<WorkLimits>);
+/// The memory, the cancellation and the metrics of one task.
+pub struct WorkerLimits {
+    limits: Arc<WorkLimits>,
+    operators: Arc<Mutex<Vec<OperatorMetrics>>>,
+}
 
 struct CancellationGuard(Arc<WorkLimits>);
 
@@ -67,18 +73,27 @@ pub fn compute_partitions(
 
 impl WorkerLimits {
     pub fn new(memory: QueryMemory) -> Self {
-        Self(WorkLimits::new(None, Some(Arc::new(memory))))
+        Self { limits: WorkLimits::new(None, Some(Arc::new(memory))), operators: Arc::default() }
+    }
+
+    /// Returns the sums over the finished runs of the stage.
+    pub fn get_operator_metrics(&self) -> Vec<OperatorMetrics> {
+        self.operators.lock().clone()
+    }
+
+    pub fn get_peak_bytes(&self) -> usize {
+        self.limits.get_memory().get_peak_bytes()
     }
 
     /// Dropping the result makes the task's running computations fail.
     pub fn create_cancellation_guard(&self) -> impl Drop + Send + use<> {
-        CancellationGuard(self.0.clone())
+        CancellationGuard(self.limits.clone())
     }
 
     /// Returns a function that sets the size of one reservation. Dropping it frees that memory.
     pub fn create_reservation(&self, name: &str) -> impl FnMut(usize) -> Result<()> + Send + use<> {
         let reservation =
-            MemoryConsumer::new(name).register(&(self.0.get_memory().clone() as Arc<dyn MemoryPool>));
+            MemoryConsumer::new(name).register(&(self.limits.get_memory().clone() as Arc<dyn MemoryPool>));
         move |byte_count| reservation.try_resize(byte_count).map_err(convert_execution_error)
     }
 }
@@ -92,7 +107,7 @@ impl Drop for CancellationGuard {
 impl WorkerPlan {
     /// `statement` is that of an [`crate::ExchangeJob`], and is not trusted.
     pub async fn new(statement: &[u8], limits: &WorkerLimits) -> Result<Self> {
-        let (text, parse_query) = replay_statement(statement, limits.0.get_memory().clone())?;
+        let (text, parse_query) = replay_statement(statement, limits.limits.get_memory().clone())?;
         let text: Arc<str> = text.into();
         let create_stages = async {
             let ReplayedStatement { query, context, subplan_log, fingerprints } = parse_query()?;
@@ -111,7 +126,7 @@ impl WorkerPlan {
             stages.iter().zip(fingerprints).map(create_operators).collect::<Result<_>>()
         };
         let stages =
-            stack::poll_with_stack(&text, limits.0.clone().poll_future(Box::pin(create_stages))).await;
+            stack::poll_with_stack(&text, limits.limits.clone().poll_future(Box::pin(create_stages))).await;
         // The client has planned the same statement, so no error is one of its input.
         stages
             .map(Self)
@@ -140,15 +155,20 @@ impl StageOperators {
 
     /// Runs the operators once, on one thread. `inputs` has one element for each of [`Self::input_schemas`].
     pub async fn execute(&self, inputs: Vec<BatchStream>, limits: &WorkerLimits) -> Result<BatchStream> {
-        let limits = limits.0.clone();
+        let (limits, totals) = (limits.limits.clone(), limits.operators.clone());
         let create_root =
             limits.clone().poll_future(SESSION.query_planner().create_physical_plan(&self.plan, &*SESSION));
         let root = stack::poll_with_stack(&self.statement, create_root).await.map_err(Error::internal)?;
+        let root = measure_operators(root).map_err(Error::internal)?;
         let context = create_task_context(limits.get_memory().clone(), LeafStreams::new(inputs));
         let mut batches = limits.call_function(|| execute_in_context(&root, context))?;
         let schema = self.schema.clone();
         let batches =
             stream::poll_fn(move |context| limits.call_function(|| batches.poll_next_unpin(context)));
-        Ok(batches.map(move |batch| convert_batch(&batch?, &schema)).boxed())
+        let record_metrics = stream::poll_fn(move |_| {
+            add_metrics(&root, &mut totals.lock());
+            Poll::Ready(None)
+        });
+        Ok(batches.map(move |batch| convert_batch(&batch?, &schema)).chain(record_metrics.fuse()).boxed())
     }
 }

@@ -10,7 +10,9 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{JoinType, NullEquality, Result};
-use datafusion::logical_expr::{Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort};
+use datafusion::logical_expr::{
+    AsOfJoin, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort,
+};
 use restow_scan::Expression;
 use restow_types::{ColumnType, Value};
 
@@ -50,7 +52,7 @@ struct JoinInputs<'a> {
 }
 
 /// Returns the rows that the scans of `plan` are expected to return, and the rows of their tables.
-fn estimate_row_counts(plan: &LogicalPlan) -> (u64, u64) {
+pub(super) fn estimate_row_counts(plan: &LogicalPlan) -> (u64, u64) {
     let counts = plan.inputs().into_iter().map(estimate_row_counts);
     let own_counts = ScanProvider::find_in_plan(plan)
         .map(|scan| (scan.estimate_row_count(), scan.scan.table.get_row_count()));
@@ -247,6 +249,28 @@ fn test_keys(inputs: Vec<Expression>, keys: &[ValueList]) -> Expression {
 }
 
 impl SubplanRunner<'_> {
+    /// Only the right rows that have the keys of a left row can match, as in a left join.
+    pub(super) async fn restrict_asof_input(&self, node: &AsOfJoin) -> Result<Option<LogicalPlan>> {
+        let AsOfJoin { left, right, on, join_constraint, .. } = node.clone();
+        let join = Join::try_new(
+            left,
+            right,
+            on,
+            None,
+            JoinType::Left,
+            join_constraint,
+            NullEquality::NullEqualsNothing,
+            false,
+        )?;
+        let Some(inputs) = JoinInputs::new(&join, false) else { return Ok(None) };
+        Ok(match self.push_small_input(inputs, false).await? {
+            Some(LogicalPlan::Join(Join { right, .. })) => {
+                Some(LogicalPlan::AsOfJoin(AsOfJoin { right, ..node.clone() }))
+            }
+            _ => None,
+        })
+    }
+
     pub(super) async fn rewrite_join(
         &self,
         join: &Join,
@@ -265,6 +289,17 @@ impl SubplanRunner<'_> {
         }) else {
             return Ok(None);
         };
+        self.push_small_input(inputs, is_order_needed).await
+    }
+
+    async fn push_small_input(
+        &self,
+        inputs: JoinInputs<'_>,
+        is_order_needed: bool,
+    ) -> Result<Option<LogicalPlan>> {
+        if RowSource::from_plan(inputs.large).is_none() {
+            return Ok(None);
+        }
         let Some(small_rows) =
             self.collect_plan(inputs.create_small_plan(is_order_needed)?, MAX_SMALL_ROW_COUNT).await?
         else {

@@ -6,6 +6,7 @@
 mod first_rows;
 mod join;
 mod percentile;
+mod ranges;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -164,6 +165,10 @@ impl<'a> SubplanRunner<'a> {
             let plan = plan.map_children(|input| Ok(Transformed::yes(inputs.next().unwrap_or(input))))?.data;
             let plan = plan.map_subqueries(|subquery| push_into_scans(subquery).map(Transformed::yes))?.data;
             let rewritten = match &plan {
+                LogicalPlan::Join(node) if node.on.is_empty() => {
+                    self.restrict_to_ranges(node).boxed().await?
+                }
+                LogicalPlan::AsOfJoin(node) => self.restrict_asof_input(node).boxed().await?,
                 LogicalPlan::Join(node) => self.rewrite_join(node, is_order_needed).boxed().await?,
                 LogicalPlan::Filter(node) => self.restrict_ranked_rows(node).boxed().await?,
                 LogicalPlan::Aggregate(node) if !is_order_needed && first_rows::selects_one_row(node) => {

@@ -47,9 +47,9 @@ pub(super) fn rewrite_subqueries(plan: LogicalPlan) -> Result<LogicalPlan> {
         );
     }
     let mut rewriter = Rewriter::default();
-    let is_random = calls_random(&plan);
-    let rewrite_node =
-        |node| rewriter.rewrite_node(if is_random { reduction::reduce_outer_rows(node)? } else { node });
+    let reduce_rows =
+        if calls_random(&plan) { reduction::reduce_outer_rows } else { reduction::reduce_lateral_rows };
+    let rewrite_node = |node| rewriter.rewrite_node(reduce_rows(node)?);
     // From the root down, so that a node names no outer column by the time it is rewritten.
     Ok(plan.transform_down_with_subqueries(rewrite_node)?.data)
 }

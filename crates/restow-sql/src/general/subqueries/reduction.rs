@@ -1,7 +1,8 @@
-//! Moves conditions and limits to the outer rows of a correlated subquery that calls `random()`.
+//! Moves conditions to the outer rows of a lateral join, and conditions and limits to those of a correlated subquery
+//! that calls `random()`, which runs for each outer row.
 //!
-//! Such a subquery runs for each outer row. The optimizer cannot do this later, because nothing passes the window that
-//! numbers the rows, and because the domain is a separate copy of them.
+//! The optimizer cannot do this later, because the domain is a separate copy of the outer rows, and because nothing
+//! passes the window that numbers those of a random subquery.
 
 use std::sync::Arc;
 
@@ -13,10 +14,22 @@ use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, LogicalPlanBuilder,
 use super::references::{has_column, has_subquery, is_lateral, list_expression_columns};
 use super::{add_filter, is_volatile, needs_row_numbers};
 
+/// Moves the conditions of a filter below the lateral joins of its input, so that their domains have only the outer rows
+/// that pass.
+pub(super) fn reduce_lateral_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let LogicalPlan::Filter(node) = &plan else { return Ok(plan) };
+    if !has_lateral_join(&node.input) {
+        return Ok(plan);
+    }
+    let (kept, moved): (Vec<_>, Vec<_>) = (split_conjunction_owned(node.predicate.clone()).into_iter())
+        .partition(|expr| is_volatile(expr) || has_subquery(expr));
+    add_filter(push_conjuncts(node.input.as_ref().clone(), moved, has_lateral_join)?, kept)
+}
+
 /// `plan` names no outer column.
 pub(super) fn reduce_outer_rows(plan: LogicalPlan) -> Result<LogicalPlan> {
     match &plan {
-        LogicalPlan::Filter(_) => push_conjuncts(plan, Vec::new()),
+        LogicalPlan::Filter(_) => push_conjuncts(plan, Vec::new(), has_random_subquery),
         LogicalPlan::Limit(node) if has_random_subquery(&node.input) => {
             let (SkipType::Literal(skip), FetchType::Literal(Some(fetch))) =
                 (node.get_skip_type()?, node.get_fetch_type()?)
@@ -34,9 +47,24 @@ fn has_random_subquery(plan: &LogicalPlan) -> bool {
     plan.exists(|node| Ok(needs_row_numbers(node))).unwrap_or(false)
 }
 
-/// Filters `plan` by `conjuncts`, which are not volatile, as far below its random subqueries as their columns allow.
-fn push_conjuncts(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan> {
-    if !has_random_subquery(&plan) {
+fn has_lateral_join(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Join(join) => {
+            is_lateral(&join.right) || has_lateral_join(&join.left) || has_lateral_join(&join.right)
+        }
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) => has_lateral_join(plan.inputs()[0]),
+        _ => false,
+    }
+}
+
+/// Filters `plan` by `conjuncts`, which are not volatile, as far below the subqueries that `has_target` finds as their
+/// columns allow.
+fn push_conjuncts(
+    plan: LogicalPlan,
+    conjuncts: Vec<Expr>,
+    has_target: fn(&LogicalPlan) -> bool,
+) -> Result<LogicalPlan> {
+    if !has_target(&plan) {
         return add_filter(plan, conjuncts);
     }
     match plan {
@@ -44,7 +72,7 @@ fn push_conjuncts(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan
             let (kept, mut moved): (Vec<_>, Vec<_>) =
                 split_conjunction_owned(node.predicate).into_iter().partition(is_volatile);
             moved.extend(conjuncts);
-            add_filter(push_conjuncts(Arc::unwrap_or_clone(node.input), moved)?, kept)
+            add_filter(push_conjuncts(Arc::unwrap_or_clone(node.input), moved, has_target)?, kept)
         }
         LogicalPlan::Join(mut join) if matches!(join.join_type, JoinType::Inner | JoinType::Left) => {
             let can_filter_right = join.join_type == JoinType::Inner && !is_lateral(&join.right);
@@ -53,9 +81,9 @@ fn push_conjuncts(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan
             let (right, kept): (Vec<_>, Vec<_>) = others
                 .into_iter()
                 .partition(|expr| can_filter_right && has_all_columns(join.right.schema(), expr));
-            join.left = Arc::new(push_conjuncts(Arc::unwrap_or_clone(join.left), left)?);
+            join.left = Arc::new(push_conjuncts(Arc::unwrap_or_clone(join.left), left, has_target)?);
             if can_filter_right {
-                join.right = Arc::new(push_conjuncts(Arc::unwrap_or_clone(join.right), right)?);
+                join.right = Arc::new(push_conjuncts(Arc::unwrap_or_clone(join.right), right, has_target)?);
             }
             add_filter(LogicalPlan::Join(join), kept)
         }
@@ -68,7 +96,7 @@ fn push_conjuncts(plan: LogicalPlan, conjuncts: Vec<Expr>) -> Result<LogicalPlan
                     None => kept.push(conjunct),
                 }
             }
-            add_filter(replace_input(plan, |input| push_conjuncts(input, moved))?, kept)
+            add_filter(replace_input(plan, |input| push_conjuncts(input, moved, has_target))?, kept)
         }
         _ => add_filter(plan, conjuncts),
     }

@@ -6,11 +6,13 @@
 mod aggregates;
 mod build_widths;
 mod joins;
+mod packed_sort;
 mod projections;
 mod row_sizes;
 mod sorts;
 mod streams;
 mod unnest;
+mod windows;
 
 use std::collections::HashMap;
 use std::fmt;
@@ -30,7 +32,7 @@ use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
 use datafusion::physical_plan::unnest::UnnestExec;
-use datafusion::physical_plan::windows::WindowAggExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use datafusion::physical_plan::{
     DisplayAs, DisplayFormatType, ExecutionPlan, ExecutionPlanProperties, PlanProperties,
 };
@@ -42,6 +44,7 @@ use self::row_sizes::can_have_wide_rows;
 pub(in crate::general) use self::row_sizes::measure_widest_row;
 pub(in crate::general) use self::streams::coalesce_batches;
 use self::streams::{create_stream, limit_rows};
+use self::windows::WindowFunctions;
 use super::{BATCH_ROWS, measure_batch};
 use crate::general::wrap_error;
 use crate::work_limits::check_unreserved_memory;
@@ -86,7 +89,10 @@ pub(in crate::general) fn bound_batches(plan: Plan) -> Result<Plan> {
     } else if plan.is::<SortPreservingMergeExec>() {
         plan.fetch().is_none()
     } else {
-        plan.is::<UnnestExec>() || plan.is::<WindowAggExec>() || has_wide_rows && plan.is::<FilterExec>()
+        plan.is::<UnnestExec>()
+            || plan.is::<WindowAggExec>()
+            || WindowFunctions::new(&plan).is_some()
+            || has_wide_rows && plan.is::<FilterExec>()
     };
     Ok(if needs_bound { BoundedExec::wrap_operator(plan) } else { plan })
 }
@@ -186,14 +192,21 @@ impl ExecutionPlan for BoundedExec {
             streams::execute_on_stream(operator, input, partition, context)
         } else if operator.is::<ProjectionExec>() {
             projections::execute_projection(operator, partition, context, batch_bytes)
-        } else if let Some(window) = operator.downcast_ref::<WindowAggExec>() {
-            let input = window.input().execute(partition, context.clone())?;
-            streams::execute_on_stream(
-                operator,
-                check_window_input(input, self.input_bytes.clone()),
-                partition,
-                context,
-            )
+        } else if operator.is::<WindowAggExec>() || operator.is::<BoundedWindowAggExec>() {
+            let input = operator.children()[0].execute(partition, context.clone())?;
+            let (window, input_bytes) = (operator.clone(), self.input_bytes.clone());
+            let execute_operator = move |input, context| {
+                let input = if window.is::<WindowAggExec>() {
+                    check_window_input(input, input_bytes.clone())
+                } else {
+                    input
+                };
+                streams::execute_on_stream(&window, input, partition, context)
+            };
+            match WindowFunctions::new(operator) {
+                Some(functions) => Ok(functions.execute(input, output_bytes, context, execute_operator)),
+                None => execute_operator(input, context),
+            }
         } else if let Some(filter) = operator.downcast_ref::<FilterExec>() {
             Ok(coalesce_batches(execute_filter(filter, partition, context)?, batch_bytes))
         } else {

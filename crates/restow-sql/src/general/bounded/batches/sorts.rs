@@ -27,7 +27,8 @@ use datafusion::physical_plan::{
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::row_sizes::{group_rows, measure_rows};
+use super::packed_sort::sort_to_indices;
+use super::row_sizes::{group_rows, measure_rows, measure_widest_row};
 use super::streams::{StreamExec, create_stream, limit_rows};
 use super::{
     BATCH_SHARE_DIVISOR, BoundedExec, CLASS_BATCH_ROWS, create_class_context, get_limit_bytes, select_class,
@@ -39,6 +40,11 @@ const SORTED_BATCH_SHARE_DIVISOR: usize = 1024;
 const INPUT_BATCH_SHARE_DIVISOR: usize = 256;
 /// A row stays in the class of its batch's average row unless it is this many times too wide for it.
 const WIDTH_TOLERANCE_FACTOR: usize = 4;
+/// A sort whose input is within this share of the query's memory, and this size, needs no runs and no merge.
+const PACKED_SHARE_DIVISOR: usize = 16;
+const MAX_PACKED_BYTES: usize = 64 << 20;
+/// Such a sort holds this many bytes of keys and indices for each row.
+const PACKED_ROW_BYTES: usize = 20;
 
 /// A top-k also holds the keys of its rows, the entries of its heap, and about as many replaced rows as current ones.
 const TOP_K_OVERHEAD_FACTOR: usize = 4;
@@ -161,7 +167,41 @@ impl Sorter {
         row_count.saturating_mul(row_bytes * TOP_K_OVERHEAD_FACTOR) > limit_bytes / 2
     }
 
-    async fn sort_rows(self, mut input: SendableRecordBatchStream) -> Result<SortedRows> {
+    async fn sort_rows(self, input: SendableRecordBatchStream) -> Result<SortedRows> {
+        let max_bytes = MAX_PACKED_BYTES.min(get_limit_bytes(&self.context) / PACKED_SHARE_DIVISOR);
+        let reservation = MemoryConsumer::new("a sort").register(self.context.memory_pool());
+        let mut input = input.fuse();
+        let mut batches = Vec::new();
+        while let Some(batch) = input.try_next().await? {
+            let byte_count = get_record_batch_memory_size(&batch) + batch.num_rows() * PACKED_ROW_BYTES;
+            let is_narrow =
+                select_class(measure_widest_row(&batch), self.get_batch_bytes() * WIDTH_TOLERANCE_FACTOR)
+                    == 0;
+            batches.push(batch);
+            if !is_narrow
+                || reservation.size() + byte_count > max_bytes
+                || reservation.try_grow(byte_count).is_err()
+            {
+                drop(reservation);
+                let rows = create_stream(self.schema.clone(), stream::iter(batches).map(Ok).chain(input));
+                return self.sort_in_runs(rows).await;
+            }
+        }
+        let rows = concat_batches(&self.schema, &std::mem::take(&mut batches))?;
+        let mut order = UInt32Array::from(Vec::<u32>::new());
+        if rows.num_rows() > 0 {
+            let keys = self.keys.iter().map(|key| key.evaluate_to_sort_column(&rows));
+            order = sort_to_indices(&keys.collect::<Result<Vec<_>>>()?)?;
+        }
+        let starts = stream::iter((0..order.len()).step_by(CLASS_BATCH_ROWS[0]));
+        let take_batch = move |start: usize| {
+            let _held = &reservation;
+            Ok(take_record_batch(&rows, &order.slice(start, CLASS_BATCH_ROWS[0].min(order.len() - start)))?)
+        };
+        Ok(SortedRows { batches: create_stream(self.schema.clone(), starts.map(take_batch)), class: 0 })
+    }
+
+    async fn sort_in_runs(self, mut input: SendableRecordBatchStream) -> Result<SortedRows> {
         let (class_sender, class_receiver) = mpsc::unbounded();
         let sorter = &self;
         let distribute_rows = async move {

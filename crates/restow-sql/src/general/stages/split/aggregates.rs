@@ -17,7 +17,7 @@ fn group_rows(input: LogicalPlan, keys: Vec<Expr>, aggregates: Vec<Expr>) -> Res
 }
 
 /// Returns the columns of `plan`, the first of which get the names of `schema`.
-fn list_renamed_columns(plan: &LogicalPlan, schema: &DFSchema) -> Vec<Expr> {
+pub(super) fn list_renamed_columns(plan: &LogicalPlan, schema: &DFSchema) -> Vec<Expr> {
     let mut names = schema.columns().into_iter();
     let rename_column = |column: Expr| match names.next() {
         Some(name) => column.alias_qualified(name.relation, name.name),

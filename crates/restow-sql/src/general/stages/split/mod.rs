@@ -3,6 +3,7 @@
 mod aggregates;
 mod fragment;
 mod joins;
+mod unions;
 
 use std::sync::Arc;
 
@@ -10,10 +11,10 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, Projection, SkipType, Sort, SortExpr, Window};
 
-use self::fragment::Fragment;
+use self::fragment::{Fragment, is_partition_key};
 use super::Stage;
 use super::leaf::Leaf;
-use super::order_column::create_order_name;
+use super::order_column::{create_order_name, encode_order};
 use crate::exchange::ExchangeOptions;
 use crate::general::null_safe_joins::extract_null_safe_keys;
 use crate::general::provider::ScanProvider;
@@ -53,7 +54,7 @@ pub(super) fn split_plan(plan: LogicalPlan, options: ExchangeOptions) -> Result<
     let plan = extract_null_safe_keys(plan)?;
     let mut splitter =
         Splitter { options, stages: Vec::new(), result_stages: Vec::new(), order_name_count: 0 };
-    let placement = splitter.place_plan(&plan, false)?;
+    let placement = splitter.place_plan(&plan, false, false)?;
     let remainder = splitter.move_to_client(placement, &plan)?;
     let Splitter { stages, result_stages, .. } = splitter;
     Ok((!stages.is_empty()).then_some(SplitPlan { stages, result_stages, remainder }))
@@ -111,8 +112,14 @@ impl Splitter {
         create_order_name(self.order_name_count)
     }
 
-    /// A fragment has the columns of `plan` and, exactly if `is_order_needed`, an order column.
-    fn place_plan(&mut self, plan: &LogicalPlan, is_order_needed: bool) -> Result<Placement> {
+    /// A fragment has the columns of `plan` and, exactly if `is_order_needed`, an order column. `has_consumer` tells
+    /// whether a grouping or a window reads its rows.
+    fn place_plan(
+        &mut self,
+        plan: &LogicalPlan,
+        is_order_needed: bool,
+        has_consumer: bool,
+    ) -> Result<Placement> {
         if let Some(provider) = ScanProvider::from_plan(plan) {
             let order_name = is_order_needed.then(|| self.create_order_name());
             let fragment = Fragment::for_scan(provider, order_name)?;
@@ -123,10 +130,18 @@ impl Splitter {
             return Ok(Placement::Client(plan.clone()));
         }
         let needs_order = needs_input_order(plan, is_order_needed);
-        let inputs = plan.inputs().into_iter().map(|input| self.place_plan(input, needs_order));
+        let is_consumer = match plan {
+            LogicalPlan::Aggregate(node) => !matches!(node.group_expr[..], [Expr::GroupingSet(_)]),
+            LogicalPlan::Window(node) => !list_window_keys(node).is_empty(),
+            _ => has_consumer,
+        };
+        let inputs = plan.inputs().into_iter().map(|input| self.place_plan(input, needs_order, is_consumer));
         let inputs: Vec<_> = inputs.collect::<Result<_>>()?;
         if !has_expression(plan, needs_client)? {
             let placement = match &inputs[..] {
+                _ if has_consumer && matches!(plan, LogicalPlan::Union(_)) => {
+                    self.place_union(plan, &inputs)?.map(Placement::from)
+                }
                 [Placement::Nodes(input)] => self.place_operator(plan, (**input).clone(), is_order_needed)?,
                 [Placement::Nodes(left), Placement::Nodes(right)] => self
                     .place_join(plan, (**left).clone(), (**right).clone(), is_order_needed)?
@@ -167,6 +182,18 @@ impl Splitter {
                 (if is_order_needed { output } else { output.remove_order()? }).into()
             }
             LogicalPlan::Aggregate(node) => return self.place_aggregate(node, input, is_order_needed),
+            // Only a later operator needs this order, so the rows stay where they are.
+            LogicalPlan::Sort(node)
+                if is_order_needed
+                    && node.fetch.is_none()
+                    && node.expr.iter().all(|key| is_partition_key(&key.expr, plan.schema())) =>
+            {
+                let name = self.create_order_name();
+                let order = encode_order(node.expr.iter().cloned().chain(input.get_order_key())).alias(&name);
+                let columns = list_columns(plan.schema()).into_iter().chain([order]).collect();
+                Fragment { plan: project_columns(input.plan, columns)?, order_name: Some(name), ..input }
+                    .into()
+            }
             LogicalPlan::Sort(node) if input.is_worthwhile || node.fetch.is_some() => {
                 Placement::Client(self.gather_rows(input, node.expr.clone(), node.fetch, plan.schema())?)
             }

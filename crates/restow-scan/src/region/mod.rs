@@ -1,5 +1,7 @@
 //! Exact tests of a longitude and a latitude, in degrees, against a circle or a polygon.
 
+mod edge_index;
+
 use std::fmt;
 use std::ops::RangeInclusive;
 
@@ -7,6 +9,8 @@ use arrow::array::{Array, BooleanArray, Float64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use restow_types::{Error, Result};
 use serde::{Deserialize, Serialize};
+
+use self::edge_index::{Edge, EdgeIndex};
 
 /// The mean radius of the Earth.
 pub const EARTH_RADIUS_M: f64 = 6_371_008.8;
@@ -31,6 +35,24 @@ pub struct Point {
     pub lat: f64,
 }
 
+/// A region that is ready to test points.
+#[derive(Debug)]
+pub struct PreparedRegion(Shape);
+
+#[derive(Debug)]
+enum Shape {
+    Circle { center: Point, radius_m: f64 },
+    Polygon(Polygon),
+}
+
+#[derive(Debug)]
+struct Polygon {
+    /// The index of the ring and the longitudes of each [`RingCopy`].
+    copies: Vec<(usize, RangeInclusive<f64>)>,
+    edges: EdgeIndex,
+    are_real: [bool; 2],
+}
+
 /// The points whose coordinates round to those of one point.
 struct RoundingBox {
     min: Point,
@@ -51,14 +73,38 @@ impl Region {
         }
     }
 
+    pub fn prepare(&self) -> PreparedRegion {
+        let (rings, are_real) = match self {
+            Self::Circle { center, radius_m } => {
+                return PreparedRegion(Shape::Circle { center: *center, radius_m: *radius_m });
+            }
+            Self::Polygon { rings, are_real } => (rings, *are_real),
+        };
+        let mut copies = Vec::new();
+        let mut edges = Vec::new();
+        for (ring_index, ring) in rings.iter().enumerate() {
+            for RingCopy { vertices, longitudes } in list_ring_copies(ring) {
+                edges.extend(vertices.windows(2).map(|ends| {
+                    let (south, north) =
+                        if ends[0].lat <= ends[1].lat { (ends[0], ends[1]) } else { (ends[1], ends[0]) };
+                    Edge { south, north, copy_index: copies.len() as u32 }
+                }));
+                copies.push((ring_index, longitudes));
+            }
+        }
+        PreparedRegion(Shape::Polygon(Polygon { copies, edges: EdgeIndex::new(&edges), are_real }))
+    }
+}
+
+impl PreparedRegion {
     /// The result is null where a coordinate is null. Floats are computed alike on every machine.
     pub fn test_points(&self, lon: &Float64Array, lat: &Float64Array) -> Result<BooleanArray> {
         if lon.len() != lat.len() {
             return Err(Error::internal("the longitudes and latitudes differ in length"));
         }
         let get_point = |row: usize| Point { lon: lon.value(row), lat: lat.value(row) };
-        let verdicts = match self {
-            Self::Circle { center, radius_m } => {
+        let verdicts = match &self.0 {
+            Shape::Circle { center, radius_m } => {
                 let angle = radius_m / EARTH_RADIUS_M;
                 let limit =
                     if angle < std::f64::consts::PI { compute_haversine(angle) } else { f64::INFINITY };
@@ -71,9 +117,8 @@ impl Region {
                     along + center_scale * compute_parallel_scale(point.lat) * across <= limit
                 })
             }
-            Self::Polygon { rings, are_real } => {
-                let rings = Vec::from_iter(rings.iter().map(|ring| list_ring_copies(ring)));
-                BooleanBuffer::collect_bool(lon.len(), |row| is_in_rings(&rings, get_point(row), *are_real))
+            Shape::Polygon(polygon) => {
+                BooleanBuffer::collect_bool(lon.len(), |row| polygon.contains(get_point(row)))
             }
         };
         Ok(BooleanArray::new(verdicts, NullBuffer::union(lon.nulls(), lat.nulls())))
@@ -119,34 +164,40 @@ fn compute_parallel_scale(lat: f64) -> f64 {
     libm::sin((90.0 - lat.abs()).to_radians())
 }
 
-/// Counts the edges of each ring that cross the ray from `point` to the east.
-fn is_in_rings(rings: &[Vec<RingCopy>], point: Point, are_real: [bool; 2]) -> bool {
-    let bounds = RoundingBox::new(point, are_real);
-    let overlaps_box = |copy: &&RingCopy| {
-        *copy.longitudes.start() <= bounds.max.lon && bounds.min.lon <= *copy.longitudes.end()
-    };
-    let mut is_inside = false;
-    for copies in rings {
-        let mut is_in_ring = false;
-        for copy in copies.iter().filter(overlaps_box) {
-            let mut is_in_copy = false;
-            for edge in copy.vertices.windows(2) {
-                let (south, north) =
-                    if edge[0].lat <= edge[1].lat { (edge[0], edge[1]) } else { (edge[1], edge[0]) };
-                if bounds.max.lat < south.lat || bounds.min.lat > north.lat {
-                    continue;
+impl Polygon {
+    /// Counts the edges of each ring that cross the ray from `point` to the east.
+    fn contains(&self, point: Point) -> bool {
+        let bounds = RoundingBox::new(point, self.are_real);
+        let overlaps_box = |edge: &&Edge| {
+            let (_, longitudes) = &self.copies[edge.copy_index as usize];
+            (edge.south.lat <= bounds.max.lat && bounds.min.lat <= edge.north.lat)
+                && (*longitudes.start() <= bounds.max.lon && bounds.min.lon <= *longitudes.end())
+        };
+        let own_band = self.edges.find_band(point.lat);
+        let mut is_inside = false;
+        // A point is in a ring if it is in any of its copies, whose edges are adjacent.
+        let mut last_ring = None;
+        for band in self.edges.find_bands(bounds.min.lat, bounds.max.lat) {
+            for edges in
+                self.edges.get_edges(band).chunk_by(|left, right| left.copy_index == right.copy_index)
+            {
+                let mut is_in_copy = false;
+                for &Edge { south, north, .. } in edges.iter().filter(overlaps_box) {
+                    if bounds.touches_edge(south, north) {
+                        return true;
+                    }
+                    is_in_copy ^= (south.lat..north.lat).contains(&point.lat)
+                        && compute_side(south, north, point) > 0.0;
                 }
-                if bounds.touches_edge(south, north) {
-                    return true;
+                let ring = Some(self.copies[edges[0].copy_index as usize].0);
+                if is_in_copy && band == own_band && last_ring != ring {
+                    is_inside = !is_inside;
+                    last_ring = ring;
                 }
-                is_in_copy ^=
-                    (south.lat..north.lat).contains(&point.lat) && compute_side(south, north, point) > 0.0;
             }
-            is_in_ring |= is_in_copy;
         }
-        is_inside ^= is_in_ring;
+        is_inside
     }
-    is_inside
 }
 
 /// The result is positive if `point` is west of the line through `south` and `north`.

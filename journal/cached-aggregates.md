@@ -1,0 +1,27 @@
+# Cached partial aggregates
+
+## Problem
+
+A dashboard repeats one aggregate over a moving range of time. Each refresh scanned the whole range, so at 1.5 times the nodes' capacity none of
+about 200 refreshes was answered.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Results in the client, by table version | Not used. Every append invalidates them, and clients share nothing. |
+| Materialized views | Not used. They need a declaration, commits and space. |
+| Groups of each container | Not used. The open container, and the one at the start of the range, would be read whole. |
+| Groups of each block, on the node | Chosen. The key is the block's hash, its first `_row_id` and the plan without its time bounds, so nothing is ever invalidated. |
+
+## Decisions
+
+| Question | Choice | Why |
+|---|---|---|
+| When does an entry apply? | Every row of the block is visible, and its statistics are inside the time bounds | The dropped conjuncts are then true for every row. |
+| Which blocks? | At least 16,384 scanned rows, and at most half a byte of groups for each | Selective queries would pay for an aggregator of each block and never recur. Many groups cost as much to merge as to compute. |
+| Which replica? | One by a hash of the container, for an unselective aggregate of at least 16 containers | The least loaded one would have to be warmed three times. Narrow scans still choose by load. |
+
+## Limits
+
+A block that is ordered by another column than time spans the bounds of a moving range, and is scanned. Exchanges do not read the cache.

@@ -1,0 +1,67 @@
+"""The small input of a range join or an ASOF join prunes the large one."""
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from comparison import assert_same_values
+
+ROW_COUNT = 1_000_000
+
+
+@pytest.fixture(scope="module")
+def tables(client):
+    ids = np.arange(ROW_COUNT)
+    starts = np.arange(200) * 1000
+    tables = {
+        "pruned_readings": pa.table(
+            {"id": ids, "key": ids // 10, "x": pa.array(ids / 4, mask=ids % 99 == 0)}
+        ),
+        "pruned_ranges": pa.table(
+            {"n": range(200), "low": pa.array(starts / 4, mask=starts == 3000), "high": (starts + 1500) / 4}
+        ),
+    }
+    for name, rows in tables.items():
+        client.append(name, rows, create=True)
+    return tables
+
+
+def run_query(client, engine, tables, query: str, reference: str | None = None) -> int:
+    """Returns the number of scanned rows."""
+    for name, rows in tables.items():
+        engine.register(name, rows)
+    result = client.sql(query)
+    assert_same_values(result.to_arrow(), engine.sql(reference or query).to_arrow_table(), query)
+    return result.stats.rows_scanned
+
+
+@pytest.mark.parametrize("ranges", ["n = 7", "n = 3", "n < 0", "n % 40 = 3", "n BETWEEN 2 AND 70"])
+@pytest.mark.parametrize("join", ["JOIN", "RIGHT JOIN"])
+def test_ranges_prune(client, engine, tables, join, ranges):
+    query = (
+        f"SELECT n, count(id), sum(id) FROM pruned_readings {join} (SELECT * FROM pruned_ranges"
+        f" WHERE {ranges}) r ON x >= low AND high > x GROUP BY n ORDER BY n"
+    )
+    assert run_query(client, engine, tables, query) < ROW_COUNT / 4
+
+
+def test_ranges_do_not_prune_the_rows_that_an_outer_join_keeps(client, engine, tables):
+    query = (
+        "SELECT count(*), count(n) FROM pruned_readings LEFT JOIN (SELECT * FROM pruned_ranges WHERE n = 7) r"
+        " ON x BETWEEN low AND high"
+    )
+    assert run_query(client, engine, tables, query) >= ROW_COUNT
+
+
+def test_the_left_keys_of_an_asof_join_prune(client, engine, tables):
+    select = "SELECT n, id FROM (SELECT n, n * 2.5 + 1 AS at_x FROM pruned_ranges) r"
+    query = f"{select} ASOF JOIN pruned_readings MATCH_CONDITION (at_x >= x) ON n = key ORDER BY n"
+    reference = f"{select} ASOF LEFT JOIN pruned_readings ON n = key AND at_x >= x ORDER BY n"
+    assert run_query(client, engine, tables, query, reference) < ROW_COUNT / 4
+
+
+def test_the_outer_keys_of_a_lateral_join_prune(client, engine, tables):
+    query = (
+        "SELECT n, id FROM pruned_ranges r, LATERAL (SELECT id FROM pruned_readings WHERE key = r.n"
+        " ORDER BY id DESC LIMIT 1) latest WHERE n < 50 ORDER BY n"
+    )
+    assert run_query(client, engine, tables, query) < ROW_COUNT / 4
