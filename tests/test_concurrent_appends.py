@@ -54,3 +54,15 @@ def test_large_files_commit_in_order_and_a_failed_one_leaves_its_id(
         ]
         query = f"SELECT file FROM {table_name} GROUP BY file HAVING count(*) = 150000 ORDER BY min(_row_id)"
         assert read_column(client, query) == [0, 1, 2, 4, 5, 6]
+
+
+def test_only_one_fixed_stream_can_become_automatic(cluster, table_name):
+    for streams in ["1", "'auto'"]:
+        cluster.run_command(
+            "sql", f"CREATE OR REPLACE TABLE {table_name} (n BIGINT) WITH (write_streams = {streams})"
+        )
+        cluster.run_command("sql", f"ALTER TABLE {table_name} SET (write_streams = 'auto')")
+    cluster.run_command("sql", f"CREATE OR REPLACE TABLE {table_name} (n BIGINT) WITH (write_streams = 2)")
+    assert "only 1 can become" in cluster.get_rejection(
+        f"ALTER TABLE {table_name} SET (write_streams = 'auto')"
+    )

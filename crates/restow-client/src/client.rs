@@ -67,6 +67,7 @@ pub(crate) struct SharedState {
     pub routes: RouteCache,
     pub scan_resources: ScanResources,
     pub stream_queues: crate::upload::StreamQueues,
+    pub backlogs: crate::upload::Backlogs,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
 }
@@ -124,6 +125,7 @@ impl Client {
             tables_by_id: RwLock::default(),
             routes: RouteCache::default(),
             stream_queues: Default::default(),
+            backlogs: Default::default(),
             organizer,
             use_filter_cache,
         };

@@ -37,7 +37,7 @@ impl AddAssign for StreamLoad {
     }
 }
 
-/// From a container's leader to the table log's. The response says whether the table's streams follow the load.
+/// From a container's leader to the table log's. The response says whether the table log needs more reports.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReportStreamLoad {
     pub key: ContainerKey,

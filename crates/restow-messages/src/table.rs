@@ -251,7 +251,7 @@ impl Request for ListPublications {
 }
 
 /// Publishes a committed container version. `position` is the leader's applied position, in its own term.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Publish {
     pub table: TableId,
     pub container: ContainerId,
@@ -331,7 +331,7 @@ impl Request for VerifyLogs {
 }
 
 /// Looks up the ids of appends to `container` among the table's published appends.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindAppends {
     pub table: TableId,
     pub container: ContainerId,
@@ -362,6 +362,34 @@ impl Request for FindAppends {
     const METHOD: &'static str = "table.find_appends";
     const IS_READ_ONLY: bool = true;
     type Response = Option<FindAppendsResponse>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
+/// The requests of one node to one table log that arrived while its earlier ones were in flight.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Batch<R>(pub Vec<Arc<R>>);
+
+pub trait BatchableRequest: Request + Clone {
+    const BATCH_METHOD: &'static str;
+}
+
+impl BatchableRequest for Publish {
+    const BATCH_METHOD: &'static str = "table.publish_batch";
+}
+
+impl BatchableRequest for FindAppends {
+    const BATCH_METHOD: &'static str = "table.find_appends_batch";
+}
+
+impl<R: BatchableRequest> Request for Batch<R> {
+    const METHOD: &'static str = R::BATCH_METHOD;
+    const LABEL: &'static str = R::LABEL;
+    const IS_READ_ONLY: bool = R::IS_READ_ONLY;
+    /// `None` for a request that has failed, possibly with an effect. Sent alone, it gets its retries and its error.
+    type Response = Vec<Option<R::Response>>;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

@@ -40,5 +40,9 @@ pub fn get_class_name(error: &Error) -> String {
 }
 
 pub fn create_exception<'py>(py: Python<'py>, error: &Error) -> PyResult<Bound<'py, PyAny>> {
-    py.import("restow.errors")?.getattr(get_class_name(error))?.call1((&error.message,))
+    let exception = py.import("restow.errors")?.getattr(get_class_name(error))?.call1((&error.message,))?;
+    if let Some(delay) = error.get_retry_delay() {
+        exception.setattr("retry_after", delay.as_secs_f64())?;
+    }
+    Ok(exception)
 }

@@ -186,9 +186,14 @@ async fn try_alter_table(
             [SqlOption::KeyValue { key, value }] if key.value.eq_ignore_ascii_case("retention") => {
                 SchemaChange::SetRetention { retention_ms: parse_retention(&value.to_string())? }
             }
+            [SqlOption::KeyValue { key, value }]
+                if key.value.eq_ignore_ascii_case("write_streams") && value.to_string() == "'auto'" =>
+            {
+                SchemaChange::SetAutomaticStreams
+            }
             _ => {
                 return Err(Error::invalid_input(
-                    "only the option retention can change: SET (retention = '45d')",
+                    "only the option retention can change: SET (retention = '45d'); or SET (write_streams = 'auto')",
                 ));
             }
         },
@@ -245,6 +250,7 @@ fn convert_table_options(clause: &CreateTableOptions) -> Result<TableOptions> {
                 return Err(Error::invalid_input("container_rows is 0; it must be at least 1"));
             }
             "container_rows" => options.container_rows = value.parse().map_err(|_| create_error(setting))?,
+            "write_streams" if value == "'auto'" => {}
             "write_streams" => {
                 let count = value.parse().map_err(|_| create_error(setting))?;
                 options.write_streams = TableOptions::convert_write_streams(Some(count))?;

@@ -1,6 +1,7 @@
 //! The error type of every Restow crate.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -47,6 +48,10 @@ pub enum ErrorCode {
     OutcomeLost,
     /// A pushed-down function needs more work than a node gives to one batch.
     WorkLimit,
+    /// The table is offered more appends than it can take.
+    RetryAfter {
+        delay_ms: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]
@@ -94,6 +99,19 @@ impl Error {
 
     pub fn with_code(self, code: ErrorCode) -> Self {
         Self { code: Some(code), ..self }
+    }
+
+    /// Creates an error of kind [`ErrorKind::Overloaded`] that says when to retry.
+    pub fn with_retry_delay(cause: impl Display, delay: Duration) -> Self {
+        let delay_ms = delay.as_millis().try_into().unwrap_or(u32::MAX);
+        Self::overloaded(format_args!("{cause}; retry in {delay_ms} ms"))
+            .with_code(ErrorCode::RetryAfter { delay_ms })
+    }
+
+    /// Returns how long to wait before a retry, if the error says.
+    pub fn get_retry_delay(&self) -> Option<Duration> {
+        let Some(ErrorCode::RetryAfter { delay_ms }) = self.code else { return None };
+        Some(Duration::from_millis(delay_ms.into()))
     }
 
     /// Returns whether the request was rejected for the cause `code`. That excludes an unknown outcome with that cause.

@@ -13,7 +13,7 @@ mod used_ids;
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
@@ -158,6 +158,7 @@ impl Client {
         batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
     ) -> Result<Upload> {
+        let backlog_entry = self.shared.backlogs.add_append(snapshot.id, Instant::now())?;
         let options = &commit.options;
         let input = AppendInput {
             client: self,
@@ -172,14 +173,14 @@ impl Client {
             builder: SegmentBuilder::default(),
         };
         let mut blocks = input.encode_blocks();
-        let open_upload = |min_size| {
-            self.open_described_append(
-                snapshot,
-                &options.id,
-                options.get_routing_key(),
-                commit.source.clone(),
-                min_size,
-            )
+        let open_upload = async |min_size| {
+            let start = Instant::now();
+            let routing_key = options.get_routing_key();
+            let upload = self
+                .open_described_append(snapshot, &options.id, routing_key, commit.source.clone(), min_size)
+                .await;
+            backlog_entry.record_wait(start.elapsed(), Instant::now());
+            upload
         };
         let (mut upload, mut segment) = {
             let mut first_segment = pin!(self.run_until_deadline(blocks.try_next()));
@@ -194,6 +195,7 @@ impl Client {
                 Err(_) => futures::try_join!(open_upload(None), first_segment)?,
             }
         };
+        upload.backlog_entry = Some(backlog_entry);
         while let Some(segment_blocks) = segment {
             for block in segment_blocks {
                 upload.write_block(block, Vec::new()).await?;

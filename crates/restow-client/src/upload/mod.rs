@@ -4,6 +4,7 @@
 //! commits at most once (invariant I6).
 
 mod attempt;
+mod backlog;
 mod seal_watch;
 mod spool;
 mod stream_queue;
@@ -26,6 +27,7 @@ use restow_types::{
 };
 
 use self::attempt::Attempt;
+pub(crate) use self::backlog::{BacklogEntry, Backlogs};
 use self::seal_watch::SealWatch;
 use self::spool::{Spool, SpooledBytes};
 pub(crate) use self::stream_queue::StreamQueues;
@@ -135,8 +137,7 @@ pub struct Upload {
     blocks: Vec<PendingBlock>,
     /// Of the blocks of an append.
     appended_size: AppendSize,
-    /// The leader's hint, if it was too busy to open the latest attempt.
-    retry_delay: Option<Duration>,
+    pub(crate) backlog_entry: Option<BacklogEntry>,
     attempt: Option<Attempt>,
     /// The first attempt's id, which the block ids given to the caller contain.
     original_upload: Option<UploadId>,
@@ -232,7 +233,7 @@ impl Upload {
             spool: Spool::default(),
             blocks: Vec::new(),
             appended_size: AppendSize::default(),
-            retry_delay: None,
+            backlog_entry: None,
             attempt: None,
             original_upload: None,
             sealed_container: None,
@@ -371,7 +372,7 @@ impl Upload {
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::OutcomeUnknown) => {
                     error
                 }
-                Err(error) if self.retry_delay.is_some() => error,
+                Err(error) if error.get_retry_delay().is_some() => error,
                 // The container was sealed, has expired and has been deleted.
                 Err(error) if error.kind == ErrorKind::VersionExpired => {
                     let Target::Stream(routing_key) = &self.target else { return Err(error) };
@@ -387,7 +388,7 @@ impl Upload {
                 backoff.reset_delay();
                 continue;
             }
-            let delay = self.retry_delay.take().unwrap_or_else(|| backoff.take_delay());
+            let delay = error.get_retry_delay().unwrap_or_else(|| backoff.take_delay());
             if Instant::now() + delay
                 >= *retry_deadline.get_or_insert_with(|| self.client.get_call_deadline())
             {
@@ -516,11 +517,10 @@ impl Upload {
             }
             Some((OpenUploadResponse::Committed(published), _)) => self.published = Some(published),
             Some((OpenUploadResponse::Busy { retry_delay }, _)) => {
-                self.retry_delay = Some(retry_delay);
-                return Err(Error::overloaded(format!(
-                    "{key} is offered more appends than it can take; retry in {} ms, with fewer at a time",
-                    retry_delay.as_millis()
-                )));
+                return Err(Error::with_retry_delay(
+                    format_args!("{key} is offered more appends than it can take"),
+                    retry_delay,
+                ));
             }
             Some((OpenUploadResponse::Sealed, _)) | None => return Err(self.record_seal(container)),
         }

@@ -111,11 +111,13 @@ impl Leadership {
         let table = node.get_table(key.table)?;
         let source = source.map(|range| range.source.clone());
         let request = FindAppends { table: key.table, container: key.container, ids, source };
-        match table
-            .call_leader(&request, get_call_deadline())
-            .await?
-            .ok_or_else(|| table.create_dropped_error())?
-        {
+        let response = self
+            .replica
+            .shared
+            .id_lookups
+            .call_leader(&table, Arc::new(request), get_call_deadline())
+            .await?;
+        match response.ok_or_else(|| table.create_dropped_error())? {
             FindAppendsResponse::Checked(found) => Ok(found),
             FindAppendsResponse::Dropped => Err(create_uncommitted_error(&table)),
             FindAppendsResponse::AwaitsImport(entry) => {

@@ -14,7 +14,7 @@ const MIN_REPORTED_BYTES: u64 = 16 << 10;
 const MIN_REPORTED_APPEND_COUNT: u64 = 8;
 
 impl Leadership {
-    /// Returns if the table has a fixed number of streams.
+    /// Returns if the table has several fixed streams.
     pub async fn report_load(&self) {
         let key = self.replica.key;
         let mut is_active = false;

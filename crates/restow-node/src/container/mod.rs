@@ -46,6 +46,7 @@ use parking_lot::RwLock;
 use restow_consensus::{GroupHandle, GroupOptions};
 use restow_format::ContainerFile;
 use restow_protocol::Router;
+use restow_protocol::messages::table::{FindAppends, Publish};
 use restow_state::container::ContainerDefinition;
 use restow_types::{ContainerKey, Error, ErrorKind, GroupId, Result};
 
@@ -62,6 +63,7 @@ use self::workers::Workers;
 pub(crate) use self::workers::run_blocking;
 use crate::Node;
 use crate::repair::RepairThrottle;
+use crate::table_log::batches::CallBatcher;
 
 pub struct ContainerService {
     shared: Arc<SharedResources>,
@@ -78,6 +80,8 @@ struct SharedResources {
     workers: Workers,
     push_budgets: PushBudgets,
     repair_throttle: RepairThrottle,
+    publications: Arc<CallBatcher<Publish>>,
+    id_lookups: Arc<CallBatcher<FindAppends>>,
 }
 
 impl ContainerService {
@@ -88,6 +92,8 @@ impl ContainerService {
             workers: Workers::new(node.memory_limit, node.pool.get_load_config()),
             node,
             push_budgets: PushBudgets::default(),
+            publications: Arc::default(),
+            id_lookups: Arc::default(),
         };
         let service = Arc::new(Self {
             shared: Arc::new(shared),

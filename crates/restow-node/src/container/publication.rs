@@ -1,6 +1,7 @@
 //! Publishes committed versions to the table log, in batches (invariant I1).
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::time::Instant;
 
 use restow_protocol::TableHandle;
@@ -162,8 +163,8 @@ impl Leadership {
         let node = &self.replica.shared.node;
         let table = node.get_table(self.replica.key.table)?;
         for _ in 0..MAX_PUBLICATION_ATTEMPTS {
-            let request = self.create_publish_request(base, deadline).await?;
-            match table.call_leader(&request, deadline).await? {
+            let request = Arc::new(self.create_publish_request(base, deadline).await?);
+            match self.replica.shared.publications.call_leader(&table, request.clone(), deadline).await? {
                 PublishResponse::Published { version: table_version, needs_import, log_position } => {
                     node.known_commits.record_in_memory(log_position);
                     let Publication { version, manifest_hash, .. } = request.publication;

@@ -1,5 +1,6 @@
 //! Serves the table logs of which this node holds a replica.
 
+pub(crate) mod batches;
 mod early_seal;
 mod global_indexes;
 mod id_run;
@@ -27,9 +28,9 @@ use restow_consensus::{GroupHandle, GroupOptions};
 use restow_protocol::messages::directory::{PlaceContainers, ReleaseTable};
 use restow_protocol::messages::recovery::ConfirmTable;
 use restow_protocol::messages::table::{
-    AlterTable, DropTable, Publish, PublishResponse, ReadContainerEntry, ReadTable, ReadTableHeader,
-    ReadTableReplica, ReplicaRead, RestoreTable, RewindContainer, SetReplicas, TableHeader, TableUpdate,
-    UpdateWitness,
+    AlterTable, Batch, DropTable, FindAppends, Publish, PublishResponse, ReadContainerEntry, ReadTable,
+    ReadTableHeader, ReadTableReplica, ReplicaRead, RestoreTable, RewindContainer, SetReplicas, TableHeader,
+    TableUpdate, UpdateWitness,
 };
 use restow_protocol::messages::workload::SetTableLayout;
 use restow_protocol::{Authenticated, Caller, HandlerError, Router};
@@ -100,6 +101,9 @@ impl TableLogService {
         router.register(self, Self::find_table_version);
         router.register(self, Self::list_publications);
         router.register(self, Self::find_appends);
+        router.register(self, async |service: Arc<Self>, batch: Batch<FindAppends>| {
+            batches::handle_batch(batch, |request| service.clone().find_appends(request)).await
+        });
         router.register(self, Self::import_appends);
         router.register(self, Self::read_source_offsets);
         router.register(self, Self::report_stream_load);
@@ -109,6 +113,9 @@ impl TableLogService {
         router.register(self, segment_tasks::handle_verify_logs);
         router.register(self, Self::record_log_position);
         router.register(self, Self::publish);
+        router.register(self, async |service: Arc<Self>, batch: Batch<Publish>| {
+            batches::handle_batch(batch, |request| service.clone().publish(request)).await
+        });
         router.register(self, Self::check_open_container);
         router.register(self, Self::update_witness);
         router.register(self, Self::set_replicas);

@@ -11,6 +11,8 @@ use restow_state::table::{ContainerEntry, HashRange, MAX_WRITE_STREAMS};
 
 /// About a third of what the leader of a stream can take, which leaves most of its cores to queries.
 const BYTES_PER_CORE_SECOND: f64 = 4e6;
+/// The leader of a stream also splits its rows for global indexes, which costs more than storing them.
+const INDEXED_BYTES_PER_CORE_SECOND: f64 = 2e6;
 /// An append costs at least as much as this many bytes.
 const APPEND_OVERHEAD_BYTES: u64 = 4096;
 /// A slower stream never splits, whatever keeps its appends waiting.
@@ -26,7 +28,8 @@ const MIN_MERGE_PERIOD: Duration = Duration::from_secs(10);
 const MAX_MERGE_PERIOD: Duration = Duration::from_secs(1280);
 
 pub(super) struct StreamPolicy {
-    stream_bytes_per_second: f64,
+    core_count: usize,
+    pub has_global_indexes: bool,
     merge_period: Duration,
     /// The loads since the start of the current period, and its length so far.
     period_loads: BTreeMap<HashRange, StreamLoad>,
@@ -56,12 +59,19 @@ pub(super) fn predict_seal_count(entry: &ContainerEntry, load: &StreamLoad, dura
 impl StreamPolicy {
     pub fn new(core_count: usize) -> Self {
         Self {
-            stream_bytes_per_second: BYTES_PER_CORE_SECOND * core_count as f64,
+            core_count,
+            has_global_indexes: false,
             merge_period: MIN_MERGE_PERIOD,
             period_loads: BTreeMap::new(),
             period_duration: Duration::ZERO,
             time_since_merge: None,
         }
+    }
+
+    fn get_stream_byte_rate(&self) -> f64 {
+        let core_rate =
+            if self.has_global_indexes { INDEXED_BYTES_PER_CORE_SECOND } else { BYTES_PER_CORE_SECOND };
+        core_rate * self.core_count as f64
     }
 
     /// Returns the number of streams that `range` needs for `load`, which is a power of two.
@@ -82,7 +92,7 @@ impl StreamPolicy {
         }
         let has_queue = 2 * load.queue_time > load.upload_time;
         let queue_demand = if has_queue { append_time.div_duration_f64(load.upload_time) } else { 1.0 };
-        let demand = queue_demand.max(byte_rate / self.stream_bytes_per_second).min(concurrency);
+        let demand = queue_demand.max(byte_rate / self.get_stream_byte_rate()).min(concurrency);
         let max_part_count = (max_stream_count / range.count_peers()).max(1);
         (demand.ceil() as u32).min(max_part_count).next_power_of_two()
     }
@@ -138,7 +148,7 @@ impl StreamPolicy {
         let doubled_rate = 2.0 * compute_byte_rate(&total, self.period_duration);
         let has_queue = 10 * total.queue_time > total.upload_time;
         if doubled_rate < MIN_SPLIT_BYTES_PER_SECOND
-            || (doubled_rate < self.stream_bytes_per_second && !has_queue)
+            || (doubled_rate < self.get_stream_byte_rate() && !has_queue)
         {
             return vec![range];
         }

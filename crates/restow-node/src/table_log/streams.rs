@@ -43,11 +43,12 @@ impl TableLogService {
         let (options, stream) = replica.log.read_applied(|state| {
             state.get_container(key.container).map(|entry| (state.get_snapshot().options, entry.stream))
         })?;
-        if options.has_automatic_streams() {
+        let needs_reports = options.get_initial_stream_count() == 1;
+        if needs_reports {
             *replica.stream_loads.by_range.lock().entry(HashRange(stream)).or_default() += load;
             replica.stream_loads.has_report.notify_one();
         }
-        Ok(options.has_automatic_streams())
+        Ok(needs_reports)
     }
 
     pub(super) async fn change_streams(self: Arc<Self>, request: ChangeStreams) -> Result<(), HandlerError> {
@@ -81,7 +82,7 @@ impl TableLogService {
 /// Runs on every replica of the table's log until it is removed.
 pub(super) async fn follow_load(replica: Arc<SegmentedLog>) -> Result<()> {
     let SegmentedLog { log, table, stream_loads, .. } = &*replica;
-    if !log.read_applied(|state| state.get_snapshot().options.has_automatic_streams()) {
+    if log.read_applied(|state| state.get_snapshot().options.get_initial_stream_count() > 1) {
         return Ok(());
     }
     let mut policy = StreamPolicy::new(get_core_count());
@@ -128,9 +129,15 @@ impl SegmentedLog {
             let entries = Vec::from_iter(state.get_snapshot().iter_open_containers().cloned());
             (entries, state.get_planned_splits().clone(), state.get_pending_containers().len() as u32)
         });
+        policy.has_global_indexes =
+            self.log.read_applied(|state| !state.get_snapshot().global_indexes.indexes.is_empty());
         let topology = self.node.pool.subscribe_to_topology();
         let node_count = topology.borrow().nodes.values().filter(|node| !node.is_removed).count();
-        let max_stream_count = get_max_stream_count(node_count);
+        let max_stream_count =
+            match self.log.read_applied(|state| state.get_snapshot().options.has_automatic_streams()) {
+                true => get_max_stream_count(node_count),
+                false => 1,
+            };
 
         let mut loads = BTreeMap::new();
         let mut commands = Vec::new();

@@ -12,7 +12,8 @@ from restow._input import AppendData
 from restow._reports import Receipt
 from restow.errors import InvalidInputError, OutcomeUnknownError
 
-MAX_CONCURRENCY = 256
+# A client does not reject up to this many waiting appends.
+MAX_CONCURRENCY = 64
 PROGRESS_INTERVAL_SECONDS = 0.5
 
 # Takes the data, its id, and what to call once the data has been read.

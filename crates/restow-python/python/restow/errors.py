@@ -23,6 +23,9 @@ class ConflictError(RestowError):
 class OverloadedError(RestowError):
     """Retry later."""
 
+    retry_after: float | None = None
+    """The seconds to wait, if the table is offered more appends than it can take."""
+
 
 class VersionExpiredError(RestowError):
     """Run the query again."""

@@ -11,6 +11,7 @@ import threading
 import time
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -254,7 +255,8 @@ class TopicReader:
                     totals.row_count += written.row_count
                     totals.rejected_count += written.rejected_count
                     # Only Kafka's monitoring reads these.
-                    self.consumer.store_offsets(offsets=[partition.get_position()])
+                    with suppress(KafkaException):
+                        self.consumer.store_offsets(offsets=[partition.get_position()])
                 if failed_partitions:
                     self.stop.wait(RETRY_SECONDS)
                     self.rewind_partitions(failed_partitions)
@@ -283,7 +285,8 @@ class TopicReader:
             partition = self.partitions.get((message.topic(), message.partition()))
             error = message.error()
             if error is not None and error.code() != KafkaError._PARTITION_EOF:
-                if not error.retriable():
+                # After a long outage of the table, the consumer joins its group again.
+                if not error.retriable() and error.code() != KafkaError._MAX_POLL_EXCEEDED:
                     raise KafkaException(error)
                 logger.warning("Kafka reports %s", error)
             elif partition is not None:

@@ -420,6 +420,7 @@ impl TableState {
                 renamed.ok_or_else(|| Error::invalid_input(format!("no column has id {column}")))?.name =
                     name;
             }
+            SchemaChange::SetAutomaticStreams => self.set_automatic_streams()?,
             SchemaChange::SetRetention { retention_ms } => {
                 let options = TableOptions { retention_ms, ..self.snapshot.options };
                 options.validate()?;

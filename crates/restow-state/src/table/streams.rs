@@ -13,7 +13,7 @@ use std::sync::Arc;
 use restow_types::{ContainerId, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{ContainerEntry, HashRange, MAX_WRITE_STREAMS, TableState};
+use super::{ContainerEntry, HashRange, MAX_WRITE_STREAMS, TableOptions, TableState};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum StreamCommand {
@@ -63,13 +63,15 @@ impl TableState {
         Ok(())
     }
 
+    /// One fixed stream can have pending containers, but no splits.
     pub fn check_streams_changeable(&self) -> Result<()> {
         self.check_recovered()?;
         let options = self.snapshot.options;
         let has_spare_ids = self.container_count + 2 * MAX_WRITE_STREAMS < ContainerId::MAX.0;
-        if !options.has_automatic_streams() || options.is_restoring || !has_spare_ids {
+        let awaits_import = !self.append_ids.pending_imports.is_empty();
+        if options.get_initial_stream_count() > 1 || awaits_import || options.is_restoring || !has_spare_ids {
             return Err(Error::invalid_input(format!(
-                "the write streams of table {} are fixed",
+                "the write streams of table {} cannot change",
                 self.snapshot.id
             )));
         }
@@ -84,7 +86,8 @@ impl TableState {
                 _ = self.streams.planned_splits.remove(&stream)
             }
             StreamCommand::PlanSplit { stream, part_count } => {
-                if part_count.is_power_of_two()
+                if self.snapshot.options.has_automatic_streams()
+                    && part_count.is_power_of_two()
                     && self.snapshot.iter_open_containers().any(|entry| entry.stream == stream)
                     && part_count <= MAX_WRITE_STREAMS / HashRange(stream).count_peers()
                 {
@@ -110,6 +113,21 @@ impl TableState {
                 }
             }
         }
+        Ok(())
+    }
+
+    pub(super) fn set_automatic_streams(&mut self) -> Result<()> {
+        let stream_count = self.snapshot.options.write_streams;
+        if stream_count > 1 {
+            return Err(Error::invalid_input(format!(
+                "write_streams is {stream_count}, and only 1 can become 'auto'; copy the table with CREATE TABLE ... AS"
+            )));
+        }
+        // Only a container's direct successor waits for that import.
+        if !self.append_ids.pending_imports.is_empty() {
+            return Err(Error::unavailable("the table is still being upgraded; append to it, and retry"));
+        }
+        self.snapshot.options.write_streams = TableOptions::AUTOMATIC_WRITE_STREAMS;
         Ok(())
     }
 

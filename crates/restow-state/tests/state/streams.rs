@@ -13,8 +13,8 @@ use restow_state::container::{
     AppendRecord, Commit, CommitId, CommitKind, ContainerCommand, ContainerState, SourceCheck, SourceRange,
 };
 use restow_state::table::{
-    HashRange, RecoveryCommand, RecoveryStep, StreamCommand, TableCommand, TableInventory, TableOptions,
-    TableState, hash_routing_key,
+    HashRange, RecoveryCommand, RecoveryStep, SchemaChange, StreamCommand, TableCommand, TableInventory,
+    TableOptions, TableState, hash_routing_key,
 };
 use restow_types::{ContainerId, ContainerVersion, ErrorKind, Lineage, LogPosition, TableId};
 use stateright::{Checker, Model, Property};
@@ -480,11 +480,26 @@ fn a_seal_opens_a_placed_container_unless_that_shares_the_failed_nodes() {
 }
 
 #[test]
-fn a_fixed_number_of_streams_never_changes() {
-    let options = TableOptions { write_streams: 1, ..TableOptions::default() };
-    let mut table = TableState::new(TableId(0), create_schema(), options);
-    let command = TableCommand::ChangeStreams(StreamCommand::PlanSplit { stream: 0, part_count: 2 });
-    assert_eq!(table.apply(command).unwrap_err().kind, ErrorKind::InvalidInput);
+fn a_fixed_number_of_streams_changes_only_from_one_and_on_request() {
+    for (write_streams, expected) in [(1, vec![1, 2]), (2, vec![0, 1])] {
+        let options = TableOptions { write_streams, ..TableOptions::default() };
+        let mut table = TableState::new(TableId(0), create_schema(), options);
+        let split_stream = |table: &mut TableState| {
+            for command in [
+                StreamCommand::PlanSplit { stream: 0, part_count: 2 },
+                StreamCommand::Split { container: ContainerId(0) },
+            ] {
+                _ = table.apply(TableCommand::ChangeStreams(command));
+            }
+        };
+        split_stream(&mut table);
+        assert_eq!(list_open_streams(&table), Vec::from_iter(0..write_streams));
+        let result =
+            table.apply(TableCommand::Alter { change: SchemaChange::SetAutomaticStreams, request_id: 1 });
+        assert_eq!(result.is_ok(), write_streams == 1);
+        split_stream(&mut table);
+        assert_eq!(list_open_streams(&table), expected);
+    }
 }
 
 #[test]

@@ -15,9 +15,19 @@ pub const MAX_GLOBAL_INDEX_CHANGES: usize = 1024;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum SchemaChange {
-    AddColumn { name: String, column_type: ColumnType },
-    RenameColumn { column: ColumnId, name: String },
-    SetRetention { retention_ms: Option<u64> },
+    AddColumn {
+        name: String,
+        column_type: ColumnType,
+    },
+    RenameColumn {
+        column: ColumnId,
+        name: String,
+    },
+    SetRetention {
+        retention_ms: Option<u64>,
+    },
+    /// Only for a table with one stream, which becomes the range of all hashes.
+    SetAutomaticStreams,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -174,7 +174,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         recovery::FetchCorruptBlock, recovery::AbandonFile,
         recovery::FindRecordedAppends, recovery::FindForkBase, recovery::FindLostBlocks, recovery::FollowSeal);
     check_requests!(Level::Node;
-        streams::ReportStreamLoad, streams::DrainAppends,
+        streams::ReportStreamLoad, streams::DrainAppends, table::Batch<table::FindAppends>, table::Batch<table::Publish>,
         container::PushBlock, container::FetchBlock, table::FindAppends, table::ImportAppends,
         table::CopySegment, table::ReadSegment, table::Publish, table::RecordLogPosition,
         history::ReadKnownCommits, history::ContinueTableLog, history::AddIncarnation, history::AdoptIncarnations,
