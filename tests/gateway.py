@@ -10,6 +10,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
+import psycopg
 from adbc_driver_flightsql import dbapi
 from adbc_driver_manager import Error
 from cluster import BINARY, Cluster, wait_until
@@ -21,10 +22,15 @@ class Gateway:
     console_url: str
     process_id: int
     cluster_file: Path
+    postgres_port: int
 
     def connect(self, token: str, **options: str) -> dbapi.Connection:
         options["adbc.flight.sql.authorization_header"] = f"Bearer {token}"
         return dbapi.connect(self.flight_url, db_kwargs=options, autocommit=True)
+
+    def connect_postgres(self, token: str, **options) -> psycopg.Connection:
+        options = {"user": "analyst", "dbname": "restow", **options}
+        return psycopg.connect(host="127.0.0.1", port=self.postgres_port, password=token, **options)
 
 
 @contextmanager
@@ -33,9 +39,11 @@ def start_gateway(cluster: Cluster, *options) -> Iterator[Gateway]:
     path = cluster.create_path(".json")
     path.write_text(json.dumps({**json.loads(cluster.cluster_file.read_text()), "token": ""}))
     command = [BINARY, "gateway", "--cluster", path, "--flight-port", "0", "--http-port", "0", *options]
+    command += ["--postgres-port", "0"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield Gateway(*(process.stdout.readline().split()[-1] for _ in range(2)), process.pid, path)
+            flight_url, console_url, postgres_url = (process.stdout.readline().split()[-1] for _ in range(3))
+            yield Gateway(flight_url, console_url, process.pid, path, int(postgres_url.rsplit(":", 1)[1]))
         finally:
             process.terminate()
 

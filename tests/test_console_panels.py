@@ -439,3 +439,28 @@ def test_an_empty_cluster_and_an_expired_version_have_true_messages(tmp_path, br
         browser.refresh()
         wait_until(lambda: browser.find_elements(By.CSS_SELECTOR, "#timeline button"))[0].click()
         assert "past the version retention" in wait_until(lambda: get_text(browser, "map-error"))
+
+
+def test_no_dead_node_needs_scrolling_on_a_laptop(tmp_path, browser):
+    (tmp_path / "cluster").mkdir()
+    browser.set_window_size(1280, 900)
+    script = """const list = document.getElementById("nodes").closest(".scroll").getBoundingClientRect();
+        return Array.from(document.querySelectorAll("#nodes .unreachable"), (cell) => {
+            const row = cell.parentElement.getBoundingClientRect();
+            return row.bottom <= list.bottom && row.right <= list.right + 1;
+        })"""
+    with start_cluster(tmp_path / "cluster", node_count=7) as cluster, start_gateway(cluster) as gateway:
+        for _, process_id in cluster.list_node_states()[1:]:
+            os.kill(process_id, signal.SIGKILL)
+        sign_in(browser, gateway, get_root_token(cluster))
+        assert wait_until(lambda: browser.execute_script(script)) == [True] * 6
+
+
+def test_a_phone_shows_all_load_figures(browser, open_table):
+    metrics = {"width": 390, "height": 800, "deviceScaleFactor": 2, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+    open_table("readings")
+    wait_until(lambda: list_cells(browser, "container-load"))
+    script = """const list = document.getElementById("container-load").closest(".scroll");
+        return list.scrollWidth - list.clientWidth"""
+    assert browser.execute_script(script) == 0

@@ -134,7 +134,7 @@ def test_ddl_and_metadata(connection, table_name):
     [catalog] = connection.adbc_get_objects(table_name_filter=table_name).read_all().to_pylist()
     [table] = catalog["catalog_db_schemas"][0]["db_schema_tables"]
     assert [column["column_name"] for column in table["table_columns"]] == ["id", "label"]
-    assert connection.adbc_get_table_types() == ["TABLE"]
+    assert connection.adbc_get_table_types() == ["TABLE", "VIEW"]
     assert connection.adbc_get_info()["vendor_name"] == "Restow"
     run_query(connection, f"DROP TABLE {table_name}")
     assert (table_name,) not in connection.execute("SHOW TABLES").fetchall()

@@ -134,7 +134,7 @@ def test_connections_without_a_token_are_closed(cluster, gateway):
         assert not any(b"200 OK" in read_until_closed(connection) for connection in connections)
 
 
-def test_the_gateway_accepts_1024_connections_on_a_port(gateway):
+def test_the_gateway_accepts_8192_connections_on_a_port(gateway):
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     with ExitStack() as stack:
@@ -143,7 +143,7 @@ def test_the_gateway_accepts_1024_connections_on_a_port(gateway):
             stack.enter_context(connect_to(gateway.console_url))
             return not is_served(gateway.console_url, "/")
 
-        for _ in range(1023):
+        for _ in range(8191):
             stack.enter_context(connect_to(gateway.console_url))
         wait_until(is_rejected)
     wait_until(lambda: is_served(gateway.console_url, "/"))

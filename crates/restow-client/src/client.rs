@@ -9,12 +9,12 @@ use parking_lot::RwLock;
 use restow_protocol::{ClusterFile, ConnectionPool, Credentials, Request, TableHandle};
 use restow_types::{Error, ErrorKind, Result, TableId};
 
-use crate::OrganizeOptions;
 use crate::catalog::NameValidator;
 use crate::client_group::GroupMember;
 use crate::global_index::RouteCache;
 use crate::organize::BackgroundOrganizer;
 use crate::scan::{Admission, ExchangePolicy, OverflowPolicy, ScanResources};
+use crate::{OrganizeOptions, PinnedVersions, Transaction};
 
 /// The environment variable that names the cluster file when the user passes none.
 pub const CLUSTER_FILE_VARIABLE: &str = "RESTOW_CLUSTER";
@@ -57,6 +57,9 @@ pub struct Client {
     pub(crate) admission: Option<Admission>,
     /// Set in a client of a [`crate::ClientGroup`].
     pub(crate) member: Option<Arc<GroupMember>>,
+    /// Set by [`Self::with_transaction`].
+    pub(crate) transaction: Option<Arc<Transaction>>,
+    pub(crate) pinned_versions: Option<Arc<PinnedVersions>>,
 }
 
 pub(crate) struct SharedState {
@@ -137,6 +140,8 @@ impl Client {
             allows_node_organizing,
             admission: None,
             member: None,
+            transaction: None,
+            pinned_versions: None,
         }
     }
 

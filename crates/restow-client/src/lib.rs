@@ -17,7 +17,9 @@ mod staged_table;
 mod statement_commit;
 mod status;
 mod tokens;
+mod transaction;
 mod upload;
+mod views;
 
 pub use append::{
     AppendOptions, JsonEncoderFactory, StatedTable, TableCreation, create_dropped_retry_error,
@@ -56,4 +58,5 @@ pub use scan::{
 };
 pub use statement_commit::StatementCommit;
 pub use status::{DiskSummary, NodeReport, NodeSummary};
+pub use transaction::{PinnedVersions, Transaction};
 pub use upload::{OpenOutcome, Receipt, ReorganizationRequest, Upload};

@@ -5,21 +5,23 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
+use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use async_trait::async_trait;
 use futures::StreamExt;
 use restow_sandbox::Program;
 use restow_scan::ScanPlan;
 use restow_sql::{
-    BatchStream, Database, ExchangeJob, ExchangeOptions, RunningScan, SqlOptions, SqlResult,
+    BatchStream, Database, ExchangeJob, ExchangeOptions, PendingChange, RunningScan, SqlOptions, SqlResult,
     StatementDescription, TableReader, TableWriter,
 };
+use restow_types::directory::ViewDefinition;
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
 
 use crate::global_index::UnversionedTable;
 use crate::scan::{PredictedTable, PreparedScan};
 use crate::statement_commit::compute_digest;
-use crate::{Client, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView};
+use crate::{Client, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView, Transaction};
 
 /// The flag is set once a scan of the statement has proved too large for a global index.
 struct ClusterDatabase(Client, Arc<AtomicBool>, Arc<StatementCommit>);
@@ -76,13 +78,19 @@ impl Database for ClusterDatabase {
     }
 
     async fn open_table(&self, name: &str, at_version: Option<TableVersion>) -> Result<Box<dyn TableReader>> {
-        let view = self.0.get_table_view(name, at_version).await?;
+        let view = match (&self.0.pinned_versions, at_version) {
+            (Some(versions), None) => Box::pin(versions.get_table_view(&self.0, name)).await?,
+            _ => self.0.get_table_view(name, at_version).await?,
+        };
         self.2.record_read(name, view.get_snapshot());
         let uses_global_indexes = !self.1.load(Ordering::Relaxed);
         Ok(Box::new(ClusterTable { client: self.0.clone(), view, uses_global_indexes }))
     }
 
     async fn open_unversioned_table(&self, name: &str) -> Option<Box<dyn TableReader>> {
+        if self.0.pinned_versions.is_some() {
+            return None;
+        }
         match UnversionedTable::open(&self.0, name, &self.1).await {
             Some(table) => Some(Box::new(table)),
             None => Some(Box::new(PredictedTable::open(&self.0, name)?)),
@@ -102,7 +110,39 @@ impl Database for ClusterDatabase {
     }
 
     async fn list_tables(&self) -> Result<Vec<String>> {
-        self.0.list_tables().await
+        let mut names = self.0.list_tables().await?;
+        self.0.transaction.iter().for_each(|transaction| transaction.update_table_list(&mut names));
+        Ok(names)
+    }
+
+    async fn find_view(&self, name: &str) -> Result<Option<ViewDefinition>> {
+        self.0.find_view(name).await
+    }
+
+    async fn list_views(&self) -> Result<Vec<String>> {
+        self.0.list_views().await
+    }
+
+    async fn create_view(&self, view: ViewDefinition, replaces: bool) -> Result<()> {
+        self.2.begin()?;
+        self.0.create_view(view, replaces).await
+    }
+
+    async fn drop_view(&self, name: &str) -> Result<()> {
+        self.2.begin()?;
+        self.0.drop_view(name).await
+    }
+
+    fn get_pending_change(&self) -> Option<PendingChange> {
+        self.0.transaction.as_ref()?.get_pending_change()
+    }
+
+    fn read_pending_rows(&self) -> Result<RecordBatch> {
+        self.0
+            .transaction
+            .as_ref()
+            .ok_or_else(|| Error::internal("the statement has no transaction"))?
+            .read_pending_rows()
     }
 
     async fn find_earlier_commit(
@@ -142,6 +182,12 @@ impl Database for ClusterDatabase {
         options: TableOptions,
         if_not_exists: bool,
     ) -> Result<TableVersion> {
+        if let Some(transaction) = &self.0.transaction {
+            return transaction
+                .create_table(name, schema, options, if_not_exists)
+                .await
+                .map(|()| TableVersion::default());
+        }
         self.2.begin()?;
         let snapshot = if if_not_exists {
             self.0.create_table_if_missing(name, schema, options).await?
@@ -154,6 +200,9 @@ impl Database for ClusterDatabase {
     async fn open_writer(&self, name: &str) -> Result<Box<dyn TableWriter>> {
         // Of the statements with a writer, only `INSERT` has a digest, and uses its id.
         let snapshot = match self.2.get_statement_digest() {
+            Some(_) if let Some(transaction) = &self.0.transaction => {
+                return transaction.open_writer(name).await;
+            }
             Some(_) => self.0.get_append_table(name, &self.2).await?,
             None => self.0.get_table_snapshot(name).await?,
         };
@@ -178,12 +227,16 @@ impl Database for ClusterDatabase {
         options: TableOptions,
         replaces: bool,
     ) -> Result<(TableVersion, u64)> {
+        self.0.transaction.as_deref().map_or(Ok(()), Transaction::check_unchanged)?;
         let receipt =
             self.0.create_table_with_commit(name, schema, batches, options, replaces, &self.2).await?;
         Ok((receipt.version, receipt.row_count))
     }
 
     async fn drop_table(&self, name: &str, if_exists: bool) -> Result<()> {
+        if let Some(transaction) = &self.0.transaction {
+            return transaction.drop_table(name, if_exists).await;
+        }
         self.2.begin()?;
         if if_exists {
             self.0.drop_table_if_exists(name).await.map(drop)
@@ -219,6 +272,10 @@ impl TableReader for ClusterTable {
 
     fn get_schema(&self) -> &TableSchema {
         self.view.get_schema()
+    }
+
+    fn get_options(&self) -> TableOptions {
+        self.view.get_snapshot().options
     }
 
     fn iter_row_counts(&self) -> Box<dyn Iterator<Item = (ContainerId, u64)> + '_> {

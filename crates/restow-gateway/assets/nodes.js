@@ -26,7 +26,7 @@ function createRow(node) {
   const lines = [...problems.slice(0, MAX_SHOWN_PROBLEMS), ...(hiddenCount > 0 ? [`and ${hiddenCount} more`] : [])];
   return createElement(
     "tr",
-    isStale ? "stale" : "",
+    isStale ? "stale" : isHealthy(node) ? "" : "unhealthy",
     createElement("td", "", node.name),
     isStale ? createElement("td", "state", "unknown") : createElement("td", `state ${node.state}`, node.state),
     createElement("td", "", node.address),
@@ -51,6 +51,14 @@ function renderNodes() {
   const shownNodes = nodes.filter((node) => `${node.name} ${node.state}`.toLowerCase().includes(filter));
   shownNodes.sort((first, second) => isHealthy(first) - isHealthy(second));
   getElement("nodes").replaceChildren(...shownNodes.map(createRow));
+  fitUnhealthyRows();
+}
+
+/** Makes the list high enough that only healthy nodes need scrolling. */
+function fitUnhealthyRows() {
+  const table = getElement("nodes").parentElement;
+  const lastRow = [...table.querySelectorAll("tr.unhealthy")].at(-1);
+  table.parentElement.style.setProperty("--unhealthy-height", `${lastRow ? lastRow.offsetTop + lastRow.offsetHeight : 0}px`);
 }
 
 function markStale() {
@@ -95,4 +103,5 @@ export async function watchStatus(showTables) {
 }
 
 getElement("node-filter").addEventListener("input", renderNodes);
+window.addEventListener("resize", fitUnhealthyRows);
 document.addEventListener("visibilitychange", showAge);

@@ -11,7 +11,7 @@ use restow_client::{
     Client, ClientGroup, ClientOptions, ClusterFile, Error, ErrorKind, Permissions, Result, Token, is_query,
 };
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::runtimes::{RuntimeLease, RuntimePool};
 
@@ -21,6 +21,9 @@ pub(crate) const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// One more node is asked after each such time without an answer.
 const HEDGE_DELAY: Duration = Duration::from_millis(100);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A producer that feeds several ingests in turn would otherwise wait forever.
+const INGEST_QUEUE_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// What all callers share.
 pub(crate) struct CallerResources {
@@ -33,13 +36,30 @@ pub(crate) struct CallerResources {
     pub max_ingest_count: usize,
 }
 
+/// Who holds a token.
+pub(crate) struct Identity {
+    pub user: String,
+    pub permissions: Permissions,
+}
+
+impl Identity {
+    /// A statement names tables and constants, so seeing or cancelling it needs every right that its token has.
+    pub fn can_control_queries(&self, owner: &Self) -> bool {
+        let permissions = &self.permissions;
+        let covers_all_tables = |right| permissions.all_tables.is_some_and(|granted| granted.includes(right));
+        permissions.is_cluster_admin()
+            || (self.user == owner.user
+                && owner.permissions.all_tables.is_none_or(covers_all_tables)
+                && owner.permissions.tables.iter().all(|(table, right)| permissions.has_right(table, *right)))
+    }
+}
+
 pub(crate) struct Caller {
     /// Only for reads, since it shares connections with the tokens that have equal rights.
     pub client: Client,
-    pub user: String,
-    pub permissions: Permissions,
+    pub identity: Arc<Identity>,
     /// Limits the ingests that run at once.
-    pub ingest_permits: Semaphore,
+    ingest_permits: Semaphore,
     token: Token,
     verification_time: Mutex<Instant>,
     writer: OnceLock<Client>,
@@ -59,8 +79,7 @@ impl Caller {
     ) -> Self {
         Self {
             client: group.add_member(token.clone()),
-            user,
-            permissions,
+            identity: Arc::new(Identity { user, permissions }),
             ingest_permits: Semaphore::new(resources.max_ingest_count),
             token,
             verification_time: Mutex::new(Instant::now()),
@@ -95,14 +114,13 @@ impl Caller {
         Ok(lease)
     }
 
-    /// A statement names tables and constants, so seeing or cancelling it needs every right that its token has.
-    pub fn can_control_queries(&self, owner: &Self) -> bool {
-        let permissions = &self.permissions;
-        let covers_all_tables = |right| permissions.all_tables.is_some_and(|granted| granted.includes(right));
-        permissions.is_cluster_admin()
-            || (self.user == owner.user
-                && owner.permissions.all_tables.is_none_or(covers_all_tables)
-                && owner.permissions.tables.iter().all(|(table, right)| permissions.has_right(table, *right)))
+    pub async fn acquire_ingest_permit(&self) -> Result<SemaphorePermit<'_>> {
+        let permit = tokio::time::timeout(INGEST_QUEUE_TIMEOUT, self.ingest_permits.acquire()).await.map_err(|_| {
+            Error::overloaded(format!(
+                "the ingest has waited {INGEST_QUEUE_TIMEOUT:?} for the token's other ingests; run fewer at once"
+            ))
+        })?;
+        permit.map_err(Error::internal)
     }
 
     pub fn get_time_since_verification(&self) -> Duration {

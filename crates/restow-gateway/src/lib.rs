@@ -1,4 +1,4 @@
-//! Serves Arrow Flight SQL and the web console. docs/gateway.md is the manual.
+//! Serves Arrow Flight SQL, PostgreSQL's protocol and the web console. docs/gateway.md is the manual.
 //!
 //! The gateway has no rights of its own. It calls the cluster with each caller's token, or with one that has equal
 //! rights, so the nodes enforce rights and revocation.
@@ -9,7 +9,10 @@ mod console;
 mod flight;
 mod listener;
 mod metrics;
+mod postgres;
 mod queries;
+mod query_log;
+mod results;
 mod runtimes;
 
 use std::net::{IpAddr, SocketAddr};
@@ -23,6 +26,7 @@ pub use crate::flight::BatchedStream;
 use crate::flight::FlightServer;
 use crate::listener::Listener;
 pub use crate::listener::TlsFiles;
+use crate::postgres::PostgresServer;
 pub use crate::queries::MemoryOptions;
 use crate::queries::QueryRegistry;
 
@@ -37,6 +41,7 @@ pub struct GatewayOptions {
     pub listen_address: IpAddr,
     pub flight_port: u16,
     pub http_port: u16,
+    pub postgres_port: Option<u16>,
     /// Required unless `listen_address` is a loopback address.
     pub tls: Option<TlsFiles>,
 }
@@ -46,6 +51,7 @@ pub struct Gateway {
     console_listener: Listener,
     flight: Arc<FlightServer>,
     console: Arc<ConsoleServer>,
+    postgres: Option<(Listener, Arc<PostgresServer>)>,
     queries: Arc<QueryRegistry>,
     clients: Arc<ClientCache>,
 }
@@ -59,9 +65,20 @@ impl Gateway {
         let console_listener = Listener::bind(get_address(options.http_port), tls, b"http/1.1")?;
         let clients =
             Arc::new(ClientCache::new(&options.cluster, options.client, queries.get_max_ingest_count()));
+        let bind_postgres = |port| {
+            let mut listener = Listener::bind(get_address(port), tls, b"postgresql")?;
+            let server = PostgresServer::new(
+                clients.clone(),
+                queries.clone(),
+                options.sql.clone(),
+                listener.take_acceptor(),
+            );
+            Result::<_>::Ok((listener, Arc::new(server)))
+        };
+        let postgres = options.postgres_port.map(bind_postgres).transpose()?;
         let flight = Arc::new(FlightServer::new(clients.clone(), queries.clone(), options.sql));
         let console = Arc::new(ConsoleServer::new(clients.clone(), queries.clone()));
-        Ok(Self { flight_listener, console_listener, flight, console, queries, clients })
+        Ok(Self { flight_listener, console_listener, flight, console, postgres, queries, clients })
     }
 
     pub fn get_flight_url(&self) -> String {
@@ -72,11 +89,22 @@ impl Gateway {
         self.console_listener.format_url("http", "https")
     }
 
+    pub fn get_postgres_url(&self) -> Option<String> {
+        self.postgres.as_ref().map(|(listener, _)| listener.format_url("postgresql", "postgresql"))
+    }
+
     /// Accepts connections until the future is dropped.
     pub async fn serve(&self) {
         let flight = self.flight.clone();
         let console = self.console.clone();
+        let serve_postgres = async {
+            if let Some((listener, server)) = &self.postgres {
+                let server = server.clone();
+                listener.serve(move |stream| server.serve_connection(stream)).await;
+            }
+        };
         tokio::join!(
+            serve_postgres,
             self.queries.enforce_memory_limit(),
             self.clients.remove_idle_callers(),
             self.flight_listener.serve(move |stream| flight.clone().serve_connection(stream)),

@@ -53,11 +53,17 @@ impl Listener {
         let open_socket = || {
             let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
             socket.set_reuseaddr(true)?;
+            socket.set_keepalive(true)?;
             socket.bind(address)?;
             socket.listen(MAX_CONNECTION_COUNT as u32)
         };
         let socket = open_socket().map_err(describe_error)?;
         Ok(Self { address: socket.local_addr().map_err(describe_error)?, socket, acceptor })
+    }
+
+    /// Leaves the TLS handshake to the protocol, which negotiates it.
+    pub fn take_acceptor(&mut self) -> Option<TlsAcceptor> {
+        self.acceptor.take()
     }
 
     pub fn format_url(&self, plain_scheme: &str, tls_scheme: &str) -> String {

@@ -3,18 +3,23 @@
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
+use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use restow_client::{
-    Error, ErrorKind, MAX_QUERY_MEMORY_BYTES, QueryMemory, Result, SharedMemory, StatementCommit,
+    Error, MAX_QUERY_MEMORY_BYTES, QueryMemory, Result, SharedMemory, SqlOptions, SqlParameter,
+    StatementCommit, measure_batch,
 };
+use restow_types::ErrorCode;
 use serde_json::{Value, json};
+use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
 use tokio::task::JoinSet;
 
 use crate::caller::Caller;
 use crate::metrics::Metrics;
+use crate::query_log::{LogEntry, LogReader, QueryLog};
 use crate::runtimes::RuntimeLease;
 
 const MIN_MEMORY_LIMIT_BYTES: u64 = 256 << 20;
@@ -36,6 +41,9 @@ const MIN_CANCELLED_BYTES: u64 = 16 << 20;
 /// The time that a cancelled query gets to free its memory, before the next is cancelled.
 const RELEASE_TIMEOUT: Duration = Duration::from_millis(100);
 const MAX_LISTED_TEXT_BYTES: usize = 1000;
+const MAX_LOGGED_TEXT_BYTES: usize = 8000;
+const LOG_SHARE_DIVISOR: u64 = 64;
+const MAX_LOG_BYTES: u64 = 64 << 20;
 /// Ids are random, so that they differ between gateways and restarts. JavaScript holds 53 bits exactly.
 const ID_BITS: u32 = 53;
 /// The memory of an ingest with messages of a few MiB.
@@ -59,6 +67,7 @@ pub(crate) struct QueryRegistry {
     is_short_of_memory: AtomicBool,
     queries: Mutex<BTreeMap<u64, Weak<RunningQuery>>>,
     metrics: Metrics,
+    log: Arc<QueryLog>,
 }
 
 /// Is listed until it is dropped.
@@ -71,17 +80,21 @@ pub(crate) struct RunningQuery {
     text: String,
     start_time: Instant,
     pub memory: Arc<QueryMemory>,
-    pub returned_bytes: AtomicU64,
+    returned_bytes: AtomicU64,
+    /// Returned or written.
+    row_count: AtomicU64,
+    rows_scanned: AtomicU64,
     pub commit: Arc<StatementCommit>,
     cancellation: SetOnce<Error>,
-    /// The label of its metrics. The first value counts, and without one the caller has abandoned the query.
+    /// The first value counts.
     outcome: SetOnce<Outcome>,
 }
 
-#[derive(Clone, Copy, Debug)]
 pub(crate) enum Outcome {
     Complete,
-    Failed(ErrorKind),
+    Failed(Error),
+    /// The caller has left before the end.
+    Abandoned,
     /// The statement was only planned, and is counted when it runs.
     Described,
 }
@@ -112,6 +125,7 @@ impl QueryRegistry {
             shared_memory: SharedMemory::new(operator_bytes as usize),
             is_short_of_memory: AtomicBool::new(false),
             queries: Mutex::default(),
+            log: Arc::new(QueryLog::new((limit_bytes / LOG_SHARE_DIVISOR).min(MAX_LOG_BYTES) as usize)),
             metrics: Metrics::new().map_err(Error::internal)?,
         }))
     }
@@ -139,7 +153,7 @@ impl QueryRegistry {
             registry: self.clone(),
             caller,
             runtime: OnceLock::new(),
-            text: text[..text.floor_char_boundary(MAX_LISTED_TEXT_BYTES)].to_owned(),
+            text: truncate_text(text, MAX_LOGGED_TEXT_BYTES).to_owned(),
             start_time: Instant::now(),
             memory: Arc::new(QueryMemory::new(
                 self.query_limit_bytes,
@@ -147,6 +161,8 @@ impl QueryRegistry {
                 self.shared_memory.clone(),
             )),
             returned_bytes: AtomicU64::new(0),
+            row_count: AtomicU64::new(0),
+            rows_scanned: AtomicU64::new(0),
             commit,
             cancellation: SetOnce::new(),
             outcome: SetOnce::new(),
@@ -159,8 +175,8 @@ impl QueryRegistry {
         let describe_query = |query: Arc<RunningQuery>| {
             json!({
                 "id": query.id,
-                "user": query.caller.user,
-                "statement": query.text,
+                "user": query.caller.identity.user,
+                "statement": truncate_text(&query.text, MAX_LISTED_TEXT_BYTES),
                 "seconds": query.start_time.elapsed().as_secs_f64(),
                 "memory_bytes": query.estimate_bytes(),
             })
@@ -176,7 +192,10 @@ impl QueryRegistry {
                 "query {id} has ended, runs in another gateway, or belongs to another token"
             ))
         })?;
-        if !query.try_cancel(Error::invalid_input(format!("user {:?} cancelled the query", caller.user))) {
+        if !query.try_cancel(create_cancellation_error(format!(
+            "user {:?} cancelled the query",
+            caller.identity.user
+        ))) {
             return Err(Error::invalid_input(format!("query {id} is committing, and cannot be cancelled")));
         }
         Ok(())
@@ -224,7 +243,11 @@ impl QueryRegistry {
         };
         let candidates = self.list_queries().into_iter().filter(is_candidate);
         let Some(query) = candidates.max_by_key(|query| query.estimate_bytes()) else { return false };
-        tracing::warn!(user = query.caller.user, id = query.id, "cancelling a query for lack of memory");
+        tracing::warn!(
+            user = query.caller.identity.user,
+            id = query.id,
+            "cancelling a query for lack of memory"
+        );
         query.try_cancel(Error::overloaded(format!(
             "the gateway is near its --memory-limit of {} bytes, and cancelled its largest query; filter or \
              aggregate the inputs first, or retry later",
@@ -237,13 +260,15 @@ impl QueryRegistry {
     }
 
     fn iter_visible_queries(&self, caller: &Caller) -> impl Iterator<Item = Arc<RunningQuery>> {
-        self.list_queries().into_iter().filter(|query| caller.can_control_queries(&query.caller))
+        self.list_queries()
+            .into_iter()
+            .filter(|query| caller.identity.can_control_queries(&query.caller.identity))
     }
 }
 
 impl RunningQuery {
     /// Returns false if its commit has begun. `error` would then tell the caller that nothing was committed.
-    fn try_cancel(&self, error: Error) -> bool {
+    pub fn try_cancel(&self, error: Error) -> bool {
         let is_cancelled = self.commit.try_cancel();
         if is_cancelled {
             self.memory.cancel_query(error.clone());
@@ -261,7 +286,7 @@ impl RunningQuery {
             error = self.wait_for_cancellation() => Err(error),
         };
         guard.0 = None;
-        result.inspect_err(|error| self.record_outcome(Outcome::Failed(error.kind)))
+        result.inspect_err(|error| self.record_failure(error))
     }
 
     /// Runs `operation` on the token's threads, under [`Self::supervise_operation`]. Dropping the future cancels it.
@@ -270,9 +295,8 @@ impl RunningQuery {
         operation: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
         self.supervise_operation(async {
-            let lease = self.caller.lease_runtime()?;
             let mut tasks = JoinSet::new();
-            tasks.spawn_on(operation, self.runtime.get_or_init(|| lease).get_handle());
+            tasks.spawn_on(operation, self.get_runtime()?);
             tasks
                 .join_next()
                 .await
@@ -280,6 +304,42 @@ impl RunningQuery {
                 .map_err(Error::internal)?
         })
         .await
+    }
+
+    /// Returns the token's threads.
+    pub fn get_runtime(&self) -> Result<&Handle> {
+        let lease = self.caller.lease_runtime()?;
+        Ok(self.runtime.get_or_init(|| lease).get_handle())
+    }
+
+    /// Adds this query's limits and rights to the gateway's `options`.
+    pub fn create_options(&self, options: &SqlOptions, parameters: Vec<SqlParameter>) -> SqlOptions {
+        let log = LogReader { log: self.registry.log.clone(), reader: self.caller.identity.clone() };
+        SqlOptions {
+            parameters,
+            memory: Some(self.memory.clone()),
+            query_log: Some(Arc::new(log)),
+            ..options.clone()
+        }
+    }
+
+    /// Takes each item of the result, and then `None`.
+    pub fn record_progress(&self, item: Option<&Result<RecordBatch>>, rows_scanned: u64) {
+        self.rows_scanned.store(rows_scanned, Ordering::Relaxed);
+        match item {
+            Some(Ok(batch)) => {
+                self.returned_bytes.fetch_add(measure_batch(batch) as u64, Ordering::Relaxed);
+                self.row_count.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
+            }
+            Some(Err(error)) => self.record_failure(error),
+            None => self.record_outcome(Outcome::Complete),
+        }
+    }
+
+    /// Completes a statement without a result.
+    pub fn record_change(&self, row_count: u64, rows_scanned: u64) {
+        self.row_count.store(row_count, Ordering::Relaxed);
+        self.record_progress(None, rows_scanned);
     }
 
     pub fn get_limit_bytes(&self) -> usize {
@@ -297,12 +357,36 @@ impl RunningQuery {
             _ = self.cancellation.wait() => {}
         }
         let error = self.cancellation.wait().await.clone();
-        self.record_outcome(Outcome::Failed(error.kind));
+        self.record_failure(&error);
         error
     }
 
+    pub fn record_failure(&self, error: &Error) {
+        self.record_outcome(Outcome::Failed(error.clone()));
+    }
+
+    /// Logs the query at once, so that the caller's next statement finds it.
     pub fn record_outcome(&self, outcome: Outcome) {
-        _ = self.outcome.set(outcome);
+        let Some(outcome) = self.outcome.set(outcome).ok().and(self.outcome.get()) else { return };
+        let Some(label) = outcome.format_label() else { return };
+        let duration = self.start_time.elapsed();
+        self.registry.log.add_entry(LogEntry {
+            id: self.id,
+            owner: self.caller.identity.clone(),
+            statement: self.text.clone(),
+            start_time: SystemTime::now() - duration,
+            duration,
+            rows_scanned: self.rows_scanned.load(Ordering::Relaxed),
+            row_count: self.row_count.load(Ordering::Relaxed),
+            byte_count: self.returned_bytes.load(Ordering::Relaxed),
+            outcome: label,
+            error: match outcome {
+                Outcome::Failed(error) => {
+                    Some(truncate_text(&error.message, MAX_LISTED_TEXT_BYTES).to_owned())
+                }
+                _ => None,
+            },
+        });
     }
 
     fn estimate_bytes(&self) -> u64 {
@@ -319,13 +403,31 @@ impl Drop for CallGuard {
 impl Drop for RunningQuery {
     fn drop(&mut self) {
         self.registry.queries.lock().remove(&self.id);
-        let outcome = match self.outcome.get() {
-            Some(Outcome::Described) => return,
-            Some(Outcome::Complete) => "Ok".to_owned(),
-            Some(Outcome::Failed(kind)) => format!("{kind:?}"),
-            None => "Abandoned".to_owned(),
-        };
-        let durations = self.registry.metrics.durations.with_label_values(&[&self.caller.user, &outcome]);
-        durations.observe(self.start_time.elapsed().as_secs_f64());
+        self.record_outcome(Outcome::Abandoned);
+        if let Some(label) = self.outcome.get().and_then(Outcome::format_label) {
+            let durations =
+                self.registry.metrics.durations.with_label_values(&[&self.caller.identity.user, &label]);
+            durations.observe(self.start_time.elapsed().as_secs_f64());
+        }
     }
+}
+
+impl Outcome {
+    /// Returns `None` for an outcome that is neither counted nor logged.
+    fn format_label(&self) -> Option<String> {
+        match self {
+            Self::Complete => Some("Ok".to_owned()),
+            Self::Failed(error) => Some(format!("{:?}", error.kind)),
+            Self::Abandoned => Some("Abandoned".to_owned()),
+            Self::Described => None,
+        }
+    }
+}
+
+fn truncate_text(text: &str, max_bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(max_bytes)]
+}
+
+pub(crate) fn create_cancellation_error(cause: impl std::fmt::Display) -> Error {
+    Error { code: Some(ErrorCode::Cancelled), ..Error::invalid_input(cause) }
 }

@@ -16,6 +16,7 @@ mod request;
 pub mod streams;
 pub mod table;
 pub mod token;
+pub mod view;
 pub mod workload;
 
 pub use request::{Access, CallError, Channel, HandlerError, Request, compute_method_id};

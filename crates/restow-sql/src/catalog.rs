@@ -8,18 +8,23 @@ use arrow::datatypes::{Field, Schema};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
     AlterTable, AlterTableOperation, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, DataType,
-    Expr, Insert, ObjectType, RenameTableNameKind, SqlOption, Statement, TableObject, visit_expressions,
+    Expr, Insert, ObjectType, RenameTableNameKind, ShowCreateObject, SqlOption, Statement, TableObject,
+    visit_expressions,
 };
 use futures::{StreamExt, stream};
 use restow_types::table::{SchemaChange, TableOptions};
 use restow_types::{Column, Error, ErrorCode, ErrorKind, Result, TableSchema};
 
+use super::expansion::format_data_type;
+use super::expansion::views::{drop_view, read_columns, read_view_statement};
 use super::insert::insert_rows;
 use super::parse::get_table_name;
 use super::query::QueryContext;
+use super::table_definition::format_table_definition;
 use super::target_references::format_without_target;
 use super::{
-    COLUMN_LIST_COLUMNS, SqlResult, TABLE_LIST_COLUMNS, create_text_batch, general, prepare_stored_query,
+    COLUMN_LIST_COLUMNS, DEFINITION_COLUMNS, SqlResult, TABLE_LIST_COLUMNS, create_text_batch, general,
+    prepare_stored_query,
 };
 
 const MAX_QUOTED_CHARACTERS: usize = 60;
@@ -36,14 +41,27 @@ pub(crate) async fn execute_statement(
     }
     match &statement {
         Statement::ShowTables { .. } if statement.to_string() == "SHOW TABLES" => {
-            return create_text_batch(TABLE_LIST_COLUMNS, [database.list_tables().await?]);
+            let (mut names, views) = futures::try_join!(database.list_tables(), database.list_views())?;
+            names.extend(views);
+            names.sort_by_key(|name| name.to_ascii_lowercase());
+            return create_text_batch(TABLE_LIST_COLUMNS, [names]);
         }
         Statement::ExplainTable { table_name, .. } => {
-            let table = context.open_table(get_table_name(table_name)?).await?;
-            let columns = table.get_schema().columns.iter();
-            let (names, types) =
-                columns.map(|column| (column.name.clone(), column.column_type.to_string())).unzip();
+            let schema = read_columns(get_table_name(table_name)?, context).await?;
+            let (names, types) = schema
+                .fields()
+                .iter()
+                .map(|it| (it.name().clone(), format_data_type(it.data_type())))
+                .unzip();
             return create_text_batch(COLUMN_LIST_COLUMNS, [names, types]);
+        }
+        Statement::ShowCreate { obj_type: ShowCreateObject::Table, obj_name } => {
+            let table = context.open_table(get_table_name(obj_name)?).await?;
+            return create_text_batch(DEFINITION_COLUMNS, [vec![format_table_definition(&table)]]);
+        }
+        Statement::ShowCreate { obj_type: ShowCreateObject::View, obj_name } => {
+            let text = read_view_statement(get_table_name(obj_name)?, context).await?;
+            return create_text_batch(DEFINITION_COLUMNS, [vec![text]]);
         }
         _ if context.options.at_version.is_some() => {
             return Err(Error::invalid_input(
@@ -53,6 +71,12 @@ pub(crate) async fn execute_statement(
         Statement::Insert(insert) => Box::pin(insert_rows(insert, context)).await?,
         Statement::CreateTable(create) => Box::pin(create_table(create, context)).await?,
         Statement::AlterTable(alter) => alter_table(alter, context).await?,
+        Statement::Drop { object_type: ObjectType::View, if_exists, names, cascade: false, .. } => {
+            let [name] = names.as_slice() else {
+                return Err(Error::invalid_input("DROP VIEW takes one view; use a statement for each"));
+            };
+            drop_view(get_table_name(name)?, *if_exists, context).await?;
+        }
         Statement::Drop { object_type: ObjectType::Table, if_exists, names, temporary: false, .. } => {
             let [name] = names.as_slice() else {
                 return Err(Error::invalid_input("DROP TABLE takes one table; use a statement for each"));
@@ -63,7 +87,8 @@ pub(crate) async fn execute_statement(
             let beginning: String = statement.to_string().chars().take(MAX_QUOTED_CHARACTERS).collect();
             return Err(Error::invalid_input(format!(
                 "the statement {beginning:?} is not supported; the statements are SELECT, EXPLAIN [ANALYZE], \
-                 INSERT, CREATE TABLE, ALTER TABLE, DROP TABLE, SHOW TABLES and DESCRIBE; load files with `restow append`, \
+                 INSERT, CREATE TABLE, ALTER TABLE, DROP TABLE, CREATE VIEW, DROP VIEW, SHOW TABLES, \
+                 SHOW CREATE and DESCRIBE; load files with `restow append`, \
                  and write files with --output"
             )));
         }

@@ -11,6 +11,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use restow_sandbox::Program;
 use restow_scan::{ScanPlan, ScanSummary};
+use restow_types::directory::{ViewDefinition, create_missing_view_error};
 use restow_types::table::{SchemaChange, TableOptions};
 use restow_types::{ContainerId, Error, Result, TableSchema, TableVersion};
 
@@ -46,6 +47,33 @@ pub trait Database: Send + Sync {
 
     /// Returns the names of the tables, sorted.
     async fn list_tables(&self) -> Result<Vec<String>>;
+
+    async fn find_view(&self, _name: &str) -> Result<Option<ViewDefinition>> {
+        Ok(None)
+    }
+
+    /// Returns the names of the views, sorted.
+    async fn list_views(&self) -> Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    async fn create_view(&self, _view: ViewDefinition, _replaces: bool) -> Result<()> {
+        Err(Error::internal("the database has no views"))
+    }
+
+    async fn drop_view(&self, name: &str) -> Result<()> {
+        Err(create_missing_view_error(name))
+    }
+
+    /// Returns the change that the statement's transaction has not committed yet.
+    fn get_pending_change(&self) -> Option<PendingChange> {
+        None
+    }
+
+    /// Returns the rows that [`Self::get_pending_change`] adds, with all columns of their table.
+    fn read_pending_rows(&self) -> Result<RecordBatch> {
+        Err(Error::internal("the statement has no transaction"))
+    }
 
     /// Precedes a statement that commits rows to the table. If it is a retry of one that has committed, returns that
     /// table version and the number of rows. `statement` has the values of its parameters.
@@ -85,6 +113,12 @@ pub trait Database: Send + Sync {
     async fn drop_table(&self, name: &str, if_exists: bool) -> Result<()>;
 }
 
+pub struct PendingChange {
+    pub table: String,
+    /// False if the change drops, creates or replaces the table.
+    pub keeps_stored_rows: bool,
+}
+
 /// A table as its name led to it. No change reaches a table that has taken the name since.
 #[async_trait]
 pub trait TableWriter: Send + Sync {
@@ -103,6 +137,10 @@ pub trait TableReader: Send + Sync {
     fn get_version(&self) -> Option<TableVersion>;
 
     fn get_schema(&self) -> &TableSchema;
+
+    fn get_options(&self) -> TableOptions {
+        TableOptions::default()
+    }
 
     /// Returns the row count of each container, in `_row_id` order.
     fn iter_row_counts(&self) -> Box<dyn Iterator<Item = (ContainerId, u64)> + '_>;

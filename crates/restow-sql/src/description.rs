@@ -7,10 +7,11 @@ use datafusion::sql::sqlparser::ast::{Expr, Insert, Query, SetExpr, Statement, V
 use restow_types::Result;
 
 use crate::direct::TemplateQuery;
+use crate::expansion::{expand_statement, may_need_expansion};
 use crate::insert::{list_targets, recognize_insert};
 use crate::parameters::{bind_parameters, parse_placeholder_number};
 use crate::query::QueryContext;
-use crate::stack::poll_with_stack;
+use crate::stack::poll_statement;
 use crate::{Database, SqlOptions, SqlParameter, general, get_text_schema, parse, plan_directly};
 
 #[derive(Clone, Debug)]
@@ -31,12 +32,18 @@ pub async fn describe_statement(
 ) -> Result<StatementDescription> {
     let context = QueryContext::new(database, options);
     let limits = context.limits.clone();
-    poll_with_stack(statement, limits.poll_future(Box::pin(create_description(statement, context)))).await
+    poll_statement(
+        statement,
+        &context,
+        limits.poll_future(Box::pin(create_description(statement, context.clone()))),
+    )
+    .await
 }
 
 async fn create_description(statement: &str, context: Arc<QueryContext>) -> Result<StatementDescription> {
     let options = &context.options;
-    if let Some(TemplateQuery { query, literals }) = TemplateQuery::parse(statement, &options.parameters)
+    if !may_need_expansion(statement, &context)
+        && let Some(TemplateQuery { query, literals }) = TemplateQuery::parse(statement, &options.parameters)
         && let (Some(plan), _) = plan_directly(&query, &literals, &context).await?
     {
         return Ok(StatementDescription { parameter_types: Vec::new(), schema: Some(plan.schema) });
@@ -49,9 +56,11 @@ async fn create_description(statement: &str, context: Arc<QueryContext>) -> Resu
         parameters = vec![SqlParameter::Null; parameter_count];
         parameter_types = vec![None; parameter_count];
         // A statement that is invalid fails when it is planned or run.
-        _ = Box::pin(infer_types(&statement, &context, &mut parameter_types)).await;
+        _ = Box::pin(infer_types(statement.clone(), &context, &mut parameter_types)).await;
     }
-    let schema = match bind_parameters((statement, parameter_count), &parameters)? {
+    let mut statement = bind_parameters((statement, parameter_count), &parameters)?;
+    expand_statement(&mut statement, &context)?;
+    let schema = match statement {
         Statement::Query(query) => match plan_directly(&query, &[], &context).await? {
             (Some(plan), _) => Some(plan.schema.clone()),
             (None, table) => match Box::pin(general::plan_query(&query, &context, table)).await {
@@ -66,11 +75,12 @@ async fn create_description(statement: &str, context: Arc<QueryContext>) -> Resu
 }
 
 async fn infer_types(
-    statement: &Statement,
+    mut statement: Statement,
     context: &Arc<QueryContext>,
     types: &mut [Option<DataType>],
 ) -> Result<()> {
-    let query: Option<&Query> = match statement {
+    expand_statement(&mut statement, context)?;
+    let query: Option<&Query> = match &statement {
         Statement::Query(query) => Some(query),
         Statement::CreateTable(create) => create.query.as_deref(),
         Statement::Insert(insert) => {

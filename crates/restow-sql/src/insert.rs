@@ -33,11 +33,12 @@ pub(crate) async fn insert_rows(insert: &Insert, context: &Arc<QueryContext>) ->
     }
     let (source_schema, batches) = plan.execute_for_columns(&targets)?;
     let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow))));
+    let zone = context.options.get_time_zone().cloned();
     let convert_batch = move |batch: RecordBatch| {
         let convert_column = |column: &Column| {
             let data_type = column.column_type.to_arrow();
             match targets.iter().position(|target| target.id == column.id) {
-                Some(index) => cast_values(batch.column(index), &data_type)
+                Some(index) => cast_values(batch.column(index), &data_type, zone.as_ref())
                     .map_err(|error| error.with_context(format_args!("column {:?}", column.name))),
                 None => Ok(new_null_array(&data_type, batch.num_rows())),
             }

@@ -10,22 +10,27 @@ mod database;
 mod description;
 mod direct;
 mod exchange;
+mod expansion;
 mod explain;
 mod general;
 mod insert;
 mod insert_values;
+mod memory_table;
 mod options;
 mod ordered_scan;
 mod parameters;
 mod parse;
 #[cfg(test)]
 mod planning_time;
+mod postgres;
 mod query;
 mod result;
 mod scan;
+mod session_zone;
 mod sort;
 mod stack;
 mod statement_list;
+mod table_definition;
 mod target_references;
 #[cfg(test)]
 mod test_database;
@@ -46,26 +51,36 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use restow_scheduler::leave_caller_thread;
 use restow_types::{Error, ErrorKind, Result};
 
-pub use self::database::{BatchStream, Database, RunningScan, TableReader, TableWriter, run_until_deadline};
+pub use self::database::{
+    BatchStream, Database, PendingChange, RunningScan, TableReader, TableWriter, run_until_deadline,
+};
 pub use self::description::{StatementDescription, describe_statement};
 use self::direct::{DirectPlan, Literal, SimpleSelect, TemplateQuery};
 pub use self::exchange::{
     ExchangeJob, ExchangeOptions, StageDescription, StageInput, StageScan, StageStatistics,
 };
+pub use self::expansion::QueryLog;
+use self::expansion::views::{self, Relation, open_relation};
 use self::general::GeneralPlan;
 pub use self::general::{
-    MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, StageOperators, WorkerLimits, WorkerPlan,
+    MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, StageOperators, WorkerLimits, WorkerPlan, cast_values,
     compute_partitions, install_scan_functions, measure_batch, parse_predicate,
 };
 pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;
+pub use self::postgres::{
+    Command, CopyEncoding, CopyFormat, IsolationLevel, POSTGRES_TYPES, PostgresSession, PostgresType,
+    SCHEMA_NAME, SERVER_VERSION, TransactionModes, TypeEntry, oids,
+};
 use self::query::{QueryContext, QueryTable};
 pub use self::result::{SqlResult, SqlStatistics};
+pub use self::session_zone::SessionZone;
 pub use self::statement_list::{is_query, split_statements};
 pub use self::work_limits::{get_merge_limit_bytes, get_spill_budget, inherit_work_limits};
 
 const PLAN_COLUMNS: [&str; 1] = ["plan"];
 const TABLE_LIST_COLUMNS: [&str; 1] = ["table_name"];
+const DEFINITION_COLUMNS: [&str; 1] = ["statement"];
 const COLUMN_LIST_COLUMNS: [&str; 2] = ["column_name", "data_type"];
 
 enum Plan {
@@ -88,14 +103,16 @@ pub async fn run_statement(
 ) -> Result<SqlResult> {
     let context = QueryContext::new(database, options);
     let limits = context.limits.clone();
-    let start = pin!(start_statement(statement, context));
-    stack::poll_with_stack(statement, limits.poll_future(start)).await
+    let start = pin!(start_statement(statement, context.clone()));
+    stack::poll_statement(statement, &context, limits.poll_future(start)).await
 }
 
 async fn start_statement(statement: &str, context: Arc<QueryContext>) -> Result<SqlResult> {
     let mut table = None;
     let parameters = &context.options.parameters;
-    if let Some(TemplateQuery { query, literals }) = TemplateQuery::parse(statement, parameters) {
+    if !expansion::may_need_expansion(statement, &context)
+        && let Some(TemplateQuery { query, literals }) = TemplateQuery::parse(statement, parameters)
+    {
         match context.run_until_deadline(start_directly(&query, &literals, &context)).await? {
             DirectStart::Started(plan, batches) => {
                 return Ok(SqlResult::new(plan.schema, batches, context));
@@ -113,7 +130,11 @@ async fn parse_and_run(
     table: Option<Arc<QueryTable>>,
 ) -> Result<SqlResult> {
     context.record_statement(statement);
-    match parameters::bind_parameters(parse::parse_statement(statement)?, &context.options.parameters)? {
+    let text = statement;
+    let mut statement =
+        parameters::bind_parameters(parse::parse_statement(statement)?, &context.options.parameters)?;
+    expansion::expand_statement(&mut statement, &context)?;
+    match statement {
         Statement::Query(query) => {
             let (plan, batches) = context.run_until_deadline(start_query(&query, &context, table)).await?;
             Ok(SqlResult::new(plan.get_schema(), batches, context))
@@ -126,6 +147,11 @@ async fn parse_and_run(
             let lines =
                 context.run_until_deadline(Box::pin(explain_query(&query, analyze, &context))).await?;
             Ok(SqlResult::from_batch(create_text_batch(PLAN_COLUMNS, [lines])?, context))
+        }
+        Statement::CreateView(_) if context.options.at_version.is_none() => {
+            leave_caller_thread().await;
+            Box::pin(views::create_view(text, &context)).await?;
+            Ok(SqlResult::from_batch(RecordBatch::new_empty(Arc::new(Schema::empty())), context))
         }
         statement => {
             let batch = Box::pin(catalog::execute_statement(statement, &context)).await?;
@@ -157,7 +183,9 @@ async fn plan_directly(
     context: &Arc<QueryContext>,
 ) -> Result<(Option<DirectPlan>, Option<Arc<QueryTable>>)> {
     let Some(select) = SimpleSelect::recognize_query(query) else { return Ok((None, None)) };
-    let table = context.open_table(select.table_name).await?;
+    let Relation::Table(table) = open_relation(select.table_name, context).await? else {
+        return Ok((None, None));
+    };
     Ok((direct::plan_select(&select, literals, &table), Some(table)))
 }
 
@@ -172,6 +200,9 @@ async fn start_without_version(
     };
     let Some(select) = SimpleSelect::recognize_query(query) else { return Ok(None) };
     let name = select.table_name;
+    if context.is_expanded() {
+        return Ok(None);
+    }
     let Some(reader) = context.database.open_unversioned_table(name).await else { return Ok(None) };
     let table = Arc::new(QueryTable { query: context.clone(), name: name.to_owned(), reader });
     let Some(plan) = direct::plan_select(&select, literals, &table) else {
@@ -261,6 +292,7 @@ fn get_text_schema(statement: &Statement) -> Option<SchemaRef> {
     match statement {
         Statement::Explain { .. } => Some(create_text_schema(&PLAN_COLUMNS)),
         Statement::ShowTables { .. } => Some(create_text_schema(&TABLE_LIST_COLUMNS)),
+        Statement::ShowCreate { .. } => Some(create_text_schema(&DEFINITION_COLUMNS)),
         Statement::ExplainTable { .. } => Some(create_text_schema(&COLUMN_LIST_COLUMNS)),
         _ => None,
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use restow_sandbox::{MAX_FILE_BYTES, Program, convert_to_binary};
 use restow_types::{Error, Result, TableVersion};
 
-use super::{QueryMemory, SqlParameter};
+use super::{PostgresSession, QueryLog, QueryMemory, SessionZone, SqlParameter};
 
 #[derive(Clone, Debug, Default)]
 pub struct SqlOptions {
@@ -25,6 +25,10 @@ pub struct SqlOptions {
     pub parameters: Vec<SqlParameter>,
     /// The memory limits of this statement. `None` is 4 GiB, whatever other statements use.
     pub memory: Option<Arc<QueryMemory>>,
+    /// Adds PostgreSQL's catalogs and syntax, and its rules for time zones.
+    pub session: Option<Arc<PostgresSession>>,
+    /// The rows of `system.query_log`.
+    pub query_log: Option<Arc<dyn QueryLog>>,
 }
 
 impl SqlOptions {
@@ -49,6 +53,10 @@ impl SqlOptions {
                 Error::invalid_input(format!("cannot read program {name:?} from {}: {error}", path.display()))
             })?;
         self.add_program(name, &source)
+    }
+
+    pub(crate) fn get_time_zone(&self) -> Option<&SessionZone> {
+        self.session.as_ref().map(|session| &session.time_zone)
     }
 
     /// Finds a program by name in any letter case, and returns it with its index.

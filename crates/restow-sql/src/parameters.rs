@@ -44,6 +44,8 @@ pub enum SqlParameter {
     Date(String),
     /// RFC 3339. With an offset it is a `TIMESTAMPTZ`, and without one a `TIMESTAMP`.
     Timestamp(String),
+    /// Such as `1 day 2 hours`.
+    Interval(String),
     /// The items of `IN (?)`, which are not lists. Without a serialized form, untrusted bytes cannot nest it.
     #[serde(skip)]
     List(Vec<SqlParameter>),
@@ -79,9 +81,11 @@ impl SqlParameter {
 
     fn count_bytes(&self) -> usize {
         match self {
-            Self::Decimal { text, .. } | Self::String(text) | Self::Date(text) | Self::Timestamp(text) => {
-                text.len()
-            }
+            Self::Decimal { text, .. }
+            | Self::String(text)
+            | Self::Date(text)
+            | Self::Timestamp(text)
+            | Self::Interval(text) => text.len(),
             Self::Binary(bytes) => bytes.len(),
             Self::List(items) => items.iter().map(|item| item.count_bytes() + LIST_ITEM_BYTES).sum(),
             Self::Null | Self::Boolean(_) | Self::Integer(_) | Self::Float(_) => 0,
@@ -130,6 +134,13 @@ impl SqlParameter {
             Self::Binary(bytes) => {
                 Expr::value(Value::HexStringLiteral(bytes.iter().map(|byte| format!("{byte:02x}")).collect()))
             }
+            Self::Interval(text) => Expr::Interval(ast::Interval {
+                value: Box::new(create_string(text)),
+                leading_field: None,
+                leading_precision: None,
+                last_field: None,
+                fractional_seconds_precision: None,
+            }),
             Self::Date(text) => create_cast(text, ast::DataType::Date),
             Self::Timestamp(text) => {
                 let zone = if has_zone(text) { TimezoneInfo::WithTimeZone } else { TimezoneInfo::None };

@@ -18,14 +18,19 @@ const MAX_NESTING_DEPTH: usize = 50;
 const MAX_PARENTHESIS_DEPTH: usize = 2 * MAX_NESTING_DEPTH;
 pub(crate) const MAX_SELECT_ITEMS: usize = 4096;
 
-/// Returns the statement and the number of parameters that it takes.
-pub(crate) fn parse_statement(text: &str) -> Result<(Statement, usize)> {
+pub(crate) fn check_statement_size(text: &str) -> Result<()> {
     if text.len() > MAX_STATEMENT_BYTES {
         return Err(Error::invalid_input(format!(
             "the statement has {} bytes; the limit is {MAX_STATEMENT_BYTES}",
             text.len()
         )));
     }
+    Ok(())
+}
+
+/// Returns the statement and the number of parameters that it takes.
+pub(crate) fn parse_statement(text: &str) -> Result<(Statement, usize)> {
+    check_statement_size(text)?;
     let mut tokens = tokenize_statement(text).map_err(convert_parser_error)?;
     let operator_count = tokens.iter().filter(|token| is_operator(&token.token)).count();
     if operator_count > MAX_OPERATOR_COUNT {
@@ -100,7 +105,7 @@ fn is_operator(token: &Token) -> bool {
     }
 }
 
-fn convert_parser_error(error: ParserError) -> Error {
+pub(crate) fn convert_parser_error(error: ParserError) -> Error {
     match error {
         ParserError::RecursionLimitExceeded => {
             Error::invalid_input(format!("the statement is nested more than {MAX_NESTING_DEPTH} levels deep"))

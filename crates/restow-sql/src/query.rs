@@ -6,9 +6,11 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use chrono::{DateTime, Utc};
 use parking_lot::Mutex;
 use restow_scan::ScanSummary;
+use restow_types::directory::ViewDefinition;
 use restow_types::{Column, ColumnId, Result, TableSchema, TableVersion};
 
 use super::SqlOptions;
+use crate::expansion::open_system_table;
 use crate::work_limits::WorkLimits;
 use crate::{Database, TableReader, run_until_deadline};
 
@@ -32,6 +34,12 @@ pub(crate) struct QueryContext {
     /// The version and the row count of the commit of an `INSERT`.
     insertion: OnceLock<(TableVersion, u64)>,
     scan_count: AtomicUsize,
+    /// Whether the syntax tree differs from the text, and can name system tables.
+    is_expanded: AtomicBool,
+    /// The definitions that the statement has read.
+    pub views: Mutex<Vec<ViewDefinition>>,
+    /// Set while the columns of all views are listed, which plans them.
+    pub is_listing_columns: AtomicBool,
     /// The statistics of each run of each scan.
     runs: Mutex<Vec<(ScanId, Arc<Mutex<ScanSummary>>)>>,
     /// Receives the number of rows that the scans have matched, when the statement ends.
@@ -65,15 +73,41 @@ impl QueryContext {
             version: OnceLock::new(),
             insertion: OnceLock::new(),
             scan_count: AtomicUsize::new(0),
+            is_expanded: AtomicBool::new(false),
+            views: Mutex::default(),
+            is_listing_columns: AtomicBool::new(false),
             runs: Mutex::default(),
             matched_row_sink: OnceLock::new(),
         })
     }
 
     pub async fn open_table(self: &Arc<Self>, name: &str) -> Result<Arc<QueryTable>> {
-        let reader = self.database.open_table(name, self.options.at_version).await?;
+        let system_table =
+            if self.is_expanded() { Box::pin(open_system_table(name, self)).await? } else { None };
+        let reader = match system_table {
+            Some(reader) => reader,
+            None => self.database.open_table(name, self.options.at_version).await?,
+        };
         reader.get_version().inspect(|version| self.record_version(*version));
         Ok(Arc::new(QueryTable { query: self.clone(), name: name.to_owned(), reader }))
+    }
+
+    pub fn find_view(&self, name: &str) -> Option<ViewDefinition> {
+        self.views.lock().iter().find(|view| view.name.eq_ignore_ascii_case(name)).cloned()
+    }
+
+    /// Yields, so that [`crate::stack::poll_statement`] continues on a stack that holds the view's syntax tree.
+    pub async fn add_view(&self, view: ViewDefinition) {
+        self.views.lock().push(view);
+        tokio::task::yield_now().await;
+    }
+
+    pub fn mark_expanded(&self) {
+        self.is_expanded.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_expanded(&self) -> bool {
+        self.is_expanded.load(Ordering::Relaxed)
     }
 
     pub async fn run_until_deadline<T>(&self, operation: impl Future<Output = Result<T>>) -> Result<T> {

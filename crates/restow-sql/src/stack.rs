@@ -6,6 +6,8 @@
 use std::future::poll_fn;
 use std::pin::pin;
 
+use crate::query::QueryContext;
+
 /// The tree of such a statement has at most 256 levels, which fit the 2 MiB of an ordinary thread.
 const MAX_SHORT_STATEMENT_BYTES: usize = 512;
 /// 32 KiB per level. Only the pages that a statement touches become resident.
@@ -15,10 +17,32 @@ pub(crate) fn call_with_stack<T>(statement: &str, function: impl FnOnce() -> T) 
     if statement.len() <= MAX_SHORT_STATEMENT_BYTES {
         return function();
     }
+    call_with_large_stack(function)
+}
+
+pub(crate) fn call_with_large_stack<T>(function: impl FnOnce() -> T) -> T {
     stacker::maybe_grow(STACK_BYTES / 2, STACK_BYTES, function)
 }
 
 pub(crate) async fn poll_with_stack<T>(statement: &str, operation: impl Future<Output = T>) -> T {
     let mut operation = pin!(operation);
     poll_fn(|context| call_with_stack(statement, || operation.as_mut().poll(context))).await
+}
+
+/// Like [`poll_with_stack`]. Views make the tree deeper than the text shows.
+pub(crate) async fn poll_statement<T>(
+    statement: &str,
+    query: &QueryContext,
+    operation: impl Future<Output = T>,
+) -> T {
+    let mut operation = pin!(operation);
+    poll_fn(|context| {
+        let poll = || operation.as_mut().poll(context);
+        if query.views.lock().is_empty() {
+            call_with_stack(statement, poll)
+        } else {
+            call_with_large_stack(poll)
+        }
+    })
+    .await
 }

@@ -41,20 +41,35 @@ pub fn split_statements(text: &str) -> Option<Vec<&str>> {
     }
 }
 
-/// Returns true only for a statement that changes nothing. It reads the first word, after any parentheses and comments.
+/// Returns true only for a statement that changes nothing.
 pub fn is_query(statement: &str) -> bool {
-    let mut rest = statement;
-    loop {
-        rest = rest.trim_start_matches(|character: char| character.is_whitespace() || character == '(');
-        rest = match (rest.strip_prefix("--"), rest.strip_prefix("/*").and_then(|it| it.split_once("*/"))) {
-            (Some(line), _) => line.split_once(['\n', '\r']).unwrap_or_default().1,
-            (_, Some((comment, rest))) if !comment.contains("/*") && !comment.ends_with('/') => rest,
-            _ => break,
-        };
-    }
-    let word = rest.split(|character: char| !character.is_ascii_alphabetic()).next().unwrap_or_default();
-    let keywords = ["SELECT", "WITH", "VALUES", "FROM", "EXPLAIN", "SHOW", "DESCRIBE"];
+    let (word, _) = find_first_word(statement);
+    let keywords = ["SELECT", "WITH", "VALUES", "FROM", "EXPLAIN", "SHOW", "DESCRIBE", "DESC"];
     keywords.iter().any(|keyword| word.eq_ignore_ascii_case(keyword))
+}
+
+/// Returns the letters after any parentheses and comments, and the rest of `statement`.
+pub(crate) fn find_first_word(statement: &str) -> (&str, &str) {
+    let mut rest = statement;
+    let mut comment_depth = 0_usize;
+    loop {
+        let length = match (rest.as_bytes(), rest.chars().next()) {
+            ([b'/', b'*', ..], _) => {
+                comment_depth += 1;
+                2
+            }
+            ([b'*', b'/', ..], _) if comment_depth > 0 => {
+                comment_depth -= 1;
+                2
+            }
+            ([b'-', b'-', ..], _) if comment_depth == 0 => rest.find(['\n', '\r']).unwrap_or(rest.len()),
+            (_, Some(next)) if comment_depth > 0 || next.is_whitespace() || next == '(' || next == ';' => {
+                next.len_utf8()
+            }
+            _ => return rest.split_at(rest.find(|it: char| !it.is_ascii_alphabetic()).unwrap_or(rest.len())),
+        };
+        rest = &rest[length..];
+    }
 }
 
 /// Yields the line and column of each semicolon, as the tokenizer counts them, with its byte offset.

@@ -52,6 +52,8 @@ pub enum ErrorCode {
     RetryAfter {
         delay_ms: u32,
     },
+    /// A user, a timeout or a disconnection has stopped the statement.
+    Cancelled,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]

@@ -1,4 +1,4 @@
-//! `restow gateway`: Arrow Flight SQL and the web console.
+//! `restow gateway`: Arrow Flight SQL, PostgreSQL's protocol and the web console.
 
 use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
@@ -26,10 +26,13 @@ pub struct Arguments {
     /// The port of the web console; 0 selects a free one
     #[arg(long, value_name = "PORT", default_value_t = 8816)]
     http_port: u16,
+    /// Serve PostgreSQL's protocol on this port, such as 5432; 0 selects a free one
+    #[arg(long, value_name = "PORT")]
+    postgres_port: Option<u16>,
     /// The IP address to bind. One that is not a loopback address needs --tls-certificate
     #[arg(long, value_name = "ADDRESS", default_value_t = Ipv4Addr::LOCALHOST.into())]
     listen: IpAddr,
-    /// Serve both ports with TLS, with this certificate chain in PEM
+    /// Serve all ports with TLS, with this certificate chain in PEM
     #[arg(long, value_name = "FILE", requires = "tls_key")]
     tls_certificate: Option<PathBuf>,
     /// The certificate's private key in PEM
@@ -76,12 +79,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         listen_address: arguments.listen,
         flight_port: arguments.flight_port,
         http_port: arguments.http_port,
+        postgres_port: arguments.postgres_port,
         tls: tls.map(|(certificate, key)| TlsFiles { certificate, key }),
     };
     let gateway = Gateway::bind(options).await?;
     let serve = async {
         print_line(format_args!("Flight SQL: {}", gateway.get_flight_url()))?;
         print_line(format_args!("Console: {}", gateway.get_console_url()))?;
+        if let Some(url) = gateway.get_postgres_url() {
+            print_line(format_args!("PostgreSQL: {url}"))?;
+        }
         gateway.serve().await;
         Ok(())
     };

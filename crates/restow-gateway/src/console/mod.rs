@@ -159,10 +159,10 @@ impl ConsoleServer {
     }
 
     fn encode_metrics(&self, caller: &Caller) -> Result<String, Error> {
-        if !caller.permissions.can_monitor && !caller.permissions.is_cluster_admin() {
+        if !caller.identity.permissions.can_monitor && !caller.identity.permissions.is_cluster_admin() {
             return Err(Error::permission_denied(format!(
                 "the token of user {:?} lacks the permission to read metrics; ask an admin for a token that has it",
-                caller.user
+                caller.identity.user
             )));
         }
         self.queries.encode_metrics()

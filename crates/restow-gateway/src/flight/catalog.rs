@@ -1,5 +1,7 @@
 //! Answers the metadata commands. There is one catalog with one schema, and both have the empty name.
 
+use std::sync::Arc;
+
 use arrow::array::{RecordBatch, StringArray};
 use arrow::compute::like;
 use arrow::datatypes::Schema;
@@ -10,9 +12,14 @@ use arrow_flight::sql::{
     SqlInfo, SqlSupportedTransaction,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_client::{Client, Error, Result};
+use restow_client::{Error, ErrorKind, Result};
+
+use super::service::SqlService;
+use super::statement::Statement;
+use crate::caller::Caller;
 
 const TABLE_TYPE: &str = "TABLE";
+const VIEW_TYPE: &str = "VIEW";
 const CONCURRENT_TABLE_COUNT: usize = 16;
 
 pub(super) fn list_catalogs(command: CommandGetCatalogs) -> Result<RecordBatch> {
@@ -30,30 +37,50 @@ pub(super) fn list_schemas(command: CommandGetDbSchemas) -> Result<RecordBatch> 
 pub(super) fn list_table_types(command: CommandGetTableTypes) -> Result<RecordBatch> {
     let mut builder = command.into_builder();
     builder.append(TABLE_TYPE);
+    builder.append(VIEW_TYPE);
     builder.build().map_err(Error::internal)
 }
 
-/// Lists the tables that the caller can read. Only those that match the pattern have their schema read.
-pub(super) async fn list_tables(client: &Client, command: CommandGetTables) -> Result<RecordBatch> {
-    let mut names = client.list_tables().await?;
+/// Lists the tables and views that the caller can read. Only those that match the pattern have their schema read.
+pub(super) async fn list_tables(
+    caller: &Arc<Caller>,
+    service: &SqlService,
+    command: CommandGetTables,
+) -> Result<RecordBatch> {
+    let client = &caller.client;
+    let (tables, views) = futures::try_join!(client.list_tables(), client.list_views())?;
+    let tables = tables.into_iter().map(|name| (name, false));
+    let mut relations = Vec::from_iter(tables.chain(views.into_iter().map(|name| (name, true))));
     if let Some(pattern) = &command.table_name_filter_pattern {
-        let matches = like(&StringArray::from_iter_values(&names), &StringArray::new_scalar(pattern))
-            .map_err(Error::invalid_input)?;
-        names = matches.values().set_indices().map(|index| names[index].clone()).collect();
+        let names = StringArray::from_iter_values(relations.iter().map(|(name, _)| name));
+        let matches = like(&names, &StringArray::new_scalar(pattern)).map_err(Error::invalid_input)?;
+        relations = matches.values().set_indices().map(|index| relations[index].clone()).collect();
     }
     let includes_schema = command.include_schema;
-    let read_schema = |name: String| async move {
-        if !includes_schema {
-            return Ok(Some((name, Schema::empty().into())));
-        }
-        let snapshot = client.find_table_snapshot(&name).await?;
-        Result::<_>::Ok(snapshot.map(|snapshot| (name, snapshot.schema.to_arrow())))
+    let read_schema = |(name, is_view): (String, bool)| async move {
+        let schema = match is_view {
+            _ if !includes_schema => Some(Schema::empty().into()),
+            false => client.find_table_snapshot(&name).await?.map(|snapshot| snapshot.schema.to_arrow()),
+            _ => {
+                let statement = Statement::new(format!("SELECT * FROM \"{}\"", name.replace('"', "\"\"")));
+                match statement.describe(caller.clone(), service).await {
+                    Err(error)
+                        if matches!(error.kind, ErrorKind::InvalidInput | ErrorKind::PermissionDenied) =>
+                    {
+                        None
+                    }
+                    result => result?.schema,
+                }
+            }
+        };
+        Result::<_>::Ok(schema.map(|schema| (name, is_view, schema)))
     };
-    let tables: Vec<_> =
-        stream::iter(names).map(read_schema).buffered(CONCURRENT_TABLE_COUNT).try_collect().await?;
+    let relations: Vec<_> =
+        stream::iter(relations).map(read_schema).buffered(CONCURRENT_TABLE_COUNT).try_collect().await?;
     let mut builder = command.into_builder();
-    for (name, schema) in tables.into_iter().flatten() {
-        builder.append("", "", name, TABLE_TYPE, &schema).map_err(Error::internal)?;
+    for (name, is_view, schema) in relations.into_iter().flatten() {
+        let table_type = if is_view { VIEW_TYPE } else { TABLE_TYPE };
+        builder.append("", "", name, table_type, &schema).map_err(Error::internal)?;
     }
     builder.build().map_err(Error::invalid_input)
 }

@@ -1,9 +1,6 @@
 //! Encodes results as Flight messages, at the pace of the caller.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
-use std::task::{Poll, ready};
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -12,19 +9,15 @@ use arrow_flight::encode::FlightDataEncoderBuilder;
 use arrow_flight::error::FlightError;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
-use restow_client::{Error, Result, SqlResult, measure_batch};
+use restow_client::{Error, Result, SqlResult};
 use tokio::sync::mpsc;
 use tonic::Status;
 
 use super::convert_error;
-use crate::queries::{Outcome, RunningQuery};
+use crate::queries::RunningQuery;
+use crate::results::{READ_TIMEOUT, record_progress, split_batches};
 
-const TARGET_MESSAGE_BYTES: usize = 2 << 20;
-/// Any stored row fits.
-const MIN_ROW_LIMIT_BYTES: usize = 64 << 20;
 const QUEUED_MESSAGE_COUNT: usize = 4;
-/// A query whose caller reads nothing for this long is cancelled.
-const READ_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) type MessageStream = BoxStream<'static, Result<FlightData, Status>>;
 
@@ -44,43 +37,11 @@ pub(super) async fn start_result(result: SqlResult, query: Arc<RunningQuery>) ->
     })
 }
 
-fn record_progress(
-    mut result: SqlResult,
-    query: Arc<RunningQuery>,
-) -> impl Stream<Item = Result<RecordBatch>> + Unpin {
-    stream::poll_fn(move |context| {
-        let item = ready!(result.poll_next_unpin(context));
-        let item = item.map(|batch| check_row_sizes(batch?, query.get_limit_bytes()));
-        match &item {
-            Some(Ok(batch)) => {
-                _ = query.returned_bytes.fetch_add(measure_batch(batch) as u64, Ordering::Relaxed)
-            }
-            Some(Err(error)) => query.record_outcome(Outcome::Failed(error.kind)),
-            None => query.record_outcome(Outcome::Complete),
-        }
-        Poll::Ready(item)
-    })
-}
-
-/// The columns of a row can share one value, of which a message has a copy for each.
-fn check_row_sizes(batch: RecordBatch, limit_bytes: usize) -> Result<RecordBatch> {
-    let limit_bytes = limit_bytes.max(MIN_ROW_LIMIT_BYTES);
-    if measure_batch(&batch) > limit_bytes
-        && let Some(row_bytes) = split_batch(batch.clone()).map(|slice| measure_batch(&slice)).max()
-        && row_bytes > limit_bytes
-    {
-        return Err(Error::invalid_input(format!(
-            "a row of the result needs {row_bytes} bytes of memory, and the query's limit is {limit_bytes}"
-        )));
-    }
-    Ok(batch)
-}
-
 pub(super) fn encode_batches(
     schema: SchemaRef,
     batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
 ) -> MessageStream {
-    let slices = batches.map_ok(|batch| stream::iter(split_batch(batch).map(Ok::<_, Error>))).try_flatten();
+    let slices = split_batches(batches);
     // The encoder's own splitting counts a shared buffer once per column, which makes its messages tiny.
     let builder = FlightDataEncoderBuilder::new().with_schema(schema).with_max_flight_data_size(usize::MAX);
     builder.build(slices.map_err(|error| FlightError::from(convert_error(error)))).err_into().boxed()
@@ -117,25 +78,10 @@ fn prefetch_messages(
     messages.boxed()
 }
 
-/// A slice exceeds [`TARGET_MESSAGE_BYTES`] only if it is one row. Rows can differ widely in size.
-fn split_batch(batch: RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    let mut pending = vec![batch];
-    std::iter::from_fn(move || {
-        loop {
-            let batch = pending.pop().filter(|batch| batch.num_rows() > 0)?;
-            let row_count = batch.num_rows();
-            if row_count == 1 || measure_batch(&batch) <= TARGET_MESSAGE_BYTES {
-                return Some(batch);
-            }
-            let half = row_count / 2;
-            pending.extend([batch.slice(half, row_count - half), batch.slice(0, half)]);
-        }
-    })
-}
-
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::{AtomicUsize, Ordering};
+    use std::time::Duration;
 
     use arrow::array::{ArrayRef, Int64Array};
 

@@ -32,7 +32,7 @@ use super::upload::Binding;
 use super::{catalog, convert_error, id_header, upload};
 use crate::caller::Caller;
 use crate::clients::find_token;
-use crate::queries::{Outcome, QueryRegistry};
+use crate::queries::QueryRegistry;
 
 type Reply<T> = Result<Response<T>, Status>;
 type Upload = Request<PeekableFlightDataStream>;
@@ -181,7 +181,7 @@ impl FlightSqlService for SqlService {
         let text = format!("Ingest into {:?}", command.table);
         let query = self.queries.register_query(caller, &text, StatementCommit::new(None));
         let result = query.supervise_operation(upload::ingest_rows(&query, command, request)).await;
-        result.inspect(|_| query.record_outcome(Outcome::Complete)).map_err(convert_error)
+        result.inspect(|row_count| query.record_change(*row_count as u64, 0)).map_err(convert_error)
     }
 
     async fn do_action_create_prepared_statement(
@@ -263,7 +263,7 @@ impl FlightSqlService for SqlService {
         command: CommandGetTables,
         request: Request<Ticket>,
     ) -> Reply<MessageStream> {
-        send_batch(catalog::list_tables(&get_caller(&request)?.client, command).await)
+        send_batch(catalog::list_tables(&get_caller(&request)?, self, command).await)
     }
 
     async fn get_flight_info_table_types(

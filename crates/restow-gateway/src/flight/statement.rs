@@ -8,9 +8,7 @@ use arrow_flight::sql::ActionCreatePreparedStatementResult;
 use arrow_flight::{IpcMessage, SchemaAsIpc};
 use bytes::Bytes;
 use futures::TryStreamExt;
-use restow_client::{
-    Error, Result, SqlOptions, SqlParameter, SqlResult, StatementCommit, StatementDescription,
-};
+use restow_client::{Error, Result, SqlParameter, SqlResult, StatementCommit, StatementDescription};
 use restow_types::ContentHash;
 use serde::{Deserialize, Serialize};
 
@@ -51,8 +49,7 @@ impl Statement {
     /// Planning evaluates constants, so it has the limits of a query.
     pub async fn describe(&self, caller: Arc<Caller>, service: &SqlService) -> Result<StatementDescription> {
         let query = service.queries.register_query(caller, &self.text, StatementCommit::new(None));
-        let memory = Some(query.memory.clone());
-        let options = SqlOptions { parameters: self.parameters.clone(), memory, ..service.options.clone() };
+        let options = query.create_options(&service.options, self.parameters.clone());
         let text = self.text.clone();
         let listed_query = query.clone();
         let describe = async move { listed_query.caller.client.describe_sql(&text, &options).await };
@@ -89,8 +86,7 @@ impl Statement {
         consume: impl FnOnce(SqlResult, Arc<RunningQuery>) -> F + Send + 'static,
     ) -> Result<T> {
         let query = service.queries.register_query(caller, &self.text, StatementCommit::new(id));
-        let memory = Some(query.memory.clone());
-        let options = SqlOptions { parameters: self.parameters, memory, ..service.options.clone() };
+        let options = query.create_options(&service.options, self.parameters);
         let listed_query = query.clone();
         let run_query = async move {
             let query = listed_query;
@@ -116,7 +112,7 @@ impl Statement {
     ) -> Result<i64> {
         let count_rows = |mut result: SqlResult, query: Arc<RunningQuery>| async move {
             while result.try_next().await?.is_some() {}
-            query.record_outcome(Outcome::Complete);
+            query.record_change(result.get_inserted_row_count(), result.get_statistics().rows_scanned);
             Ok(result.get_inserted_row_count() as i64)
         };
         self.execute(caller, service, id, count_rows).await

@@ -19,8 +19,6 @@ use tonic::{Code, Request, Status};
 use super::id_header::{ID_HINT, get_header_id};
 use crate::queries::{INGEST_BYTES, RunningQuery};
 
-/// A producer that feeds several ingests in turn would otherwise wait forever.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(300);
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The size limit of a message does not bound the memory of compressed buffers.
@@ -97,21 +95,16 @@ pub(super) async fn ingest_rows(
     let options = convert_ingest_options(&command, header_id)?;
     let caller = &query.caller;
     let client = caller.get_writer();
-    if !caller.permissions.has_right(&command.table, Right::Appender) {
+    if !caller.identity.permissions.has_right(&command.table, Right::Appender) {
         // ADBC reports only EOF for a call that ends while it still sends.
         let messages = request.into_inner().try_for_each(|_| future::ok(()));
         _ = tokio::time::timeout(DISCARD_TIMEOUT, messages).await;
         return Err(Error::permission_denied(format!(
             "the token of user {:?} lacks the appender right on table {:?}; ask an admin for a token that has it",
-            caller.user, command.table
+            caller.identity.user, command.table
         )));
     }
-    let _permit =
-        tokio::time::timeout(QUEUE_TIMEOUT, caller.ingest_permits.acquire()).await.map_err(|_| {
-            Error::overloaded(format!(
-                "the ingest has waited {QUEUE_TIMEOUT:?} for the token's other ingests; run fewer at once"
-            ))
-        })?;
+    let _permit = caller.acquire_ingest_permit().await?;
     let mut payloads = decode_messages(request.into_inner());
     let Some(DecodedPayload::Schema(schema)) = payloads.try_next().await? else {
         return Err(Error::invalid_input("the ingest has no schema"));

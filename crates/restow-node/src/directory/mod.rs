@@ -4,6 +4,7 @@ mod recovery;
 pub(crate) mod table_names;
 pub(crate) mod token_synchronization;
 mod tokens;
+mod views;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -125,6 +126,7 @@ impl DirectoryService {
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
         self.register_token_handlers(router);
         self.register_name_handlers(router);
+        self.register_view_handlers(router);
         self.register_recovery_handlers(router);
         router.register(self, Self::register_node);
         router.register(self, Self::count_requests);

@@ -6,7 +6,7 @@ import warnings
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import partial
-from typing import Any, Self
+from typing import TYPE_CHECKING, Any, Self
 
 from restow import _native
 from restow._appender import Appender
@@ -17,6 +17,9 @@ from restow._reports import Advice, ContainerOutcome, OrganizeTotals, Receipt, R
 from restow._result import QueryResult
 from restow._used_inputs import track_input
 from restow.errors import InvalidInputError, OutcomeUnknownError, RestowError
+
+if TYPE_CHECKING:
+    import polars
 
 
 def connect(
@@ -78,6 +81,15 @@ class Client:
             if not commit.try_cancel() or isinstance(error, OutcomeUnknownError):
                 add_commit_id(error, commit.get_id())
             raise
+
+    def scan(self, table: str, *, timeout: float | None = None) -> "polars.LazyFrame":
+        """Returns a table or a view as a Polars lazy frame, which DuckDB can query too.
+
+        Each read of the frame is one query of the current version, with only the columns and rows it needs.
+        """
+        from restow._lazy_frames import create_lazy_frame
+
+        return create_lazy_frame(lambda query, values: self.sql(query, values, timeout=timeout), table)
 
     def append(
         self,

@@ -90,8 +90,9 @@ impl Scope<'_> {
         operator: ComparisonOperator,
         literal: &Expr,
     ) -> Option<Expression> {
-        let (operator, value) =
-            self.parse_constant(literal)?.bind_comparison(operator, &column.column_type)?;
+        let (operator, value) = self
+            .convert_constant(&self.parse_constant(literal)?, &column.column_type)?
+            .bind_comparison(operator, &column.column_type)?;
         Some(Expression::compare_column(column, operator, value))
     }
 
@@ -99,11 +100,16 @@ impl Scope<'_> {
         let items = self.parse_list(list)?;
         let mut values = Vec::with_capacity(items.len());
         for item in items.iter() {
-            values.extend(item.find_equal_value(&column.column_type)?.map(Some));
+            values.extend(
+                self.convert_constant(item, &column.column_type)?
+                    .find_equal_value(&column.column_type)?
+                    .map(Some),
+            );
         }
         if values.is_empty() {
-            let (operator, value) =
-                items.first()?.bind_comparison(ComparisonOperator::Equal, &column.column_type)?;
+            let (operator, value) = self
+                .convert_constant(items.first()?, &column.column_type)?
+                .bind_comparison(ComparisonOperator::Equal, &column.column_type)?;
             return Some(Expression::compare_column(column, operator, value));
         }
         Some(Expression::InList { input: Box::new(Expression::Column(column.id)), values })

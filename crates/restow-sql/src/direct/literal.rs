@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, Interval, UnaryOperator, Value,
+    BinaryOperator, CastKind, DataType, Expr, Interval, TimezoneInfo, UnaryOperator, Value,
 };
 
 use super::syntax::recognize_call;
@@ -20,6 +20,9 @@ impl Scope<'_> {
         else {
             return None;
         };
+        if self.find_local_zone().is_some() && !matches!(**left, Expr::Function(_)) {
+            return None;
+        }
         match op {
             BinaryOperator::Plus => Some(Constant::Instant(instant + self.parse_interval(interval)?)),
             BinaryOperator::Minus => Some(Constant::Instant(instant - self.parse_interval(interval)?)),
@@ -34,7 +37,9 @@ impl Scope<'_> {
             return (is_now && arguments.is_empty()).then(|| Constant::from_time(query.started_at));
         }
         match self.recognize_typed_string(expr)? {
-            (DataType::Timestamp(None, _), text) => Constant::parse_instant(&text),
+            (DataType::Timestamp(None, zone), text) => {
+                self.parse_instant(&text, matches!(zone, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone))
+            }
             _ => None,
         }
     }
@@ -48,7 +53,9 @@ impl Scope<'_> {
                 Some(Constant::Number(format!("-{text}")))
             }
             _ => match self.recognize_typed_string(expr)? {
-                (DataType::Date, text) if text.len() == "YYYY-MM-DD".len() => Constant::parse_instant(&text),
+                (DataType::Date, text) if text.len() == "YYYY-MM-DD".len() => {
+                    self.parse_instant(&text, false)
+                }
                 _ => None,
             },
         }
@@ -114,9 +121,12 @@ impl Scope<'_> {
             Some(unit) => format!("{} {unit}", amount.parse::<i64>().ok()?),
             None => amount,
         };
-        get_interval_nanoseconds(parse_interval(&text)?)
-            // The general planner decides on the precision of the sum.
-            .filter(|length_ns| length_ns % 1000 == 0)
-            .map(i128::from)
+        // A local day can have 23 or 25 hours.
+        get_interval_nanoseconds(
+            parse_interval(&text).filter(|it| it.days == 0 || self.find_local_zone().is_none())?,
+        )
+        // The general planner decides on the precision of the sum.
+        .filter(|length_ns| length_ns % 1000 == 0)
+        .map(i128::from)
     }
 }

@@ -10,6 +10,7 @@ mod plan;
 mod reuse;
 mod syntax;
 mod template;
+mod time_zone;
 
 use std::sync::Arc;
 
@@ -180,6 +181,11 @@ impl Scope<'_> {
             {
                 let Constant::Text(field) = self.parse_literal(field)? else { return None };
                 let column = self.resolve_column(input)?;
+                if self.find_local_zone().is_some()
+                    && matches!(column.column_type, ColumnType::Timestamp { time_zone: Some(_), .. })
+                {
+                    return None;
+                }
                 let bucket = convert_date_trunc(&field, Expression::Column(column.id), &column.column_type)?;
                 Some((Term::Scalar(bucket), column.column_type.clone()))
             }

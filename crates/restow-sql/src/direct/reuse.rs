@@ -18,6 +18,7 @@ use restow_types::TableSchema;
 
 use super::complex_filter::{FilterTranslator, bind_literals};
 use super::{DirectPlan, Scope, SimpleSelect};
+use crate::SessionZone;
 use crate::general::ReusablePlan;
 use crate::parse::get_table_name;
 use crate::query::QueryTable;
@@ -36,6 +37,7 @@ struct Shape {
 struct Entry {
     query: Query,
     schema: TableSchema,
+    time_zone: Option<SessionZone>,
     shape: Arc<Shape>,
     plan: Arc<ReusablePlan>,
     translator: FilterTranslator,
@@ -86,13 +88,16 @@ impl Shape {
 fn find_entry(select: &SimpleSelect, table: &Arc<QueryTable>) -> Option<Arc<Entry>> {
     let query = select.query;
     let schema = table.get_schema();
-    let hash = HASHER.hash_one(query);
-    if let Some(entry) = PLANS.get(&hash).filter(|entry| entry.query == *query && entry.schema == *schema) {
+    let time_zone = table.query.options.get_time_zone();
+    let hash = HASHER.hash_one((query, time_zone.map(SessionZone::get_name)));
+    if let Some(entry) = PLANS.get(&hash).filter(|entry| {
+        entry.query == *query && entry.schema == *schema && entry.time_zone.as_ref() == time_zone
+    }) {
         return Some(entry);
     }
     let mut masked_query = query.clone();
     _ = masked_query.visit(&mut LiteralEraser);
-    let shape_hash = HASHER.hash_one(&masked_query);
+    let shape_hash = HASHER.hash_one((&masked_query, time_zone.is_some()));
     let Some(shape) = SHAPES.get(&shape_hash) else {
         // Planning for a query that never repeats could double its cost.
         let shape = Arc::<Shape>::default();
@@ -108,7 +113,14 @@ fn find_entry(select: &SimpleSelect, table: &Arc<QueryTable>) -> Option<Arc<Entr
         return None;
     };
     let translator = FilterTranslator::new(select.from)?;
-    let entry = Arc::new(Entry { query: query.clone(), schema: schema.clone(), shape, plan, translator });
+    let entry = Arc::new(Entry {
+        query: query.clone(),
+        schema: schema.clone(),
+        time_zone: time_zone.cloned(),
+        shape,
+        plan,
+        translator,
+    });
     if entry.plan.is_immutable {
         PLANS.insert(hash, entry.clone());
     }

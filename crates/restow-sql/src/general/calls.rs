@@ -172,6 +172,14 @@ fn correct_function(call: &ScalarFunction, schema: &DFSchema, origins: &Origins)
     let types: Vec<_> = call.args.iter().map(|argument| argument.get_type(schema)).collect::<Result<_>>()?;
     let mut arguments = call.args.clone();
     match (call.name(), types.as_slice()) {
+        ("time_bucket", [_, source, ..]) => {
+            let bin = super::scalar_functions::convert_time_bucket(call)?;
+            return Ok(Some(convert_type(
+                correct_call(&bin, schema, origins)?.unwrap_or(bin),
+                source,
+                schema,
+            )));
+        }
         ("date_trunc", [_, Timestamp(..)]) => return Ok(Some(call_function(TRUNCATE_TIME, arguments))),
         ("date_trunc", [_, source]) if *source == Date32 || source.is_string() => {
             arguments[1] = cast(arguments[1].clone(), Timestamp(TimeUnit::Microsecond, None));

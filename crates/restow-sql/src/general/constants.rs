@@ -30,10 +30,13 @@ use super::floats::canonicalize_operands;
 use super::functions::replace_cast;
 use super::geography::{expand_geography_call, mark_geography_conditions};
 use super::number_origins::{Origin, Origins};
+use super::optimizer::OptimizerState;
 use super::overflow::check_overflow;
 use super::recursive_types::choose_recursive_types;
 use super::row_encoding::encode_ordered_operands;
+use super::session_zone::{convert_parsed_time, parses_local_time, prepare_expression};
 use super::volatility::{contains_random, retype_references};
+use crate::SessionZone;
 use crate::constant::{Constant, NANOSECONDS_PER_DAY};
 
 /// A `DOUBLE` tells apart all decimals whose digits, read as an integer, are below this.
@@ -43,6 +46,7 @@ struct Binder {
     simplifier: ExprSimplifier,
     /// Those of the inputs of the node that is being bound.
     origins: RefCell<Origins>,
+    time_zone: Option<SessionZone>,
 }
 
 /// Returns a simplifier in which `now()` is the start of the query.
@@ -57,10 +61,10 @@ pub(super) fn create_simplifier(context: &dyn OptimizerConfig, schema: DFSchemaR
 /// Also returns the origins of the outputs.
 pub(super) fn bind_constants(
     plan: LogicalPlan,
-    context: &dyn OptimizerConfig,
+    context: &OptimizerState,
 ) -> Result<(LogicalPlan, Vec<Origin>)> {
     let simplifier = create_simplifier(context, DFSchema::empty().into());
-    let binder = Binder { simplifier, origins: RefCell::default() };
+    let binder = Binder { simplifier, origins: RefCell::default(), time_zone: context.time_zone.clone() };
     let plan = binder.bind_plan(plan)?;
     let origins = binder.origins.borrow().list_outputs(&plan).to_vec();
     Ok((plan, origins))
@@ -173,8 +177,15 @@ impl Binder {
             let test = tests.into_iter().reduce(Expr::or).unwrap_or_default();
             return Ok(if *negated { !test } else { test });
         }
-        let expr = self.fold_step(self.fold_scale(expr));
-        let expr = correct_call(&expr, schema, &self.origins.borrow())?.unwrap_or(expr);
+        let mut expr = self.fold_step(self.fold_scale(expr));
+        if let Some(zone) = &self.time_zone {
+            expr = prepare_expression(expr, schema, zone);
+        }
+        let parsing_zone = self.time_zone.as_ref().filter(|_| parses_local_time(&expr));
+        let mut expr = correct_call(&expr, schema, &self.origins.borrow())?.unwrap_or(expr);
+        if let Some(zone) = parsing_zone {
+            expr = convert_parsed_time(expr, zone);
+        }
         let mut expr = self.bind_expression(&expr, schema).unwrap_or(expr);
         unify_expression(&mut expr, schema, &self.origins.borrow())?;
         // Only the type of these differs before and after DataFusion's coercion.

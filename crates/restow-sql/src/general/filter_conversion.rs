@@ -33,7 +33,7 @@ pub(crate) fn convert_filter(query: &Query, table: &Arc<QueryTable>) -> Option<C
     let (LogicalPlan::Projection(projection), _) = plan_one_table(query, table)? else { return None };
     let plan = Arc::unwrap_or_clone(projection.input);
     let volatility = find_volatility(&plan).filter(|it| *it != Volatility::Volatile)?;
-    let state = OptimizerState::new(table.query.started_at);
+    let state = OptimizerState::for_query(&table.query);
     let plan = SIMPLIFIER.optimize(analyze_plan(plan, &state).ok()?.0, &state, |_, _| {}).ok()?;
     let LogicalPlan::Filter(filter) = &plan else { return None };
     let provider = ScanProvider::find_in_plan(match &*filter.input {

@@ -29,12 +29,12 @@ mod grouping_sets;
 mod guards;
 mod ignored_clauses;
 mod infallible;
-mod information_schema;
 mod join_inference;
 mod join_keys;
 mod join_order;
 mod join_programs;
 mod join_row_order;
+mod json_functions;
 mod labels;
 mod leaf_types;
 mod local_operator;
@@ -69,8 +69,10 @@ mod regression;
 mod reusable;
 mod row_encoding;
 mod row_order;
+mod scalar_functions;
 mod scan_exec;
 mod session;
+mod session_zone;
 mod shape;
 mod sorted_aggregate;
 mod spill_files;
@@ -83,6 +85,7 @@ mod text_operands;
 mod volatility;
 mod zoned_frames;
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -98,6 +101,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Query, Statement};
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use restow_types::{Error, Result};
 
 pub use self::bounded::measure_batch;
@@ -114,8 +118,9 @@ use self::session::{Catalog, SESSION};
 use self::stages::{DistributablePlan, SubplanLog};
 pub use self::stages::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
 use self::subplans::SubplanRunner;
+use super::expansion::views::{Relation, ViewInliner, open_relation};
 use super::query::{QueryContext, QueryTable};
-use crate::BatchStream;
+use crate::{BatchStream, SessionZone};
 
 pub(super) struct GeneralPlan {
     pub schema: SchemaRef,
@@ -186,7 +191,7 @@ async fn push_down_query(
     context: &Arc<QueryContext>,
     subplan_log: Option<Arc<SubplanLog>>,
 ) -> Result<PushedQuery> {
-    let state = OptimizerState::new(context.started_at);
+    let state = OptimizerState::for_query(context);
     let (plan, origins) =
         create_logical_plan(query, &resolved.get_catalog(context), &state).map_err(convert_planning_error)?;
     let schema = resolved.create_result_schema(plan.schema());
@@ -226,19 +231,43 @@ async fn resolve_query(
     context: &Arc<QueryContext>,
     opened_table: Option<Arc<QueryTable>>,
 ) -> Result<(Query, Resolution)> {
-    let has_row_id = shape::check_query_shape(query)?;
-    ignored_clauses::reject_ignored_clauses(query)?;
-    let mut query = query.clone();
-    information_schema::inline_views(&mut query, &*context.database).await?;
-    let names = names::resolve_names(&mut query)?;
     let mut tables = Vec::from_iter(opened_table);
-    for name in &names.tables {
-        if !tables.iter().any(|table| table.name.eq_ignore_ascii_case(name)) {
-            tables.push(context.open_table(name).await?);
+    let mut source = Cow::Borrowed(query);
+    let mut inliner = ViewInliner::default();
+    loop {
+        let has_row_id = shape::check_query_shape(&source)?;
+        ignored_clauses::reject_ignored_clauses(&source)?;
+        let mut query = Query::clone(&source);
+        let names = names::resolve_names(&mut query)?;
+        let mut views = Vec::new();
+        for name in &names.tables {
+            if !tables.iter().any(|table| table.name.eq_ignore_ascii_case(name)) {
+                match open_relation(name, context).await? {
+                    Relation::Table(table) => tables.push(table),
+                    Relation::View(view) => views.push(view),
+                }
+            }
         }
+        if views.is_empty() {
+            syntax::scopes::resolve_scopes(&mut query, &tables, has_row_id)?;
+            return Ok((query, Resolution { names, tables, has_row_id }));
+        }
+        inliner.inline_views(source.to_mut(), &views, context)?;
     }
-    syntax::scopes::resolve_scopes(&mut query, &tables, has_row_id)?;
-    Ok((query, Resolution { names, tables, has_row_id }))
+}
+
+/// Returns the names of the tables and views that `query` reads, with repetitions.
+pub(super) fn list_table_names(mut query: Query) -> Result<Vec<String>> {
+    shape::check_query_shape(&query)?;
+    Ok(names::resolve_names(&mut query)?.tables)
+}
+
+/// [`plan_query`], for the callers that planning itself can reach.
+pub(super) fn plan_query_boxed<'a>(
+    query: &'a Query,
+    context: &'a Arc<QueryContext>,
+) -> BoxFuture<'a, Result<GeneralPlan>> {
+    Box::pin(plan_query(query, context, None))
 }
 
 impl Resolution {
@@ -371,8 +400,15 @@ pub(super) fn convert_data_type(data_type: ast::DataType) -> Result<DataType> {
 }
 
 /// Converts values as `CAST` does.
-pub(super) fn cast_values(values: &ArrayRef, data_type: &DataType) -> Result<ArrayRef> {
-    functions::cast_strictly(values, data_type).map_err(convert_planning_error)
+pub fn cast_values(values: &ArrayRef, data_type: &DataType, zone: Option<&SessionZone>) -> Result<ArrayRef> {
+    let operand =
+        zone.map_or_else(|| Ok(values.clone()), |zone| session_zone::prepare_values(values, data_type, zone));
+    operand.and_then(|operand| functions::cast_strictly(&operand, data_type)).map_err(convert_planning_error)
+}
+
+/// `name` is in lowercase.
+pub(super) fn is_function(name: &str) -> bool {
+    SESSION.scalar_functions().contains_key(name) || SESSION.aggregate_functions().contains_key(name)
 }
 
 /// Results use the string and binary types of stored columns, which every Arrow reader supports.

@@ -267,11 +267,16 @@ fn is_special_float(value: &ScalarValue) -> bool {
 pub(super) struct OptimizerState {
     started_at: DateTime<Utc>,
     aliases: Arc<AliasGenerator>,
+    pub time_zone: Option<crate::SessionZone>,
 }
 
 impl OptimizerState {
     pub fn new(started_at: DateTime<Utc>) -> Self {
-        Self { started_at, aliases: Arc::default() }
+        Self { started_at, aliases: Arc::default(), time_zone: None }
+    }
+
+    pub fn for_query(context: &crate::query::QueryContext) -> Self {
+        Self { time_zone: context.options.get_time_zone().cloned(), ..Self::new(context.started_at) }
     }
 }
 

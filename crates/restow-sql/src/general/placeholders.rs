@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use super::expression::rewrite_expressions;
 
 /// All their arguments are numbers, which their signatures do not say.
-const DEGREE_FUNCTIONS: [&str; 2] = ["within_box", "within_radius"];
+const DEGREE_FUNCTIONS: [&str; 3] = ["distance_m", "within_box", "within_radius"];
 
 /// A placeholder has the type of its first use that gives one.
 pub(super) fn infer_types(plan: LogicalPlan) -> Result<HashMap<String, Option<DataType>>> {

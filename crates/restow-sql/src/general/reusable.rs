@@ -81,7 +81,7 @@ impl ReusablePlan {
     pub fn new(query: &Query, table: &Arc<QueryTable>) -> Option<Self> {
         let (plan, resolved) = plan_one_table(query, table)?;
         let volatility = find_volatility(&plan).filter(|it| *it != Volatility::Volatile)?;
-        let state = OptimizerState::new(table.query.started_at);
+        let state = OptimizerState::for_query(&table.query);
         let plan =
             SESSION.optimizer().optimize(analyze_plan(plan, &state).ok()?.0, &state, |_, _| {}).ok()?;
         let schema = resolved.create_result_schema(plan.schema());

@@ -67,7 +67,7 @@ fn convert_column(values: &ArrayRef, field: &Field) -> Result<ArrayRef> {
     if values.data_type() == field.data_type() {
         return Ok(values.clone());
     }
-    let converted = cast_values(values, field.data_type())?;
+    let converted = cast_values(values, field.data_type(), None)?;
     let (Some(decimals), Some(floats)) =
         (values.as_primitive_opt::<Decimal128Type>(), converted.as_primitive_opt::<Float64Type>())
     else {

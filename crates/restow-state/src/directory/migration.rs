@@ -63,6 +63,7 @@ impl From<DirectoryStateV2> for DirectoryState {
             requests: Default::default(),
             drop_token_versions: Default::default(),
             incarnations: Vec::new(),
+            views: Default::default(),
         }
     }
 }
@@ -125,6 +126,7 @@ impl From<v1::DirectoryState> for DirectoryState {
             requests: Default::default(),
             drop_token_versions: Default::default(),
             incarnations: Vec::new(),
+            views: Default::default(),
         }
     }
 }

@@ -13,6 +13,7 @@ mod planner;
 mod recovery;
 mod requests;
 mod table_list;
+mod views;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,7 @@ pub use placement_groups::find_placement_group;
 pub use planner::NodeHealth;
 pub use recovery::{ClusterInventory, RecoveryCommand, get_recovery_epoch};
 pub use restow_types::directory::*;
+pub use views::ViewCommand;
 
 use crate::table::TableOptions;
 
@@ -112,6 +114,7 @@ pub enum DirectoryCommand {
         min_id: TableId,
         command: Box<DirectoryCommand>,
     },
+    ChangeView(ViewCommand),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -137,6 +140,8 @@ pub struct DirectoryState {
     /// The token list's version before its first change after a drop, by the length of `dropped_tables` then.
     drop_token_versions: BTreeMap<usize, u64>,
     incarnations: Vec<Incarnation>,
+    /// By lowercase name.
+    views: BTreeMap<String, ViewDefinition>,
 }
 
 impl DirectoryState {
@@ -159,6 +164,7 @@ impl DirectoryState {
             requests: requests::RequestLog::default(),
             drop_token_versions: BTreeMap::new(),
             incarnations: Vec::new(),
+            views: BTreeMap::new(),
         };
         state.set_placement(GroupId::Directory, Some(Placement::for_founders(state.nodes.keys().copied())));
         state
@@ -245,6 +251,7 @@ impl DirectoryState {
                 }
             }
             DirectoryCommand::DropTable { table } => self.drop_table(table),
+            DirectoryCommand::ChangeView(command) => self.apply_view_command(command)?,
             DirectoryCommand::ChangeName(command) => self.apply_name_command(command)?,
             DirectoryCommand::ApplyOnce { request_id, command } => self.apply_once(request_id, *command)?,
         }

@@ -202,6 +202,7 @@ impl DirectoryState {
 
     fn begin_rename(&mut self, table: TableId, name: &str, new_name: String, change_id: u64) -> Result<()> {
         validate_table_name(&new_name)?;
+        self.check_no_view(&new_name)?;
         match self.find_table(&new_name) {
             Some(holder) if holder.id != table => return Err(create_duplicate_name_error(&new_name)),
             Some(holder) if holder.name == new_name => return Ok(()),

@@ -107,11 +107,12 @@ impl DirectoryState {
             DirectoryCommand::CreateTableWithId { command, .. } => self.check_names(command),
             DirectoryCommand::CreateTable { name, is_staged: false, .. } => {
                 self.check_name_settled(name)?;
+                self.check_no_view(name)?;
                 self.find_table(name).map_or(Ok(()), |_| Err(create_duplicate_name_error(name)))
             }
             DirectoryCommand::ChangeName(
                 NameCommand::PublishTable { name, .. } | NameCommand::ReplaceSource { name, .. },
-            ) => self.check_name_settled(name),
+            ) => self.check_name_settled(name).and_then(|()| self.check_no_view(name)),
             _ => Ok(()),
         }
     }

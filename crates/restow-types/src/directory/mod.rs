@@ -8,6 +8,7 @@ mod placement;
 mod tables;
 mod tokens;
 mod topology;
+mod view;
 
 pub use assignment::{Announcement, Assignment, AssignmentCursor, AssignmentPage};
 pub use incarnation::{DirectoryBranch, DirectoryVersions, HistoryDifference, Incarnation, TableBranch};
@@ -20,3 +21,4 @@ pub use tables::{
 };
 pub use tokens::{ROOT_USER, TokenCommand, TokenDelta, TokenEntry, TokenList, TokenVerifier};
 pub use topology::{Topology, TopologyNode};
+pub use view::{MAX_VIEW_BYTES, ViewDefinition, create_missing_view_error};

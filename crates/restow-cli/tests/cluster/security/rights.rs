@@ -1,6 +1,6 @@
 use restow_protocol::messages::{
     container, directory, global_index, history, index_feed, index_shuffle, index_verification, node,
-    placement, query, recovery, streams, table, token, workload,
+    placement, query, recovery, streams, table, token, view, workload,
 };
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
@@ -130,7 +130,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
             $(check_request(callers, $expected, &create_zeroed_request::<$request>()).await;)+
         };
     }
-    check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables, directory::CountRequests,
+    check_requests!(Level::AnyToken; node::Ping, node::GetNodeStatus, directory::ListTables, view::ListViews, directory::CountRequests,
         token::DescribeCaller, placement::GetTopology, placement::GetPlacement, placement::DescribeCluster,
         node::CheckLinks, node::ProbePeer, node::ListReachablePeers, node::TestDisk);
     check_requests!(Level::Table(Reader);
@@ -201,6 +201,12 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     check_request(callers, Level::TableName(Admin), &rename).await;
     let drop = directory::DropNamedTable { name: TABLE.to_owned(), ..create_zeroed_request() };
     check_request(callers, Level::TableName(Admin), &drop).await;
+    check_request(callers, Level::TableName(Reader), &view::FindView { name: TABLE.to_owned() }).await;
+    let mut create_view: view::CreateView = create_zeroed_request();
+    create_view.view.name = TABLE.to_owned();
+    check_request(callers, Level::TableName(Admin), &create_view).await;
+    let drop_view = view::DropView { name: TABLE.to_owned(), ..create_zeroed_request() };
+    check_request(callers, Level::TableName(Admin), &drop_view).await;
 }
 
 #[tokio::test]

@@ -36,7 +36,9 @@ pub(super) use self::time::{
     ADD_INTERVAL, BIN_TIME, Calendar, EPOCH_NANOSECONDS, INTERVAL_LENGTH, INTERVAL_SECONDS, SCALE_INTERVAL,
     TO_INTERVAL, TRUNCATE_TIME, find_epoch_nanoseconds, get_counts, has_nanoseconds, normalize_intervals,
 };
-pub(super) use self::time_conversions::{FORMAT_TIME, FROM_LOCAL_TIME, PARSE_TIME, TO_LOCAL_TIME};
+pub(super) use self::time_conversions::{
+    FORMAT_TIME, FROM_LOCAL_TIME, PARSE_TIME, TO_LOCAL_TIME, convert_from_local_times, convert_to_local_times,
+};
 pub(super) use self::wrapper::wrap_faulty_function;
 use super::floats::canonicalize_array;
 use super::row_encoding::encode_rows;
@@ -73,6 +75,9 @@ pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
     functions.extend(patterns::create_functions());
     functions.extend(time::create_functions());
     functions.extend(time_conversions::create_functions());
+    functions.extend(super::json_functions::create_functions());
+    functions.extend(super::scalar_functions::create_functions());
+    functions.extend(super::session_zone::create_functions());
     functions
 }
 
@@ -81,7 +86,7 @@ pub(super) fn call_function(name: &str, arguments: Vec<Expr>) -> Expr {
     SESSION.scalar_functions()[name].call(arguments)
 }
 
-fn define_function(name: &'static str, get_type: TypeRule, kernel: Kernel) -> Arc<ScalarUDF> {
+pub(super) fn define_function(name: &'static str, get_type: TypeRule, kernel: Kernel) -> Arc<ScalarUDF> {
     Arc::new(
         Function { name, signature: Signature::variadic_any(Volatility::Immutable), get_type, kernel }.into(),
     )

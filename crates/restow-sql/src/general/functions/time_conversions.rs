@@ -30,8 +30,8 @@ pub(super) fn create_functions() -> [Arc<ScalarUDF>; 4] {
     let get_last_type = |types: &[DataType]| Ok(types[types.len() - 1].clone());
     [
         define_function(FORMAT_TIME, |_| Ok(DataType::Utf8), format_times),
-        define_function(FROM_LOCAL_TIME, get_first_type, |arguments, data_type| {
-            set_time_type(map_counts(&arguments[0], Calendar::convert_from_local)?, data_type)
+        define_function(FROM_LOCAL_TIME, get_first_type, |arguments, _| {
+            convert_from_local_times(&arguments[0])
         }),
         define_function(PARSE_TIME, get_last_type, parse_times),
         define_function(
@@ -54,7 +54,11 @@ fn map_counts(times: &ArrayRef, convert: fn(&Calendar, i64) -> Option<i64>) -> R
     get_counts(times)?.try_unary(|count| convert(&calendar, count).ok_or_else(create_range_error))
 }
 
-pub(super) fn convert_to_local_times(times: &ArrayRef) -> Result<ArrayRef> {
+pub(in crate::general) fn convert_from_local_times(times: &ArrayRef) -> Result<ArrayRef> {
+    set_time_type(map_counts(times, Calendar::convert_from_local)?, times.data_type())
+}
+
+pub(in crate::general) fn convert_to_local_times(times: &ArrayRef) -> Result<ArrayRef> {
     let data_type = DataType::Timestamp(get_unit(times.data_type())?, None);
     set_time_type(map_counts(times, Calendar::convert_to_local)?, &data_type)
 }

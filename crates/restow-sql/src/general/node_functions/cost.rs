@@ -12,6 +12,8 @@ use regex_syntax::hir::{Class, Hir, HirKind};
 use restow_scan::WorkBudget;
 use restow_types::{Error, Result};
 
+use crate::general::json_functions::{JSON_EXISTS, JSON_TEXT, JSON_VALUE};
+
 /// The work for each operand of a row, and for a result of variable width, apart from their strings.
 const VALUE_WORK: u64 = 32;
 const STRING_RESULT_WORK: u64 = 128;
@@ -29,8 +31,19 @@ const REGEX_PART_BYTES: u64 = 64;
 const RESCANNED_BYTES: u64 = 256;
 
 /// Their work is linear in the total length of their operands.
-const LINEAR_FUNCTIONS: [&str; 8] =
-    ["coalesce", "concat", "ends_with", "greatest", "least", "nullif", "overlay", "starts_with"];
+const LINEAR_FUNCTIONS: [&str; 11] = [
+    "coalesce",
+    "concat",
+    "ends_with",
+    "greatest",
+    "least",
+    "nullif",
+    "overlay",
+    "starts_with",
+    JSON_EXISTS,
+    JSON_TEXT,
+    JSON_VALUE,
+];
 /// Their integer operands select a part of their input. An integer operand of another function that returns a string
 /// or a list could be the length of its result.
 const SELECTING_FUNCTIONS: [&str; 9] =

@@ -191,7 +191,7 @@ impl DistributablePlan {
     pub fn execute(self: Arc<Self>, root: Arc<dyn ExecutionPlan>) -> BatchStream {
         let start = async move {
             let statement = self.query.get_statement();
-            stack::poll_with_stack(statement, Box::pin(self.start_execution(root))).await
+            stack::poll_statement(statement, &self.query, Box::pin(self.start_execution(root))).await
         };
         stream::once(start).try_flatten().boxed()
     }

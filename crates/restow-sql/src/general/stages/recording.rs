@@ -16,16 +16,18 @@ use datafusion::sql::sqlparser::ast::{Query, Statement};
 use parking_lot::Mutex;
 use restow_sandbox::Program;
 use restow_scan::ScanPlan;
+use restow_types::directory::ViewDefinition;
 use restow_types::table::TableOptions;
 use restow_types::{ContainerId, Error, Result, TableSchema, TableVersion, deserialize, serialize};
 use serde::{Deserialize, Serialize};
 
 use crate::exchange::ExchangeOptions;
+use crate::expansion::expand_statement;
 use crate::general::measure_batch;
 use crate::query::{QueryContext, QueryTable};
 use crate::{
-    BatchStream, Database, QueryMemory, RunningScan, SqlOptions, SqlParameter, TableReader, TableWriter,
-    parameters, parse,
+    BatchStream, Database, PostgresSession, QueryMemory, RunningScan, SqlOptions, SqlParameter, TableReader,
+    TableWriter, parameters, parse,
 };
 
 /// A statement whose subplans have larger results stays in the client, since every task carries them.
@@ -61,6 +63,8 @@ struct RecordedStatement {
     parameters: Vec<RecordedParameter>,
     programs: Vec<(String, Bytes)>,
     no_index: bool,
+    session: Option<Arc<PostgresSession>>,
+    views: Vec<ViewDefinition>,
     /// The value of `now()`, in nanoseconds.
     start_time: i64,
     tables: Vec<RecordedTable>,
@@ -129,8 +133,16 @@ pub(super) fn record_statement(
         return Ok(None);
     }
     // An option that the plan depends on must be recorded, so each is named here.
-    let SqlOptions { programs, no_index, parameters, no_pushdown: _, at_version: _, memory: _ } =
-        &query.options;
+    let SqlOptions {
+        programs,
+        no_index,
+        parameters,
+        session,
+        query_log: _,
+        no_pushdown: _,
+        at_version: _,
+        memory: _,
+    } = &query.options;
     let record_parameter = |parameter: &SqlParameter| match parameter {
         SqlParameter::List(items) => RecordedParameter::List(items.clone()),
         value => RecordedParameter::Value(value.clone()),
@@ -151,6 +163,8 @@ pub(super) fn record_statement(
             .map(|(name, it)| (name.clone(), Bytes::copy_from_slice(it.get_binary())))
             .collect(),
         no_index: *no_index,
+        session: session.clone(),
+        views: query.views.lock().clone(),
         start_time: query.started_at.timestamp_nanos_opt().unwrap_or_default(),
         tables: tables.iter().map(record_table).collect(),
         exchange_options: subplan_log.exchange_options,
@@ -171,13 +185,13 @@ fn extract_query(statement: Statement) -> Option<Box<Query>> {
     }
 }
 
-/// Returns the text of the statement, and a function that parses it. The text decides how much stack that needs.
+/// Returns the text of the statement and its views, and a function that parses it. The text decides how much stack that needs.
 pub(super) fn replay_statement(
     bytes: &[u8],
     memory: Arc<QueryMemory>,
 ) -> Result<(String, impl FnOnce() -> Result<ReplayedStatement>)> {
     let recorded: RecordedStatement = deserialize(bytes)?;
-    let text = recorded.text.clone();
+    let text = recorded.views.iter().fold(recorded.text.clone(), |text, view| text + &view.statement);
     let parse_query = move || {
         let replay_parameter = |parameter| match parameter {
             RecordedParameter::List(items) => SqlParameter::List(items),
@@ -188,23 +202,27 @@ pub(super) fn replay_statement(
             programs: recorded.programs.into_iter().map(load_program).collect::<Result<_>>()?,
             parameters: recorded.parameters.into_iter().map(replay_parameter).collect(),
             no_index: recorded.no_index,
+            session: recorded.session,
             memory: Some(memory),
             ..SqlOptions::default()
         };
-        let statement =
+        let mut statement =
             parameters::bind_parameters(parse::parse_statement(&recorded.text)?, &options.parameters)?;
         let replay_result =
             |(path, bytes): (_, Option<Bytes>)| Ok((path, bytes.map(decode_batch).transpose()?));
         let results = recorded.subplan_results.into_iter().map(replay_result).collect::<Result<_>>()?;
         let database = Box::new(RecordedDatabase(recorded.tables));
+        let context = QueryContext::with_start_time(
+            database,
+            &options,
+            DateTime::from_timestamp_nanos(recorded.start_time),
+        );
+        *context.views.lock() = recorded.views;
+        expand_statement(&mut statement, &context)?;
         Ok(ReplayedStatement {
             query: extract_query(statement)
                 .ok_or_else(|| Error::invalid_input("the statement has no query"))?,
-            context: QueryContext::with_start_time(
-                database,
-                &options,
-                DateTime::from_timestamp_nanos(recorded.start_time),
-            ),
+            context,
             subplan_log: Arc::new(SubplanLog {
                 exchange_options: recorded.exchange_options,
                 is_replayed: true,

@@ -23,6 +23,7 @@ use restow_types::Result;
 
 use self::precedence::{PREDICATE, get_operation_precedence, get_precedence};
 use super::functions::{COMPARE_VALUES, LABEL, LIKE_PATTERN, has_nanoseconds};
+use super::json_functions::{CAST_TO_JSON, JSON_TEXT, JSON_VALUE, TRY_CAST_TO_JSON};
 use super::labels::{DEFAULT_TIMESTAMP_LABEL, NUMBER_LABEL};
 use super::session::SESSION;
 use crate::constant::has_zone;
@@ -126,6 +127,15 @@ impl ExpressionRewriter {
                     let label = literal.data_type.to_string();
                     add_label(expr, label);
                 }
+            }
+            Expr::Cast { expr: operand, data_type: DataType::JSON | DataType::JSONB, kind, .. } => {
+                let is_strict = matches!(kind, CastKind::Cast | CastKind::DoubleColon);
+                let name = if is_strict { CAST_TO_JSON } else { TRY_CAST_TO_JSON };
+                *expr = create_call(name, vec![take_expression(operand)]);
+            }
+            Expr::BinaryOp { left, op: op @ (BinaryOperator::Arrow | BinaryOperator::LongArrow), right } => {
+                let name = if *op == BinaryOperator::Arrow { JSON_VALUE } else { JSON_TEXT };
+                *expr = create_call(name, vec![take_expression(left), take_expression(right)]);
             }
             Expr::Cast { data_type, .. } if *data_type == numbers::NUMBER_TYPE => {
                 *data_type = DataType::DoublePrecision;

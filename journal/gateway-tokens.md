@@ -1,0 +1,32 @@
+# Thousands of tokens in one gateway
+
+## Problem
+
+The gateway kept one client, with its connections, caches and threads, for each of 64 tokens. With 600 analysts almost every query created a
+client, and the median latency was 4 to 10 s.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| More clients | Rejected. Connections grow as tokens times nodes, and each token warms its own caches. |
+| One client, and a token in every request | Rejected. Each cache of names, schemas, routes and plans would need its own check of rights, and one omission would leak. |
+| One client for each distinct set of rights; a scan carries the token of its caller | Chosen. A cache holds only what all of its users may read. Nodes still check, list and limit each query by its own token. |
+
+A write uses a client of its own token, so that the commit has the right author. Threads are leased for a statement, so their number follows the
+running statements.
+
+## Result
+
+600 connections offered 300 queries a second to a development build, with 3 million rows on 6 nodes. Other work saturated the machine, so
+only the comparison counts.
+
+| Tokens | Median latency | The gateway's CPU time a query | Requests to nodes a query |
+|---|---|---|---|
+| 40 | 1.6 s | 4.1 ms | 6.3 |
+| 600 | 1.3 s | 3.6 ms | 4.8 |
+
+## Limits
+
+600 tokens with 600 different sets of rights, or that all write, still have their own connections. The organizer of a group commits under the name
+of one member.
