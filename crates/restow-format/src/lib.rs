@@ -17,7 +17,10 @@ mod source;
 mod values;
 
 pub use cache::BlockCache;
-pub use container_file::{ContainerFile, RunningReads, StoredBlock, raise_open_file_limit};
+pub use container_file::{
+    ContainerFile, RunningReads, StoredBlock, lower_thread_read_priority, raise_open_file_limit,
+    read_thread_disk_time,
+};
 pub use data_block::*;
 pub use encoding::{
     Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,

@@ -63,6 +63,7 @@ pub struct WorkerPool {
     name: &'static str,
     priority: Priority,
     max_thread_count: usize,
+    set_up_thread: fn(),
     shared: Arc<Shared>,
 }
 
@@ -85,7 +86,13 @@ impl WorkerPool {
             is_closed: false,
         };
         let shared = Arc::new(Shared { state: Mutex::new(state) });
-        Self { name, priority, max_thread_count: max_thread_count.max(1), shared }
+        Self { name, priority, max_thread_count: max_thread_count.max(1), set_up_thread: || {}, shared }
+    }
+
+    /// Makes each thread call `set_up_thread` before its first job.
+    pub fn with_thread_setup(mut self, set_up_thread: fn()) -> Self {
+        self.set_up_thread = set_up_thread;
+        self
     }
 
     pub fn get_max_thread_count(&self) -> usize {
@@ -182,10 +189,12 @@ impl WorkerPool {
     fn spawn_thread(&self) -> Result<()> {
         let name = self.name;
         let priority = self.priority;
+        let set_up_thread = self.set_up_thread;
         let shared = self.shared.clone();
         let run_thread = move || {
             HAS_LOW_PRIORITY.set(priority != Priority::Normal);
             priority.apply_to_current_thread();
+            set_up_thread();
             run_jobs(&shared);
         };
         let spawn_thread = move || {

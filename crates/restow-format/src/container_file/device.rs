@@ -5,12 +5,14 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use restow_types::DiskFault;
 use rustix::buffer::spare_capacity;
 use rustix::io::Errno;
 
 use super::RunningReads;
+use super::read_scheduler::record_disk_read;
 
 pub(super) trait Device: Send + Sync {
     /// Reads exactly `range`. The caller has bounded its length.
@@ -43,12 +45,29 @@ pub(super) trait Device: Send + Sync {
     }
 }
 
+/// Appends to `bytes` as much of `range` as the page cache has. Returns false if the rest must come from the disk.
+#[cfg(target_os = "linux")]
+fn read_cached_pages(file: &File, bytes: &mut Vec<u8>, range: Range<u64>) -> bool {
+    let length = (range.end - range.start) as usize;
+    bytes.resize(length, 0);
+    let flags = rustix::io::ReadWriteFlags::NOWAIT;
+    let result = rustix::io::preadv2(file, &mut [io::IoSliceMut::new(bytes)], range.start, flags);
+    bytes.truncate(result.unwrap_or(0));
+    result.map_or_else(|error| error != Errno::AGAIN, |read_count| read_count == length)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cached_pages(_: &File, _: &mut Vec<u8>, _: Range<u64>) -> bool {
+    true
+}
+
 impl Device for File {
     fn read_range(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         DiskFault::check_range_read(self, &range)?;
         let length = (range.end - range.start) as usize;
-        // Reading into spare capacity avoids zeroing a buffer that the kernel overwrites.
         let mut bytes = Vec::with_capacity(length);
+        let is_cached = read_cached_pages(self, &mut bytes, range.start..range.end);
+        let start_time = (!is_cached).then(Instant::now);
         while bytes.len() < length {
             let offset = range.start + bytes.len() as u64;
             match rustix::io::pread(self, spare_capacity(&mut bytes), offset) {
@@ -57,6 +76,7 @@ impl Device for File {
                 Err(error) => return Err(error.into()),
             }
         }
+        start_time.inspect(|time| record_disk_read(length as u64, *time));
         bytes.truncate(length);
         Ok(bytes)
     }

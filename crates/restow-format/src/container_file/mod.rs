@@ -15,6 +15,7 @@ mod corruption;
 mod device;
 mod layout;
 mod linked_file;
+mod read_scheduler;
 mod recovery;
 mod running_reads;
 mod stored_block;
@@ -42,6 +43,7 @@ use self::layout::{
     Extent, ExtentChange, JournalRecord, MetadataBlock, RECORD_BYTES, Root, encode_header, encode_record,
 };
 use self::linked_file::{LinkedFile, replace_file};
+pub use self::read_scheduler::{lower_thread_read_priority, read_thread_disk_time};
 pub use self::running_reads::RunningReads;
 use self::stored_block::CorruptionListener;
 pub use self::stored_block::StoredBlock;

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use restow_types::{BlockId, Error, Result};
@@ -10,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::device::Device;
 use super::layout::Extent;
+use super::read_scheduler::{MAX_PACED_READ_BYTES, find_read_time};
 use crate::BlockSource;
 
 /// Copying a gap of this size costs about as much as a second system call.
@@ -59,8 +61,27 @@ impl StoredBlock {
         result.map(drop)
     }
 
+    fn read_paced(&self, range: Range<u64>) -> std::io::Result<Vec<u8>> {
+        let mut bytes = Vec::new();
+        loop {
+            let start = range.start + bytes.len() as u64;
+            let read_time = find_read_time();
+            read_time.inspect(|time| std::thread::sleep(time.saturating_duration_since(Instant::now())));
+            let end = read_time.map_or(range.end, |_| range.end.min(start + MAX_PACED_READ_BYTES));
+            let piece = self.device.read_range(start..end)?;
+            if bytes.is_empty() {
+                bytes = piece
+            } else {
+                bytes.extend(piece)
+            }
+            if end == range.end {
+                return Ok(bytes);
+            }
+        }
+    }
+
     fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
-        let result = self.device.read_range(self.extent.offset + range.start..self.extent.offset + range.end);
+        let result = self.read_paced(self.extent.offset + range.start..self.extent.offset + range.end);
         // The check follows the read: if the flag is still clear, the extent was intact during the read.
         if self.is_freed.load(Ordering::SeqCst) {
             return Err(Error::version_expired(format!(
@@ -105,6 +126,9 @@ impl BlockSource for StoredBlock {
     }
 
     fn prefetch_range(&self, range: Range<u64>) {
+        if find_read_time().is_some() {
+            return;
+        }
         let Extent { offset, length, .. } = self.extent;
         self.device.prefetch_pages(offset + range.start.min(length)..offset + range.end.min(length));
     }

@@ -55,7 +55,8 @@ impl Workers {
             background_probe: StarvationProbe::new(Priority::Low),
             urgent_merges: WorkerPool::new("merge", Priority::Normal, 1),
             reorganizations: WorkerPool::new("block hash", Priority::Low, get_core_count()),
-            repairs: WorkerPool::new("repair", Priority::Background, get_core_count().div_ceil(4).max(2)),
+            repairs: WorkerPool::new("repair", Priority::Background, get_core_count().div_ceil(4).max(2))
+                .with_thread_setup(restow_format::lower_thread_read_priority),
             write_budget: WriteBudget::new(config.write_budget),
             merge_permit: Semaphore::new(1),
         }

@@ -117,8 +117,10 @@ impl GlobalIndexService {
             fan_out: FanOutRecords::default(),
             shuffles: shuffle::Shuffles::new(build_bytes, thread_count),
             urgent_workers: WorkerPool::new("new rows", Priority::Normal, thread_count),
-            source_workers: WorkerPool::new("extraction", Priority::Low, thread_count),
-            build_workers: WorkerPool::new("partition build", Priority::Low, thread_count),
+            source_workers: WorkerPool::new("extraction", Priority::Low, thread_count)
+                .with_thread_setup(restow_format::lower_thread_read_priority),
+            build_workers: WorkerPool::new("partition build", Priority::Low, thread_count)
+                .with_thread_setup(restow_format::lower_thread_read_priority),
             maintenance_workers: WorkerPool::new(
                 "partition maintenance",
                 Priority::Low,

@@ -45,7 +45,8 @@ impl ScanPools {
         Self {
             light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4) + 1),
             interactive: WorkerPool::new("scan", Priority::Low, thread_count),
-            long: WorkerPool::new("long scan", Priority::Background, thread_count),
+            long: WorkerPool::new("long scan", Priority::Background, thread_count)
+                .with_thread_setup(restow_format::lower_thread_read_priority),
             long_page_times: Mutex::default(),
             read_cache: WorkerPool::new("read cache scan", Priority::Low, thread_count),
             config,

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use restow_advisor::global::FanOutPage;
-use restow_format::BlockStore;
+use restow_format::{BlockStore, read_thread_disk_time};
 use restow_protocol::messages::query::{
     LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
 };
@@ -107,6 +107,7 @@ impl QueryService {
     ) -> Result<(ScanPageResponse, Bytes)> {
         let start_cpu_time = read_thread_cpu_time();
         let long_page_start = (request.service_time >= LONG_SCAN_SERVICE_TIME).then(Instant::now);
+        let start_disk_time = read_thread_disk_time();
         let options = limit_page_options(
             &request.options,
             request.service_time,
@@ -140,15 +141,17 @@ impl QueryService {
             Err(error) => Err(error.clone()),
         });
         let payload = encode_batches(&page.batches)?;
+        let cpu_time = read_thread_cpu_time().saturating_sub(start_cpu_time);
         let response = ScanPageResponse {
             outcomes: outcomes.collect(),
             statistics: page.statistics,
-            service_time: read_thread_cpu_time().saturating_sub(start_cpu_time),
+            // A scan that mostly waits for the disk is a long one too, and gains as much from an index.
+            service_time: cpu_time + (read_thread_disk_time() - start_disk_time),
             ..ScanPageResponse::default()
         };
         self.scans.record_page_duration(response.service_time);
         if let Some(start_time) = long_page_start {
-            self.scans.record_long_page(response.service_time, start_time.elapsed());
+            self.scans.record_long_page(cpu_time, start_time.elapsed());
         }
         let record = FanOutPage {
             fan_out: request.fan_out,
