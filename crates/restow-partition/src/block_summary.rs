@@ -2,6 +2,7 @@
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use restow_format::{BlockSource, BlockStore, DataBlockReader, KeyFilter, KeyHash, ValueRange};
@@ -129,11 +130,21 @@ impl KeyDirectory {
 pub(crate) struct SegmentFile(Vec<Arc<dyn BlockSource>>);
 
 impl SegmentFile {
-    pub fn new(file: &dyn BlockStore, manifest: &Manifest, summaries: &[BlockSummary]) -> Result<Self> {
+    /// A read that fails sets `is_corrupt`.
+    pub fn new(
+        file: &dyn BlockStore,
+        manifest: &Manifest,
+        summaries: &[BlockSummary],
+        is_corrupt: &Arc<AtomicBool>,
+    ) -> Result<Self> {
         let open_block = |(block, summary): (&Arc<BlockDescriptor>, &BlockSummary)| {
             let length = block.fingerprint.length;
             let metadata = summary.metadata_offset.unwrap_or(length)..length;
-            Ok(Arc::new(SegmentBlock { source: file.open_block(block)?, metadata }) as Arc<dyn BlockSource>)
+            Ok(Arc::new(SegmentBlock {
+                source: file.open_block(block)?,
+                metadata,
+                is_corrupt: is_corrupt.clone(),
+            }) as Arc<dyn BlockSource>)
         };
         manifest.blocks.iter().zip(summaries).map(open_block).collect::<Result<_>>().map(Self)
     }
@@ -150,6 +161,7 @@ impl BlockStore for SegmentFile {
 struct SegmentBlock {
     source: Arc<dyn BlockSource>,
     metadata: Range<u64>,
+    is_corrupt: Arc<AtomicBool>,
 }
 
 impl BlockSource for SegmentBlock {
@@ -157,7 +169,7 @@ impl BlockSource for SegmentBlock {
         if matches!(ranges, [range] if range.start > self.metadata.start && range.end == self.metadata.end) {
             self.source.prefetch_range(self.metadata.clone());
         }
-        self.source.read_ranges(ranges)
+        self.source.read_ranges(ranges).inspect_err(|_| _ = self.report_corruption())
     }
 
     fn is_local(&self) -> bool {
@@ -170,5 +182,10 @@ impl BlockSource for SegmentBlock {
 
     fn evict_cached_pages(&self) {
         self.source.evict_cached_pages();
+    }
+
+    fn report_corruption(&self) -> bool {
+        self.is_corrupt.store(true, Ordering::Relaxed);
+        false
     }
 }

@@ -159,9 +159,13 @@ pub(crate) fn sample_keys(segments: &[Segment], axes: &[KeyAxis], row_count: u64
     let stride = total_count.div_ceil(row_count).max(1) as usize;
     let mut keys = vec![Vec::new(); axes.len()];
     for Segment { blocks, .. } in segments {
-        for block in &blocks.manifest.blocks {
+        for (block, data) in blocks.manifest.iter_data_blocks() {
+            let rows = rand::random_range(0..stride)..data.statistics.row_count as usize;
+            if rows.is_empty() {
+                continue;
+            }
             let reader = blocks.open_block(block)?.reader;
-            for row in (rand::random_range(0..stride)..reader.get_row_count()).step_by(stride) {
+            for row in rows.step_by(stride) {
                 let zone = reader.find_zone(row).unwrap_or_default();
                 let zone_row = (row - reader.get_zone_rows(zone).start) as u32;
                 let chunks =

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use parking_lot::Mutex;
 use restow_format::{BlockStore, ContainerFile, DataBlockReader, EncodedBlock};
 use restow_types::{
     BlockDescriptor, ContentHash, Error, ErrorKind, GlobalIndexDefinition, KeyCell, Lineage, Manifest,
-    Result, RowIdSet, SegmentHeader, TableId, deserialize, serialize,
+    Result, RowIdSet, SegmentHeader, Statistics, TableId, deserialize, serialize,
 };
 
 use crate::block_summary::{BlockSummary, KeyDirectory, SegmentFile};
@@ -69,7 +70,12 @@ pub struct SegmentBlocks {
     pub(crate) path: Option<PathBuf>,
     /// See [`crate::PreparedSegment`]. Such a segment is only in memory, whatever its size.
     pub(crate) is_prepared: bool,
+    /// Those of all its blocks.
+    pub(crate) statistics: Statistics,
+    encoded_bytes: u64,
     keys: KeyDirectory,
+    /// Whether a read of its file has failed, or has failed its checksum.
+    pub(crate) is_corrupt: Arc<AtomicBool>,
     pub(crate) usage: Mutex<SegmentUsage>,
 }
 
@@ -111,7 +117,7 @@ impl SegmentBlocks {
     }
 
     pub fn sum_encoded_bytes(&self) -> u64 {
-        self.manifest.blocks.iter().map(|block| block.fingerprint.length).sum()
+        self.encoded_bytes
     }
 }
 
@@ -143,9 +149,13 @@ impl Segment {
         if summaries.len() != manifest.blocks.len() {
             return Err(Error::corruption("the segment has no summary of some block"));
         }
+        let is_corrupt = Arc::default();
         if path.is_some() {
-            store = Box::new(SegmentFile::new(store.as_ref(), &manifest, summaries)?);
+            store = Box::new(SegmentFile::new(store.as_ref(), &manifest, summaries, &is_corrupt)?);
         }
+        let mut statistics = Statistics::default();
+        manifest.iter_data_blocks().for_each(|(_, data)| statistics.merge(&data.statistics));
+        let encoded_bytes = manifest.blocks.iter().map(|block| block.fingerprint.length).sum();
         let keys = KeyDirectory::new(layout, &manifest, summaries);
         let usage = Mutex::new(SegmentUsage { scan_count: 0, time: Instant::now() });
         Ok(Self {
@@ -156,7 +166,10 @@ impl Segment {
                 decoded_bytes,
                 path,
                 is_prepared: false,
+                statistics,
+                encoded_bytes,
                 keys,
+                is_corrupt,
                 usage,
             }),
         })

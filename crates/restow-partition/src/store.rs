@@ -15,7 +15,7 @@ use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use parking_lot::Mutex;
 use restow_format::DEFAULT_ZONE_ROWS;
-use restow_types::{ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet};
+use restow_types::{ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics};
 
 use crate::merge::{
     MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_keys, write_merged_segment,
@@ -40,10 +40,14 @@ const ORDERED_SEGMENT_DIVISOR: u64 = 256;
 const SORTED_SEGMENT_MEMORY_FACTOR: u64 = 16;
 const SORTED_SEGMENT_DIVISOR: u64 = 3;
 
+const SEGMENT_GROUP_LENGTH: usize = 32;
+
 #[derive(Clone, Default)]
 pub struct PartitionContents {
     /// Sorted by their first row ids.
     segments: Arc<[Segment]>,
+    /// The merged statistics of each [`SEGMENT_GROUP_LENGTH`] of them, apart from a shorter last group.
+    group_statistics: Arc<[Arc<Statistics>]>,
     tail: Arc<Tail>,
     tail_row_ids: RowIdSet,
     coverage: RowIdSet,
@@ -69,6 +73,17 @@ impl PartitionContents {
     /// Leaves out the tail.
     pub fn get_segments(&self) -> &[Segment] {
         &self.segments
+    }
+
+    /// Returns at least the segments whose statistics pass `may_match`. It tests each group of them first.
+    pub fn iter_matching_segments(
+        &self,
+        may_match: impl Fn(&Statistics) -> bool + Copy,
+    ) -> impl Iterator<Item = &Segment> {
+        let groups = self.segments.chunks(SEGMENT_GROUP_LENGTH).enumerate();
+        let groups =
+            groups.filter(move |(index, _)| self.group_statistics.get(*index).is_none_or(|it| may_match(it)));
+        groups.flat_map(|(_, group)| group).filter(move |segment| may_match(&segment.blocks.statistics))
     }
 
     /// Returns the oldest container of the segments that were read or opened within `period`.
@@ -103,12 +118,24 @@ impl PartitionContents {
         })
     }
 
-    fn replace_segments(&mut self, removed: &[Segment], added: Option<Segment>) {
+    fn replace_segments(&mut self, removed: &[Segment], added: impl IntoIterator<Item = Segment>) {
         let kept = self.segments.iter().filter(|segment| !removed.iter().any(|it| it.is_same_as(segment)));
         let mut segments = Vec::from_iter(kept.cloned().chain(added));
         segments.sort_by_key(|segment| segment.row_ids.get_ranges().first().map(|range| range.start));
         self.coverage = segments.iter().map(|segment| &segment.row_ids).chain([&self.tail_row_ids]).collect();
         self.prepared_bytes = segments.iter().map(|it| it.blocks.get_prepared_bytes() as usize).sum();
+        let mut old_groups = self.segments.chunks_exact(SEGMENT_GROUP_LENGTH).zip(&*self.group_statistics);
+        let describe_group = |group: &[Segment]| match old_groups.next() {
+            Some((old, statistics)) if old.iter().zip(group).all(|(left, right)| left.is_same_as(right)) => {
+                statistics.clone()
+            }
+            _ => {
+                let mut statistics = Statistics::default();
+                group.iter().for_each(|segment| statistics.merge(&segment.blocks.statistics));
+                Arc::new(statistics)
+            }
+        };
+        self.group_statistics = segments.chunks_exact(SEGMENT_GROUP_LENGTH).map(describe_group).collect();
         self.segments = segments.into();
     }
 }
@@ -155,7 +182,19 @@ impl PartitionStore {
         }
         // A crash can leave the inputs of a merge beside its output.
         segments.sort_by_key(|segment| Reverse(segment.blocks.decoded_bytes));
-        segments.into_iter().for_each(|segment| self.add_segment(segment));
+        let rejected = self.update_contents(|contents| {
+            let mut coverage = contents.coverage.clone();
+            let (added, rejected): (Vec<_>, Vec<_>) = segments.into_iter().partition(|segment| {
+                let is_new = !coverage.overlaps_set(&segment.row_ids);
+                if is_new {
+                    coverage = coverage.to_union(&segment.row_ids);
+                }
+                is_new
+            });
+            contents.replace_segments(&[], added);
+            rejected
+        });
+        rejected.iter().for_each(Segment::delete_file);
     }
 
     pub fn get_contents(&self) -> Arc<PartitionContents> {
@@ -208,6 +247,14 @@ impl PartitionStore {
     pub fn remove_segments(&self, segments: &[Segment]) {
         self.update_contents(|contents| contents.replace_segments(segments, None));
         segments.iter().for_each(Segment::delete_file);
+    }
+
+    /// Discards the segments of which a read has failed, and returns their number. If there is none, it reads all.
+    pub fn remove_reported_segments(&self) -> usize {
+        let mut segments = self.get_contents().segments.to_vec();
+        segments.retain(|segment| segment.blocks.is_corrupt.load(Ordering::Relaxed));
+        self.remove_segments(&segments);
+        if segments.is_empty() { self.remove_corrupt_segments() } else { segments.len() }
     }
 
     /// Reads every block, discards the segments that are corrupt, and returns their number.

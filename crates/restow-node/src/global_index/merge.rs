@@ -88,7 +88,7 @@ impl IndexFollower {
             let remove_segments = |copy: &PartitionCopy| {
                 let counter =
                     metric!(IntCounterVec, "restow_corrupt_segments_total", "Partition segments discarded");
-                counter.inc_by(copy.store.remove_corrupt_segments() as u64);
+                counter.inc_by(copy.store.remove_reported_segments() as u64);
                 Ok(())
             };
             self.run_maintenance(&self.service.build_workers, copy, remove_segments).await;

@@ -197,8 +197,7 @@ impl PartitionScan {
                 self.tails.push((index, ScanCursor::default()));
             }
             let segments = contents
-                .get_segments()
-                .iter()
+                .iter_matching_segments(|it| compiled.may_match_any(ContainerId(0)..=ContainerId::MAX, it))
                 .filter(|it| it.blocks.manifest.row_count > 0 && self.row_ids.overlaps_set(&it.row_ids));
             let column = copy.store.layout.axes[0].column;
             let keys = LookupKey::list_keys(&copy.store.layout, &copy.store.cell, |id| {

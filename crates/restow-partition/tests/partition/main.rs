@@ -1,5 +1,6 @@
 mod coverage_model;
 mod feed_model;
 mod keys;
+mod many_segments;
 mod sorted_runs;
 mod store;
