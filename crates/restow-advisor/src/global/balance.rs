@@ -413,10 +413,14 @@ impl Review<'_> {
             {
             }
         }
-        positions.retain(|position| {
-            let nodes = &self.partitions[*position].nodes;
-            nodes.len() < MIN_COPY_COUNT || self.is_in_one_rack(nodes)
-        });
+        // A later review removes one of those that share the rack.
+        for &position in &positions {
+            let nodes = &self.partitions[position].nodes;
+            if nodes.len() >= MIN_COPY_COUNT && self.is_in_one_rack(nodes) {
+                self.add_copy_within_budget(position, 1.0);
+            }
+        }
+        positions.retain(|position| self.partitions[*position].nodes.len() < MIN_COPY_COUNT);
         positions.sort_by_key(|position| !self.partitions[*position].has_costly_fallback());
         for position in positions {
             let partition = &self.partitions[position];
@@ -458,7 +462,7 @@ impl Review<'_> {
                 let is_lighter = |other: &NodeId, added_load: f64| {
                     self.nodes.get(other).is_some_and(|it| it.load + added_load < self.nodes[&node].load)
                 };
-                if count <= self.count_needed_copies(partition.recent_load) {
+                if count <= self.count_needed_copies(partition.recent_load.max(partition.sustained_load)) {
                     let byte_count = partition.byte_count;
                     if move_count > 0
                         && excesses.count_earned_copies(node, byte_count) > 0

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rand::{Rng, SeedableRng};
 use restow_types::table::GlobalIndexChange;
 use restow_types::{
     ColumnId, CopyReport, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, KeyAxis, KeyCell,
@@ -29,6 +30,8 @@ struct Simulation {
     sustained_loads: Vec<f64>,
     /// The cores that node 0 uses for other work.
     relay_load: f64,
+    /// Multiplies the size of each partition, and the budget.
+    byte_scale: u64,
     /// The nodes below this id miss the reviews.
     unresponsive_node_count: u32,
     cpu_times: Vec<Duration>,
@@ -78,6 +81,7 @@ impl Simulation {
             loads: create_zipf_loads(0),
             sustained_loads: create_zipf_loads(0),
             relay_load,
+            byte_scale: 1,
             unresponsive_node_count: 0,
             cpu_times: vec![Duration::ZERO; NODE_COUNT as usize],
             now: Instant::now(),
@@ -104,7 +108,11 @@ impl Simulation {
             CopyReport {
                 partition: partition.id,
                 is_built: is_built(&node),
-                size: PartitionSize { row_count: 1000, byte_count: PARTITION_BYTES, segment_count: 1 },
+                size: PartitionSize {
+                    row_count: 1000,
+                    byte_count: PARTITION_BYTES * self.byte_scale,
+                    segment_count: 1,
+                },
                 recent_load: get_share(&self.loads),
                 sustained_load: get_share(&self.sustained_loads),
                 ..CopyReport::default()
@@ -152,7 +160,8 @@ impl Simulation {
                 .values_mut()
                 .take(self.unresponsive_node_count as usize)
                 .for_each(|report| *report = None);
-            let plan = self.balancer.plan_changes(&self.indexes, &reports, MAX_BYTES, self.now);
+            let plan =
+                self.balancer.plan_changes(&self.indexes, &reports, MAX_BYTES * self.byte_scale, self.now);
             self.build_copies();
             change_count += plan.changes.len();
             for change in plan.changes {
@@ -249,4 +258,36 @@ fn an_index_is_unused_only_if_all_its_nodes_say_so() {
         let is_drop = |change: &_| matches!(change, GlobalIndexChange::Drop { index: id } if *id == index.id);
         assert_eq!(plan.changes.iter().any(is_drop), has_all_reports);
     }
+}
+
+#[test]
+fn loads_that_only_vary_copy_no_large_partition() {
+    let mut simulation = Simulation::start(0.0);
+    simulation.byte_scale = 10_000_000;
+    let mean_loads = simulation.loads.clone();
+    let mut random = rand::rngs::StdRng::seed_from_u64(1);
+    let list_copies = |simulation: &Simulation| simulation.built_copies.clone();
+    let initial_copies = list_copies(&simulation);
+    for _ in 0..40 {
+        simulation.loads = mean_loads.iter().map(|load| load * random.random_range(0.5..1.5)).collect();
+        simulation.run_reviews(1);
+    }
+    assert_eq!(list_copies(&simulation).difference(&initial_copies).count(), 0);
+}
+
+#[test]
+fn copies_that_share_a_rack_get_one_in_another() {
+    let mut simulation = Simulation::start(0.0);
+    let get_rack = |node: &NodeId| node.0 % 3;
+    simulation.balancer.racks =
+        (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
+    let count_exposed = |simulation: &Simulation| {
+        let partitions = simulation.indexes.iter_partitions().filter(|(_, it)| it.nodes.len() > 1);
+        partitions
+            .filter(|(_, it)| it.nodes.iter().all(|node| get_rack(node) == get_rack(&it.nodes[0])))
+            .count()
+    };
+    assert!(count_exposed(&simulation) > 20);
+    simulation.run_reviews(120);
+    assert_eq!(count_exposed(&simulation), 0);
 }
