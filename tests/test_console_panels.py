@@ -172,6 +172,23 @@ def test_columns_are_listed_and_containers_and_partitions_are_ranked(cluster, br
     assert wait_until(lambda: list_cells(browser, "partition-load"))[0][0].endswith(" (x)")
 
 
+def test_a_global_index_shows_its_state_its_size_and_its_hot_partition(cluster, client, browser, open_table):
+    points = generate_points(100_000, 4)
+    times = pa.array(range(UNIX_SECONDS, UNIX_SECONDS + len(points)), pa.timestamp("s"))
+    client.append("mapped_places", points.append_column("time", times), create=True)
+    cluster.run_command("global-index", "create", "mapped_places", "--key", "x,y")
+    for _ in range(20):
+        client.sql(HOT_QUERY.replace("places", "mapped_places")).to_arrow()
+    open_table("mapped_places")
+    [[name, state, coverage, size, *_]] = wait_until(lambda: list_cells(browser, "indexes"))
+    assert (name, state) == ("0 (x, y)", "serving")
+    assert coverage == "1 of 1 containers, 2026-01-01 00:00:00 to 2026-01-02 03:46:39"
+    assert size.endswith(" MiB")
+    assert "the busiest uses" in get_text(browser, "index-map-caption")
+    counts = browser.execute_script(COUNT_PIXELS, "index-map")
+    assert 0 < counts["hot"] < counts["all"] / 2
+
+
 def test_query_counts_do_not_have_the_error_of_the_sample(cluster, client, gateway):
     """Cheap queries after expensive ones are rarely sampled."""
     client.append("counted_places", generate_points(ROW_COUNT, 5), create=True)

@@ -7,8 +7,8 @@ use arrow::datatypes::{DataType, Float64Type};
 use restow_format::DataBlockReader;
 use restow_rewrite::ContainerView;
 use restow_types::{
-    Column, ColumnId, ColumnStatistics, ColumnType, Error, IndexDefinition, QuerySample, Result, TimeUnit,
-    Value,
+    Column, ColumnId, ColumnStatistics, ColumnType, Error, IndexDefinition, KeyInterval, QuerySample, Result,
+    TimeUnit, Value,
 };
 use serde::Serialize;
 
@@ -60,7 +60,8 @@ pub fn get_coordinate_scale(column_type: &ColumnType) -> Option<f64> {
     })
 }
 
-fn convert_bounds(column: &Column, statistics: &ColumnStatistics) -> Option<[f64; 2]> {
+/// Returns the coordinates of the least and the greatest value.
+pub fn convert_bounds(column: &Column, statistics: &ColumnStatistics) -> Option<[f64; 2]> {
     let scale = get_coordinate_scale(&column.column_type)?;
     let convert_value = |value: &Option<Value>| match value.as_ref()? {
         Value::Int(value) => Some(*value as f64 * scale),
@@ -70,6 +71,25 @@ fn convert_bounds(column: &Column, statistics: &ColumnStatistics) -> Option<[f64
         Value::Boolean(_) | Value::Bytes(_) => None,
     };
     Some([convert_value(&statistics.min)?, convert_value(&statistics.max)?])
+}
+
+/// Returns the coordinates of the part of an ordered axis's `interval` that is within `statistics`, if there is one.
+pub fn convert_key_interval(
+    column: &Column,
+    statistics: &ColumnStatistics,
+    interval: KeyInterval,
+) -> Option<[f64; 2]> {
+    let (min, max) = statistics.min.as_ref().zip(statistics.max.as_ref())?;
+    let start = interval.min.max(min.get_coarse_key());
+    let end = interval.max.min(max.get_coarse_key());
+    let convert_key = |key: i64| match min {
+        Value::Float(_) => Value::Float(f64::from_bits((key ^ ((key >> 63) & i64::MAX)) as u64)),
+        Value::UInt(_) => Value::UInt((key ^ i64::MIN) as u64),
+        _ => Value::Int(key),
+    };
+    let bounds =
+        ColumnStatistics { null_count: 0, min: Some(convert_key(start)), max: Some(convert_key(end)) };
+    convert_bounds(column, &bounds).filter(|_| start <= end)
 }
 
 /// Prefers the columns of a quad-tree, then those of `kd_tree_columns`, the most tested ones, and floats.

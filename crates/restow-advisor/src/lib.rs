@@ -33,7 +33,9 @@ pub use advice::{Advice, Reason, Recommendation, SearchOutcome};
 pub use advisor::{Advisor, AdvisorOptions, ContainerContext};
 pub use gain::{MeasuredGain, measure_gain};
 pub use index_budget::{INDEX_BUDGET_MARGIN, IndexSpace};
-pub use layout_map::{LayoutMap, MapCell, create_layout_map, get_coordinate_scale};
+pub use layout_map::{
+    LayoutMap, MapCell, convert_bounds, convert_key_interval, create_layout_map, get_coordinate_scale,
+};
 pub use review_schedule::{ReviewSchedule, ReviewerKind};
 pub use summary::{PageRecord, WorkloadSummary};
 pub use table_summary::{TablePageRecord, TableSummary};

@@ -37,7 +37,7 @@ pub use reorganize::{
     BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,
     OutputDirectory, ReorganizeOptions, ReorganizeReport, get_container_path,
 };
-pub use restow_advisor::{LayoutMap, MapCell, get_coordinate_scale};
+pub use restow_advisor::{LayoutMap, MapCell, convert_bounds, convert_key_interval, get_coordinate_scale};
 pub use restow_format::quad_tree::BoundingBox;
 pub use restow_protocol::RemoteBlockStore;
 pub use restow_protocol::messages::recovery::{GroupLoss, RecoveryReport, RecoveryScope};

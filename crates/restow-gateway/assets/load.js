@@ -2,14 +2,19 @@
 
 import { createBar, createButton, createElement, createRow, formatEstimate, formatNumber, getElement } from "./elements.js";
 
-const MAX_ROW_COUNT = 20;
+const FIRST_ROW_COUNT = 20;
 
 /** `createCells` also gets the item's share of the total `field`, as a bar and a percentage. */
 function renderRanking(id, items, field, createCells) {
   const total = items.reduce((sum, item) => sum + item[field], 0) || 1;
-  const busiest = items.toSorted((first, second) => second[field] - first[field]).slice(0, MAX_ROW_COUNT);
+  const sorted = items.toSorted((first, second) => second[field] - first[field]);
   const createShare = (share) => createElement("span", "", createBar(share), `${formatNumber(100 * share)}%`);
-  getElement(id).replaceChildren(...busiest.map((item) => createRow(createCells(item, createShare(item[field] / total)))));
+  const showRows = (count) => {
+    const rows = sorted.slice(0, count).map((item) => createRow(createCells(item, createShare(item[field] / total))));
+    if (count < items.length) rows.push(createRow([createButton(`Show all ${formatNumber(items.length)}`, () => showRows(Infinity))]));
+    getElement(id).replaceChildren(...rows);
+  };
+  showRows(FIRST_ROW_COUNT);
   getElement(id).parentElement.hidden = items.length === 0;
 }
 

@@ -2,6 +2,7 @@
 
 import { abortRequest, fetchAnswer, signOut } from "./api.js";
 import { createRow, formatCount, formatDuration, getElement, setOptions } from "./elements.js";
+import { renderIndexes } from "./indexes.js";
 import { renderLoad } from "./load.js";
 import { clearMap, renderMap } from "./map.js";
 import { watchStatus } from "./nodes.js";
@@ -63,6 +64,7 @@ function clearTable() {
   loadMap();
   renderTimeline(null);
   renderLoad(null);
+  renderIndexes([], []);
 }
 
 function renderTable({ row_count: rowCount, containers, columns, version }) {
@@ -96,7 +98,10 @@ async function loadTable() {
   loadMap();
   const parameters = { table: name, table_id: table.id };
   fetchAnswer("timeline", "history", parameters).then((history) => renderTimeline(history, selectContainer));
-  fetchAnswer("load", "load", parameters).then((load) => renderLoad(load, selectContainer));
+  fetchAnswer("load", "load", parameters).then((load) => {
+    renderLoad(load, selectContainer);
+    renderIndexes(load?.indexes ?? [], answer.columns);
+  });
 }
 
 function showTables(names) {

@@ -11,6 +11,7 @@ use restow_protocol::messages::query::ScanPage;
 use restow_types::{ColumnType, ContainerId, ContainerVersion};
 use serde_json::{Value, json};
 
+use super::global_indexes::describe_index;
 use crate::caller::Caller;
 use crate::queries::QueryRegistry;
 
@@ -131,6 +132,7 @@ async fn describe_load(client: &Client, table: &str) -> Result<Value> {
     Ok(json!({
         "containers": containers.as_ref().ok(),
         "partitions": partitions,
+        "indexes": Vec::from_iter(indexes.iter().map(|status| describe_index(&snapshot, status))),
         "is_partial": is_partial,
         "error": containers.as_ref().err(),
     }))

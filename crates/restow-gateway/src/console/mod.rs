@@ -1,6 +1,7 @@
 //! The web console: static files, which are public, and a JSON API and metrics, which need a token.
 
 mod api;
+mod global_indexes;
 
 use std::convert::Infallible;
 use std::io;
@@ -37,7 +38,7 @@ const MAX_CONCURRENT_API_REQUESTS: usize = 64;
 const METRICS_PATH: &str = "/metrics";
 const SCRIPT_TYPE: &str = "text/javascript; charset=utf-8";
 /// The path, the content type and the content.
-const FILES: [(&str, &str, &str); 14] = [
+const FILES: [(&str, &str, &str); 15] = [
     ("/", "text/html; charset=utf-8", include_str!("../../assets/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../../assets/console.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../../assets/icon.svg")),
@@ -46,6 +47,7 @@ const FILES: [(&str, &str, &str); 14] = [
     ("/api.js", SCRIPT_TYPE, include_str!("../../assets/api.js")),
     ("/axis.js", SCRIPT_TYPE, include_str!("../../assets/axis.js")),
     ("/heat.js", SCRIPT_TYPE, include_str!("../../assets/heat.js")),
+    ("/indexes.js", SCRIPT_TYPE, include_str!("../../assets/indexes.js")),
     ("/load.js", SCRIPT_TYPE, include_str!("../../assets/load.js")),
     ("/plot.js", SCRIPT_TYPE, include_str!("../../assets/plot.js")),
     ("/map.js", SCRIPT_TYPE, include_str!("../../assets/map.js")),
