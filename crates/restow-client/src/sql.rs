@@ -1,8 +1,7 @@
 //! Runs SQL statements on the cluster. `restow-sql` plans them.
 
 use std::any::Any;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use arrow::array::RecordBatch;
@@ -18,18 +17,18 @@ use restow_sql::{
 use restow_types::directory::ViewDefinition;
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
 
-use crate::global_index::UnversionedTable;
+use crate::global_index::{IndexUse, UnversionedTable};
 use crate::scan::{PredictedTable, PreparedScan};
 use crate::statement_commit::compute_digest;
 use crate::{Client, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView, Transaction};
 
-/// The flag is set once a scan of the statement has proved too large for a global index.
-struct ClusterDatabase(Client, Arc<AtomicBool>, Arc<StatementCommit>);
+/// The cell is set once a scan of the statement has proved too large for a global index.
+struct ClusterDatabase(Client, Arc<OnceLock<IndexUse>>, Arc<StatementCommit>);
 
 struct ClusterTable {
     client: Client,
     view: TableView,
-    uses_global_indexes: bool,
+    index_use: IndexUse,
 }
 
 struct ClusterTableWriter {
@@ -83,8 +82,8 @@ impl Database for ClusterDatabase {
             _ => self.0.get_table_view(name, at_version).await?,
         };
         self.2.record_read(name, view.get_snapshot());
-        let uses_global_indexes = !self.1.load(Ordering::Relaxed);
-        Ok(Box::new(ClusterTable { client: self.0.clone(), view, uses_global_indexes }))
+        let index_use = self.1.get().copied().unwrap_or_default();
+        Ok(Box::new(ClusterTable { client: self.0.clone(), view, index_use }))
     }
 
     async fn open_unversioned_table(&self, name: &str) -> Option<Box<dyn TableReader>> {
@@ -296,7 +295,7 @@ impl TableReader for ClusterTable {
             &self.view,
             PreparedScan::new(&plan, programs)?,
             no_pushdown,
-            self.uses_global_indexes,
+            self.index_use,
         )?;
         Ok(RunningScan {
             summary: batches.share_statistics(),

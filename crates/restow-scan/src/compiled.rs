@@ -156,6 +156,11 @@ impl CompiledScan {
         self.reusable_aggregation.as_ref().is_some_and(|aggregation| aggregation.is_unselective)
     }
 
+    /// Returns true if the result is every matching row, so that the results of disjoint rows need no merge.
+    pub fn returns_all_matches(&self) -> bool {
+        matches!(self.output.kind, OutputKind::Rows)
+    }
+
     pub fn is_filter_infallible(&self) -> bool {
         self.residual.iter().all(|conjunct| conjunct.stage == Stage::Infallible)
     }

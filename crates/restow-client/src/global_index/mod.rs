@@ -15,7 +15,7 @@ mod verification;
 pub use changes::GlobalIndexStatus;
 pub(crate) use review::IndexReviewer;
 pub(crate) use routes::{RouteCache, TableRoutes};
-pub(crate) use scan::{CoverageGap, IndexScan, IndexScanOutcome};
+pub(crate) use scan::{CoverageGap, IndexScan, IndexScanOutcome, IndexUse};
 pub(crate) use space::limit_container_share;
 pub(crate) use unversioned_table::UnversionedTable;
 pub use verification::CopyVerification;

@@ -43,6 +43,15 @@ pub(crate) struct IndexScan<'a> {
     pub list_matching_rows: Option<&'a (dyn Fn() -> RowIdSet + Sync)>,
 }
 
+/// How a scan uses global indexes, by what an earlier attempt of its statement has shown.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum IndexUse {
+    #[default]
+    Whole,
+    InParts,
+    None,
+}
+
 /// Why partitions have left some containers to the caller.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum CoverageGap {
@@ -66,8 +75,10 @@ pub(crate) enum IndexScanOutcome {
     Complete(Vec<RecordBatch>, Option<TableVersion>),
     /// The caller must scan some containers too. It is `None` without [`IndexScan::list_matching_rows`].
     Partial(Option<PartialResult>),
-    /// No index serves the query, or its result is too large for one.
+    /// No index serves the query, or it would take one node too long.
     Unsuitable,
+    /// Its rows exceed the limit of a reply. Those of fewer containers at a time may not.
+    TooLarge,
     /// The client's schema or lineage is outdated.
     Outdated,
     /// No copy of some partition could answer.
@@ -170,6 +181,14 @@ impl IndexScan<'_> {
         }
     }
 
+    /// Any other scan has run out of time, and the containers divide it among many cores.
+    fn create_size_interruption(&self) -> Interruption {
+        Interruption::Outcome(match self.compiled.returns_all_matches() && self.programs.is_empty() {
+            true => IndexScanOutcome::TooLarge,
+            false => IndexScanOutcome::Unsuitable,
+        })
+    }
+
     /// No query depends on an index in its first build, so the containers then answer at once.
     fn create_failure_outcome(&self, gap: CoverageGap) -> IndexScanOutcome {
         if gap != CoverageGap::FirstBuild {
@@ -235,7 +254,7 @@ impl IndexScan<'_> {
             if replies.iter().map(|reply| get_decoded_size(&reply.payload) as u64).sum::<u64>()
                 > 4 * MAX_PARTITION_RESULT_BYTES
             {
-                return Err(Interruption::Outcome(IndexScanOutcome::Unsuitable));
+                return Err(self.create_size_interruption());
             }
         }
         Ok((replies, skipped_row_ids))
@@ -295,7 +314,7 @@ impl IndexScan<'_> {
         let ((partitions, outcome, payload), _) = result.map_err(Interruption::Error)?;
         let coverage = match outcome {
             PartitionOutcome::Scanned(coverage) => coverage,
-            PartitionOutcome::TooLarge => return Err(Interruption::Outcome(IndexScanOutcome::Unsuitable)),
+            PartitionOutcome::TooLarge => return Err(self.create_size_interruption()),
             PartitionOutcome::NeedsContainers => {
                 return Err(Interruption::Outcome(IndexScanOutcome::Partial(None)));
             }

@@ -1,6 +1,5 @@
 //! A table opened without a version read or a list of its containers, for one scan through a global index.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -16,7 +15,7 @@ use restow_sql::{RunningScan, TableReader};
 use restow_types::{ContainerId, Error, Result, TableSchema, TableVersion};
 
 use super::routes::TableRoutes;
-use super::{IndexScan, IndexScanOutcome};
+use super::{IndexScan, IndexScanOutcome, IndexUse};
 use crate::Client;
 use crate::catalog::NameValidator;
 use crate::scan::PreparedScan;
@@ -31,12 +30,12 @@ pub(crate) struct UnversionedTable {
     /// Set by a scan that has succeeded.
     version: Arc<OnceLock<TableVersion>>,
     /// Set by a scan that has proved too large for the index.
-    skips_global_indexes: Arc<AtomicBool>,
+    index_use: Arc<OnceLock<IndexUse>>,
 }
 
 impl UnversionedTable {
     /// Returns `None` unless the table has a global index. Any failure is left to the ordinary way of opening it.
-    pub async fn open(client: &Client, name: &str, skips_global_indexes: &Arc<AtomicBool>) -> Option<Self> {
+    pub async fn open(client: &Client, name: &str, index_use: &Arc<OnceLock<IndexUse>>) -> Option<Self> {
         let find_routes = || {
             let (handle, validator) = client.find_cached_table(name)?;
             Some(client.shared.routes.find_routes(handle.get_location().id).filter(|routes| {
@@ -54,8 +53,7 @@ impl UnversionedTable {
                 }
             }
         };
-        let skips_global_indexes = skips_global_indexes.clone();
-        Some(Self { client: client.clone(), routes, version: Arc::default(), skips_global_indexes })
+        Some(Self { client: client.clone(), routes, version: Arc::default(), index_use: index_use.clone() })
     }
 
     async fn run_scan(
@@ -78,7 +76,8 @@ impl UnversionedTable {
                 self.client.note_indexed_query(self.routes.table);
                 return Ok(batches);
             }
-            IndexScanOutcome::Unsuitable => self.skips_global_indexes.store(true, Ordering::Relaxed),
+            IndexScanOutcome::Unsuitable => _ = self.index_use.set(IndexUse::None),
+            IndexScanOutcome::TooLarge => _ = self.index_use.set(IndexUse::InParts),
             IndexScanOutcome::Outdated => self.client.shared.routes.remove_routes(self.routes.table),
             IndexScanOutcome::Complete(..) | IndexScanOutcome::Partial(_) | IndexScanOutcome::Unavailable => {
             }

@@ -25,11 +25,12 @@ use restow_types::{Error, ErrorKind, NodeId, Result, RowIdSet};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::container_pruning::select_containers;
+use super::index_parts::IndexParts;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::throttle::ScanSlot;
 use super::work_admission::{ScanWork, WorkAdmission};
 use super::{ExchangePolicy, ScanSummary};
-use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, TableRoutes};
+use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, IndexUse, TableRoutes};
 
 const MAX_RUNNING_REQUESTS: usize = 256;
 /// The same for a scan that a global index could not answer. Every client may have one when a partition is lost.
@@ -64,6 +65,8 @@ pub(super) struct ScanDriver {
     is_started: bool,
     /// Those of the global indexes to try first.
     routes: Option<Arc<TableRoutes>>,
+    index_use: IndexUse,
+    index_parts: Option<IndexParts>,
     fallback_permit: Option<OwnedSemaphorePermit>,
     /// The pages of the containers that a global index covers. They are merged last, since output ends the permit.
     index_batches: Vec<RecordBatch>,
@@ -109,10 +112,12 @@ struct ScanProgress {
 }
 
 impl ScanDriver {
-    pub fn new(reader: PageReader, routes: Option<Arc<TableRoutes>>) -> Result<Self> {
+    pub fn new(reader: PageReader, routes: Option<Arc<TableRoutes>>, index_use: IndexUse) -> Result<Self> {
         Ok(Self {
             is_started: false,
             routes,
+            index_use,
+            index_parts: None,
             fallback_permit: None,
             index_batches: Vec::new(),
             slot: None,
@@ -136,7 +141,8 @@ impl ScanDriver {
         })
     }
 
-    /// Reads what a global index has. Returns the containers that remain, or `None` if the result is complete.
+    /// Reads what a global index has. Returns the containers that remain, or `None` if the result is complete, or is
+    /// to be read in parts.
     async fn scan_global_index(&mut self, routes: Arc<TableRoutes>) -> Result<Option<Vec<ScanTask>>> {
         let reader = &*self.reader;
         let PageReader { client, view, compiled, plan, program_binaries, .. } = reader;
@@ -153,20 +159,29 @@ impl ScanDriver {
         };
         let read_view = view.to_read_view();
         let partial = loop {
-            let partial =
-                match client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await? {
-                    IndexScanOutcome::Complete(batches, _) => {
-                        self.merger = None;
-                        self.output = batches.into();
-                        return Ok(None);
-                    }
-                    IndexScanOutcome::Partial(Some(partial)) if partial.gap == CoverageGap::LostCopy => {
-                        Some(partial)
-                    }
-                    IndexScanOutcome::Partial(partial) => break partial,
-                    IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => break None,
-                    IndexScanOutcome::Unavailable => None,
-                };
+            let outcome = match self.index_use {
+                IndexUse::InParts => IndexScanOutcome::TooLarge,
+                _ => client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await?,
+            };
+            let partial = match outcome {
+                IndexScanOutcome::TooLarge if tasks.len() > 1 && compiled.returns_all_matches() => {
+                    self.index_parts = Some(IndexParts::new(routes, tasks.to_vec()));
+                    return Ok(None);
+                }
+                IndexScanOutcome::Complete(batches, _) => {
+                    self.merger = None;
+                    self.output = batches.into();
+                    return Ok(None);
+                }
+                IndexScanOutcome::Partial(Some(partial)) if partial.gap == CoverageGap::LostCopy => {
+                    Some(partial)
+                }
+                IndexScanOutcome::Partial(partial) => break partial,
+                IndexScanOutcome::TooLarge | IndexScanOutcome::Unsuitable | IndexScanOutcome::Outdated => {
+                    break None;
+                }
+                IndexScanOutcome::Unavailable => None,
+            };
             // Until it has the permit, the query keeps trying the index, which may be repaired meanwhile.
             let acquire_permit = client.shared.scan_resources.index_fallback.clone().acquire_owned();
             if let Ok(permit) = tokio::time::timeout(INDEX_RETRY_DELAY, acquire_permit).await {
@@ -197,7 +212,10 @@ impl ScanDriver {
             Some(routes) => Box::pin(self.scan_global_index(routes)).await?,
             None => Some(select_containers(&self.reader.view, &self.reader.compiled)),
         };
-        let Some(tasks) = tasks else { return Ok(()) };
+        tasks.map_or(Ok(()), |tasks| self.start_container_scan(tasks))
+    }
+
+    fn start_container_scan(&mut self, tasks: Vec<ScanTask>) -> Result<()> {
         let PageReader { client, view, compiled, is_local, .. } = &*self.reader;
         // In an overload, whole first pages of the rejected scans would take much of the nodes' time.
         let needs_sample =
@@ -237,6 +255,15 @@ impl ScanDriver {
         self.retry_deadline = self.reader.client.get_call_deadline();
         if !std::mem::replace(&mut self.is_started, true) {
             self.start_scan().await?;
+        }
+        while let Some(mut parts) = self.index_parts.take_if(|_| self.output.is_empty()) {
+            match Box::pin(parts.read_part(&self.reader, &self.summary)).await? {
+                Some(batches) => {
+                    self.output.extend(batches);
+                    self.index_parts = Some(parts);
+                }
+                None => self.start_container_scan(parts.tasks)?,
+            }
         }
         while self.output.is_empty() && self.merger.is_some() {
             if self.is_exchange_due() && Box::pin(self.start_exchange()).await? {

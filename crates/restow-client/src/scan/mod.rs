@@ -4,6 +4,7 @@ mod container_pruning;
 mod driver;
 mod exchange;
 mod hedge;
+mod index_parts;
 mod page;
 mod predicted_table;
 mod remote_store;
@@ -38,6 +39,7 @@ pub use table_view::TableView;
 pub(crate) use throttle::{Admission, Throttle};
 
 use crate::Client;
+use crate::global_index::IndexUse;
 use driver::ScanDriver;
 use page::PageReader;
 use replica_lookup::ReplicaSearches;
@@ -151,7 +153,7 @@ impl Client {
         programs: Vec<Arc<Program>>,
         options: ScanOptions,
     ) -> Result<ScanStream> {
-        self.start_scan(view, PreparedScan::new(&plan, programs)?, options.no_pushdown, true)
+        self.start_scan(view, PreparedScan::new(&plan, programs)?, options.no_pushdown, IndexUse::Whole)
     }
 
     pub(crate) fn start_scan(
@@ -159,7 +161,7 @@ impl Client {
         view: &TableView,
         PreparedScan { compiled, plan, program_binaries }: PreparedScan,
         is_local: bool,
-        uses_global_indexes: bool,
+        index_use: IndexUse,
     ) -> Result<ScanStream> {
         self.note_query(view.get_snapshot().id);
         let schema = compiled.get_result_schema().clone();
@@ -167,7 +169,7 @@ impl Client {
             .shared
             .routes
             .note_snapshot(view.get_snapshot())
-            .filter(|_| uses_global_indexes && !is_local);
+            .filter(|_| index_use != IndexUse::None && !is_local);
         let reader = PageReader {
             client: self.clone(),
             view: view.clone(),
@@ -177,7 +179,7 @@ impl Client {
             is_local,
             fan_out: Default::default(),
         };
-        let driver = ScanDriver::new(reader, routes)?;
+        let driver = ScanDriver::new(reader, routes, index_use)?;
         let summary = driver.summary.clone();
         let batches = try_unfold(Box::new(driver), |mut driver| async move {
             Ok(driver.read_next_batch().await?.map(|batch| (batch, driver)))

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use super::{PreparedScan, ScanStream, TableView};
 use crate::Client;
 use crate::catalog::NameValidator;
+use crate::global_index::IndexUse;
 
 /// After this long the query starts again with an ordinary version read, which has its own deadline.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -137,7 +138,8 @@ impl TableReader for PredictedTable {
         no_pushdown: bool,
     ) -> Result<RunningScan> {
         let Prediction { client, view, .. } = &*self.0;
-        let scan = client.start_scan(view, PreparedScan::new(&plan, programs)?, no_pushdown, false)?;
+        let scan =
+            client.start_scan(view, PreparedScan::new(&plan, programs)?, no_pushdown, IndexUse::None)?;
         let summary = scan.share_statistics();
         let batches = stream::once(self.0.clone().confirm_scan(scan)).try_flatten();
         Ok(RunningScan { summary, batches: batches.boxed() })

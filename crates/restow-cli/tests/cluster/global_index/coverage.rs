@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
 use restow_types::{ContainerId, DiskFault};
 
 use super::*;
@@ -170,4 +172,31 @@ async fn a_list_of_keys_scans_no_more_rows_for_each_than_one_key() {
     // The filters answer for all but 0.5% of absent keys.
     let absent = check_indexed_query(&fixture.client, "SELECT id FROM events WHERE key IN (20001, -5)").await;
     assert_eq!((absent.rows.len(), absent.summary.scan.blocks_read), (0, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_that_is_too_large_for_one_reply_comes_from_the_index_in_parts() {
+    const ROW_COUNT: i64 = 1_600_000;
+    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    fixture.create_table(ROW_COUNT as u64 / 16).await;
+    for part in 0..16 {
+        fixture.append_ids(part * ROW_COUNT / 16..(part + 1) * ROW_COUNT / 16).await;
+    }
+    fixture.create_index([1, 1, 1, 1].map(|id| vec![NodeId(id)])).await;
+    for first_container in [0, 4] {
+        set_coverage(&fixture, first_container).await;
+        wait_until("the index returns 51 MB, and then the 38 MB that it still covers", async || {
+            let statement = "SELECT id, key, noise, _row_id FROM events WHERE key >= 0";
+            let mut result = fixture.client.sql(statement, &SqlOptions::default()).await.unwrap();
+            let mut ids = Vec::new();
+            for batch in result.collect_batches().await.unwrap() {
+                ids.extend_from_slice(batch.column(0).as_primitive::<Int64Type>().values());
+            }
+            ids.sort_unstable();
+            assert!(ids.into_iter().eq(0..ROW_COUNT));
+            let summary = result.get_scan_summary();
+            summary.partitions_scanned > 4 && summary.containers_scanned == u64::from(first_container)
+        })
+        .await;
+    }
 }

@@ -192,7 +192,7 @@ async fn without_a_copy_concurrent_queries_take_turns_at_the_containers_and_all_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_result_that_is_too_large_for_a_partition_comes_from_the_containers_with_no_row_twice() {
+async fn a_container_with_too_large_a_result_for_a_partition_is_read_itself_with_no_row_twice() {
     let fixture = Fixture::start_with_index(ROW_COUNT).await;
     let rows = RecordBatch::try_from_iter([
         ("id", create_rows(ROW_COUNT..4 * ROW_COUNT)["id"].clone()),
