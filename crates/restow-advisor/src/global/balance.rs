@@ -360,10 +360,15 @@ impl Review<'_> {
             while self.remove_busiest_copy(position, self.count_needed_copies(load)) {}
         }
         positions.sort_by_key(|position| self.partitions[*position].has_costly_fallback());
-        for position in positions {
+        // The copies that a paused load will need again go last, after all second copies.
+        let passes =
+            [1.0, 0.0].map(|sustained_weight| positions.iter().map(move |it| (*it, sustained_weight)));
+        for (position, sustained_weight) in passes.into_iter().flatten() {
             let partition = &self.partitions[position];
-            let min_count = self.count_copies_for_load(partition.recent_load);
-            let is_second_copy = min_count == 1 && partition.nodes.len() == MIN_COPY_COUNT;
+            let load = partition.recent_load.max(sustained_weight * partition.sustained_load);
+            let min_count = self.count_copies_for_load(load);
+            let is_second_copy = partition.nodes.len() == MIN_COPY_COUNT
+                && self.count_copies_for_load(partition.recent_load.max(partition.sustained_load)) == 1;
             let max_bytes = match preferred_bytes > 0 && is_second_copy && !partition.has_costly_fallback() {
                 true => self.get_budget(FILLED_BUDGET_SHARE).saturating_sub(preferred_bytes),
                 false => self.get_budget(KEPT_BUDGET_SHARE),

@@ -291,3 +291,19 @@ fn copies_that_share_a_rack_get_one_in_another() {
     simulation.run_reviews(120);
     assert_eq!(count_exposed(&simulation), 0);
 }
+
+#[test]
+fn second_copies_give_up_their_space_before_those_of_a_paused_load() {
+    let mut simulation = Simulation::start(0.0);
+    let has_needed_copies = |simulation: &Simulation| {
+        let max_copy_load = 0.3 * TOTAL_LOAD / f64::from(NODE_COUNT);
+        let get_copy_load =
+            |it: &Partition| simulation.sustained_loads[it.id.0 as usize] / it.nodes.len() as f64;
+        simulation.indexes.iter_partitions().all(|(_, it)| get_copy_load(it) <= max_copy_load)
+    };
+    assert!(has_needed_copies(&simulation));
+    simulation.loads = vec![0.0; PARTITION_COUNT];
+    simulation.loads[PARTITION_COUNT / 2] = TOTAL_LOAD;
+    simulation.run_reviews(14);
+    assert!(has_needed_copies(&simulation));
+}
