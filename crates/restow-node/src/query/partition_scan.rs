@@ -70,7 +70,15 @@ impl QueryService {
         let mut needed_row_ids = view.row_ids.clone();
         let copies = self.wait_for_coverage(follower, &state, &request, &mut needed_row_ids).await?;
         record_stage("rows", arrival_time.elapsed() - *busy_time);
-        let uncovered_row_ids = list_uncovered_rows(&copies, &needed_row_ids, &request.skipped_row_ids);
+        let mut uncovered_row_ids = list_uncovered_rows(&copies, &needed_row_ids, &request.skipped_row_ids);
+        let gap = uncovered_row_ids.to_difference(&request.skipped_row_ids);
+        // The bounds of an expired container are unknown.
+        if !gap.is_empty()
+            && state.outline.summary.row_ids.contains_set(&view.row_ids)
+            && !LateRowFilter::new(&request).may_match_containers(&state.snapshot, &gap).await?
+        {
+            uncovered_row_ids = request.skipped_row_ids.clone();
+        }
         let row_ids = view.row_ids.to_difference(&uncovered_row_ids);
         if !uncovered_row_ids.is_empty() {
             if row_ids.is_empty() && copies.iter().any(|(copy, _)| !copy.is_built()) {

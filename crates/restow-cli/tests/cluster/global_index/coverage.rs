@@ -68,6 +68,12 @@ async fn an_index_gives_up_old_containers_and_takes_them_back() {
         .await;
         wait_for_access_path(&fixture, RANGE, (4, expected_count as u64)).await;
         wait_for_access_path(&fixture, NEWEST, (4, u64::from(expected_count == 5))).await;
+        if expected_count < 5 {
+            wait_until("the newest rows need no list of containers", async || {
+                check_query(&fixture.client, NEWEST).await.summary.request_count == 4
+            })
+            .await;
+        }
         for statement in STATEMENTS {
             check_indexed_query(&fixture.client, statement).await;
         }
