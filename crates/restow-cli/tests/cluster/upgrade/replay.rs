@@ -88,14 +88,27 @@ fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) -> usi
     let [mut directories, mut tables, mut containers] = std::array::from_fn(|_| Coverage::default());
     for node in &config.cluster.nodes {
         let path = fixture.get_path("cluster").join(&node.name);
-        let read_logs = |groups: &[GroupId]| read_stored_groups(&path.join("raft"), groups).unwrap();
+        // From format 3 on, ids can be random. A second opening of the logs could find them locked by a forked process.
+        let record_names =
+            std::fs::read_dir(path.join("replicas")).unwrap().map(|entry| entry.unwrap().file_name());
+        let recorded_ids = record_names.filter_map(|name| name.to_str()?.split('-').nth(1)?.parse().ok());
+        let table_ids = BTreeSet::from_iter((0..12).chain(recorded_ids).map(TableId));
+        let mut groups = vec![GroupId::Directory];
+        for &table in &table_ids {
+            groups.push(GroupId::Table(table));
+            groups.extend(
+                (0..8).map(|id| GroupId::Container(ContainerKey { table, container: ContainerId(id) })),
+            );
+        }
+        let logs = read_stored_groups(&path.join("raft"), &groups).unwrap();
+        let read_log = |group| logs[groups.iter().position(|candidate| *candidate == group).unwrap()].clone();
         let founders = config.cluster.iter_founders().cloned().map(|founder| NodeInfo {
             id: founder.id,
             name: founder.name,
             address: founder.address,
             rack: founder.rack,
         });
-        let log = read_logs(&[GroupId::Directory]).remove(0);
+        let log = read_log(GroupId::Directory);
         let directory = directories.replay_log(
             DirectoryState::new(founders),
             &log,
@@ -103,20 +116,7 @@ fn assert_logs_replay(fixture: &Fixture, expected_variants: [Vec<u8>; 3]) -> usi
             |state, _, command| state.apply(command),
         );
 
-        // From format 3 on, ids can be random.
-        let consecutive_ids = (0..).map(TableId).take_while(|id| directory.get_table(*id).is_some());
-        let table_ids =
-            BTreeSet::from_iter(consecutive_ids.chain(directory.iter_tables().map(|entry| entry.id)));
-        let mut groups = Vec::new();
-        for &table in &table_ids {
-            groups.push(GroupId::Table(table));
-            groups.extend(
-                (0..8).map(|id| GroupId::Container(ContainerKey { table, container: ContainerId(id) })),
-            );
-        }
-        let logs = read_logs(&groups);
-        let read_log = |group| logs[groups.iter().position(|candidate| *candidate == group).unwrap()].clone();
-        for entry in table_ids.iter().map(|id| directory.get_table(*id).unwrap()) {
+        for entry in table_ids.iter().filter_map(|id| directory.get_table(*id)) {
             let log = read_log(GroupId::Table(entry.id));
             let state = TableState::new(entry.id, entry.initial_schema.clone(), entry.options)
                 .with_lineage(entry.initial_lineage);
