@@ -252,3 +252,24 @@ def test_small_tables_filter_large_ones_before_those_are_joined(client, engine, 
         result = client.sql(query)
         assert_same_values(result.to_arrow(), engine.sql(query).to_arrow_table(), query)
         assert result.stats.bytes_received < MAX_RECEIVED_BYTES
+
+
+@pytest.mark.parametrize("time_type", [pa.timestamp("us", "UTC"), pa.timestamp("s"), pa.timestamp("ns")])
+def test_a_comparison_of_a_truncated_time_prunes_like_a_range(client, engine, table_name, time_type):
+    seconds = [None, *range(-500 * 86400, 500 * 86400, 1200)]
+    rows = pa.table({"ts": pa.array(seconds, pa.timestamp("s")).cast(time_type)})
+    client.append(table_name, rows, create=True)
+    engine.register(table_name, rows)
+    truncations = [f"date_trunc('{field}', ts)" for field in ["hour", "week", "month", "quarter", "year"]]
+    for function in ["ts::DATE", *truncations]:
+        # The first starts every period but a week, and the second only a day and a week.
+        for day in ["1969-01-01", "1970-03-02"]:
+            value = f"DATE '{day}'" if function == "ts::DATE" else f"'{day} 00:00:00'"
+            tests = [f"{function} {operator} {value}" for operator in ["=", "<>", "<", "<=", ">", ">="]]
+            tests += [f"{value} < {function}", f"{function} NOT IN ({value}, '1970-01-05', '1971-01-01', NULL)"]
+            tests += [f"{function} IN ({value}, '1970-01-05', '1971-01-01', '1970-04-01')"]
+            counts = ", ".join(f"count(*) FILTER (WHERE {test})" for test in tests)
+            query = f"SELECT {counts} FROM {table_name}"
+            assert_same_values(client.sql(query).to_arrow(), engine.sql(query).to_arrow_table(), query)
+            result = client.sql(f"SELECT count(*) FROM {table_name} WHERE {tests[0]}")
+            assert result.to_arrow()[0][0].as_py() + 10_000 > result.stats.rows_scanned, tests[0]

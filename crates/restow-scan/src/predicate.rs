@@ -3,6 +3,7 @@
 //! That part prunes by statistics, drives index lookups and runs on encoded chunks.
 
 use std::borrow::Cow;
+use std::ops::Bound::Unbounded;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
@@ -14,6 +15,9 @@ use restow_types::{
 
 use crate::columns::{Slot, deduplicate_slots};
 use crate::expression::compile::{Node, Operation, Stage};
+
+/// Each takes a pass over its disjunction.
+const MAX_IMPLIED_TEST_COUNT: usize = 16;
 
 /// A condition that is true or false for each row, never null.
 #[derive(Clone, Debug)]
@@ -139,6 +143,26 @@ impl Predicate {
         }
     }
 
+    /// Returns a test of the column at `slot` that every matching row passes, if each alternative has one.
+    fn find_implied_test(&self, slot: Slot) -> Option<ColumnTest> {
+        let find_test = |operand: &Self| operand.find_implied_test(slot);
+        let (tests, is_conjunction): (Vec<_>, _) = match self {
+            Self::Test(test) => return (test.slot == slot).then(|| test.clone()),
+            Self::All(operands) => (operands.iter().filter_map(find_test).collect(), true),
+            Self::Any(operands) => (operands.iter().map(find_test).collect::<Option<_>>()?, false),
+        };
+        (!tests.is_empty()).then(|| ColumnTest::merge_tests(&tests, is_conjunction))
+    }
+
+    /// Returns the tests of single columns that a disjunction implies. Only such tests can choose an index.
+    fn list_implied_tests(&self) -> Vec<Self> {
+        let Self::Any(operands) = self else { return Vec::new() };
+        let slots = operands.last().map(Self::list_slots).unwrap_or_default();
+        let tests =
+            slots.iter().take(MAX_IMPLIED_TEST_COUNT).filter_map(|slot| self.find_implied_test(*slot));
+        tests.filter(|test| test.set.get_ranges() != [(Unbounded, Unbounded)]).map(Self::Test).collect()
+    }
+
     /// Combines the verdicts that `evaluate_test` returns.
     pub fn combine_verdicts(&self, evaluate_test: &impl Fn(&ColumnTest) -> bool) -> bool {
         match self {
@@ -211,6 +235,7 @@ pub(crate) fn split_filter(filter: Node, columns: &[Column]) -> Result<(Vec<Pred
             residual.push(conjunct);
         }
     }
+    predicates.extend(Vec::from_iter(predicates.iter().flat_map(Predicate::list_implied_tests)));
     match Predicate::combine_operands(predicates, true) {
         Predicate::All(predicates) => Ok((predicates, residual)),
         predicate => Ok((vec![predicate], residual)),

@@ -132,3 +132,25 @@ fn a_missing_block_is_an_error_even_if_its_metadata_is_cached() {
     assert_eq!(scan_store(&container.store).unwrap().statistics.rows_matched, 1);
     assert_eq!(scan_store(&empty_store).unwrap_err().kind, ErrorKind::Corruption);
 }
+
+#[test]
+fn a_disjunction_limits_the_columns_that_each_alternative_limits() {
+    let containers = create_container();
+    let schema = &containers[0].schema;
+    let compare = |id, operator, value| {
+        Expression::compare_column(schema.get_column(id).unwrap(), operator, Value::Int(value))
+    };
+    let create_alternative =
+        |key, time| Expression::And(vec![compare(KEY, Equal, key), compare(TIME, Less, time)]);
+    let mut alternatives =
+        vec![create_alternative(40, 5000), create_alternative(8, 9000), compare(KEY, Equal, 2)];
+    let count_ranges = |alternatives: &[Expression]| {
+        let plan = create_select_plan(schema, Expression::Or(alternatives.to_vec()));
+        measure_plan(&containers, &plan);
+        [KEY, TIME].map(|id| compile_plan(&plan).unwrap().find_column_ranges(id).map(<[_]>::len))
+    };
+    assert_eq!(count_ranges(&alternatives[..2]), [Some(2), Some(1)]);
+    assert_eq!(count_ranges(&alternatives), [Some(3), None]);
+    alternatives.push(compare(TIME, Equal, 7));
+    assert_eq!(count_ranges(&alternatives), [None, None]);
+}

@@ -24,11 +24,16 @@ use super::lookup::find_lookup;
 use super::node_functions::{Operation, Step, install_scan_functions};
 use super::overflow::find_checked_operator;
 use super::programs::get_program_name;
+use super::time_ranges::Truncation;
 use crate::SqlOptions;
 use crate::constant::get_interval_nanoseconds;
 use crate::time_bucket::{convert_date_trunc, create_time_bucket};
 
 const MAX_DEPTH: usize = MAX_EXPRESSION_DEPTH - 4;
+/// The levels of `NOT (time >= start AND time < end)` below its root.
+const TIME_RANGE_DEPTH: usize = 3;
+/// A longer list of days or hours would use up the nodes of its plan.
+const MAX_TIME_RANGE_COUNT: usize = 128;
 /// Substituting the expressions of nested projections can multiply the size of an expression at each level.
 const MAX_NODE_COUNT: usize = 4096;
 /// A scan in the client copies a constant to a whole batch without reserving memory.
@@ -144,6 +149,15 @@ impl<'a> ExpressionConverter<'a> {
             }
             Expr::BinaryExpr(BinaryExpr { left, op, right })
                 if let Some(operator) = convert_comparison_operator(*op)
+                    && let Some(range) =
+                        (self.convert_time_range(left, operator, right, depth)).or_else(|| {
+                            self.convert_time_range(right, operator.swap_operands(), left, depth)
+                        }) =>
+            {
+                range
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if let Some(operator) = convert_comparison_operator(*op)
                     && self.get_common_type(left, right).is_some() =>
             {
                 let convert_side = |side: &Expr, other: &Expr| match other.any_column_refs() {
@@ -252,6 +266,47 @@ impl<'a> ExpressionConverter<'a> {
         })
     }
 
+    /// Returns `function operator constant` as a range of a column, if `function` truncates that column.
+    fn convert_time_range(
+        &self,
+        function: &Expr,
+        operator: ComparisonOperator,
+        constant: &Expr,
+        depth: usize,
+    ) -> Option<Expression> {
+        let scalar = constant.as_literal().filter(|_| depth + TIME_RANGE_DEPTH <= MAX_DEPTH)?;
+        let convert_column = |input: &Expr| {
+            let column =
+                self.columns.get(self.schema.maybe_index_of_column(input.try_as_col()?)?)?.as_ref()?;
+            matches!(column, Expression::Column(_))
+                .then(|| Some((column.clone(), self.get_column_type(input)?)))?
+        };
+        let truncation = match function {
+            Expr::Cast(cast) if *cast.field.data_type() == DataType::Date32 => {
+                let (column, column_type) = convert_column(&cast.expr)?;
+                Truncation::for_date_cast(column, column_type)?
+            }
+            Expr::ScalarFunction(call) => {
+                let (column, column_type) = convert_column(call.args.get(1)?)?;
+                match self.find_kernel(call, function) {
+                    Some((Expression::TimeBucket { width, origin, .. }, _)) => {
+                        Truncation::for_time_bucket(column, column_type, width, origin)
+                    }
+                    None if call.name() == TRUNCATE_TIME => Truncation::for_calendar_field(
+                        get_string_literal(&call.args[0])?,
+                        column,
+                        column_type,
+                    )?,
+                    _ => return None,
+                }
+            }
+            _ => return None,
+        };
+        self.get_common_type(function, constant)?;
+        let range = truncation.convert_comparison(operator, &convert_scalar(scalar)??)?;
+        self.add_nodes(count_nodes(&range)).map(|()| range)
+    }
+
     fn is_numeric(&self, expr: &Expr) -> bool {
         match self.get_column_type(expr) {
             Some(ColumnType::Decimal { scale, .. }) => scale >= 0,
@@ -260,6 +315,12 @@ impl<'a> ExpressionConverter<'a> {
     }
 
     fn convert_list(&self, InList { expr, list, .. }: &InList, depth: usize) -> Option<Expression> {
+        let convert_range = |item| self.convert_time_range(expr, ComparisonOperator::Equal, item, depth + 1);
+        if list.len() <= MAX_TIME_RANGE_COUNT
+            && let Some(ranges) = list.iter().map(convert_range).collect()
+        {
+            return Some(Expression::Or(ranges));
+        }
         let input_type = expr.get_type(self.schema).ok()?;
         let convert_item = |item: &Expr| {
             convert_scalar(item.as_literal().filter(|scalar| scalar.data_type() == input_type)?)

@@ -82,6 +82,7 @@ mod subplans;
 mod subqueries;
 mod syntax;
 mod text_operands;
+mod time_ranges;
 mod volatility;
 mod zoned_frames;
 
