@@ -103,25 +103,32 @@ pub async fn run_statement(
 ) -> Result<SqlResult> {
     let context = QueryContext::new(database, options);
     let limits = context.limits.clone();
-    let start = pin!(start_statement(statement, context.clone()));
-    stack::poll_statement(statement, &context, limits.poll_future(start)).await
+    let start = pin!(start_statement(statement, context));
+    limits.poll_future(start).await
 }
 
 async fn start_statement(statement: &str, context: Arc<QueryContext>) -> Result<SqlResult> {
     let mut table = None;
     let parameters = &context.options.parameters;
     if !expansion::may_need_expansion(statement, &context)
-        && let Some(TemplateQuery { query, literals }) = TemplateQuery::parse(statement, parameters)
+        && let Some(template) = direct::extract_literals(statement, parameters)
     {
-        match context.run_until_deadline(start_directly(&query, &literals, &context)).await? {
+        let max_depth = template.max_depth;
+        let start = pin!(async {
+            let Some(TemplateQuery { query, literals }) = TemplateQuery::from_template(template) else {
+                return Ok(DirectStart::Declined(None));
+            };
+            context.run_until_deadline(start_directly(&query, &literals, &context)).await
+        });
+        match stack::poll_with_depth(max_depth, start).await? {
             DirectStart::Started(plan, batches) => {
-                return Ok(SqlResult::new(plan.schema, batches, context));
+                return Ok(SqlResult::new(plan.schema, batches, context.clone()));
             }
             DirectStart::Declined(opened_table) => table = opened_table,
         }
     }
     // Its future is large, and would otherwise be copied by every query.
-    Box::pin(parse_and_run(statement, context, table)).await
+    stack::poll_statement(statement, &context, Box::pin(parse_and_run(statement, context.clone(), table))).await
 }
 
 async fn parse_and_run(

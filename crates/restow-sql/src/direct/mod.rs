@@ -26,7 +26,7 @@ pub(super) use self::plan::DirectPlan;
 use self::plan::Term;
 pub(super) use self::syntax::SimpleSelect;
 use self::syntax::{parse_count, recognize_filtered_call};
-pub(super) use self::template::{Literal, TemplateQuery};
+pub(super) use self::template::{Literal, TemplateQuery, extract_literals};
 use super::constant::Constant;
 use super::query::QueryTable;
 use super::scan::{parse_aggregate_function, restrict_value};

@@ -14,6 +14,7 @@ use crate::SqlParameter;
 use crate::constant::Constant;
 use crate::parameters::parse_placeholder_number;
 use crate::parse::{MAX_STATEMENT_BYTES, parse_statement};
+use crate::stack::get_max_depth;
 
 const MAX_TEMPLATE_COUNT: usize = 256;
 const MAX_TEMPLATE_BYTES: usize = 8192;
@@ -36,10 +37,21 @@ pub(crate) enum Literal {
     List(Vec<Constant>),
 }
 
+/// A statement without the literals of its filter.
+pub(crate) struct Template {
+    text: String,
+    literals: Vec<Literal>,
+    /// No list of literals and no indentation adds to it.
+    pub max_depth: usize,
+}
+
 impl TemplateQuery {
     /// Returns `None` for anything unusual or invalid, which the caller then parses in full.
     pub fn parse(statement: &str, parameters: &[SqlParameter]) -> Option<Self> {
-        let (template, literals) = extract_literals(statement, parameters)?;
+        Self::from_template(extract_literals(statement, parameters)?)
+    }
+
+    pub fn from_template(Template { text: template, literals, .. }: Template) -> Option<Self> {
         let query = TEMPLATES.get(&template).unwrap_or_else(|| {
             let query = match parse_statement(&template) {
                 Ok((Statement::Query(query), _)) if SimpleSelect::recognize_query(&query).is_some() => {
@@ -56,7 +68,7 @@ impl TemplateQuery {
 
 /// Returns the statement without comments and with `?` for each number, string, parameter and `IN` list of those in
 /// its first `WHERE` clause, and their values.
-fn extract_literals(statement: &str, parameters: &[SqlParameter]) -> Option<(String, Vec<Literal>)> {
+pub(crate) fn extract_literals(statement: &str, parameters: &[SqlParameter]) -> Option<Template> {
     if statement.len() > MAX_STATEMENT_BYTES {
         return None;
     }
@@ -68,6 +80,7 @@ fn extract_literals(statement: &str, parameters: &[SqlParameter]) -> Option<(Str
     let mut previous_token = "";
     let mut depth = 0;
     let mut copied_length = 0;
+    let mut token_count = 0;
     while lexer.skip_whitespace() {
         let start = statement.len() - lexer.rest.len();
         // Without whitespace before it, the comment's first character could be part of an operator.
@@ -77,6 +90,7 @@ fn extract_literals(statement: &str, parameters: &[SqlParameter]) -> Option<(Str
             continue;
         }
         let token = lexer.read_token()?;
+        token_count += 1;
         depth += i32::from(token == "(") - i32::from(token == ")");
         let replacement = if !is_in_filter {
             // After a parenthesis, it belongs to an aggregate's `FILTER`.
@@ -103,7 +117,9 @@ fn extract_literals(statement: &str, parameters: &[SqlParameter]) -> Option<(Str
         }
     }
     template.push_str(&statement[copied_length..]);
-    (lexer.has_used_all_parameters() && template.len() <= MAX_TEMPLATE_BYTES).then_some((template, literals))
+    let max_depth = get_max_depth(&template, token_count);
+    let is_valid = lexer.has_used_all_parameters() && template.len() <= MAX_TEMPLATE_BYTES;
+    is_valid.then_some(Template { text: template, literals, max_depth })
 }
 
 fn is_literal_token(token: &str) -> bool {
@@ -359,7 +375,9 @@ mod tests {
         for _ in 0..200_000 {
             let mut statement = "WHERE ".to_owned();
             (0..random.random_range(1..8)).for_each(|_| statement += fragments.choose(&mut random).unwrap());
-            let Some((template, literals)) = extract_literals(&statement, &[]) else { continue };
+            let Some(Template { text: template, literals, .. }) = extract_literals(&statement, &[]) else {
+                continue;
+            };
             literal_count += literals.len();
             let mut literals = literals.into_iter();
             let restore_constant = |constant| match constant {
