@@ -17,6 +17,10 @@ impl ActivityFlag {
         }
     }
 
+    pub fn is_set(&self) -> bool {
+        self.is_set.load(Ordering::Relaxed)
+    }
+
     /// Clears the flag, and returns whether it was set.
     pub fn take(&self) -> bool {
         self.is_set.swap(false, Ordering::Relaxed)

@@ -24,6 +24,7 @@ mod socket_limits;
 #[cfg(test)]
 mod tests;
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 pub(crate) use connection::Connection;
@@ -40,6 +41,8 @@ pub use server::serve;
 use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// The ticks of all connections fall on multiples of this, so that they wake a thread together.
+const TICK_ALIGNMENT: Duration = Duration::from_millis(25);
 
 /// A caller closes a connection that it has not used for this long, so that a node's connections follow its current
 /// peers and not the size of the cluster. A node waits longer, for callers that have vanished.
@@ -54,7 +57,11 @@ const MAX_CALLS_IN_FLIGHT: usize = 4096;
 
 /// Missed ticks are not made up, so a pause of this process does not count as unresponsiveness of its peer.
 fn create_heartbeat_timer() -> Interval {
-    let mut timer = tokio::time::interval_at(Instant::now() + HEARTBEAT_INTERVAL, HEARTBEAT_INTERVAL);
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    let earliest_time = Instant::now() + HEARTBEAT_INTERVAL;
+    let phase = earliest_time.duration_since(*ORIGIN).as_nanos() % TICK_ALIGNMENT.as_nanos();
+    let first_time = earliest_time + TICK_ALIGNMENT - Duration::from_nanos(phase as u64);
+    let mut timer = tokio::time::interval_at(first_time, HEARTBEAT_INTERVAL);
     timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
     timer
 }

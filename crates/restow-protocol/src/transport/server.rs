@@ -1,10 +1,13 @@
 //! The serving side of a connection.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::io;
 use std::panic::AssertUnwindSafe;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,7 +19,7 @@ use restow_types::{Error, serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::activity::ActivityFlag;
 use super::connection_thread::{read_thread_request, serve_on_thread};
@@ -126,13 +129,28 @@ pub(super) async fn serve_stream(
         part_slots: Arc::new(Semaphore::new(MAX_QUEUED_PARTS)).into(),
     });
     let _close_guard = CloseGuard(&session);
+    let mut heartbeats = pin!(session.send_heartbeats());
+    let mut requests = pin!(session.read_requests(FrameReader::new(read_half, &session.needs_heartbeat)));
+    // A task that wakes itself also wakes an idle thread. So the reader does not wake the heartbeats, which are polled
+    // after it instead. They are polled before it too, since it can use up the task's budget.
+    let serve_requests = poll_fn(|context| {
+        let mut poll_heartbeats = |context: &mut Context| {
+            heartbeats.as_mut().poll(context).map(|()| Err(io::Error::other("the caller is idle")))
+        };
+        if let result @ Poll::Ready(_) = poll_heartbeats(context) {
+            return result;
+        }
+        match requests.as_mut().poll(context) {
+            Poll::Pending => poll_heartbeats(context),
+            result => result,
+        }
+    });
     tokio::select! {
         biased;
         // It comes first, so that a caller cannot postpone a revocation by keeping the connection busy.
         () = identity.authenticator.wait_for_revocation(&session.caller) => Err(io::Error::other("the token was revoked")),
-        () = session.send_heartbeats() => Err(io::Error::other("the caller is idle")),
         result = session.outbox.write_frames(write_half, STALL_TIMEOUT) => result,
-        result = session.read_requests(FrameReader::new(read_half, &session.needs_heartbeat)) => result,
+        result = serve_requests => result,
     }
 }
 
@@ -244,7 +262,7 @@ impl Session {
                 Ok(frame)
             });
             let response = response.unwrap_or_else(|error| create_failure_frame(call_id, error));
-            session.finish_call(response, is_read_only).await;
+            session.finish_call(response, is_read_only, channel).await;
         };
         let mut call = Abortable::new(call, abort_registration).map(drop).boxed();
         // A lone small read that never waits ends here, since a new task would wake an idle worker.
@@ -275,7 +293,7 @@ impl Session {
     }
 
     /// The call stays in `running_calls` until its response fits, which bounds the waiting responses.
-    async fn finish_call(&self, mut response: Frame, is_read_only: bool) {
+    async fn finish_call(&self, mut response: Frame, is_read_only: bool, channel: Channel) {
         let call_id = response.call_id;
         let mut permit = None;
         if is_read_only {
@@ -299,11 +317,12 @@ impl Session {
             self.needs_heartbeat.take();
             self.has_responded.store(true, Ordering::Relaxed);
             // The payload is still in the cache of the core that made it.
-            let delivery = if is_continuing_job() {
-                Delivery::Immediate
-            } else {
-                Delivery::choose(is_only_call, &response)
-            };
+            let delivery =
+                if is_continuing_job() || (channel == Channel::Scan && !response.payload.is_empty()) {
+                    Delivery::Immediate
+                } else {
+                    Delivery::choose(is_only_call, &response)
+                };
             self.outbox.push(&response, permit, delivery);
         }
     }
@@ -314,9 +333,31 @@ impl Session {
         }
     }
 
-    /// Returns once the connection has been idle for `ABANDONMENT_TIMEOUT`.
+    fn has_unanswered_request(&self) -> bool {
+        self.is_waiting_for_memory.load(Ordering::Relaxed) || !self.running_calls.lock().is_empty()
+    }
+
+    /// Returns false once the connection has been idle for one to two times `ABANDONMENT_TIMEOUT`. A request that is
+    /// answered in the poll that reads it does not end the wait, and so starts no timer.
+    async fn wait_for_unanswered_bytes(&self) -> bool {
+        // Only the reader makes this true, and the task polls it after the reader.
+        let is_unanswered = || self.needs_heartbeat.is_set() || self.has_unanswered_request();
+        loop {
+            tokio::select! {
+                biased;
+                () = poll_fn(|_| if is_unanswered() { Poll::Ready(()) } else { Poll::Pending }) => return true,
+                () = sleep(ABANDONMENT_TIMEOUT) => {}
+            }
+            if self.needs_heartbeat.wait_for_activity().now_or_never().is_none() {
+                return false;
+            }
+        }
+    }
+
+    /// Returns once the connection is abandoned.
     async fn send_heartbeats(&self) {
-        while timeout(ABANDONMENT_TIMEOUT, self.needs_heartbeat.wait_for_activity()).await.is_ok() {
+        while self.wait_for_unanswered_bytes().await {
+            self.has_responded.store(false, Ordering::Relaxed);
             let mut timer = create_heartbeat_timer();
             let mut ticks_since_send = 0;
             let mut is_heartbeat_due = false;
@@ -327,9 +368,7 @@ impl Session {
                     ticks_since_send = 0;
                     is_heartbeat_due = false;
                 }
-                is_heartbeat_due |= self.needs_heartbeat.take()
-                    || self.is_waiting_for_memory.load(Ordering::Relaxed)
-                    || !self.running_calls.lock().is_empty();
+                is_heartbeat_due |= self.needs_heartbeat.take() || self.has_unanswered_request();
                 if !is_heartbeat_due {
                     break;
                 } else if ticks_since_send >= TICKS_PER_HEARTBEAT {
