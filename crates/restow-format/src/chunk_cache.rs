@@ -89,8 +89,8 @@ impl SegmentSlot {
     /// Counts a read from the source, and returns whether that read should fill the cache.
     pub fn count_read(&self) -> bool {
         let mut state = self.0.lock();
-        state.use_count = (state.use_count + 1) % CACHING_READ_COUNT;
-        state.use_count == 0
+        state.use_count = CACHING_READ_COUNT.min(state.use_count + 1);
+        state.use_count == CACHING_READ_COUNT
     }
 }
 

@@ -71,6 +71,11 @@ pub trait BlockStore: Send + Sync {
     /// Called once per block in every scan, also when the block's metadata is cached, so it must be cheap.
     /// A missing block is an error, here or on the first read (invariant I9).
     fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>>;
+
+    /// Returns true if opening and reading a block never wait.
+    fn is_in_memory(&self) -> bool {
+        false
+    }
 }
 
 /// Blocks in memory, found by content hash.
@@ -91,5 +96,9 @@ impl BlockStore for MemoryBlockStore {
             Some(bytes) => Ok(bytes.clone()),
             None => Err(Error::corruption(format!("block {} is not in the store", block.id))),
         }
+    }
+
+    fn is_in_memory(&self) -> bool {
+        true
     }
 }

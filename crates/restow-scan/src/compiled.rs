@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use restow_sandbox::Program;
-use restow_scheduler::read_thread_cpu_time;
+use restow_scheduler::estimate_thread_cpu_time;
 use restow_types::{Column, ColumnId, ContainerId, Result, Statistics};
 
 use crate::columns::{ROW_ID_SLOT, Slot, SlotTable, deduplicate_slots};
@@ -62,9 +62,9 @@ impl CompiledScan {
     ///
     /// Every error is `InvalidInput`. No program is compiled until a page calls it.
     pub fn new(plan: &ScanPlan, programs: Vec<Arc<Program>>) -> Result<Self> {
-        let start_cpu_time = read_thread_cpu_time();
+        let start_cpu_time = estimate_thread_cpu_time();
         let scan = Self::compile_plan(plan, programs, NODE_WORK_LIMIT)?;
-        Ok(Self { compile_time: read_thread_cpu_time().saturating_sub(start_cpu_time), ..scan })
+        Ok(Self { compile_time: estimate_thread_cpu_time().saturating_sub(start_cpu_time), ..scan })
     }
 
     /// Like [`Self::new`], for a client's own plan. Its pages never fail by [`crate::is_work_limit_error`].
@@ -88,7 +88,7 @@ impl CompiledScan {
         // Skipping rows by the top-k bound would make a failure depend on the order of the scan.
         let is_infallible = filter.as_ref().is_none_or(|filter| filter.stage == Stage::Infallible);
         let output = OutputPlan::compile(&mut compiler, &plan.output, plan.use_pruning && is_infallible)?;
-        check_limit("bytes", plan.serialize_fields().len(), MAX_PLAN_BYTES)?;
+        check_limit("bytes", plan.measure_fields(), MAX_PLAN_BYTES)?;
         let columns = compiler.slots.into_columns();
         let (mut predicates, residual) =
             filter.map(|filter| split_filter(filter, &columns)).transpose()?.unwrap_or_default();

@@ -26,14 +26,40 @@ pub struct ScanPlan {
 pub(crate) const MAX_PLAN_BYTES: usize = 4 << 20;
 
 impl ScanPlan {
-    pub(crate) fn serialize_fields(&self) -> Vec<u8> {
-        restow_types::serialize(&(&self.columns, &self.filter, &self.output, self.use_pruning))
+    fn get_fields(&self) -> impl Serialize {
+        (&self.columns, &self.filter, &self.output, self.use_pruning)
+    }
+
+    pub(crate) fn measure_fields(&self) -> usize {
+        restow_types::measure_serialized(&self.get_fields())
+    }
+
+    /// Returns true if compiling each operation, and evaluating it on a row, take about as long as a comparison.
+    pub fn has_only_cheap_operations(&self) -> bool {
+        let is_output_cheap = match &self.output {
+            ScanOutput::Rows { top_k, .. } => {
+                top_k.iter().flat_map(|top_k| &top_k.sort_keys).all(|key| is_cheap(&key.expression))
+            }
+            ScanOutput::Aggregates { group_keys, aggregates, .. } => {
+                group_keys.iter().chain(aggregates.iter().flat_map(|it| &it.argument)).all(is_cheap)
+            }
+        };
+        is_output_cheap && self.filter.iter().all(is_cheap)
+    }
+}
+
+fn is_cheap(expression: &Expression) -> bool {
+    use Expression::{Call, Compare, InRegion, Like, Lookup, Program};
+    match expression {
+        Like { .. } | InRegion { .. } | Program { .. } | Call { .. } | Lookup { .. } => false,
+        Compare { left, right, .. } => is_cheap(left) && is_cheap(right),
+        _ => expression.list_operands().into_iter().all(is_cheap),
     }
 }
 
 impl Serialize for ScanPlan {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.serialize_bytes(&self.serialize_fields())
+        serializer.serialize_bytes(&restow_types::serialize(&self.get_fields()))
     }
 }
 

@@ -4,7 +4,7 @@ use std::ops::Bound::Included;
 use std::time::{Duration, Instant};
 
 use restow_format::ValueSet;
-use restow_scheduler::read_thread_cpu_time;
+use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
 use restow_types::{ColumnId, ColumnType, ContainerId, Error, Result, RowIdSet, Value};
 
 use crate::access_path::{AccessPath, Step, plan_container};
@@ -56,7 +56,7 @@ impl PageState<'_> {
         if std::mem::replace(&mut self.is_set_up, true) {
             return;
         }
-        let cpu_time = read_thread_cpu_time();
+        let cpu_time = estimate_thread_cpu_time();
         let setup_time = scan.compile_time + cpu_time.saturating_sub(self.start_cpu_time);
         if !self.max_duration.is_zero() {
             self.max_duration = self.max_duration.max(setup_time * SETUP_TIME_FACTOR);
@@ -140,7 +140,7 @@ impl CompiledScan {
             row_index,
             options,
             start_time: Instant::now(),
-            start_cpu_time: read_thread_cpu_time(),
+            start_cpu_time: estimate_thread_cpu_time(),
             min_end_time: None,
             max_duration: options.max_duration,
             is_set_up: false,

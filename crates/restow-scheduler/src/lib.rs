@@ -19,5 +19,7 @@ pub use load_config::{
     AdmissionConfig, HedgeConfig, LoadConfig, RoutingConfig, ThrottleConfig, WriteBudgetConfig,
 };
 pub use pool::{Backlog, JobOptions, WorkerPool};
-pub use priority::{Priority, get_core_count, read_thread_cpu_time, shorten_time_slice};
+pub use priority::{
+    Priority, estimate_thread_cpu_time, get_core_count, read_thread_cpu_time, shorten_time_slice,
+};
 pub use starvation::StarvationProbe;

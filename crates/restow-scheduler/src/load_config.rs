@@ -35,7 +35,11 @@ pub struct AdmissionConfig {
     /// A page lets its connection's later pages go first for as long as its query has run, but at most this long.
     pub max_deferral: Duration,
     /// After a longer page, none runs on its connection's own thread. Waking a pool's thread then adds only a few percent.
-    pub max_inline_page_duration: Duration,
+    pub max_connection_page_duration: Duration,
+    /// The duration of a page on a network thread. The scan continues in a queue.
+    pub inline_page_duration: Duration,
+    /// Pages run there only while all short ones take at most this share of a core for every two network threads.
+    pub inline_time_percent: u32,
 }
 
 /// How a node limits the disk writes of reorganizations and repairs while it takes appends.
@@ -127,7 +131,9 @@ impl Default for LoadConfig {
                 light_caller_ratio: 4,
                 light_jobs_per_thread: 4,
                 max_deferral: Duration::from_millis(200),
-                max_inline_page_duration: Duration::from_millis(2),
+                max_connection_page_duration: Duration::from_millis(2),
+                inline_page_duration: Duration::from_millis(1),
+                inline_time_percent: 70,
             },
             write_budget: WriteBudgetConfig {
                 piece_bytes: 1 << 20,

@@ -1,9 +1,11 @@
 //! Operating system priorities of threads. Only Linux has them; elsewhere all threads are equal.
 
-use std::time::Duration;
+use std::cell::Cell;
+use std::time::{Duration, Instant};
 
 /// Less than the kernel's default on any machine, which is at least 0.7 ms.
 const SHORT_TIME_SLICE: Duration = Duration::from_micros(300);
+const MAX_CPU_TIME_AGE: Duration = Duration::from_micros(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
@@ -68,9 +70,21 @@ pub fn get_core_count() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Returns the CPU time that the calling thread has used.
+thread_local! {
+    static LATEST_CPU_TIME: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
+}
+
+/// Returns the CPU time that the calling thread has used. It is a system call.
 pub fn read_thread_cpu_time() -> Duration {
-    cpu_time::ThreadTime::try_now().map_or(Duration::ZERO, |time| time.as_duration())
+    let cpu_time = cpu_time::ThreadTime::try_now().map_or(Duration::ZERO, |time| time.as_duration());
+    LATEST_CPU_TIME.set(Some((Instant::now(), cpu_time)));
+    cpu_time
+}
+
+/// Like [`read_thread_cpu_time`], but makes no system call shortly after one. It is at most that much too high.
+pub fn estimate_thread_cpu_time() -> Duration {
+    let latest = LATEST_CPU_TIME.get().map(|(instant, cpu_time)| (instant.elapsed(), cpu_time));
+    latest.filter(|(age, _)| *age < MAX_CPU_TIME_AGE).map_or_else(read_thread_cpu_time, |(age, it)| it + age)
 }
 
 #[cfg(all(test, target_os = "linux"))]

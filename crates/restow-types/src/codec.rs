@@ -5,9 +5,19 @@ use serde::de::DeserializeOwned;
 
 use crate::{Error, Result};
 
+/// Spares a message the first four reallocations of its buffer.
+const MIN_BUFFER_BYTES: usize = 128;
+
 /// Encodes `value`.
 pub fn serialize<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("every Restow type has a known length and serializes to memory")
+    let output = Vec::with_capacity(MIN_BUFFER_BYTES);
+    postcard::to_extend(value, output).expect("every Restow type has a known length and serializes to memory")
+}
+
+/// Returns the length of [`serialize`]'s result.
+pub fn measure_serialized<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every Restow type has a known length")
 }
 
 /// Encodes `value` in parts of `part_bytes`. It passes all but the last to `send_part`, and returns the last, or `None`
@@ -17,7 +27,11 @@ pub fn serialize_in_parts<T: Serialize + ?Sized>(
     part_bytes: usize,
     send_part: impl FnMut(Vec<u8>) -> bool,
 ) -> Option<Vec<u8>> {
-    postcard::serialize_with_flavor(value, PartWriter { part: Vec::new(), part_bytes, send_part }).ok()
+    postcard::serialize_with_flavor(
+        value,
+        PartWriter { part: Vec::with_capacity(MIN_BUFFER_BYTES), part_bytes, send_part },
+    )
+    .ok()
 }
 
 struct PartWriter<F> {

@@ -30,7 +30,7 @@ pub use block::{
     BlockContent, BlockDescriptor, BlockFingerprint, ContentHash, DataBlockInfo, IndexBlockInfo,
     IndexDefinition, IndexPartInfo,
 };
-pub use codec::{deserialize, serialize, serialize_in_parts};
+pub use codec::{deserialize, measure_serialized, serialize, serialize_in_parts};
 pub use column_statistics_list::ColumnStatisticsList;
 pub use error::{Error, ErrorCode, ErrorKind, Result};
 pub use global_index::{

@@ -5,17 +5,19 @@ use std::time::Duration;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
+use bytes::Bytes;
 use futures::future::select_all;
 use futures::{FutureExt, TryStreamExt};
 use restow_client::{Client, ClusterFile, ErrorKind, Result, ScanOptions, ScanSummary, SqlOptions};
 use restow_protocol::messages::query::{ManifestReference, ScanPage, ScanTask};
+use restow_protocol::page_payload::decode_batches;
 use restow_sandbox::{Program, convert_to_binary};
 use restow_scan::{Expression, PageOptions, ScanCursor, ScanOutput, ScanPlan, Stripe};
 use restow_testkit::{ClusterOptions, ProcessCluster};
 use restow_types::{ColumnId, DiskFault};
 use tokio::task::JoinSet;
 
-use crate::support::{assert_failure, run_restow, start_cluster_with, wait_until};
+use crate::support::{assert_failure, run_restow, send_http_request, start_cluster_with, wait_until};
 use crate::values::{TABLE, append_batches, append_values, create_table, get_schema};
 
 const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
@@ -333,4 +335,33 @@ async fn a_memory_limit_that_is_too_small_is_rejected() {
     let (cluster, _client) = start_with_rows(1, 10).await;
     let arguments = ["node", "--config", "nodes.json", "--name", "node1", "--memory-limit", "10MiB"];
     assert_failure(&run_restow(&cluster, &arguments).await, 2, "must be at least 256 MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_that_starts_on_a_network_thread_has_all_the_rows_that_it_passed() {
+    const ROW_COUNT: i64 = 400_000;
+    let (cluster, client) = start_with_rows(3, ROW_COUNT).await;
+    let node = &cluster.get_nodes()[0];
+    let pool = client.get_pool();
+    let token = ClusterFile::read(&cluster.get_cluster_file()).unwrap().token;
+    let mut request = create_first_page_request(&client).await;
+    // Its 3 MB take several times the duration of a page on a network thread.
+    let check_page = async |request: &ScanPage| {
+        let (response, payload) = pool.call_with_payload(node.id, request, Bytes::new()).await.unwrap();
+        let batches = decode_batches(&get_schema().to_arrow(), payload).unwrap();
+        let values = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values());
+        let row_count = response.statistics.rows_matched as i64;
+        assert!(values.copied().eq(0..row_count));
+        assert_eq!(response.outcomes[0].clone().unwrap().is_none(), row_count == ROW_COUNT);
+    };
+    wait_until("cached chunks are scanned on a network thread", async || {
+        check_page(&request).await;
+        let metrics = send_http_request(&node.address, "/metrics", Some(&token)).await;
+        metrics.contains("restow_page_cpu_seconds_count{thread=\"network\"}")
+    })
+    .await;
+    for max_bytes in (0..24).map(|shift| 1 << shift) {
+        request.options.max_bytes = max_bytes;
+        check_page(&request).await;
+    }
 }

@@ -6,11 +6,17 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use restow_protocol::messages::query::{LONG_SCAN_SERVICE_TIME, LongScanLoad};
 use restow_protocol::{ClusterConfig, is_connection_thread};
+use restow_scan::ScanPlan;
 use restow_scheduler::{AdmissionConfig, Backlog, JobCounts, Owner, Priority, WorkerPool, get_core_count};
-use restow_types::{Error, NodeId, Result};
+use restow_types::{Error, NodeId, Result, deserialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use super::short_page::{InlineBudget, PageThread};
 use crate::process::memory::count_nodes_on_host;
+use crate::process::metrics::metric;
+
+/// Bounds the work on one batch of rows, which no time limit interrupts.
+const MAX_INLINE_PLAN_BYTES: usize = 2048;
 
 /// The weight of the earlier pages in [`ScanPools::long_page_times`].
 const LONG_PAGE_DECAY: f64 = 63.0 / 64.0;
@@ -27,9 +33,10 @@ pub(super) struct ScanPools {
     /// Separate, because these threads wait for other nodes on a cache miss.
     read_cache: WorkerPool,
     /// For pages that run on their connection's own thread.
-    inline_permits: Semaphore,
-    /// Whether the latest page was within `max_inline_page_duration`.
+    connection_permits: Semaphore,
+    /// Whether the latest page was within `max_connection_page_duration`.
     are_pages_short: AtomicBool,
+    inline_budget: InlineBudget,
 }
 
 /// What admission knows about a page.
@@ -41,7 +48,7 @@ pub(super) struct PageDemand<'a> {
 }
 
 impl ScanPools {
-    pub fn new(thread_count: usize, config: AdmissionConfig) -> Self {
+    pub fn new(thread_count: usize, network_thread_count: usize, config: AdmissionConfig) -> Self {
         Self {
             light: WorkerPool::new("light scan", Priority::Normal, thread_count.div_ceil(4) + 1),
             interactive: WorkerPool::new("scan", Priority::Low, thread_count),
@@ -50,8 +57,9 @@ impl ScanPools {
             long_page_times: Mutex::default(),
             read_cache: WorkerPool::new("read cache scan", Priority::Low, thread_count),
             config,
-            inline_permits: Semaphore::new(thread_count),
+            connection_permits: Semaphore::new(thread_count),
             are_pages_short: AtomicBool::new(false),
+            inline_budget: InlineBudget::new(network_thread_count, config),
         }
     }
 
@@ -98,16 +106,53 @@ impl ScanPools {
     }
 
     /// Lets a page that was admitted to `pool` run on its connection's own thread, if it would overtake no other.
-    pub fn acquire_inline_permit(&self, pool: &WorkerPool, owner: &Owner) -> Option<SemaphorePermit<'_>> {
+    pub fn acquire_connection_permit(&self, pool: &WorkerPool, owner: &Owner) -> Option<SemaphorePermit<'_>> {
         let is_allowed = is_connection_thread()
             && self.are_pages_short.load(Ordering::Relaxed)
             && (std::ptr::eq(pool, &self.light) || std::ptr::eq(pool, &self.interactive))
             && self.interactive.get_backlog(owner).jobs.total == 0;
-        is_allowed.then(|| self.inline_permits.try_acquire().ok())?
+        is_allowed.then(|| self.connection_permits.try_acquire().ok())?
     }
 
-    pub fn record_page_duration(&self, cpu_time: Duration) {
-        self.are_pages_short.store(cpu_time <= self.config.max_inline_page_duration, Ordering::Relaxed);
+    /// Scans the first page of `plan` on the calling network thread, if it would overtake no other. Returns `None` if
+    /// the page must go through [`Self::admit_page`].
+    pub fn run_inline_page<T>(
+        &self,
+        connection_id: u64,
+        plan: &[u8],
+        scan_page: impl FnOnce(PageThread, ScanPlan) -> Result<T>,
+    ) -> Option<T> {
+        if plan.len() > MAX_INLINE_PLAN_BYTES
+            || is_connection_thread()
+            || self.interactive.count_waiting_jobs() + self.light.count_waiting_jobs() > 0
+        {
+            return None;
+        }
+        self.inline_budget.run_page(connection_id, |thread| {
+            let plan = Some(deserialize(plan)?).filter(ScanPlan::has_only_cheap_operations);
+            plan.map(|plan| scan_page(thread, plan)).transpose()
+        })?
+    }
+
+    /// `service_time` is that of the query before this page.
+    pub fn record_page(
+        &self,
+        connection_id: u64,
+        thread: PageThread,
+        service_time: Duration,
+        cpu_time: Duration,
+    ) {
+        metric!(
+            HistogramVec,
+            "restow_page_cpu_seconds",
+            "CPU time of scan pages",
+            thread = thread.get_label()
+        )
+        .observe(cpu_time.as_secs_f64());
+        if thread == PageThread::Dedicated && service_time < LONG_SCAN_SERVICE_TIME {
+            self.inline_budget.record_dedicated_page(connection_id, cpu_time);
+        }
+        self.are_pages_short.store(cpu_time <= self.config.max_connection_page_duration, Ordering::Relaxed);
     }
 
     /// `jobs` are those of the interactive pool. One thread is only for light callers.

@@ -7,14 +7,15 @@ use bytes::Bytes;
 use restow_advisor::global::FanOutPage;
 use restow_format::{BlockStore, read_thread_disk_time};
 use restow_protocol::messages::query::{
-    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
+    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse, ScanTask,
 };
-use restow_protocol::page_payload::encode_batches;
+use restow_protocol::page_payload::{encode_batches, get_decoded_size};
 use restow_protocol::{Authenticated, Caller};
-use restow_scan::{ScanCursor, ScanTarget};
-use restow_scheduler::read_thread_cpu_time;
-use restow_types::{ContainerKey, Error, ErrorKind, Manifest, Result};
+use restow_scan::{ScanCursor, ScanPlan, ScanTarget};
+use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
+use restow_types::{ContainerKey, Error, ErrorKind, Manifest, Result, deserialize};
 
+use super::short_page::PageThread;
 use super::{MAX_LAG_WAIT, MAX_PROGRAM_COUNT, QueryService, check_limit, compile_scan, limit_page_options};
 use crate::process::metrics::metric;
 
@@ -71,7 +72,7 @@ impl QueryService {
     async fn run_page(
         self: &Arc<Self>,
         caller: &Caller,
-        request: ScanPage,
+        mut request: ScanPage,
         arrival_time: Instant,
     ) -> Result<(ScanPageResponse, Bytes)> {
         let ScanPage { table, service_time, timeout, ref read_cache_sources, .. } = request;
@@ -87,16 +88,56 @@ impl QueryService {
                     .and_then(|(replica, manifest)| replica.check_reads().map(|()| (replica as _, manifest)))
             });
         }
+        let connection_id = caller.connection_id;
+        let mut inline_part = None;
+        if service_time.is_zero() && !uses_read_cache && request.programs.is_empty() {
+            let scan_page = |thread, plan| self.scan_page(connection_id, &request, &versions, thread, &plan);
+            inline_part = self.scans.run_inline_page(connection_id, &request.plan, scan_page);
+        }
+        if let Some(part) = inline_part.take_if(|part| self.is_page_complete(&request, part)) {
+            return Ok(part);
+        }
+        if let Some((response, payload)) = &inline_part {
+            advance_request(&mut request, &mut versions, response, payload);
+        }
         let (pool, options) = self.admit_job(caller, service_time, timeout, uses_read_cache, arrival_time)?;
         // Compiling a program can outlast the interval of the connection's heartbeats.
-        if request.programs.is_empty()
-            && let Some(_permit) = self.scans.acquire_inline_permit(pool, &options.owner)
-        {
-            return self.scan_page(caller.connection_id, &request, &versions);
-        }
+        let permit = request
+            .programs
+            .is_empty()
+            .then(|| self.scans.acquire_connection_permit(pool, &options.owner))
+            .flatten();
         let service = self.clone();
-        let connection_id = caller.connection_id;
-        pool.run_job_with(&options, move || service.scan_page(connection_id, &request, &versions)).await
+        let scan_page = move || {
+            let plan = deserialize(&request.plan)?;
+            let part = service.scan_page(connection_id, &request, &versions, PageThread::Dedicated, &plan)?;
+            Ok(match inline_part {
+                Some(first_part) => service.join_parts(connection_id, first_part, part),
+                None => part,
+            })
+        };
+        if permit.is_some() { scan_page() } else { pool.run_job_with(&options, scan_page).await }
+    }
+
+    /// Returns false if only the time limit of a network thread may have ended the page.
+    fn is_page_complete(&self, request: &ScanPage, (response, payload): &(ScanPageResponse, Bytes)) -> bool {
+        !response.outcomes.iter().any(|outcome| matches!(outcome, Ok(Some(_))))
+            || request.options.max_duration <= self.config.admission.inline_page_duration
+            || 2 * get_decoded_size(payload) as u64 >= request.options.max_bytes
+    }
+
+    /// `second` has an outcome for each task that `first` left unfinished.
+    fn join_parts(
+        &self,
+        connection_id: u64,
+        (mut first, first_payload): (ScanPageResponse, Bytes),
+        (second, second_payload): (ScanPageResponse, Bytes),
+    ) -> (ScanPageResponse, Bytes) {
+        let unfinished = first.outcomes.iter_mut().filter(|outcome| matches!(outcome, Ok(Some(_))));
+        unfinished.zip(second.outcomes).for_each(|(outcome, later_outcome)| *outcome = later_outcome);
+        first.statistics += second.statistics;
+        first.service_time += second.service_time;
+        (first, self.responses.charge_payload(connection_id, [first_payload, second_payload].concat().into()))
     }
 
     fn scan_page(
@@ -104,24 +145,26 @@ impl QueryService {
         connection_id: u64,
         request: &ScanPage,
         versions: &[Result<OpenVersion>],
+        thread: PageThread,
+        plan: &ScanPlan,
     ) -> Result<(ScanPageResponse, Bytes)> {
-        let start_cpu_time = read_thread_cpu_time();
+        let start_cpu_time = estimate_thread_cpu_time();
         let long_page_start = (request.service_time >= LONG_SCAN_SERVICE_TIME).then(Instant::now);
         let start_disk_time = read_thread_disk_time();
-        let options = limit_page_options(
+        let mut options = limit_page_options(
             &request.options,
             request.service_time,
             self.responses.get_allowance(connection_id)?,
         );
-        let scan = compile_scan(&request.plan, &request.programs)?;
+        options.max_duration = thread.limit_duration(options.max_duration);
+        let scan = compile_scan(plan, &request.programs)?;
         let mut targets = Vec::with_capacity(versions.len());
         for (task, version) in request.tasks.iter().zip(versions) {
             if let Ok((store, manifest)) = version {
-                targets.push(ScanTarget::new(task.manifest.container, manifest, store.as_ref()).with_range(
-                    task.stripe,
-                    task.cursor,
-                    task.row_count_limit,
-                ));
+                targets.push(
+                    ScanTarget::new(task.manifest.container, manifest, thread.choose_store(store.as_ref()))
+                        .with_range(task.stripe, task.cursor, task.row_count_limit),
+                );
             }
         }
         let page = scan.scan_page(&targets, &self.cache, &options)?;
@@ -149,7 +192,7 @@ impl QueryService {
             service_time: cpu_time + (read_thread_disk_time() - start_disk_time),
             ..ScanPageResponse::default()
         };
-        self.scans.record_page_duration(response.service_time);
+        self.scans.record_page(connection_id, thread, request.service_time, response.service_time);
         if let Some(start_time) = long_page_start {
             self.scans.record_long_page(cpu_time, start_time.elapsed());
         }
@@ -162,4 +205,20 @@ impl QueryService {
         self.global_indexes.fan_out.record_page(request.table, &scan, &record);
         Ok((response, self.responses.charge_payload(connection_id, payload)))
     }
+}
+
+/// Leaves in `request` and `versions` what remains after the first part of the page.
+fn advance_request(
+    request: &mut ScanPage,
+    versions: &mut Vec<Result<OpenVersion>>,
+    response: &ScanPageResponse,
+    payload: &[u8],
+) {
+    let tasks = std::mem::take(&mut request.tasks).into_iter().zip(std::mem::take(versions));
+    let remaining = tasks.zip(&response.outcomes).filter_map(|((task, version), outcome)| {
+        Some((ScanTask { cursor: (*outcome.as_ref().ok()?)?, ..task }, version))
+    });
+    (request.tasks, *versions) = remaining.unzip();
+    request.service_time += response.service_time;
+    request.options.max_bytes -= get_decoded_size(payload) as u64;
 }

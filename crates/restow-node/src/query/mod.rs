@@ -11,6 +11,7 @@ mod raw_read;
 mod read_cache;
 mod recent_counts;
 mod response_budget;
+mod short_page;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,9 +23,10 @@ use restow_protocol::messages::node::QueueStatus;
 use restow_protocol::messages::query::{LONG_SCAN_SERVICE_TIME, ManifestReference};
 use restow_protocol::{Caller, Router};
 use restow_sandbox::Program;
-use restow_scan::{CompiledScan, PageOptions, ScanCache};
+use restow_scan::{CompiledScan, PageOptions, ScanCache, ScanPlan};
 use restow_scheduler::{JobOptions, LoadConfig, Owner, Priority, WorkerPool};
-use restow_types::{ContainerKey, Error, Manifest, Result, TableId, deserialize};
+use restow_types::{ContainerKey, Error, Manifest, Result, TableId};
+use tokio::runtime::Handle;
 
 use crate::Node;
 use crate::container::{ContainerReplica, ContainerService};
@@ -90,7 +92,7 @@ impl QueryService {
             workload,
             read_cache: ReadCache::new(node.pool.clone()),
             scan_counts: RecentCounts::new(),
-            scans: ScanPools::new(thread_count, config.admission),
+            scans: ScanPools::new(thread_count, Handle::current().metrics().num_workers(), config.admission),
             raw_reads: WorkerPool::new("raw read", Priority::Normal, thread_count),
             responses: ResponseBudget::new(memory.get_share(MemoryUse::Responses)),
         })
@@ -144,9 +146,9 @@ impl QueryService {
     }
 }
 
-fn compile_scan(plan: &[u8], programs: &[Bytes]) -> Result<CompiledScan> {
+fn compile_scan(plan: &ScanPlan, programs: &[Bytes]) -> Result<CompiledScan> {
     let programs = programs.iter().map(|binary| Program::load(binary)).collect::<Result<_>>()?;
-    CompiledScan::new(&deserialize(plan)?, programs)
+    CompiledScan::new(plan, programs)
 }
 
 fn get_owner(caller: &Caller) -> Owner {

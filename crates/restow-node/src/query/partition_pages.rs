@@ -9,11 +9,14 @@ use restow_partition::{LookupKey, PartitionContents, Segment, compute_region};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
 use restow_protocol::page_payload::encode_batches;
-use restow_scan::{ArrayTarget, CompiledScan, PageOptions, ScanCursor, ScanStatistics, ScanTarget};
-use restow_scheduler::read_thread_cpu_time;
-use restow_types::{ColumnId, ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, Value};
+use restow_scan::{ArrayTarget, CompiledScan, PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget};
+use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
+use restow_types::{
+    ColumnId, ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, Value, deserialize,
+};
 
 use super::response_budget::Charge;
+use super::short_page::PageThread;
 use super::{QueryService, compile_scan, limit_page_options};
 use crate::global_index::{PartitionCopy, run_while_ok};
 use crate::process::metrics::metric;
@@ -76,26 +79,26 @@ impl QueryService {
             service_time: Duration::ZERO,
         });
         let check_reads = || self.global_indexes.check_disk_reads();
+        let connection_id = caller.connection_id;
+        if scan.request.programs.is_empty() {
+            check_reads()?;
+            let plan = scan.request.plan.clone();
+            let scan_page = |thread, plan| scan.scan_page(self, connection_id, thread, Some(plan));
+            if let Some(Some(rows)) = self.scans.run_inline_page(connection_id, &plan, scan_page) {
+                return Ok(Some(rows));
+            }
+        }
         loop {
             check_reads()?;
             let (pool, options) = self.admit_job(caller, scan.service_time, timeout, false, arrival_time)?;
             let service = self.clone();
-            let connection_id = caller.connection_id;
-            let job =
-                pool.run_job_with(&options, move || Ok((scan.scan_page(&service, connection_id), scan)));
+            let job = pool.run_job_with(&options, move || {
+                Ok((scan.scan_page(&service, connection_id, PageThread::Dedicated, None), scan))
+            });
             let result;
             (result, scan) = run_while_ok(job, check_reads).await??;
             match result {
-                Ok(Some(payload)) => {
-                    metric!(
-                        IntCounterVec,
-                        "restow_partition_scans_total",
-                        "Scans of global index partitions"
-                    )
-                    .inc();
-                    let PartitionScan { statistics, service_time, .. } = *scan;
-                    return Ok(Some(ScannedRows { payload, statistics, service_time }));
-                }
+                Ok(Some(rows)) => return Ok(Some(rows)),
                 Ok(None) if scan.is_too_large() => return Ok(None),
                 Ok(None) => {}
                 Err(error)
@@ -118,11 +121,21 @@ impl PartitionScan {
         self.sum_bytes() > MAX_PARTITION_RESULT_BYTES || self.service_time > MAX_SERVICE_TIME
     }
 
-    /// Returns the payload after the last page.
-    fn scan_page(&mut self, service: &QueryService, connection_id: u64) -> Result<Option<Bytes>> {
-        let start_cpu_time = read_thread_cpu_time();
-        let options =
-            PageOptions { use_filter_cache: self.request.use_filter_cache, ..PageOptions::default() };
+    /// Returns the result after the last page. A page that fails can be repeated. `plan` is the request's, if decoded.
+    fn scan_page(
+        &mut self,
+        service: &QueryService,
+        connection_id: u64,
+        thread: PageThread,
+        plan: Option<ScanPlan>,
+    ) -> Result<Option<ScannedRows>> {
+        let start_cpu_time = estimate_thread_cpu_time();
+        let defaults = PageOptions::default();
+        let options = PageOptions {
+            use_filter_cache: self.request.use_filter_cache,
+            max_duration: thread.limit_duration(defaults.max_duration),
+            ..defaults
+        };
         let options = limit_page_options(
             &options,
             std::time::Duration::ZERO,
@@ -130,8 +143,9 @@ impl PartitionScan {
         );
         let compiled = match self.compiled.take() {
             Some(compiled) => compiled,
-            None => self.prepare_scan()?,
+            None => self.prepare_scan(&plan.map_or_else(|| deserialize(&self.request.plan), Ok)?)?,
         };
+        let compiled = &*self.compiled.insert(compiled);
         let get_visible_row_ids = |row_ids: &RowIdSet| {
             let is_visible =
                 self.row_ids.contains_set(row_ids) || InjectedBug::PartitionReadsPastVersion.is_active();
@@ -149,7 +163,11 @@ impl PartitionScan {
                 cursor: *cursor,
                 possible_keys: keys.as_ref().map(|(column, keys)| (*column, &keys[..])),
                 visible_row_ids: get_visible_row_ids(row_ids),
-                ..ScanTarget::new(ContainerId(0), &blocks.manifest, blocks.store.as_ref())
+                ..ScanTarget::new(
+                    ContainerId(0),
+                    &blocks.manifest,
+                    thread.choose_store(blocks.store.as_ref()),
+                )
             },
         ));
         let page = compiled.scan_page_with_arrays(&tails, &targets, &service.cache, &options)?;
@@ -170,20 +188,27 @@ impl PartitionScan {
         self.statistics += page.statistics;
         let is_finished = self.tails.is_empty() && self.segments.is_empty();
         let payload = is_finished.then(|| encode_batches(&self.batches)).transpose()?;
-        self.service_time += read_thread_cpu_time().saturating_sub(start_cpu_time);
-        for (copy, _) in self.copies.iter().filter(|_| payload.is_some()) {
+        let cpu_time = read_thread_cpu_time().saturating_sub(start_cpu_time);
+        service.scans.record_page(connection_id, thread, self.service_time, cpu_time);
+        self.service_time += cpu_time;
+        let Some(payload) = payload else {
+            self.charge = Some(service.responses.charge_bytes(connection_id, self.sum_bytes()));
+            return Ok(None);
+        };
+        for (copy, _) in &self.copies {
             let describe_query =
                 || compute_region(&copy.store.layout.axes, |id| compiled.find_column_ranges(id));
             copy.record_query(self.service_time / self.copies.len() as u32, describe_query);
         }
-        self.compiled = Some(compiled);
-        self.charge =
-            payload.is_none().then(|| service.responses.charge_bytes(connection_id, self.sum_bytes()));
-        Ok(payload.map(|payload| service.responses.charge_payload(connection_id, payload)))
+        metric!(IntCounterVec, "restow_partition_scans_total", "Scans of global index partitions").inc();
+        let payload = service.responses.charge_payload(connection_id, payload);
+        Ok(Some(ScannedRows { payload, statistics: self.statistics, service_time: self.service_time }))
     }
 
-    fn prepare_scan(&mut self) -> Result<CompiledScan> {
-        let compiled = compile_scan(&self.request.plan, &self.request.programs)?;
+    fn prepare_scan(&mut self, plan: &ScanPlan) -> Result<CompiledScan> {
+        self.tails.clear();
+        self.segments.clear();
+        let compiled = compile_scan(plan, &self.request.programs)?;
         for (index, (copy, contents)) in self.copies.iter().enumerate() {
             let is_stored = |id: &&_| copy.store.layout.columns.iter().any(|column| column.id == **id);
             if let Some(id) = compiled.get_read_columns().iter().find(|id| !is_stored(id)) {
