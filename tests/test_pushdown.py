@@ -266,7 +266,10 @@ def test_a_comparison_of_a_truncated_time_prunes_like_a_range(client, engine, ta
         for day in ["1969-01-01", "1970-03-02"]:
             value = f"DATE '{day}'" if function == "ts::DATE" else f"'{day} 00:00:00'"
             tests = [f"{function} {operator} {value}" for operator in ["=", "<>", "<", "<=", ">", ">="]]
-            tests += [f"{value} < {function}", f"{function} NOT IN ({value}, '1970-01-05', '1971-01-01', NULL)"]
+            tests += [
+                f"{value} < {function}",
+                f"{function} NOT IN ({value}, '1970-01-05', '1971-01-01', NULL)",
+            ]
             tests += [f"{function} IN ({value}, '1970-01-05', '1971-01-01', '1970-04-01')"]
             counts = ", ".join(f"count(*) FILTER (WHERE {test})" for test in tests)
             query = f"SELECT {counts} FROM {table_name}"

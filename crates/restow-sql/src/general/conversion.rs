@@ -18,7 +18,7 @@ use restow_types::{ColumnId, ColumnType, Value, serialize};
 
 use super::expression::convert_comparison_operator;
 use super::floats::canonicalize_operands;
-use super::functions::{BIN_TIME, TRUNCATE_TIME, find_epoch_nanoseconds};
+use super::functions::{BIN_TIME, CAST, TRUNCATE_TIME, find_epoch_nanoseconds};
 use super::geography::find_region;
 use super::lookup::find_lookup;
 use super::node_functions::{Operation, Step, install_scan_functions};
@@ -282,8 +282,9 @@ impl<'a> ExpressionConverter<'a> {
                 .then(|| Some((column.clone(), self.get_column_type(input)?)))?
         };
         let truncation = match function {
-            Expr::Cast(cast) if *cast.field.data_type() == DataType::Date32 => {
-                let (column, column_type) = convert_column(&cast.expr)?;
+            Expr::ScalarFunction(call) if call.name() == CAST => {
+                self.get_column_type(function).filter(|result_type| *result_type == ColumnType::Date)?;
+                let (column, column_type) = convert_column(&call.args[0])?;
                 Truncation::for_date_cast(column, column_type)?
             }
             Expr::ScalarFunction(call) => {
