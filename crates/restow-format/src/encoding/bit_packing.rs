@@ -1,6 +1,7 @@
 //! Unsigned codes of a fixed bit width, as a little-endian bit stream without padding.
 
 use arrow::datatypes::{ArrowNativeType, ToByteSlice};
+use multiversion::multiversion;
 use restow_types::Result;
 
 use super::Selection;
@@ -8,9 +9,12 @@ use super::bitmask::{Bitmask, set_matching_bits};
 use super::cursor::Cursor;
 use super::vector_loops::extend_mapped;
 #[cfg(target_arch = "x86_64")]
-use super::x86_kernels;
+use super::{avx2_kernels, x86_kernels};
 
 const _: () = assert!(cfg!(target_endian = "little"), "slices of integers are read as bit streams");
+
+/// A code of this width fits a word also when it is shifted to its position in a byte.
+pub(super) const MAX_SHIFTED_WIDTH: usize = 56;
 
 /// An unpacked code: `u32` up to width 32, and `u64` for any width.
 pub(super) trait Lane: ArrowNativeType + Into<u64> {
@@ -55,19 +59,60 @@ pub(super) fn write_codes(output: &mut Vec<u8>, codes: &[u64], width: usize) {
 }
 
 fn pack_codes_portably(output: &mut Vec<u8>, codes: &[u64], width: usize) {
-    let size = get_packed_size(codes.len(), width);
-    let mut words = vec![0u64; size / 8 + 2];
-    let mut word = 0;
-    let mut bit_offset = 0;
-    for &code in codes {
-        let shift = bit_offset % 64;
-        word |= code << shift;
-        words[bit_offset / 64] = word;
-        word = std::hint::select_unpredictable(shift + width >= 64, code >> 1 >> (63 - shift), word);
-        bit_offset += width;
+    let start = output.len();
+    let end = start + get_packed_size(codes.len(), width);
+    output.resize(end + size_of::<u64>(), 0);
+    let bytes = &mut output[start..];
+    match width {
+        ..=7 => pack_groups::<8>(bytes, codes, width),
+        8..=14 => pack_groups::<4>(bytes, codes, width),
+        15..=28 => pack_groups::<2>(bytes, codes, width),
+        29..=MAX_SHIFTED_WIDTH => pack_groups::<1>(bytes, codes, width),
+        _ => {
+            let mut writer = BitWriter::default();
+            for code in codes {
+                writer.write_bits(bytes, code & get_max_code(32), 32);
+                writer.write_bits(bytes, code >> 32, width - 32);
+            }
+        }
     }
-    words[bit_offset / 64] = word;
-    output.extend_from_slice(&words.to_byte_slice()[..size]);
+    output.truncate(end);
+}
+
+#[derive(Default)]
+struct BitWriter {
+    bit_offset: usize,
+    /// The bits of the byte at `bit_offset`.
+    pending_bits: u64,
+}
+
+impl BitWriter {
+    /// `width` is at most [`MAX_SHIFTED_WIDTH`]. It overwrites a whole word, and so has no branch.
+    #[inline(always)]
+    fn write_bits(&mut self, bytes: &mut [u8], bits: u64, width: usize) {
+        let shift = self.bit_offset % 8;
+        let word = self.pending_bits | bits << shift;
+        bytes[self.bit_offset / 8..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
+        self.pending_bits = word >> ((shift + width) & MAX_SHIFTED_WIDTH);
+        self.bit_offset += width;
+    }
+}
+
+/// `N` codes have at most [`MAX_SHIFTED_WIDTH`] bits.
+#[multiversion(targets("x86_64+avx2+bmi2"))]
+fn pack_groups<const N: usize>(bytes: &mut [u8], codes: &[u64], width: usize) {
+    let mut writer = BitWriter::default();
+    let (groups, last_codes) = codes.as_chunks::<N>();
+    for group in groups {
+        let mut bits = 0;
+        for code in group.iter().rev() {
+            bits = bits << width | code;
+        }
+        writer.write_bits(bytes, bits, N * width);
+    }
+    for code in last_codes {
+        writer.write_bits(bytes, *code, width);
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -104,20 +149,18 @@ impl<'a> PackedCodes<'a> {
         convert: impl Fn(L) -> T + Copy,
     ) {
         #[cfg(target_arch = "x86_64")]
-        if x86_kernels::append_mapped(self, output, selection, convert) {
+        if x86_kernels::append_mapped(self, output, selection, convert)
+            || avx2_kernels::append_mapped(self, output, selection, convert)
+        {
             return;
         }
-        extend_mapped(output, &self.unpack_codes(selection), convert);
+        extend_mapped(output, &self.unpack_codes_portably(selection), convert);
     }
 
     fn unpack_codes<L: Lane>(self, selection: Selection) -> Vec<L> {
-        #[cfg(target_arch = "x86_64")]
-        if let Selection::All = selection
-            && let Some(codes) = x86_kernels::unpack_with_avx2(self)
-        {
-            return codes;
-        }
-        self.unpack_codes_portably(selection)
+        let mut codes = Vec::with_capacity(selection.count_selected(self.count));
+        self.append_mapped(&mut codes, selection, |code| code);
+        codes
     }
 
     fn unpack_codes_portably<L: Lane>(self, selection: Selection) -> Vec<L> {
@@ -132,7 +175,9 @@ impl<'a> PackedCodes<'a> {
     /// Marks the codes that are in `first..=first + span` for one of `ranges`, which end within the width.
     pub fn filter_codes(self, ranges: &[(u64, u64)]) -> Bitmask {
         #[cfg(target_arch = "x86_64")]
-        if let Some(mask) = x86_kernels::filter_codes(self, ranges) {
+        if let Some(mask) =
+            x86_kernels::filter_codes(self, ranges).or_else(|| avx2_kernels::filter_codes(self, ranges))
+        {
             return mask;
         }
         self.filter_codes_portably(ranges)
@@ -187,7 +232,9 @@ mod tests {
     fn check_unpacking<L: Lane>(packed: PackedCodes, codes: &[u64]) {
         let mask =
             Bitmask::from_values(&Vec::from_iter(0..codes.len()), |index| index % 300 < 70 || index % 7 == 3);
+        let sparse_mask = Bitmask::from_values(&Vec::from_iter(0..codes.len()), |index| index % 23 == 17);
         for (selection, expected) in [
+            (Selection::Mask(&sparse_mask), sparse_mask.map_set_bits(|index| codes[index])),
             (Selection::All, codes.to_vec()),
             (Selection::Mask(&mask), mask.map_set_bits(|index| codes[index])),
         ] {
@@ -196,6 +243,10 @@ mod tests {
             let mut appended = vec![L::default()];
             packed.append_mapped(&mut appended, selection, |code: L| code);
             assert_eq!(appended[1..], expected, "width {}", packed.width);
+            #[cfg(target_arch = "x86_64")]
+            if avx2_kernels::append_mapped(packed, &mut appended, selection, |code: L| code) {
+                assert_eq!(appended[1 + expected.len()..], expected, "width {}", packed.width);
+            }
             assert_eq!(packed.unpack_codes_portably::<L>(selection), expected, "width {}", packed.width);
         }
     }
@@ -224,6 +275,9 @@ mod tests {
                 let expected =
                     Bitmask::from_values(&codes, |code| code <= max_code / 8 || code >= max_code / 2);
                 assert_eq!(packed.filter_codes(&ranges), expected, "width {width}");
+                #[cfg(target_arch = "x86_64")]
+                avx2_kernels::filter_codes(packed, &ranges)
+                    .inspect(|mask| assert_eq!(*mask, expected, "width {width}"));
                 assert_eq!(packed.filter_codes_portably(&ranges), expected, "width {width}");
             }
         }

@@ -15,6 +15,8 @@
 //! and a filter compares packed codes only when the header alone proves that decoding is monotonic.
 #![allow(unsafe_code)]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2_kernels;
 mod bit_packing;
 mod bitmask;
 mod chunk;

@@ -21,6 +21,7 @@ use multiversion::multiversion;
 use restow_types::{ColumnType, Result};
 
 use super::Selection;
+use super::bit_packing::MAX_SHIFTED_WIDTH;
 use super::column_builder::{build_string_array, convert_to_strings};
 use super::cursor::{Cursor, report_malformed, write_unsigned};
 use super::frame::{Frame, FramePlan};
@@ -37,11 +38,10 @@ use crate::values::{Number, StringBuffers, get_column_type, match_column_type};
 const FRAME_ROWS: usize = 512;
 /// The decoder of a frame writes whole vectors.
 const SPARE_ROWS: usize = 16;
-/// Wider codes save less than their packing costs.
-const MAX_PACKED_WIDTH: usize = 56;
 const POWERS_OF_TEN: [f64; 11] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10];
 /// The sum of this and a float below 2^51 holds that float, rounded, in its low bits.
 const ROUNDING_ADDEND: f64 = (3u64 << 51) as f64;
+const MAX_SCALED_MAGNITUDE: f64 = (1u64 << 50) as f64;
 const FLOAT_SAMPLE_SIZE: usize = 8;
 const MIN_VALUES_PER_PATCH: usize = 8;
 /// Bounds the time that is lost on strings that seldom repeat.
@@ -115,7 +115,8 @@ impl FrameWriter {
         if plan.width > 0 {
             self.step = Some(plan.step);
         }
-        if plan.width > MAX_PACKED_WIDTH {
+        // Wider codes save less than their packing costs.
+        if plan.width > MAX_SHIFTED_WIDTH {
             plan.width = 64;
         }
         plan.write_to(output);
@@ -203,7 +204,10 @@ fn unscale_integer<T: Number>(integer: i64, power: f64) -> T {
 
 #[inline(always)]
 fn is_scaled_exactly<T: Number>(value: T, power: f64) -> bool {
-    unscale_integer::<T>(scale_float(value, power), power).to_stored() == value.to_stored()
+    // Within this range it equals the integer, which only AVX-512 can convert in vectors.
+    let rounded = value.to_f64() * power + ROUNDING_ADDEND - ROUNDING_ADDEND;
+    (rounded.abs() < MAX_SCALED_MAGNITUDE)
+        & (T::from_f64(rounded / power).to_f64().to_bits() == value.to_f64().to_bits())
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]

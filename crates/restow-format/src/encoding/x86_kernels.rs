@@ -1,4 +1,4 @@
-//! Vector kernels for packed codes. Each returns `None` or false if this CPU lacks its instructions.
+//! AVX-512 kernels for packed codes. Each returns `None` or false if this CPU lacks its instructions.
 //!
 //! The codes of one vector start at a byte boundary and fit in one vector. So the same permutations and
 //! shifts move each code from the words that hold it to its own lane, for every vector of a stream.
@@ -8,19 +8,17 @@ use std::marker::PhantomData;
 use std::mem::MaybeUninit;
 
 use super::Selection;
-use super::bit_packing::{Lane, PackedCodes, get_max_code, get_packed_size};
+use super::bit_packing::{Lane, MAX_SHIFTED_WIDTH, PackedCodes, get_max_code, get_packed_size};
 use super::bitmask::Bitmask;
 
 /// Selected codes pass through a buffer on the stack, this many words of a selection at a time.
 const TILE_WORDS: usize = 16;
 
-/// A code of this width still fits its lane when it is shifted to its position in a byte.
-const MAX_PACKED_WIDTH: usize = 56;
 /// For each width from 8 and each byte of 8 packed codes, the bytes of the shifted lanes with its first and last bits.
-static PACKING_INDEXES: [[[u8; 64]; 2]; MAX_PACKED_WIDTH + 1] = {
-    let mut indexes = [[[0; 64]; 2]; MAX_PACKED_WIDTH + 1];
+static PACKING_INDEXES: [[[u8; 64]; 2]; MAX_SHIFTED_WIDTH + 1] = {
+    let mut indexes = [[[0; 64]; 2]; MAX_SHIFTED_WIDTH + 1];
     let mut width = 8;
-    while width <= MAX_PACKED_WIDTH {
+    while width <= MAX_SHIFTED_WIDTH {
         let mut position = 0;
         while position < 2 * width {
             let byte = position / 2;
@@ -70,7 +68,7 @@ pub(super) fn filter_codes(packed: PackedCodes, ranges: &[(u64, u64)]) -> Option
 
 /// `width` is at least 1, and each code fits in it.
 pub(super) fn pack_codes(output: &mut Vec<u8>, codes: &[u64], width: usize) -> bool {
-    let is_supported = width <= MAX_PACKED_WIDTH
+    let is_supported = width <= MAX_SHIFTED_WIDTH
         && has_avx512()
         && is_x86_feature_detected!("avx512vbmi")
         && is_x86_feature_detected!("bmi2");
@@ -87,11 +85,6 @@ pub(super) fn accumulate_deltas(values: &mut [[i64; 8]], sum: i64) -> bool {
         unsafe { accumulate_vectors(values, sum) };
     }
     has_avx512()
-}
-
-pub(super) fn unpack_with_avx2<L: Lane>(packed: PackedCodes) -> Option<Vec<L>> {
-    // SAFETY: the CPU has the feature.
-    (size_of::<L>() == 4 && is_x86_feature_detected!("avx2")).then(|| unsafe { unpack_narrow_codes(packed) })
 }
 
 /// Unpacks consecutive vectors. Codes past the end of the stream are arbitrary.
@@ -315,37 +308,4 @@ fn pack_vectors(output: &mut Vec<u8>, codes: &[u64], width: usize) {
         }
         output.set_len(output.len() + size);
     }
-}
-
-/// `L` has 32 bits.
-#[target_feature(enable = "avx2")]
-fn unpack_narrow_codes<L: Lane>(packed: PackedCodes) -> Vec<L> {
-    let PackedCodes { width, count, bytes } = packed;
-    let offsets =
-        _mm256_mullo_epi32(_mm256_setr_epi32(0, 1, 2, 3, 4, 5, 6, 7), _mm256_set1_epi32(width as i32));
-    let low_indexes = _mm256_srli_epi32::<5>(offsets);
-    let low_shifts = _mm256_and_si256(offsets, _mm256_set1_epi32(31));
-    let high_indexes = _mm256_add_epi32(low_indexes, _mm256_set1_epi32(1));
-    let high_shifts = _mm256_sub_epi32(_mm256_set1_epi32(32), low_shifts);
-    let code_mask = _mm256_set1_epi32(get_max_code(width) as i32);
-    let mut codes = Vec::<L>::with_capacity(count);
-    let mut unpacked_count = 0;
-    for (index, slots) in codes.spare_capacity_mut()[..count].as_chunks_mut::<8>().0.iter_mut().enumerate() {
-        let Some(words) = bytes.get(index * width..index * width + 32) else { break };
-        // SAFETY: `words` has 32 bytes, and `slots` at least as many.
-        unsafe {
-            let words = _mm256_loadu_si256(words.as_ptr().cast());
-            let low = _mm256_srlv_epi32(_mm256_permutevar8x32_epi32(words, low_indexes), low_shifts);
-            let high = _mm256_sllv_epi32(_mm256_permutevar8x32_epi32(words, high_indexes), high_shifts);
-            _mm256_storeu_si256(
-                slots.as_mut_ptr().cast(),
-                _mm256_and_si256(_mm256_or_si256(low, high), code_mask),
-            );
-        }
-        unpacked_count += 8;
-    }
-    // SAFETY: the loop initialized `unpacked_count` codes.
-    unsafe { codes.set_len(unpacked_count) };
-    codes.extend((unpacked_count..count).map(|index| L::from_code(packed.get_code(index))));
-    codes
 }
