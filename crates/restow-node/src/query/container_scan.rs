@@ -16,7 +16,7 @@ use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
 use restow_types::{ContainerKey, Error, ErrorKind, Manifest, Result, deserialize};
 
 use super::short_page::PageThread;
-use super::{MAX_LAG_WAIT, MAX_PROGRAM_COUNT, QueryService, check_limit, compile_scan, limit_page_options};
+use super::{MAX_LAG_WAIT, MAX_PROGRAM_COUNT, QueryService, check_limit, compile_plan, limit_page_options};
 use crate::process::metrics::metric;
 
 const MAX_READ_CACHE_SOURCES: usize = 8;
@@ -157,7 +157,7 @@ impl QueryService {
             self.responses.get_allowance(connection_id)?,
         );
         options.max_duration = thread.limit_duration(options.max_duration);
-        let scan = compile_scan(plan, &request.programs)?;
+        let scan = compile_plan(plan, &request.programs)?;
         let mut targets = Vec::with_capacity(versions.len());
         for (task, version) in request.tasks.iter().zip(versions) {
             if let Ok((store, manifest)) = version {

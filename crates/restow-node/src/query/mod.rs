@@ -25,7 +25,7 @@ use restow_protocol::{Caller, Router};
 use restow_sandbox::Program;
 use restow_scan::{CompiledScan, PageOptions, ScanCache, ScanPlan};
 use restow_scheduler::{JobOptions, LoadConfig, Owner, Priority, WorkerPool};
-use restow_types::{ContainerKey, Error, Manifest, Result, TableId};
+use restow_types::{ContainerKey, Error, Manifest, Result, TableId, deserialize};
 use tokio::runtime::Handle;
 
 use crate::Node;
@@ -146,7 +146,11 @@ impl QueryService {
     }
 }
 
-fn compile_scan(plan: &ScanPlan, programs: &[Bytes]) -> Result<CompiledScan> {
+fn compile_scan(plan: &[u8], programs: &[Bytes]) -> Result<CompiledScan> {
+    compile_plan(&deserialize(plan)?, programs)
+}
+
+fn compile_plan(plan: &ScanPlan, programs: &[Bytes]) -> Result<CompiledScan> {
     let programs = programs.iter().map(|binary| Program::load(binary)).collect::<Result<_>>()?;
     CompiledScan::new(plan, programs)
 }

@@ -11,13 +11,11 @@ use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPa
 use restow_protocol::page_payload::encode_batches;
 use restow_scan::{ArrayTarget, CompiledScan, PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget};
 use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
-use restow_types::{
-    ColumnId, ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, Value, deserialize,
-};
+use restow_types::{ColumnId, ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, Value};
 
 use super::response_budget::Charge;
 use super::short_page::PageThread;
-use super::{QueryService, compile_scan, limit_page_options};
+use super::{QueryService, compile_plan, compile_scan, limit_page_options};
 use crate::global_index::{PartitionCopy, run_while_ok};
 use crate::process::metrics::metric;
 
@@ -143,7 +141,7 @@ impl PartitionScan {
         );
         let compiled = match self.compiled.take() {
             Some(compiled) => compiled,
-            None => self.prepare_scan(&plan.map_or_else(|| deserialize(&self.request.plan), Ok)?)?,
+            None => self.prepare_scan(plan)?,
         };
         let compiled = &*self.compiled.insert(compiled);
         let get_visible_row_ids = |row_ids: &RowIdSet| {
@@ -205,10 +203,13 @@ impl PartitionScan {
         Ok(Some(ScannedRows { payload, statistics: self.statistics, service_time: self.service_time }))
     }
 
-    fn prepare_scan(&mut self, plan: &ScanPlan) -> Result<CompiledScan> {
+    fn prepare_scan(&mut self, plan: Option<ScanPlan>) -> Result<CompiledScan> {
         self.tails.clear();
         self.segments.clear();
-        let compiled = compile_scan(plan, &self.request.programs)?;
+        let compiled = match plan {
+            Some(plan) => compile_plan(&plan, &self.request.programs)?,
+            None => compile_scan(&self.request.plan, &self.request.programs)?,
+        };
         for (index, (copy, contents)) in self.copies.iter().enumerate() {
             let is_stored = |id: &&_| copy.store.layout.columns.iter().any(|column| column.id == **id);
             if let Some(id) = compiled.get_read_columns().iter().find(|id| !is_stored(id)) {

@@ -2,7 +2,7 @@
 //!
 //! That thread also serves consensus and appends. So such a page reads only cached chunks, has only cheap operations,
 //! and ends after [`AdmissionConfig::inline_page_duration`]; and only a lightly loaded node does this. All else
-//! goes to the fair queues. See journal/query-cost.md.
+//! goes to the fair queues. See journal/small-queries.md.
 
 use std::ops::Range;
 use std::sync::Arc;
