@@ -71,7 +71,7 @@ async fn a_stolen_verifier_does_not_authenticate() {
     for (key, is_accepted) in [(client_key, true), (verifier.stored_key, false), (verifier.server_key, false)]
     {
         let mut stream = TcpStream::connect(&server.entry.address).await.unwrap();
-        let hello = [&b"RESTOW\x00\x04"[..], &0_u32.to_le_bytes(), &1_u32.to_le_bytes(), &[0; 24]].concat();
+        let hello = [&b"RESTOW\x00\x05"[..], &0_u32.to_le_bytes(), &1_u32.to_le_bytes(), &[0; 24]].concat();
         stream.write_all(&hello).await.unwrap();
         let mut challenge = [0; 49];
         stream.read_exact(&mut challenge).await.unwrap();
