@@ -128,7 +128,8 @@ async fn start_statement(statement: &str, context: Arc<QueryContext>) -> Result<
         }
     }
     // Its future is large, and would otherwise be copied by every query.
-    stack::poll_statement(statement, &context, Box::pin(parse_and_run(statement, context.clone(), table))).await
+    stack::poll_statement(statement, &context, Box::pin(parse_and_run(statement, context.clone(), table)))
+        .await
 }
 
 async fn parse_and_run(

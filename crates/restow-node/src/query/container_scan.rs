@@ -7,7 +7,8 @@ use bytes::Bytes;
 use restow_advisor::global::FanOutPage;
 use restow_format::{BlockStore, read_thread_disk_time};
 use restow_protocol::messages::query::{
-    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse, ScanTask,
+    LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
+    ScanTask,
 };
 use restow_protocol::page_payload::{encode_batches, get_decoded_size};
 use restow_protocol::{Authenticated, Caller};
