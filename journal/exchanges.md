@@ -28,3 +28,45 @@ subplans and `Client::scan` all get exchanges from the scan driver.
 | One partition for each node, divided again by the receiver? | No: up to 2,048 partitions, joined into slices by their real sizes | It saves a second pass over all rows. A slice makes one call to each source, and has at least 32 KiB for each, so calls follow bytes. |
 | `count(DISTINCT x)` | The pairs of a group and a value are a stream of their own, partitioned by both | One scan serves all aggregates, and one group still uses all nodes. |
 | Errors | The client runs the query itself | Nodes evaluate rows that a `LIMIT` would spare, and have other memory limits. Whether a query fails must not depend on where it ran. |
+| A join that multiplies its rows | A run fails past 32 stored rows for each that it has read, and a join without keys stays in the client unless one table is small | At first a runaway cross join moved to the nodes, escaped the gateway's memory limit, and stored rows until the disk's reserve. |
+| A sort below a window, as in `LATERAL ... ORDER BY ... LIMIT` | Its keys are encoded into the order column | No rows move for it. |
+| `UNION ALL` | Each branch is a stage | A stage has one scan. It costs one more exchange, so only a grouping or a window asks for it. |
+
+## Results
+
+On 120 two-core machines and 1.09 billion rows, by `EXPLAIN ANALYZE`, one run each, before packed sorts and batch windows:
+
+| Query | Before (1.2 billion rows) | After | The client received | Exchanged |
+|---|---|---|---|---|
+| `count(DISTINCT shipment_id)` | 41 s, 9.5 GB | 4.2 s | 4.4 MB | 2.2 GB |
+| Top 10 shipments | Over 50 s | 3.1 s | 1.5 MB | 2.5 GB |
+| Each device's latest row, by `DISTINCT ON` | Over 50 s | 4.7 s | 9.4 MB | 1.0 GB |
+| Top 10 of device and hour | | 5.1 s | 0.8 MB | 3.6 GB |
+| `lag` over all rows | Over 50 s | 8.9 s: 2.2 s for the scan's stage, 6.5 s for the window's, whose median task took 4.3 s | | 14.6 GB |
+
+The aims were 3 s and, for `lag`, 15 s. Nothing was measured beside interactive queries.
+
+The same release build, with 8 million rows in one container, 6 nodes on 12 busy cores, and the better of two runs. CPU time is that of the nodes
+and the command, over DuckDB's:
+
+| Query | CPU time | Largest part of the profile |
+|---|---|---|
+| A join with 20,000 customers, as a lookup table | 4.4 times | `intern_rows`, and decoding the lookup table and the key list for each page |
+| A join on a key and a period | 4.7 | DataFusion's hash join, and an `IN` list that every row passes |
+| A self-join; an ASOF join | 2.8; 3.1 | |
+| Top 10 of shipment and hour; of device and time | 4.8; 2.0 | `intern_rows`, page faults |
+| `arg_max` of 8 million groups; of 4,000 | 5.9; 4.4 | Copying and comparing its encoded rows |
+| A percentile of each shipment | 1.2 | |
+
+With exchanges forced on, all 22 TPC-H and 99 TPC-DS queries at scale factor 0.1 equal DuckDB's answers.
+
+## Next steps
+
+1. `arg_max` with a fixed-width state in place of an encoded row. Drop a join's key filter that excludes nothing, and keep a page's compiled lookup tables.
+2. At scale: time the stages of a grouping that the scan driver moves, which `EXPLAIN ANALYZE` does not list. Its first run also opens the connections between all nodes.
+   A slow task is not run again elsewhere, and the last one took 1.5 times the median.
+3. Exchanges have no admission by work: tasks wait in order. They do not read [cached aggregates](cached-aggregates.md).
+4. A range exchange for the result's sort; `INSERT ... SELECT` without the client; joins with a table of polygons.
+
+Anything new that planning reads must go into `stages/recording.rs`. Otherwise nodes cannot repeat the plan, and the query silently runs in the client.
+`RESTOW_EXCHANGES=always` turns that into an error.

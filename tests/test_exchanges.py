@@ -135,3 +135,9 @@ def test_a_small_query_of_a_large_table_stays_in_the_client(client, large_rows):
         "SELECT lag(id) OVER (PARTITION BY key) FROM exchanged WHERE id < 1000",
     ]:
         assert "on the nodes" not in explain_query(client, query)
+
+
+def test_a_join_that_multiplies_its_rows_streams_in_the_client(exchange_client, layouts):
+    # Its 450 million rows would be stored before the first is returned.
+    query = f"SELECT a.id, b.id FROM {layouts[0]} a JOIN {layouts[0]} b ON a.id % 2 = b.id % 2"
+    assert next(iter(exchange_client.sql(query))).num_rows > 0

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
@@ -30,6 +31,10 @@ const MAX_BUFFER_BYTES: usize = 48 << 20;
 const BUFFER_SHARE_DIVISOR: usize = 8;
 /// The hash index and the spare capacity of merged groups take about as much as the groups.
 const MERGE_OVERHEAD_FACTOR: usize = 2;
+/// A run may store this many rows for each that it has read, beyond [`FREE_OUTPUT_ROWS`]. A join that multiplies its rows
+/// further would fill the disk, whereas the client streams them under the query's own limits.
+const MAX_ROW_EXPANSION: usize = 32;
+const FREE_OUTPUT_ROWS: usize = 1 << 20;
 
 enum WorkItem {
     Containers(ThreadShare),
@@ -160,8 +165,13 @@ impl Task {
                 inputs.push(stream::iter([Ok(results)]).boxed());
             }
         }
+        let input_row_count = Arc::new(AtomicUsize::new(0));
+        let count_rows = |input: BatchStream| {
+            let row_count = input_row_count.clone();
+            input.inspect_ok(move |rows| _ = row_count.fetch_add(rows.num_rows(), Ordering::Relaxed)).boxed()
+        };
         let mut batches = match &self.stage.operators {
-            None => inputs.swap_remove(0),
+            None => count_rows(inputs.swap_remove(0)),
             Some(operators) => {
                 let schemas = &operators.input_schemas[inputs.len()..];
                 let first_index = self.request.inputs.len() - schemas.len();
@@ -170,10 +180,18 @@ impl Task {
                         self.read_input(index, &slice, vec![schema.clone()]).map_ok(|(_, rows)| rows).boxed(),
                     );
                 }
-                operators.execute(inputs, &self.limits).await?
+                operators.execute(inputs.into_iter().map(count_rows).collect(), &self.limits).await?
             }
         };
+        let mut output_row_count = 0;
         while let Some(rows) = batches.try_next().await? {
+            output_row_count += rows.num_rows();
+            let input_row_count = input_row_count.load(Ordering::Relaxed);
+            if output_row_count > FREE_OUTPUT_ROWS + MAX_ROW_EXPANSION * input_row_count {
+                return Err(Error::invalid_input(format!(
+                    "a stage has made {output_row_count} rows of {input_row_count}; the limit is {MAX_ROW_EXPANSION} for each"
+                )));
+            }
             writer.add_rows(0, &rows)?;
         }
         Ok(())

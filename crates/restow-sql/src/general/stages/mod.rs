@@ -17,6 +17,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use bytes::Bytes;
 use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::ExecutionPlan;
 use futures::future::{Either, select, try_join_all};
@@ -246,6 +247,10 @@ impl DistributablePlan {
     /// Every job has ended before the client's part starts, so that no failure of a node follows the first row.
     async fn run_stages(&self, split: SplitPlan, statement: Bytes) -> Result<BatchStream> {
         let SplitPlan { stages, result_stages, remainder } = split;
+        let memory = self.query.limits.get_memory().clone();
+        let reservation =
+            MemoryConsumer::new("the recorded statement").register(&(memory.clone() as Arc<dyn MemoryPool>));
+        reservation.try_grow(statement.len()).map_err(convert_execution_error)?;
         let run_job = |last_stage: &usize| {
             let summary = Arc::<Mutex<ScanSummary>>::default();
             self.query.track_scan(self.query.allocate_scan_id(), summary.clone());
@@ -258,7 +263,6 @@ impl DistributablePlan {
         let results = try_join_all(result_stages.iter().map(run_job)).await?;
         let root = create_root(remainder, &self.query).await.map_err(Error::internal)?;
         *self.replacement.lock() = Some(Replacement { stages, root: root.clone() });
-        let memory = self.query.limits.get_memory().clone();
         execute_in_context(&root, create_task_context(memory, LeafStreams::new(results)))
     }
 

@@ -14,6 +14,8 @@ const MAX_BROADCAST_ROWS: u64 = 2 << 20;
 const SCAN_RUNS_PER_NODE: u64 = 4;
 /// A stage that reads slices runs once for about four times as many rows.
 const MAX_SLICE_BROADCAST_ROWS: u64 = 32 << 10;
+/// A join without keys tests each pair. With a larger input it is mostly a mistake, which should not occupy the nodes.
+const MAX_NESTED_LOOP_ROWS: u64 = 32 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Side {
@@ -44,10 +46,11 @@ impl Splitter {
                 }
                 false => small.table_row_count <= MAX_SLICE_BROADCAST_ROWS.min(large.table_row_count / 2),
             };
+        let max_row_count = if join.on.is_empty() { MAX_NESTED_LOOP_ROWS } else { MAX_BROADCAST_ROWS };
         let candidates = [(Side::Right, right, left), (Side::Left, left, right)].into_iter().filter(
             |(side, small, large)| {
                 can_broadcast(join, *side)
-                    && small.table_row_count <= MAX_BROADCAST_ROWS
+                    && small.table_row_count <= max_row_count
                     && (!has_keys || is_cheaper(small, large))
             },
         );
