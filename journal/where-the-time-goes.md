@@ -81,3 +81,9 @@ with the balancer's copies, nodes exchanged 330 MB/s and wrote 210 MB/s to disk.
 
 The machines mostly waited, in every phase, and each time for one serial step: the single write stream, the complete index, or the paced version
 reads. So coordination changes first, and CPU time per query second.
+
+## The question for the next run
+
+Version confirmation, the row feed, write streams and the cost of a query have all been changed. Do 120 machines now hold p99 within 100 ms beside
+appends, at what rate, and which stage limits it? What does a rack that is cut off cost? Processes on one machine cannot answer that: they share 32 cores,
+and have neither the stolen CPU time nor the round trips that set the tail.
