@@ -20,7 +20,7 @@ pub struct MachineUsage {
     pub disk_wait_seconds: f64,
     /// The time for which the host of a virtual machine ran something else.
     pub stolen_seconds: f64,
-    /// Of the interface that has sent most, so that a tunnel's bytes count once.
+    /// Of the interface that has sent most, other than loopback, so that a tunnel's bytes count once.
     pub sent_bytes: f64,
     pub disk_read_bytes: f64,
     pub disk_written_bytes: f64,
@@ -47,8 +47,10 @@ impl MachineUsage {
         let [user, nice, system, idle, disk_wait, irq, soft_irq, stolen] =
             std::array::from_fn(|index| ticks[index] / TICKS_PER_SECOND);
         let interfaces = read_text("/proc/net/dev");
-        let sent_bytes =
-            interfaces.lines().filter_map(|line| parse_numbers(line.split_once(':')?.1).get(8).copied());
+        let sent_bytes = interfaces
+            .lines()
+            .filter(|line| !line.trim_start().starts_with("lo:"))
+            .filter_map(|line| parse_numbers(line.split_once(':')?.1).get(8).copied());
         let paging = read_text("/proc/vmstat");
         let get_paged_bytes = |name: &str| {
             let kibibytes = paging.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok());
