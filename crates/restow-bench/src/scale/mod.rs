@@ -9,6 +9,7 @@ mod bare_calls;
 mod check;
 mod distribution;
 mod exchange;
+mod index_builds;
 mod load;
 mod machine;
 mod nodes;
@@ -82,7 +83,11 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
         report.bare_calls.push(calls);
     }
 
-    let ((), stress) = tokio::try_join!(generator.run_trials(&mut report), generator.run_stress().map(Ok))?;
+    let loads = async { tokio::try_join!(generator.run_trials(&mut report), generator.run_stress().map(Ok)) };
+    let ((), stress) = tokio::select! {
+        result = loads => result?,
+        never = generator.print_index_builds() => match never {},
+    };
     if generator.options.stress_delay.is_some() {
         report.stress = generator.exchange.gather("stress", &stress).await?.concat();
         report.verification.merge(generator.verify_answers("stress").await?);
