@@ -42,7 +42,8 @@ impl PartitionLoad {
         let report = self.create_report(now);
         let seconds = cpu_time.as_secs_f64() + CALL_SECONDS;
         self.recent_load = report.recent_load + seconds / RECENT_SECONDS;
-        self.sustained_load = report.sustained_load + seconds / SUSTAINED_SECONDS;
+        // A plain average would need minutes to rise in a new copy, and a pause would meanwhile remove its partition's copies.
+        self.sustained_load = (report.sustained_load + seconds / SUSTAINED_SECONDS).max(self.recent_load);
         self.query_count += 1.0;
         self.update_time = self.update_time.max(now);
         sample_example(&mut self.queries, self.query_count, random, describe_query);
@@ -61,5 +62,27 @@ impl PartitionLoad {
             idle_time,
             ..CopyReport::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_sustained_load_of_a_new_copy_outlasts_a_pause_and_then_fades() {
+        let start = Instant::now();
+        let mut load = PartitionLoad::new(start);
+        for ms in 0..10_000 {
+            load.record_query(
+                Duration::from_micros(300),
+                start + Duration::from_millis(ms),
+                &mut rand::rng(),
+                || None,
+            );
+        }
+        let report = load.create_report(start + Duration::from_secs(30));
+        assert!(report.recent_load < 0.01 && (0.4..0.5).contains(&report.sustained_load), "{report:?}");
+        assert!(load.create_report(start + Duration::from_mins(10)).sustained_load < 0.01);
     }
 }

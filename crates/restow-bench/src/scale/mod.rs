@@ -50,6 +50,8 @@ use system::ScaleSystem;
 
 /// A trial starts this long after the last generator is ready for it, by which time all know that it is.
 const START_DELAY: Duration = Duration::from_millis(400);
+/// The latency at which a warm-up has the rate of its trial.
+const WARM_UP_LATENCY: Duration = Duration::from_millis(25);
 
 struct Generator {
     options: Options,
@@ -182,6 +184,12 @@ impl Generator {
         let read_status = async || if self.is_first() { self.client.get_status().await } else { Vec::new() };
         let append_plan = AppendPlan::for_trial(options, self.harness.get_row_count());
         self.publish_plan(step, &append_plan).await?;
+        if let (Pacing::Open { rate }, Some(duration)) = (trial.pacing, options.warm_up) {
+            let pacing =
+                Pacing::Closed { concurrency: (rate * WARM_UP_LATENCY.as_secs_f64()).ceil() as usize };
+            let background = BackgroundLoad::default();
+            Trial { pacing, duration, background, ..trial.clone() }.measure(plan.only_kind).await?;
+        }
         let status_before = read_status().await;
 
         let earlier_failure_count = self.harness.get_append_failure_count();

@@ -122,6 +122,10 @@ pub struct Options {
     /// Then repeat the last trial with each kind of query alone, and no whole-table scans
     #[arg(long, help_heading = "Measurement")]
     pub kinds_alone: bool,
+    /// Directly before each open-loop trial, send about its rate in a closed loop for this long. Those answers are
+    /// checked but not timed [default: the rate starts at once, on an idle cluster]
+    #[arg(long, value_name = "DURATION", help_heading = "Measurement", value_parser = parse_duration)]
+    pub warm_up: Option<Duration>,
     /// The length of each trial
     #[arg(long, value_name = "DURATION", help_heading = "Measurement", default_value = "20s", value_parser = parse_duration)]
     #[serde(serialize_with = "serialize_duration")]
