@@ -44,3 +44,18 @@ its row ids, so the commit only sets that. Such segments stay in memory until th
 ## Late rows
 
 A query skips missing rows by the bounds of their publication, or else of their container. Deletions must never be skipped in this way.
+
+## Result
+
+| Measurement | Result |
+|---|---|
+| `restow-bench scale` on 120 two-core machines, 23 MB/s of Arrow input, two indexes | The feed sends 31 to 32 MB/s in 5,600 to 6,600 calls a second. With two replicas of each 104 KB block, that is 1.9 times the input, without merges and fetches. It was 7 times, with them. Most region partitions had one copy, and the bytes owe much to packed pages. |
+| The same: a scan's mean wait for rows | 1.1 to 1.2 ms under load, against 11 ms for a relay's fetch |
+| The same: parts that were late and fetched | 0.05% at 2,000 queries a second, and 2 to 3% under load |
+| 12 node processes on a busy machine, 300 queries a second, one append of 5 million rows; one run | The append took 5.7 s. Queries had a p50 of 7 ms throughout, and a p99 of 71 and 114 ms in its two 5 s windows, against 17 and 22 afterwards. None failed. The wait for rows had a p99 under 0.1 ms, so the rest is contention for cores. |
+
+The changes were not timed one by one, and the old release was not run beside them. Sustained ingest beyond the indexes' capacity was not measured.
+
+**The split is now the feed's bottleneck.** An append of 4,560 rows takes about 4 ms of CPU time on 6 nodes, with no function above a tenth of it. On 120 machines
+it takes 9 ms on an idle leader and 19 to 67 ms under queries, which uses up the head start and slows the append itself. I first blamed the 240 small batches, but 24 took as long.
+The next step is to split on a follower of the container, which also has the block, and to take each node's rows straight from the decoded zones, which saves two copies.

@@ -110,6 +110,26 @@ The tree first was to carry only the version's row ids. Carrying the same deltas
 needs the list anyway: for the bounds of late rows, the replicas of missed ones, and the publications of pushed ones. It costs each node of an index
 1.5 KB a container, which is 6 MB for 4,000, and a read about 600 bytes for each container that has changed.
 
+### Result
+
+`restow-bench scale` with its defaults on those 120 machines, one trial each, with this change and the row feed together, and with that day's changes to scans
+and builds. Times are means on the nodes, in ms. The old figures are of another day.
+
+| Load | Queries/s | Version | Of that, at the relay | Rows | Queue | Scan | Relay calls/s | Cores of the log's leader |
+|---|---|---|---|---|---|---|---|---|
+| Before, 600 concurrent | 12,470 | 32, with the rows | 27 | | 0.7 | 0.9 | | |
+| 2,000 a second | 2,011 | 9.3 | 6.1 | Under 0.2 | 0.2 | 0.7 | 2,366 | 0.35 |
+| 600 concurrent | 24,092 | 14.3 | 8.5 | 1.1 | 1.0 | 0.7 | 10,176 | 0.52 |
+| 2,400 concurrent | 59,521 | 18.3 | 10.6 | 1.2 | 6.9 | 0.6 | 10,299 | 0.69 |
+
+The clients' median at 2,000 a second fell from 43 to 20.6 ms, which misses the aim of 15. I had computed 8 ms for the version there, and 13 under load. A hop takes 3 to 4 ms, not 2.7.
+The version is still two thirds of a scan's time on its node. What to try next:
+
+- A node with few queries could ask the voters itself, within a share of the leader's budget. That would save about 5 ms at 2,000 a second.
+- The leader and the relays have cores to spare, so `CALL_INTERVAL` could be a third shorter.
+- A relay that also holds a hot partition answers late, since its network threads run scans. In a step to 40,000 a second, the version took 137 ms. Hot copies
+  should avoid the roots, or readers should prefer relays by their measured latency.
+
 ### What stays
 
 - **Predicted versions.** A lone client's scan still carries one voter's response, now as an ordinary input of the one quorum read. If the
