@@ -29,9 +29,9 @@ impl Fixture {
         *next_id = end.get();
     }
 
-    /// Returns once the four nodes have been sent their parts.
+    /// Returns once the block has been split. The part for a node that has missed a ping is dropped.
     async fn stage_rows(&self, ids: Range<i64>, append_id: &str) -> Upload {
-        let push_counts = self.count_requests("index.push_rows").await;
+        let push_count = self.sum_requests("index.push_rows").await;
         let snapshot = self.get_snapshot().await;
         let mut writer = BlockStreamWriter::new(
             StoredColumn::list_from_schema(&snapshot.schema),
@@ -41,14 +41,8 @@ impl Fixture {
         let mut upload = self.client.open_append(&snapshot, append_id, "").await.unwrap();
         upload.write_block(writer.flush_blocks().unwrap().remove(0), Vec::new()).await.unwrap();
         wait_until("the block is staged", async || upload.get_bytes_written() > 0).await;
-        wait_until("each node has been sent its part", async || {
-            self.count_requests("index.push_rows")
-                .await
-                .iter()
-                .zip(&push_counts)
-                .all(|(now, before)| now > before)
-        })
-        .await;
+        wait_until("a part has arrived", async || self.sum_requests("index.push_rows").await > push_count)
+            .await;
         upload
     }
 }
