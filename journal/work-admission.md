@@ -21,6 +21,20 @@ Four nodes of a debug build on a busy machine, 20 containers, 0.55 CPU seconds a
 | Version | Closed loop | Answered at 5 times that rate |
 |---|---|---|
 | Reject past two thirds of the timeout, after whole first pages | 4.5 a second | 2.0 a second. Three of four admitted queries timed out, and the first pages of rejected ones ran ahead of them. |
+| Past half, with a short first page for 5 s after a rejection (the current one) | 8.0 a second | 2.4 a second. Four of five admitted queries timed out. At 0.7 times, all 35 were answered. |
+
+The aim was 90% of the closed loop's rate. The machine's load differed between the rows, so only their ratios compare.
+
+## Next steps
+
+These causes come from reading, and none has been confirmed.
+
+- Rejections named about 33 competitors where the rule allows 20. Of many noisy estimates, the lowest are admitted. Average the load over nodes and time, and the cost over a
+  statement's runs.
+- One page from a node with an idle thread admits a scan. Replicas are chosen without regard to the long queue, and one of three nodes was often idle. Use the majority.
+- A new query overtakes admitted ones of its client, and its first pages those of all clients.
+- A slow program's scan is divided before it has 256 rows, and each empty stripe then counts as a finished share of the rows.
+  `experiments/work-admission-test.patch` has a test of that case, which fails. The tests have only the rule itself, and no cluster in overload.
 
 ## Limits
 
