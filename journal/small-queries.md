@@ -13,6 +13,25 @@ with AVX2 but no AVX-512, which ran nothing else. No answer of any run was wrong
 At `f1f3d9e` a region query of 3,000 rows cost 1,041 µs against an estimated floor of 80, and a lookup 669 against 35. No stage had over a fifth.
 The mix's mean result was 77 KB, and on 120 machines bare calls reach 79,600 a second with 80 KB, but 125,000 with 28 KB.
 
+## Outcome
+
+`f1f3d9e` and these changes alternated, three times each. The new side also has the new version confirmation, the row feed and striped segments.
+The 3-node runs searched for the highest rate, two at a time, while other jobs used the machine's other 16 cores.
+
+| | `f1f3d9e` | With the changes | Ratio of medians | Target |
+|---|---|---|---|---|
+| The mix's mean result, KB | 77 | 27.6 | 0.36 | 30 KB: met |
+| 12 nodes, 600 concurrent: queries/s | 15,455; 19,162; 18,566 | 21,015; 20,398; 21,338 | 1.13 | |
+| Node CPU ms per query there | 1.38; 1.20; 1.24 | 1.18; 1.23; 1.18 | 0.95 | 0.4: missed |
+| At 10,000 queries/s | 1.71; 1.67; 1.57 | 1.54; 1.60; 1.61 | 0.96 | |
+| 3 nodes: queries/s at p99 ≤ 100 ms | 7,552; 6,671; 6,763 | 6,777; 6,762; 7,108 | 1.00 | 2: missed |
+| Their queries alone: node CPU µs | 487; 501; 510 | 529; 557; 548 | 1.09 | |
+| Client CPU µs | 173; 185; 179 | 203; 203; 190 | 1.13 | |
+
+Before the confirmation, the feed and the stripes were merged, the 12 nodes took 0.78 of `f1f3d9e`'s CPU time (next section). So those three together
+give back most of that gain. It was not traced to one of them: there are now 0.5 version reads for each query, and cache entries end at stripes.
+The ratio to DuckDB from Python was not measured; its one run was stopped after 5 minutes, before its first figure.
+
 ## Each change's own gain
 
 One binary switched the changes off by environment variables. Each row adds one to the row above.
@@ -56,7 +75,7 @@ The mix's mean result is 27.5 KB: 44,000 bytes for a region query, 2,330 for a l
 A float travels as `round(value * 10^digits)` and is decoded by a division. Unlike ALP's products, that rounds as a parser does, so there is one
 number to find and nearly no patch. A frame starts from the previous frame's step, which spares it a greatest common divisor.
 
-On loopback without TLS, packing is a tie with the copies that it saves; the gain is on a network. A payload no longer bounds its decoded size,
+On loopback without TLS, packing is a tie with the copies that it saves on 12 nodes, and cost 5% on 3; the gain is on a network. A payload no longer bounds its decoded size,
 so each batch states that, and memory limits use it.
 
 Wrong guess: I wrote only an AVX-512 kernel, because the development machine has that. On the benchmark's machine, scalar packing took 2.2% of all
@@ -81,7 +100,9 @@ operations, ends after 1 ms, and runs only while no page waits.
 | 70% of a core, for these pages alone | Rejected: a quarter fewer queries on 3 nodes. While a worker scans, no thread polls the sockets, so version reads and the connection's other requests wait. |
 | **The same, but short pages of the pools use it up too** | Chosen. A tenth less CPU time at 830 queries a second and node, and a tie at saturation beside appends. Queries alone on 3 saturated nodes still lose 3 to 9%. |
 
-A node of the full-size job gets about 500 queries a second, which is the side that gains.
+A node of the full-size job gets about 500 queries a second, which is the side that gains. On 120 machines, an early build of this change let five hot
+nodes saturate their network threads in a step of load, so that version replies and pings waited. The budget still does not count TLS and the
+writes of responses, which those threads also do. If that recurs, lower `inline_time_percent`; scans of containers gain the least, and could go first.
 
 ## Heartbeats
 
@@ -100,6 +121,16 @@ bounded by its tokens, which do not include its lists. Found by reading, and not
 |---|---|
 | `ts::DATE`, `date_trunc` or `date_bin`, compared with a constant | A range of `ts`, if its zone is UTC or absent. Another zone's clock can go back across midnight, so its days are not always ranges. `extract` is not converted. |
 | An `OR` whose alternatives all limit one column | Also a test of that column against the union, which chooses and earns an index. Two distant boxes thus ask the partitions of four. |
+
+60 million rows on 12 node processes and 8 cores, one query at a time from Python, in one run:
+
+| Query | Node CPU ms | Its nearest good case |
+|---|---|---|
+| One day by `ts::DATE`; 3,300 to 4,300 at `f1f3d9e` | 54 | 66 for a range |
+| One hour by `date_trunc` | 13.5 | 12.6 for a range |
+| An `OR` of two regions | 5.1 | 2.0 for one |
+| An `OR` of three keys with periods | 2.3 | 1.4 for one key |
+| 1,000 keys, with the segments' key filters | 40, and 1,500 rows scanned for each key | 1.2 and 6,200 rows for one key |
 
 ## What remains
 
