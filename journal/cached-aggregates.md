@@ -22,6 +22,11 @@ about 200 refreshes was answered.
 | Which blocks? | At least 16,384 scanned rows, and at most half a byte of groups for each | Selective queries would pay for an aggregator of each block and never recur. Many groups cost as much to merge as to compute. |
 | Which replica? | One by a hash of the container, for an unselective aggregate of at least 16 containers | The least loaded one would have to be warmed three times. Narrow scans still choose by load. |
 
+## Result
+
+A grouping of 8 million rows in one container took 0.14 CPU seconds at first and 0.05 from its third run, of which 0.02 is the command's start (release build, 6 nodes).
+The aim of 5% for a refresh has not been measured on a large table. `rows_scanned` includes the rows of cached blocks.
+
 ## Limits
 
 A block that is ordered by another column than time spans the bounds of a moving range, and is scanned. Exchanges do not read the cache.

@@ -46,23 +46,29 @@ On 120 two-core machines and 1.09 billion rows, by `EXPLAIN ANALYZE`, one run ea
 
 The aims were 3 s and, for `lag`, 15 s. Nothing was measured beside interactive queries.
 
-The same release build, with 8 million rows in one container, 6 nodes on 12 busy cores, and the better of two runs. CPU time is that of the nodes
-and the command, over DuckDB's:
+Twenty analytical queries on one busy machine: a release build, 8 million rows in one container, 6 nodes on 12 cores, the better of two runs. CPU time is that of the
+nodes and the command. All answers equal DuckDB's. The geometric mean is 2.4 times its wall time and 2.0 times its CPU time; the aim was 1.0.
 
-| Query | CPU time | Largest part of the profile |
+| Query | CPU time over DuckDB's | Largest part of the profile |
 |---|---|---|
-| A join with 20,000 customers, as a lookup table | 4.4 times | `intern_rows`, and decoding the lookup table and the key list for each page |
-| A join on a key and a period | 4.7 | DataFusion's hash join, and an `IN` list that every row passes |
-| A self-join; an ASOF join | 2.8; 3.1 | |
-| Top 10 of shipment and hour; of device and time | 4.8; 2.0 | `intern_rows`, page faults |
-| `arg_max` of 8 million groups; of 4,000 | 5.9; 4.4 | Copying and comparing its encoded rows |
-| A percentile of each shipment | 1.2 | |
+| Deduplication by `row_number()`, with 8 million partitions | 9.8 | Not profiled |
+| A moving average; `lag` and running sums | 4.5; 1.2 to 1.5 | Not profiled |
+| A join on a key and a period | 6.1 | DataFusion's hash join, and an `IN` list that every row passes |
+| A join with 20,000 customers, as a lookup table; with three tables | 4.4; 5.0 | `intern_rows`, and decoding the lookup table and the key list for each page |
+| `arg_max` of 8 million groups; of 4,000 | 5.6; 4.8 | Copying and comparing its encoded rows |
+| Top 10 of shipment and hour; of device and time | 4.3; 1.9 | `intern_rows`, page faults |
+| Distinct counts: 8 million values; by day | 3.9; 0.8 | |
+| A self-join; an ASOF join | 2.8; 2.7 | |
+| Percentiles | 1.3 to 1.5 | |
+| `DISTINCT ON`; ASOF and `LATERAL` with a selective side | 0.4; 0.2 | |
+
+On those rows, a polygon of 4,000 vertices takes 0.35 CPU seconds, and one of 8 takes 0.22.
 
 With exchanges forced on, all 22 TPC-H and 99 TPC-DS queries at scale factor 0.1 equal DuckDB's answers.
 
 ## Next steps
 
-1. `arg_max` with a fixed-width state in place of an encoded row. Drop a join's key filter that excludes nothing, and keep a page's compiled lookup tables.
+1. Profile the two slow windows. `arg_max` with a fixed-width state in place of an encoded row. Drop a join's key filter that excludes nothing, and keep a page's compiled lookup tables.
 2. At scale: time the stages of a grouping that the scan driver moves, which `EXPLAIN ANALYZE` does not list. Its first run also opens the connections between all nodes.
    A slow task is not run again elsewhere, and the last one took 1.5 times the median.
 3. Exchanges have no admission by work: tasks wait in order. They do not read [cached aggregates](cached-aggregates.md).
