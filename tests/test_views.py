@@ -173,3 +173,9 @@ def test_the_nodes_plan_a_query_of_a_view(client, exchange_client, layouts, tabl
     query = f"SELECT id, lag(id) OVER (PARTITION BY label ORDER BY id) FROM {table_name} ORDER BY id"
     assert fetch_rows(exchange_client, query) == fetch_rows(client, query)
     assert "on the nodes" in str(fetch_rows(exchange_client, f"EXPLAIN ANALYZE {query}"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the inner column's spelling is used")
+def test_a_column_list_can_change_the_letter_case_of_a_name(client, table):
+    client.sql(f"CREATE VIEW {table}_a (N, Label) AS SELECT * FROM {table}")
+    assert client.sql(f"SELECT * FROM {table}_a").to_arrow().column_names == ["N", "Label"]
