@@ -164,6 +164,8 @@ def test_every_interface_reads_a_view_that_postgresql_has_created(cluster, clien
 def test_a_view_survives_a_restart(tmp_path):
     with start_cluster(tmp_path) as cluster:
         cluster.run_command("sql", "CREATE VIEW answer AS SELECT 42 AS n")
+    # `start_cluster` would take the earlier file as the sign that the nodes serve.
+    cluster.cluster_file.unlink()
     with start_cluster(tmp_path) as cluster:
         assert cluster.fetch_column("SELECT n FROM answer") == [42]
 
