@@ -4,10 +4,11 @@
 //! leader. An upload ends with that leader's term; the client then uploads again under the same commit id.
 //! Only the token that opened an upload can use it, so its purpose is authorized once, when it opens.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use restow_types::container::{CommitId, CommitReceipt, CommitSummary, SourceRange};
-use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, TableVersion, UploadId};
+use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, NodeId, TableVersion, UploadId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Access, Channel, Request, Right};
@@ -351,7 +352,8 @@ pub struct CheckVoter {
 impl Request for CheckVoter {
     const METHOD: &'static str = "container.check_voter";
     const IS_READ_ONLY: bool = true;
-    type Response = ();
+    /// The sets of which a commit needs a majority, as far as the replica knows.
+    type Response = Vec<BTreeSet<NodeId>>;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Node

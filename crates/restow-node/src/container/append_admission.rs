@@ -24,7 +24,7 @@ use super::leadership::Leadership;
 /// An upload is expected to commit within this time. A slower one holds back no other.
 const EXPECTED_UPLOAD_TIME: Duration = Duration::from_secs(2);
 static WINDOW_BYTES: LazyLock<u64> = LazyLock::new(|| (8 << 20) * get_core_count() as u64);
-/// Enough for small appends to share syncs and publications.
+/// Of the appends that have rows to send. Enough for small ones to share syncs and publications.
 const MAX_ADMITTED_COUNT: u64 = 512;
 /// After this long the client opens again, which also finds a new leader.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(3);
@@ -148,7 +148,7 @@ impl Leadership {
         let recent_appends = uploads.iter_appends(now).take_while(|it| it.age < EXPECTED_UPLOAD_TIME);
         for append in recent_appends.filter(|it| !it.is_stalled) {
             let size = append.min_size.unwrap_or(guessed_size);
-            count += 1;
+            count += u64::from(append.min_size.is_some() || append.staged_size.byte_count > 0);
             total.row_count =
                 total.row_count.saturating_add(size.row_count.max(append.staged_size.row_count));
             total.byte_count =

@@ -1,6 +1,6 @@
 //! What a replica does while its disk is full or failing: a leader hands over, and a follower frees garbage.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -160,14 +160,22 @@ pub(super) async fn handle_check_disk(service: Arc<ContainerService>, request: C
     service.get_replica(request.key)?.check_disk(WriteKind::Append, request.byte_count)
 }
 
-pub(super) async fn handle_check_voter(service: Arc<ContainerService>, request: CheckVoter) -> Result<()> {
+pub(super) async fn handle_check_voter(
+    service: Arc<ContainerService>,
+    request: CheckVoter,
+) -> Result<Vec<BTreeSet<NodeId>>> {
     let disk = &service.shared.node.disk;
     disk.check_stall()?;
     let Ok(replica) = service.get_replica(request.key) else {
-        return disk.check_write(WriteKind::Append, 0).and_then(|()| disk.check_descriptors());
+        return disk
+            .check_write(WriteKind::Append, 0)
+            .and_then(|()| disk.check_descriptors())
+            .map(|()| Vec::new());
     };
     replica.check_disk(WriteKind::Append, 0)?;
-    replica.group.get_status().non_voting_reason.map_or(Ok(()), |reason| Err(Error::unavailable(reason)))
+    let status = replica.group.get_status();
+    status.non_voting_reason.map_or(Ok(()), |reason| Err(Error::unavailable(reason)))?;
+    Ok(status.membership.get_voter_sets().cloned().collect())
 }
 
 pub(super) async fn handle_find_garbage(

@@ -2,11 +2,11 @@
 //!
 //! Safety never depends on the probes: a needless seal only leaves a small container.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::future::{BoxFuture, Shared, WeakShared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -71,14 +71,31 @@ impl TableLogService {
         Ok(true)
     }
 
+    /// During a move, the voters differ from `replicas`, and a commit can need a majority of two sets.
     async fn has_usable_majority(&self, key: ContainerKey, replicas: &[NodeId]) -> bool {
-        let wait_for_replica = async |node: &NodeId| {
-            while self.node.pool.call(*node, &CheckVoter { key }).await.is_err() {
-                sleep(PROBE_INTERVAL).await;
+        let placed_voters = BTreeSet::from_iter(replicas.iter().copied());
+        let Some(mut voter_sets) = self.probe_majority(key, &placed_voters).await else { return false };
+        voter_sets.remove(&placed_voters);
+        join_all(voter_sets.iter().map(|voters| self.probe_majority(key, voters)))
+            .await
+            .iter()
+            .all(Option::is_some)
+    }
+
+    /// Returns the voter sets that a usable majority of `voters` reports, or `None` if there is no such majority.
+    async fn probe_majority(
+        &self,
+        key: ContainerKey,
+        voters: &BTreeSet<NodeId>,
+    ) -> Option<BTreeSet<BTreeSet<NodeId>>> {
+        let wait_for_voter = async |node: &NodeId| loop {
+            match self.node.pool.call(*node, &CheckVoter { key }).await {
+                Ok(voter_sets) => return voter_sets,
+                Err(_) => sleep(PROBE_INTERVAL).await,
             }
         };
-        let majority_count = replicas.len() / 2 + 1;
-        let usable_replicas = replicas.iter().map(wait_for_replica).collect::<FuturesUnordered<_>>();
-        timeout(FAILURE_PERIOD, usable_replicas.take(majority_count).count()).await.is_ok()
+        let reports = voters.iter().map(wait_for_voter).collect::<FuturesUnordered<_>>();
+        let reports = timeout(FAILURE_PERIOD, reports.take(voters.len() / 2 + 1).concat()).await.ok()?;
+        Some(BTreeSet::from_iter(reports))
     }
 }
