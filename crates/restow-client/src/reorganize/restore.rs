@@ -124,7 +124,8 @@ impl Client {
             definitions.extend(full_containers.map(|it| it.definition));
         }
         let offsets = RestoreStep::SetSourceOffsets(backup.source_offsets.clone());
-        for step in [RestoreStep::AddContainers(definitions), offsets] {
+        let offsets = Some(offsets).filter(|_| !backup.source_offsets.is_empty());
+        for step in [RestoreStep::AddContainers(definitions)].into_iter().chain(offsets) {
             handle.call_leader(&RestoreTable { table, step }, self.get_call_deadline()).await?;
         }
         let snapshot = self.wait_for_placement(table).await?;
