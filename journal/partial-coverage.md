@@ -64,8 +64,31 @@ The budget is unchanged for now, and `--max-index-share 1` has about the effect 
 | The balancer wrote 37 to 41 MB/s in a steady state | A copy needs an excess load that has summed to its cost. Those 6 nodes then wrote 1.9 MB/s at 150 queries and 3 appends a second. |
 | 900 varied lookups took a node of 256 MiB to 560 | The search cloned each index option's list of queries for each order, and listed all pairs of options at once. It now shares and iterates, and the node stays within its limit. |
 
+## At full size
+
+One run on 120 machines with a billion rows, of a release build with the sliced builds:
+
+- The two indexes were created after 6 and 19 s, and both were complete at 53 s. The longest append meanwhile took 3.5 s.
+- 332 of the 345 region partitions had one copy, since the budget was full. Every day was read, so the index gave up none.
+- A step to 30,000 queries a second overloaded the hot partitions, which had lost copies in a pause. The balancer now removes second copies
+  first. Only its simulation has tested that.
+- While a rack was cut off for 30 s at 10,000 queries a second, about 550 queries failed, and no lost region partition was rebuilt in that time.
+
+## Cliffs
+
+Workloads that used to get no index, on 6 nodes and 20 million rows, which is less than when they were found:
+
+| Cliff | Result |
+|---|---|
+| Lookups of all columns | A wider index served within 15 s. `SELECT *` then scanned 7,800 rows, from 14 million. |
+| Regions, 3% of them continents | The region index appeared, and a region query scanned 26,000 rows. |
+| A region's rows of a week | 2.9 MB, so one reply. Only a cluster test, of 51 MB, reads a result in parts. |
+| Seven more query shapes | Not solved. After 120 s two had an index, and five scanned 4 to 22 million rows. The machine's load average was over 200, so the nodes were overloaded throughout, and 6% of the last such queries failed. |
+
 ## Not done
 
+- An index does not give up days that are read in order to have two copies of the rest.
+- The queries of a partition whose only copy is suspected go to the containers, even if it is merely overloaded.
 - Space goes to the classes of one review in the order of their savings, but no index is evicted for a better one. That needs each index's savings,
   which nodes do not measure.
 - Lookups that wait for a first build do not share a pass over the containers.

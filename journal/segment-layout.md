@@ -43,3 +43,5 @@ queries must not pay for.
 
 `RWF_NOWAIT` tells a read of the page cache from one of the disk without another system call, so cached workloads are never paced, and the wait for
 a core is mostly not taken for the disk's. It needs a zeroed buffer, which the read before did not. Writes are not paced.
+
+Only unit tests cover the pacing. Its effect on a throttled disk has not been measured.
