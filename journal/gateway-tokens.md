@@ -18,13 +18,13 @@ running statements.
 
 ## Result
 
-600 connections offered 300 queries a second to a development build, with 3 million rows on 6 nodes. Other work saturated the machine, so
-only the comparison counts.
+600 connections offered 300 queries a second to a development build, with 3 million rows on 6 nodes. Other work saturated the machine in both runs,
+and more in the first, so the latencies say little. No query failed.
 
 | Tokens | Median latency | The gateway's CPU time a query | Requests to nodes a query |
 |---|---|---|---|
-| 40 | 1.6 s | 4.1 ms | 6.3 |
-| 600 | 1.3 s | 3.6 ms | 4.8 |
+| 40 | 1,580 and 63 ms | 4.1 and 2.8 ms | 6.3 and 7.7 |
+| 600 | 1,266 and 87 ms | 3.6 and 2.7 ms | 4.8 and 7.9 |
 
 ## Limits
 
