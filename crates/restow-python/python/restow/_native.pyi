@@ -7,7 +7,7 @@ import pyarrow as pa
 from restow._input import FilePath, TextOptions
 from restow.errors import RestowError
 
-__all__ = ["VERSION", "Commit", "Connection", "InputSample", "Query", "QueryReader", "SampleHashes"]
+__all__ = ["VERSION", "Commit", "Connection", "InputSample", "MessageBatch", "Query", "QueryReader", "SampleHashes"]
 
 VERSION: str
 

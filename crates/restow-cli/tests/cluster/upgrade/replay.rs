@@ -75,7 +75,7 @@ fn logs_of_format_2_replay_to_their_checkpoints() {
 fn logs_of_format_3_replay_to_their_checkpoints() {
     let expected_variants = [
         vec![1, 3, 4, 6, 8, 9, 10, 12, 13, 14],
-        vec![1, 2, 3, 6, 7, 12, 14, 16, 17, 19, 20, 21],
+        vec![1, 2, 3, 6, 7, 9, 12, 14, 16, 17, 19, 20, 21],
         vec![0, 1, 2, 4, 5, 7, 10, 14],
     ];
     assert_logs_replay(&Fixture::extract(3), expected_variants);
