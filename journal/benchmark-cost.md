@@ -27,14 +27,19 @@ A test compares all five kinds with a row-by-row evaluation, with missing, route
 
 One generator's 750,000 answers took 103 core-seconds on a machine that was overloaded by other jobs, half of them for the positions. Computing
 the positions and reading the grid in separate loops without branches made that 93. Skipping whole stretches of a route by their bounds would
-save perhaps another 30, and was not built.
+save little, by count: a stretch of 8 rows costs 2.5 rows to bound, late and repeated rows must still be found one by one, and stretches that cross a
+change of status cannot be skipped. It was not built.
+
+On the 24 generators, the check of a trial took **13 to 17 s** for up to half a million answers and 20 s for 4.2 million, and 24 to 27 s when hosts took a quarter of their CPU time.
+The slowest generator sets that time, and the positions are most of it. So the goal of 15 s is missed. The next step would be to share the positions' work:
+each generator tests a 24th of the devices, and publishes the runs of rows that it selected.
 
 ## The load
 
 The generators took turns at one write stream, because an append that met a seal was uploaded again. They now send 96 plain appends at once, each
 the size of a container, and rely on the table to open as many streams as it needs. A batch waits while twice that many earlier ones are
 missing, which keeps the rows within about two days of their arrival order. Fixing the number of streams by hand would have been a hint, and would
-have lasted into the trials.
+have lasted into the trials. A billion rows loaded in **28 s** and in 46 s, in two runs. The gain is that of the write streams; the loader only stopped preventing it.
 
 ## The report
 

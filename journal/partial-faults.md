@@ -186,3 +186,28 @@ time so far, up to 1 s. A node that misses a ping is always hedged.
 
 Except for calls to leaders, a process hedges at most 50 late calls a second, after a burst of 64.
 A scan of a global index is neither hedged nor followed by a ping before three times the recent mean of such reads, or 1.2 s.
+
+## A lost rack at full size
+
+On 120 machines with 600 clients, a rack of 12 that was cut off caused 8,000 `node.probe_peer` calls a second. Each process searched for a forwarder to each
+dead node again after every failed connection, and only its limit of 3 searches at a time bounded that: 13 calls a second, from each of 720 processes.
+
+| Option | Verdict |
+|---|---|
+| Back off each node's search | Still grows with processes times dead nodes. |
+| The directory announces dead nodes | Rejected without building: a client would depend on the directory to find a cut link. |
+| **One search per dead node, then one request for all of them, with backoff to 8 s** | Chosen. A node that the answer lists as reachable gets a search again. |
+
+The same fault then averaged 530 calls a second over its trial, which is about the one search of 3 calls per process and dead node. A suspected node that no call
+needs is also reconnected after an eighth of its outage, up to 1 s, and not every 50 ms. That was not measured by itself.
+
+Still wrong: nodes took 628 detours in that cluster's 10 minutes, 404 of them before any link was cut, and nearly all of those to five saturated nodes. The likely
+cause is that a connection to such a node times out while the asked node's ping succeeds. Requiring that no open connection has had a response was not tried.
+
+Three assumptions about the client's machine also failed:
+
+| Case | Cause | Fix |
+|---|---|---|
+| Each name lookup takes 2.5 s | It counted toward the connection's 2 s. | The lookup precedes the timeout, and its result is kept until a connection cannot be opened. |
+| A tunnel reads 50 KB/s | Linux wakes a writer only when a third of its buffer is free, so the node saw a stall of 10 s. | `TCP_NOTSENT_LOWAT` of 128 KiB |
+| More nodes than the soft limit on open files | Only nodes and gateways raised it. | Clients do too. |

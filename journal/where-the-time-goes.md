@@ -82,8 +82,38 @@ with the balancer's copies, nodes exchanged 330 MB/s and wrote 210 MB/s to disk.
 The machines mostly waited, in every phase, and each time for one serial step: the single write stream, the complete index, or the paced version
 reads. So coordination changes first, and CPU time per query second.
 
-## The question for the next run
+## After write streams, sliced builds and the new version reads
 
-Version confirmation, the row feed, write streams and the cost of a query have all been changed. Do 120 machines now hold p99 within 100 ms beside
-appends, at what rate, and which stage limits it? What does a rack that is cut off cost? Processes on one machine cannot answer that: they share 32 cores,
-and have neither the stolen CPU time nor the round trips that set the tail.
+**The question.** Version confirmation, the row feed, write streams, index builds and the cost of a query had all been changed. Do 120 machines now
+hold p99 within 100 ms beside appends, at what rate, and which stage limits it? What does a rack that is cut off cost? Processes on one machine cannot
+answer that: they share 32 cores, and have neither the stolen CPU time nor the round trips that set the tail.
+
+The build was c3132266 with the version reads of 005342a2 and a first form of scans on the network thread. No answer of 6.5 million was wrong. The
+machines were better than in the first run: hosts took 4 to 6% of the servers' time, and **220,000** bare calls of 28 KB passed a second
+(1,512 concurrent; p50 5.9 ms, p99 25 ms; servers 30% busy). So part of each gain below is the machines'.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | **28 s**, 35 million rows/s | 11 s, for 64 GB at the bare calls' 6.0 GB/s | Generators: 26.5; 27.4; 28.3 s | Nodes 12%, tunnel and kernel 18%, disk wait 2%, stolen 4%, idle 64% | The last generator had 10% of its time stolen. All waited for the 96 appends in flight: a block took 108 ms to verify and replicate. |
+| First index builds, beside 600 concurrent queries | Created after 6 and 19 s, serving after **53 s**. Until then 1,022 queries failed, and appends took up to 3.5 s. | 5 s, for the builds' 1,200 core-seconds before the second copies | Copies built: 41; 45; 53 s | In the first 30 s: scans without the index 35%, builds 16%, network threads 10%, tunnel and kernel 22%, stolen 13%, idle 4% | Not traced. The generators paused from 30 to 36 s, to check answers. |
+| 2,400 concurrent queries, after 15 s | **65,000 to 80,000 queries/s** in each 5 s | 220,000 | A query: p50 28 ms, p99 77 to 185 ms | Network threads with their scans 13%, scan threads 13%, tunnel and kernel 21%, stolen 5%, idle 45% | Waiting for the version, 18 ms of a scan's 27 on its node, and for a core, 7 ms. The scan took 0.56 ms. |
+| Checking a trial | 13 to 17 s; 20 s for 4.2 million answers | | Not recorded | | Every generator computes the position of every row. |
+
+**An open loop collapsed at every rate from 30,000 a second**, although the closed loop reached twice that: 6,600 of 30,000 were answered, 9,300 of
+40,000, and 9,300 of 60,000. Each of those trials began after about 15 idle seconds.
+
+1. The busiest region takes about 12% of all queries, and its partition had 27 copies at the peak. The space budget was full, so 332 of the 345 region
+   partitions had one copy.
+2. A copy's sustained load started at zero and had a time constant of 2 minutes. So the balancer took new copies for unused, and 15 idle seconds cut
+   one hot partition from over 30 copies to 15, and another from 14 to 7.
+3. The returning load saturated the remaining copies' nodes. They missed pings, so clients sent region queries to the containers, where each costs 70
+   times the rows: those scans took up to 28% of all cores. Saturated nodes could not supply new copies either, and other nodes took 628 detours to
+   them although no link was cut.
+
+The sustained load now rises with the recent one, and only falls slowly. The third step is unchanged.
+
+| Past the main job | Result | Before |
+|---|---|---|
+| A rack of 12 cut off for 30 s, at 10,000 queries/s | The longest append took 1.0 s. `node.probe_peer` averaged 530 calls a second. 545 queries failed, and p99 stayed at 2 to 6 s until the cut healed: the rack held the only copy of a tenth of the region partitions, and no replacement served in time. | 23 s; 8,000; 2,635 |
+| `count(DISTINCT shipment_id)` of 1.09 billion rows | 4.3 s; the client received 4.4 MB | 41 s; 9.5 GB |
+| The top 10 shipments; each device's latest row; the top 10 of device and hour; `lag` over the table | 3.3; 4.8; 5.2; 8.9 s | Each over 50 s |
