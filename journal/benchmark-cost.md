@@ -30,7 +30,8 @@ the positions and reading the grid in separate loops without branches made that 
 save little, by count: a stretch of 8 rows costs 2.5 rows to bound, late and repeated rows must still be found one by one, and stretches that cross a
 change of status cannot be skipped. It was not built.
 
-On the 24 generators, the check of a trial took **13 to 17 s** for up to half a million answers and 20 s for 4.2 million, and 24 to 27 s when hosts took a quarter of their CPU time.
+On the 24 generators, the check of a trial took **13 to 17 s** for up to half a million answers and 20 s for 4.2 million, and 24 to 27 s for 2.2 million when hosts took a quarter of their CPU time.
+Twenty generators checked the 17.9 million answers of 5 minutes at 60,000 a second in **30 s**.
 The slowest generator sets that time, and the positions are most of it. So the goal of 15 s is missed. The next step would be to share the positions' work:
 each generator tests a 24th of the devices, and publishes the runs of rows that it selected.
 

@@ -95,7 +95,7 @@ machines were better than in the first run: hosts took 4 to 6% of the servers' t
 | Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
 |---|---|---|---|---|---|
 | Loading | **28 s**, 35 million rows/s | 11 s, for 64 GB at the bare calls' 6.0 GB/s | Generators: 26.5; 27.4; 28.3 s | Nodes 12%, tunnel and kernel 18%, disk wait 2%, stolen 4%, idle 64% | The last generator had 10% of its time stolen. All waited for the 96 appends in flight: a block took 108 ms to verify and replicate. |
-| First index builds, beside 600 concurrent queries | Created after 6 and 19 s, serving after **53 s**. Until then 1,022 queries failed, and appends took up to 3.5 s. | 5 s, for the builds' 1,200 core-seconds before the second copies | Copies built: 41; 45; 53 s | In the first 30 s: scans without the index 35%, builds 16%, network threads 10%, tunnel and kernel 22%, stolen 13%, idle 4% | Not traced. The generators paused from 30 to 36 s, to check answers. |
+| First index builds, beside 600 concurrent queries | Created after 6 and 19 s, serving after **53 s**. Until then 1,022 queries failed, and appends took up to 3.5 s. | At least 5 s, for the builds' 1,100 core-seconds in the first 30 s | Copies built: 41; 45; 53 s | In the first 30 s: scans without the index 35%, builds 16%, network threads 10%, tunnel and kernel 22%, stolen 13%, idle 4% | Not traced. The generators paused from 30 to 36 s, to check answers. |
 | 2,400 concurrent queries, after 15 s | **65,000 to 80,000 queries/s** in each 5 s | 220,000 | A query: p50 28 ms, p99 77 to 185 ms | Network threads with their scans 13%, scan threads 13%, tunnel and kernel 21%, stolen 5%, idle 45% | Waiting for the version, 18 ms of a scan's 27 on its node, and for a core, 7 ms. The scan took 0.56 ms. |
 | Checking a trial | 13 to 17 s; 20 s for 4.2 million answers | | Not recorded | | Every generator computes the position of every row. |
 
@@ -117,3 +117,55 @@ The sustained load now rises with the recent one, and only falls slowly. The thi
 | A rack of 12 cut off for 30 s, at 10,000 queries/s | The longest append took 1.0 s. `node.probe_peer` averaged 530 calls a second. 545 queries failed, and p99 stayed at 2 to 6 s until the cut healed: the rack held the only copy of a tenth of the region partitions, and no replacement served in time. | 23 s; 8,000; 2,635 |
 | `count(DISTINCT shipment_id)` of 1.09 billion rows | 4.3 s; the client received 4.4 MB | 41 s; 9.5 GB |
 | The top 10 shipments; each device's latest row; the top 10 of device and hour; `lag` over the table | 3.3; 4.8; 5.2; 8.9 s | Each over 50 s |
+
+## With hot copies kept through a pause
+
+**The question.** Does an open loop now hold 60,000 queries a second for 5 minutes, and does a step of load still collapse it?
+
+The build was 5de0c0d0 with the scans on the network thread, the batched calls to the table log, and the two changes that keep copies through a pause and a
+trough. It lacked the later disk read scheduler, and the rule that sheds second copies first. No answer of 26.8 million was wrong.
+
+These machines were worse than the previous ones: hosts took 10 to 17% of the servers' time, and over half of one server's in most trials. No server was left out. Bare calls of 28 KB
+reached **172,600** a second (p50 6.1 ms, p99 42 ms). Four generators that had lost 40 to 60% of their time were left out after two trials, and the other 20 ran all 600 clients.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | **46 s** | 13 s, for 64 GB at the bare calls' 4.8 GB/s | Generators: 37; 41; 46 s | Nodes 8%, tunnel and kernel 13%, disk wait 2%, stolen 11%, idle 66% | A slower machine: 31% of its time was stolen, against 8% of all generators'. All waited for the 96 appends in flight. |
+| First index builds, beside 1,500 concurrent queries | Created after 6 and 14 s, serving after **67 s**. Until then 5,326 queries failed, and appends took up to 10 s. | 9 s, for the builds' 2,100 core-seconds | Copies built: 55 to 58; 58 to 61; 67 s | Scans without the index 20%, builds 16%, network threads 12%, tunnel and kernel 29%, stolen 15%, idle 7% | Three copies, which is one node's share, were 6 s behind. Nodes received 153,000 requests for pages a second, and scanned 36,000. |
+| 60,000 queries/s offered for 5 minutes, after a warm-up | **58,346 answered a second**; 64,684 failed | 172,600 | A query: p50 35 ms, p99 174 ms | Network threads with their scans 13%, scan threads 11%, tunnel and kernel 18%, disk wait 0.3%, stolen 14%, **idle 43%** | One generator fell behind after 130 s, had all the failures, and stopped sending at 180 s. The other 19 had p99s of 114 to 168 ms, waiting for the version. |
+| Checking that trial | 30 s for 17.9 million answers | Goal: 15 s | Not recorded | | [Positions](benchmark-cost.md) |
+
+In the first 130 s, all 60,000 a second were answered, and the p99 of a 5 s window was 86 to 166 ms. A partition scan stayed 27 ms on its node:
+
+| Stage, mean ms | 2,000/s | 30,000/s | 60,000/s | f1f3d9e at 12,470/s |
+|---|---|---|---|---|
+| Confirming the version | 18.8 | 18.0 | **23.5** | 32, with the rows |
+| Within that, on the relay | 12.1 | 9.7 | 13.9 | 27, with the call |
+| Waiting for new rows | Not printed | 1.0 | 0.5 | |
+| Waiting for a core | Not printed | 1.0 | 2.5 | 0.7 |
+| Scanning | 0.6 | 0.5 | 0.5 | 0.9 |
+
+| Load | Answered/s | p50; p99, ms | Failed | Append p50; p99, ms | Node CPU per query, ms |
+|---|---|---|---|---|---|
+| Appends and table scans alone | | | | 57; 257 | |
+| 2,000/s | 2,001 | 26; 81 | 0 | 62; 333 | 8.2 |
+| 30,000/s | 29,831 | 26; 103 | 0 | 62; 750 | 1.5 |
+| 40,000/s at once, from idle, with cold clients | 39,926 | 32; 673, and 91 to 99 after the first 5 s | 0 | 94; 1,515 | 1.3 |
+| 60,000/s for 5 minutes | 58,346 | 35; 174 | 0.4% | 100; 2,467, and 200 to 1,400 outside the generator's stall | 1.1 |
+| 60,000/s for 30 s, on all 24 generators, two of them starved | 58,089 | 41; 8,855, and 159 to 238 on the other 22 | 0.9% | 165; 21,757 | 1.3 |
+| The same, with a hedge after 40 ms instead of 80 | 55,688 | 38; timeout, and 235 to 387 on the other 22 | 1.0% | 99; 20,389 | 1.3 |
+| 1,500 concurrent, from cold clients | 37,460 | 35; 123 | 0 | 93; 604 | 1.4 |
+
+The mean result was 26.4 KB. The step to 40,000 a second had answered 9,300 in the previous run, so the two changes to the balancer together ended that collapse; neither was run
+alone. The earlier hedge was a wrong guess, and was not kept. A possible reason is that the version, not the copy's node, is what most late scans wait for.
+
+### What stands in the way
+
+1. **The version wait is seven eighths of a scan's time on its node, while 43% of the cores are idle.** It is as long at 2,000 queries a second as at 30,000, and was 9 ms on the previous
+   run's quieter hosts. So it follows stolen time on a chain of three machines (node, relay, voter), not load. Choosing relays and voters by measured latency, or removing a hop, comes next.
+2. **Copies of hot partitions compete with second copies** for a budget that cannot hold two copies of both indexes. A lost rack therefore still sends region queries to the containers, and so does a saturated single copy.
+3. **A client process that falls behind does not recover by itself.** While a generator was behind, the nodes saw up to 5,000 `directory.find_table` calls a second, against about 50. That was not traced.
+4. **Appends wait for their split into partitions**, which takes 11 ms alone and 16 to 24 ms beside queries.
+5. **Scans without the index take more CPU time than the first build**, and nodes receive four requests for each page that they scan meanwhile.
+
+Not run: 1,000 machines or processes, a slow node, a rack at 70% of the peak, a higher append rate, and 100,000 queries a second.
