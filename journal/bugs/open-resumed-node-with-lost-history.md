@@ -11,7 +11,4 @@ clients until it has met a peer, and one that resumes does not. Containers are s
 
 **A fix would need** a read view to name the table's latest incarnation, as it names the lineage, and a partition to reject another one.
 
-**A second failure.** In one run with seed 3, a node did not report its quarantine within 120 s. The logs were not kept, and six further runs with
-that seed did not repeat it. The cause is unknown.
-
 **Test.** None is deterministic, since the request must win a race with the node's first handshake.

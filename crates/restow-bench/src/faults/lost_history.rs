@@ -41,7 +41,6 @@ impl Injector<'_> {
             self.cluster.get_direct_cluster_file()?,
             ClientOptions::without_organizing(),
         );
-        let client = client.with_timeout(REQUEST_TIMEOUT);
         for _ in 0..=restart_count {
             self.cluster.processes.kill_all_nodes();
             nodes.iter().try_for_each(|node| self.cluster.processes.spawn_node(*node))?;
@@ -73,7 +72,10 @@ impl Injector<'_> {
             let batch = FIRST_LOST_BATCH + self.load.allocate_id();
             let options = AppendOptions::with_id(batch.to_string());
             let create_rows = || futures::stream::iter([generate_batch(batch, LOST_BATCH_ROW_COUNT)]);
-            retry_until_recovery(|| client.append(&self.load.table, create_rows(), &options)).await?;
+            let append_batch = async || {
+                client.with_timeout(REQUEST_TIMEOUT).append(&self.load.table, create_rows(), &options).await
+            };
+            retry_until_recovery(append_batch).await?;
         }
         Ok(())
     }
@@ -94,9 +96,9 @@ impl Injector<'_> {
     /// The node must report the quarantine. It is then deleted, as by an operator.
     async fn wait_for_quarantine(&self, node: usize) -> Result<()> {
         let id = self.cluster.processes.get_nodes()[node].id;
-        let client = self.operator.client.with_timeout(Duration::from_secs(2));
         let directory = self.cluster.processes.get_data_directory(node).join("quarantine");
         let check_status = async || {
+            let client = self.operator.client.with_timeout(Duration::from_secs(2));
             let report = client.get_status().await.into_iter().find(|report| report.node.id == id);
             let problems = report.and_then(|report| report.status.ok()).map(|status| status.history_problems);
             let is_reported =

@@ -47,12 +47,12 @@ async fn one_of_five_nodes_may_restart_while_two_are_down() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn most_of_five_nodes_may_restart_together_while_one_is_down() {
-    let (mut cluster, client) = start_with_table(5, None).await;
+    let (mut cluster, _) = start_with_table(5, None).await;
     let has_heartbeat = |index| cluster.get_data_directory(index).join("raft/heartbeat").exists();
     wait_until("every disk has a heartbeat", async || (0..5).all(has_heartbeat)).await;
     cluster.kill_all_nodes();
     (0..4).for_each(|index| cluster.spawn_node(index).unwrap());
-    append_values(&client, 100..110).await.unwrap();
+    assert_append_succeeds(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
