@@ -244,3 +244,9 @@ def test_the_extreme_of_a_shrinking_frame_is_sorted_with_its_nulls(cluster, tabl
     assert cluster.fetch_column(f"{query} LIMIT 1") == [None]
     distinct_query = query.replace("SELECT", "SELECT DISTINCT")
     assert cluster.fetch_column(f"{distinct_query} LIMIT 1") == [None]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DataFusion's operator rejects float keys")
+def test_an_asof_join_accepts_a_float_key(cluster):
+    join = "stock a ASOF JOIN stock b MATCH_CONDITION (a.id >= b.id) ON a.share = b.share"
+    assert cluster.fetch_column(f"SELECT count(b.id) FROM {join}") == [3]
