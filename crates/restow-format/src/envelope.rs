@@ -26,6 +26,7 @@ pub enum BlockKind {
     QuadTree = 2,
     SecondaryIndex = 3,
     CoveringIndex = 4,
+    Deletions = 5,
 }
 
 /// A checksummed byte range of a block.
@@ -79,6 +80,18 @@ impl EncodedBlock {
     }
 }
 
+/// Returns the footer of a whole, untrusted block that must have no sections.
+pub(crate) fn get_footer(bytes: &[u8], expected_kind: BlockKind) -> Result<&[u8]> {
+    let (kind, footer) = parse_trailer(bytes).map_err(Error::invalid_input)?;
+    if kind != expected_kind || footer.start > 0 {
+        return Err(Error::invalid_input(format!(
+            "the block has kind {kind:?} and {} bytes of sections, expected {expected_kind:?} and none",
+            footer.start
+        )));
+    }
+    Ok(&bytes[footer])
+}
+
 /// Returns the kind, and the range of the footer in `bytes`, which is a suffix of a block.
 fn parse_trailer(bytes: &[u8]) -> Result<(BlockKind, Range<usize>), String> {
     let Some((body, trailer)) =
@@ -94,10 +107,16 @@ fn parse_trailer(bytes: &[u8]) -> Result<(BlockKind, Range<usize>), String> {
              same Restow release on every client and node"
         ));
     }
-    let kind = [BlockKind::Data, BlockKind::QuadTree, BlockKind::SecondaryIndex, BlockKind::CoveringIndex]
-        .into_iter()
-        .find(|kind| *kind as u8 == trailer[6])
-        .ok_or_else(|| format!("the block has the unknown kind {}", trailer[6]))?;
+    let kind = [
+        BlockKind::Data,
+        BlockKind::QuadTree,
+        BlockKind::SecondaryIndex,
+        BlockKind::CoveringIndex,
+        BlockKind::Deletions,
+    ]
+    .into_iter()
+    .find(|kind| *kind as u8 == trailer[6])
+    .ok_or_else(|| format!("the block has the unknown kind {}", trailer[6]))?;
     let footer_start = (body.len().checked_sub(footer_length))
         .ok_or_else(|| format!("the footer length {footer_length} exceeds the block"))?;
     Ok((kind, footer_start..body.len()))

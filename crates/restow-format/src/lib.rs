@@ -7,6 +7,7 @@ mod cache;
 mod chunk_cache;
 mod container_file;
 mod data_block;
+mod deletions;
 mod encoding;
 mod envelope;
 pub mod forgery;
@@ -22,6 +23,9 @@ pub use container_file::{
     read_thread_disk_time,
 };
 pub use data_block::*;
+pub use deletions::{
+    DeletedRows, RowIdBitmap, decode_deletion_block, encode_deletion_blocks, list_last_row_ids,
+};
 pub use encoding::{
     Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,
     convert_to_strings, read_wire_array, write_signed, write_unsigned, write_wire_array,

@@ -44,6 +44,7 @@ pub struct AppendPurpose {
     pub key_hash: u32,
     /// What the client has encoded so far, if anything. It only guides admission.
     pub min_size: Option<AppendSize>,
+    /// For a change, [`CommitAppend::change`] replaces its offsets.
     pub source: Option<SourceRange>,
 }
 
@@ -60,6 +61,10 @@ pub enum UploadPurpose {
 }
 
 impl UploadPurpose {
+    pub fn is_change(&self) -> bool {
+        self.get_source().is_some_and(SourceRange::is_change)
+    }
+
     pub fn get_source(&self) -> Option<&SourceRange> {
         match self {
             Self::Append(append) => append.source.as_ref(),
@@ -96,6 +101,7 @@ impl Request for OpenUpload {
 
     fn get_required_access(&self) -> Access<'_> {
         match self.purpose {
+            _ if self.purpose.is_change() => Access::Table(self.key.table, Right::Editor),
             UploadPurpose::Append { .. } => Access::Table(self.key.table, Right::Appender),
             UploadPurpose::Reorganization { .. } => Access::Table(self.key.table, Right::Organizer),
         }
@@ -194,6 +200,16 @@ pub struct CommitAppend {
     pub name_version: TableVersion,
     /// Tells a retry from a reuse of the id, in place of the digest of the rows.
     pub statement_digest: Option<u128>,
+    /// Present exactly if the upload is a change.
+    pub change: Option<ChangeCommit>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChangeCommit {
+    /// The number of changes that the table had before this one read it. It fails with `Conflict` if there are more now.
+    pub change_count: u64,
+    /// For the receipt: the rows inserted, updated or deleted.
+    pub row_count: u64,
 }
 
 impl Request for CommitAppend {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use restow_types::table::ContainerEntry;
+use restow_types::table::{ContainerEntry, DeletionView};
 use restow_types::{
     BlockId, ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, Lineage, Manifest, NodeId,
     PageOptions, Result, ScanCursor, ScanStatistics, Stripe, TableId, TableVersion, VoterLog,
@@ -54,6 +54,7 @@ pub struct ScanTask {
     pub cursor: ScanCursor,
     /// Hides the rows appended after an earlier table version.
     pub row_count_limit: Option<u64>,
+    pub deletions: Option<DeletionView>,
 }
 
 /// Scans until a limit of `options` is reached. The response's payload is from `page_payload`.

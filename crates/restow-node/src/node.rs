@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use restow_consensus::{Consensus, ConsensusError, GroupHandle, NonVotingReason};
-use restow_protocol::{Authenticator, ClusterConfig, ConnectionPool, HandlerError, Request, TableHandle};
+use restow_protocol::{
+    Authenticator, ClusterConfig, ConnectionPool, DeletionCache, HandlerError, Request, TableHandle,
+};
 use restow_types::{Error, NodeId, Result, TableId};
 
 use crate::global_index::GlobalIndexService;
@@ -42,6 +44,7 @@ pub struct Node {
     /// The tables of which this node holds a replica of the log or of a container.
     pub(crate) tables: RwLock<HashMap<TableId, Arc<TableHandle>>>,
     pub(crate) versions: TableVersions,
+    pub(crate) deletions: DeletionCache,
     /// Set before the node serves its first request.
     pub(crate) global_indexes: OnceLock<Arc<GlobalIndexService>>,
 }

@@ -6,6 +6,7 @@
 
 mod checksummed_file;
 mod cluster_file;
+mod deletion_cache;
 mod discovery;
 mod failover;
 mod leader;
@@ -25,6 +26,7 @@ pub use checksummed_file::{read_checksummed_file, write_checksummed_file};
 pub use cluster_file::{
     ClusterConfig, ClusterFile, NodeEntry, get_next_node_id, read_json_file, write_private_json_file,
 };
+pub use deletion_cache::DeletionCache;
 pub use failover::{
     Attempt, Backoff, FailoverPolicy, Hedge, NodeLoad, NodeLoads, NodeOrder, ReplicaFailures, RetryState,
 };

@@ -12,9 +12,11 @@ use parking_lot::Mutex;
 use restow_format::{BlockSource, BlockStore};
 use restow_types::{
     BlockDescriptor, BlockId, ContainerKey, ContainerVersion, ContentHash, Error, Manifest, NodeId, Result,
+    deserialize,
 };
 use tokio::runtime::Handle;
 
+use crate::messages::change::ReadDeletions;
 use crate::messages::container::ReportCorruption;
 use crate::messages::query::{ManifestReference, ReadBlockRanges, ReadManifest};
 use crate::{Attempt, ConnectionPool, FailoverPolicy, Hedge, Request};
@@ -162,6 +164,28 @@ impl RemoteBlockStore {
         let RemoteContainer { key, version, .. } = *self.0;
         let manifest = ManifestReference { container: key.container, version, hash };
         Ok(self.0.call_replicas(&ReadManifest { table: key.table, manifest }, &[]).await?.0.0)
+    }
+
+    /// Returns the deletion blocks from `first_version` on, in order, each with the version that added it.
+    pub async fn read_deletions(
+        &self,
+        hash: ContentHash,
+        first_version: ContainerVersion,
+    ) -> Result<Vec<(ContainerVersion, Bytes)>> {
+        let RemoteContainer { key, version, .. } = *self.0;
+        let manifest = ManifestReference { container: key.container, version, hash: Some(hash) };
+        let mut blocks: Vec<(ContainerVersion, Bytes)> = Vec::new();
+        loop {
+            let first_version = blocks.last().map_or(first_version, |(version, _)| *version);
+            let skipped_count =
+                blocks.iter().rev().take_while(|(version, _)| *version == first_version).count();
+            let request = ReadDeletions { table: key.table, manifest, first_version, skipped_count };
+            let ((is_last, payload), _) = self.0.call_replicas(&request, &[]).await?;
+            blocks.extend(deserialize::<Vec<_>>(&payload)?);
+            if is_last {
+                return Ok(blocks);
+            }
+        }
     }
 
     pub fn get_received_bytes(&self) -> u64 {

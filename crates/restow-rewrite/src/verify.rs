@@ -119,6 +119,7 @@ impl IndexChecker<'_> {
         let Self { schema, hasher, thread_count } = *self;
         match root.get_kind()? {
             BlockKind::Data => return Err(Error::invalid_input("a data block cannot have covered_blocks")),
+            BlockKind::Deletions => return Err(Error::invalid_input("a reorganization cannot delete rows")),
             BlockKind::QuadTree if part_count > 0 => {
                 return Err(Error::invalid_input("a quad-tree block has no parts"));
             }

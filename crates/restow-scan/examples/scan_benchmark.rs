@@ -119,7 +119,8 @@ impl Container {
         }
         let cache = ScanCache::new(Arc::new(BlockCache::new(1 << 30)));
         let options = PageOptions { max_duration: Duration::MAX, ..PageOptions::default() };
-        let target = ScanTarget::new(ContainerId(0), &self.manifest, &self.store);
+        let target =
+            ScanTarget::new(ContainerId(0), &self.manifest, &self.store, restow_scan::DeletedRows::NONE);
         let mut medians = Vec::new();
         let mut statistics = ScanStatistics::default();
         for round in 0..5 {

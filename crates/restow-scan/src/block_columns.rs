@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DictionaryChunk};
+use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DeletedRows, DictionaryChunk};
 use restow_types::{Column, ColumnId, ColumnType, Error, Result};
 use smallvec::SmallVec;
 
@@ -177,10 +177,27 @@ impl<'a> BlockColumns<'a> {
         Ok(rows)
     }
 
+    pub fn deselect_rows(&self, deleted_rows: &DeletedRows, zone: &mut Zone) -> Result<()> {
+        match self.find_first_consecutive_id(zone) {
+            Some(row_id) => {
+                zone.retain_rows(deleted_rows.mark_live_range(row_id as u64, zone.positions.len()))
+            }
+            None => {
+                _ = zone.retain_selected_rows(&deleted_rows.mark_live_rows(&self.decode_row_ids(zone)?), 0)
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the `_row_id` of the first row of `zone`, if the block stores no ids.
+    fn find_first_consecutive_id(&self, zone: &Zone) -> Option<i64> {
+        (self.get_reader().is_some() && self.find_reader(ROW_ID_SLOT).is_none())
+            .then_some(self.row_id_base + zone.positions.start as i64)
+    }
+
     /// Returns the `_row_id` of each selected row.
     pub fn decode_row_ids(&self, zone: &Zone) -> Result<Vec<i64>> {
-        if self.get_reader().is_some() && self.find_reader(ROW_ID_SLOT).is_none() {
-            let first_row_id = self.row_id_base + zone.positions.start as i64;
+        if let Some(first_row_id) = self.find_first_consecutive_id(zone) {
             return Ok(zone.map_selected_rows(|row| first_row_id + row as i64));
         }
         let mut offsets = ColumnBuilder::new(&ColumnType::Int64);

@@ -6,12 +6,12 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use restow_format::Bitmask;
+use restow_format::{Bitmask, DeletedRows};
 use restow_types::{ContentHash, Result};
 
 use crate::CompiledScan;
 use crate::block_columns::BlockColumns;
-use crate::columns::Slot;
+use crate::columns::{ROW_ID_SLOT, Slot};
 use crate::expression::evaluate::Evaluator;
 use crate::filter_cache::{EmptyZones, FilterCache, MIN_CACHED_ZONE_COUNT};
 use crate::index_lookup::IndexedRows;
@@ -30,6 +30,8 @@ const MAX_SPECULATIVE_ZONES: usize = 16;
 pub(crate) struct BlockScan<'a> {
     pub scan: &'a CompiledScan,
     pub predicates: Vec<&'a Predicate>,
+    /// `None` if the block has none of them.
+    deleted_rows: Option<&'a DeletedRows>,
     /// With the hash of the block.
     filter_cache: Option<(&'a FilterCache, ContentHash)>,
     indexed_rows: Option<&'a IndexedRows>,
@@ -41,9 +43,10 @@ impl<'a> BlockScan<'a> {
         scan: &'a CompiledScan,
         columns: BlockColumns<'a>,
         predicates: Vec<&'a Predicate>,
+        deleted_rows: Option<&'a DeletedRows>,
         filter_cache: Option<(&'a FilterCache, ContentHash)>,
     ) -> Self {
-        Self { scan, predicates, filter_cache, indexed_rows: None, columns }
+        Self { scan, predicates, deleted_rows, filter_cache, indexed_rows: None, columns }
     }
 
     /// The index already skips the zones that the filter cache would.
@@ -204,8 +207,10 @@ impl<'a> BlockScan<'a> {
         if !self.scan.residual.is_empty() {
             end = self.apply_residual(&mut zones, page)?.unwrap_or(end);
         }
-        // A top-k bound or a row count limit may have rejected rows that the filter itself matches.
-        let is_filter_alone = bound.is_none() && self.predicates.len() == self.scan.predicates.len();
+        // A top-k bound, a row count limit or a deletion may have rejected rows that the filter itself matches.
+        let is_filter_alone = bound.is_none()
+            && self.deleted_rows.is_none()
+            && self.predicates.len() == self.scan.predicates.len();
         if let Some(empty_zones) = empty_zones.filter(|_| is_filter_alone) {
             let mut matching = zones.iter().map(|zone| zone.index).peekable();
             let is_empty = |zone: &&usize| matching.next_if_eq(*zone).is_none();
@@ -224,9 +229,15 @@ impl<'a> BlockScan<'a> {
         Ok(end)
     }
 
-    /// Removes the zones in which no row remains.
+    /// Deselects the deleted rows too, so no residual conjunct sees them. Removes the zones in which no row remains.
     pub fn apply_predicates(&mut self, zones: &mut Vec<Zone>) -> Result<()> {
-        (0..self.predicates.len()).try_for_each(|index| self.apply_predicate(self.predicates[index], zones))
+        (0..self.predicates.len())
+            .try_for_each(|index| self.apply_predicate(self.predicates[index], zones))?;
+        let Some(deleted_rows) = self.deleted_rows else { return Ok(()) };
+        self.load_chunks(&[ROW_ID_SLOT], zones)?;
+        zones.iter_mut().try_for_each(|zone| self.columns.deselect_rows(deleted_rows, zone))?;
+        zones.retain(|zone| zone.get_selected_count() > 0);
+        Ok(())
     }
 
     fn apply_predicate(&mut self, predicate: &Predicate, zones: &mut Vec<Zone>) -> Result<()> {

@@ -56,6 +56,7 @@ pub use plan::{
     Aggregate, AggregateFunction, GroupLimit, MAX_TOP_K_ROWS, ScanOutput, ScanPlan, SortField, SortKey, TopK,
 };
 pub use region::{EARTH_RADIUS_M, MAX_VERTEX_COUNT, Point, PreparedRegion, Region};
+pub use restow_format::DeletedRows;
 pub use restow_types::{PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
 pub use spill::{SpillBudget, SpillFile};
 pub use summary::ScanSummary;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use restow_format::BlockStore;
+use restow_format::{BlockStore, DeletedRows};
 use restow_types::{
     Column, ColumnId, ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe, Value,
 };
@@ -15,6 +15,8 @@ pub struct ScanTarget<'a> {
     pub container: ContainerId,
     pub manifest: &'a Arc<Manifest>,
     pub store: &'a dyn BlockStore,
+    /// Those of the table version.
+    pub deleted_rows: &'a DeletedRows,
     pub stripe: Stripe,
     pub cursor: ScanCursor,
     /// Reads only the rows that the container had when it held this many, for an old table version.
@@ -27,11 +29,17 @@ pub struct ScanTarget<'a> {
 
 impl<'a> ScanTarget<'a> {
     /// Returns the target for the start of a whole container.
-    pub fn new(container: ContainerId, manifest: &'a Arc<Manifest>, store: &'a dyn BlockStore) -> Self {
+    pub fn new(
+        container: ContainerId,
+        manifest: &'a Arc<Manifest>,
+        store: &'a dyn BlockStore,
+        deleted_rows: &'a DeletedRows,
+    ) -> Self {
         Self {
             container,
             manifest,
             store,
+            deleted_rows,
             stripe: Stripe::WHOLE,
             cursor: ScanCursor::default(),
             row_count_limit: None,
@@ -54,7 +62,8 @@ pub struct ArrayTarget<'a> {
     /// Each is 1 to [`restow_format::MAX_ZONE_ROWS`] rows of a batch.
     pub zones: &'a [(&'a RecordBatch, Range<usize>)],
     pub cursor: ScanCursor,
-    /// `None` reads every row.
+    pub deleted_rows: &'a DeletedRows,
+    /// `None` reads every row that is not deleted.
     pub visible_row_ids: Option<&'a RowIdSet>,
 }
 

@@ -3,9 +3,9 @@
 use std::ops::Bound::Included;
 use std::time::{Duration, Instant};
 
-use restow_format::ValueSet;
+use restow_format::{DeletedRows, ValueSet};
 use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
-use restow_types::{ColumnId, ColumnType, ContainerId, Error, Result, RowIdSet, Value};
+use restow_types::{ColumnId, ColumnType, ContainerId, Error, MAX_CONTAINER_ROWS, Result, RowIdSet, Value};
 
 use crate::access_path::{AccessPath, Step, plan_container};
 use crate::block_columns::BlockColumns;
@@ -179,8 +179,14 @@ impl CompiledScan {
         predicates.extend(&row_limit);
         page.finish_setup(self);
         page.row_index = page.row_index.map(|_| target.cursor.row_index.unwrap_or(0));
-        let block_scan =
-            BlockScan::new(self, BlockColumns::for_arrays(target, &self.columns)?, predicates, None);
+        let deleted_rows = Some(target.deleted_rows).filter(|rows| rows.may_overlap(0..u64::MAX));
+        let block_scan = BlockScan::new(
+            self,
+            BlockColumns::for_arrays(target, &self.columns)?,
+            predicates,
+            deleted_rows,
+            None,
+        );
         let position = block_scan.scan_zones(target.cursor.zone_index as usize, page)?;
         Ok(position.map(|it| ScanCursor { step_index: 0, zone_index: it as u32, row_index: page.row_index }))
     }
@@ -274,6 +280,15 @@ struct StepScan<'a> {
 }
 
 impl StepScan<'_> {
+    /// Returns `None` only if the block of `step` has no deleted row.
+    fn find_deleted_rows(&self, step: &Step) -> Option<&DeletedRows> {
+        let data = self.target.manifest.blocks[step.position].as_data();
+        let offsets = data.map_or(0..MAX_CONTAINER_ROWS, |data| data.row_offsets.clone());
+        let first_row_id = self.target.container.get_first_row_id() as u64;
+        let row_ids = first_row_id + offsets.start..first_row_id + offsets.end;
+        Some(self.target.deleted_rows).filter(|rows| rows.may_overlap(row_ids))
+    }
+
     /// Returns `None` unless the groups of the whole step can be cached.
     fn create_group_key(&self, step: &Step, page: &PageState) -> Option<GroupKey> {
         let aggregation = self.scan.reusable_aggregation.as_ref()?;
@@ -284,6 +299,7 @@ impl StepScan<'_> {
             && self.row_limit.is_none()
             && !self.needs_only_statistics
             && !matches!(step.path, AccessPath::Covering { .. } | AccessPath::Lookup(_))
+            && self.find_deleted_rows(step).is_none()
             && aggregation.includes_all_rows(&data.statistics);
         let row_id_base = self.target.container.get_first_row_id() + data.row_offset_base as i64;
         is_cacheable.then_some((aggregation.hash, block.fingerprint.hash, row_id_base))
@@ -334,10 +350,12 @@ impl StepScan<'_> {
         let first_row_id = target.container.get_first_row_id();
         let mut predicates: Vec<_> = scan.predicates.iter().chain(self.row_limit).collect();
         let bound = page.output.get_bound_predicate();
+        let deleted_rows = self.find_deleted_rows(step);
         if let AccessPath::Covering { reader, source_test } = &step.path {
             predicates.extend(source_test);
             let columns = BlockColumns::new(reader, &scan.columns, first_row_id);
-            return BlockScan::new(scan, columns, predicates, None).scan_zones(zone_position, page);
+            return BlockScan::new(scan, columns, predicates, deleted_rows, None)
+                .scan_zones(zone_position, page);
         }
         let data = block
             .as_data()
@@ -350,7 +368,7 @@ impl StepScan<'_> {
         if !may_match {
             return Ok(None);
         }
-        if self.needs_only_statistics && is_block_start {
+        if self.needs_only_statistics && is_block_start && deleted_rows.is_none() {
             page.statistics.rows_scanned += data.statistics.row_count;
             page.statistics.rows_matched += data.statistics.row_count;
             return page.output.add_statistics(&scan.columns, &data.statistics).map(|()| None);
@@ -360,7 +378,7 @@ impl StepScan<'_> {
         let filter_cache =
             page.options.use_filter_cache.then_some((&self.cache.filters, block.fingerprint.hash));
         let columns = BlockColumns::new(reader, &scan.columns, row_id_base);
-        let mut block_scan = BlockScan::new(scan, columns, predicates, filter_cache);
+        let mut block_scan = BlockScan::new(scan, columns, predicates, deleted_rows, filter_cache);
         if let AccessPath::Lookup(rows) = &step.path {
             block_scan.restrict_to_rows(rows);
         }

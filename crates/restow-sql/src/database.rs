@@ -142,7 +142,7 @@ pub trait TableReader: Send + Sync {
         TableOptions::default()
     }
 
-    /// Returns the row count of each container, in `_row_id` order.
+    /// Returns the row count of each container, in `_row_id` order. It includes deleted rows, so it answers no query.
     fn iter_row_counts(&self) -> Box<dyn Iterator<Item = (ContainerId, u64)> + '_>;
 
     /// Returns what [`Database::run_exchange`] needs to read this version, or `None` if it cannot.

@@ -11,7 +11,7 @@ use restow_format::{
 };
 use restow_sandbox::Program;
 use restow_scan::{
-    CompiledScan, PageOptions, ResultMerger, ScanCache, ScanCursor, ScanPlan, ScanTarget, Stripe,
+    CompiledScan, DeletedRows, PageOptions, ResultMerger, ScanCache, ScanCursor, ScanPlan, ScanTarget, Stripe,
 };
 use restow_types::{
     BlockContent, BlockDescriptor, BlockId, ContainerId, Manifest, Result, TableSchema, TableVersion,
@@ -71,7 +71,11 @@ impl MemoryScan {
     fn read_batches(&mut self) -> Result<Option<Vec<RecordBatch>>> {
         let Some(cursor) = self.cursor else { return self.merger.take_batches() };
         let Contents { manifest, store, cache, .. } = &*self.table;
-        let target = ScanTarget::new(CONTAINER, manifest, store).with_range(Stripe::WHOLE, cursor, None);
+        let target = ScanTarget::new(CONTAINER, manifest, store, DeletedRows::NONE).with_range(
+            Stripe::WHOLE,
+            cursor,
+            None,
+        );
         let options = PageOptions { use_filter_cache: false, ..PageOptions::default() };
         let page = self.compiled.scan_page(&[target], cache, &options)?;
         self.cursor = page.cursors[0];

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use crate::table::CHANGE_SOURCE;
 use crate::{BlockId, ContainerId, ContainerVersion, ContentHash, Error, UploadId};
 
 pub const MAX_SOURCE_NAME_BYTES: usize = 320;
@@ -62,7 +63,7 @@ pub struct CommitAnnotation {
 pub struct CommitReceipt {
     pub container: ContainerId,
     pub version: ContainerVersion,
-    /// The rows appended or rewritten.
+    /// The rows appended, changed or rewritten.
     pub row_count: u64,
     pub byte_count: u64,
 }
@@ -117,6 +118,15 @@ pub struct SourceRange {
 }
 
 impl SourceRange {
+    /// Returns the range of the change that follows `change_count` others.
+    pub fn for_change(change_count: u64) -> Self {
+        Self { source: CHANGE_SOURCE.to_owned(), offsets: change_count..change_count.saturating_add(1) }
+    }
+
+    pub fn is_change(&self) -> bool {
+        self.source == CHANGE_SOURCE
+    }
+
     pub fn validate(&self) -> crate::Result<()> {
         let Self { source, offsets: Range { start, end } } = self;
         if !(1..=MAX_SOURCE_NAME_BYTES).contains(&source.len()) {
@@ -199,6 +209,9 @@ impl From<Rejection> for Error {
                 Self::invalid_input("this id was already committed with different contents; use a new id")
             }
             Rejection::Invalid(message) => Self::invalid_input(message),
+            Rejection::OffsetMismatch { range, .. } if range.is_change() => Self::conflict(
+                "conflict: another statement has changed the table's rows since this one read them; run it again",
+            ),
             Rejection::OffsetMismatch { range, stored_end } => Self::conflict(format!(
                 "conflict: the offsets start at {}, but the table has source {:?} up to {stored_end}; continue from \
                  there",

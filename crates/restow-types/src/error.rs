@@ -54,6 +54,8 @@ pub enum ErrorCode {
     },
     /// A user, a timeout or a disconnection has stopped the statement.
     Cancelled,
+    /// The node cannot list the deleted rows of a version, since a container has expired or the table is dropped.
+    DeletionsExpired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, thiserror::Error)]

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::table::DeletionView;
 use crate::{Lineage, RowIdSet, TableVersion};
 
 /// The visible rows of one table version. Replies with equal views may be combined into one answer (invariant I12).
@@ -10,6 +11,7 @@ pub struct ReadView {
     /// The history in which `version` and `row_ids` have their meaning.
     pub lineage: Lineage,
     pub version: TableVersion,
-    /// Within a lineage, a published row never changes, so these ids determine the rows.
+    /// Within a lineage, a published row never changes, so these ids and `deletions` determine the rows.
     pub row_ids: RowIdSet,
+    pub deletions: Option<DeletionView>,
 }

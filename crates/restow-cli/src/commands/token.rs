@@ -45,7 +45,7 @@ struct CommonArguments {
 struct CreateArguments {
     /// The name that history, fair queues and quotas use
     user: String,
-    /// reader, appender, organizer, writer or admin, on TABLE or else on all tables; repeatable [default: organizer]
+    /// reader, appender, organizer, writer, editor or admin, on TABLE or else on all tables; repeatable [default: organizer]
     #[arg(long = "grant", value_name = "RIGHT[:TABLE]", value_parser = parse_grant)]
     grants: Vec<Grant>,
     /// Allow reading metrics; without --grant, the token has no right on any table

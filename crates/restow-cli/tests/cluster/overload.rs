@@ -105,6 +105,7 @@ async fn create_first_page_request(client: &Client) -> ScanPage {
             stripe: Stripe::WHOLE,
             cursor: ScanCursor::default(),
             row_count_limit: None,
+            deletions: None,
         }],
         options: PageOptions::default(),
         service_time: Duration::ZERO,

@@ -26,6 +26,7 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use restow_format::BlockCache;
+use restow_protocol::DeletionCache;
 use restow_sandbox::Program;
 use restow_scan::{CompiledScan, ScanCache, ScanPlan};
 use restow_scheduler::LoadConfig;
@@ -76,6 +77,7 @@ pub(crate) struct ScanResources {
     index_fallback: Arc<Semaphore>,
     cache: LazyLock<ScanCache>,
     manifests: LazyLock<Cache<ContentHash, Arc<Manifest>>>,
+    deletions: DeletionCache,
     replica_searches: ReplicaSearches,
     last_rejection: work_admission::LastRejection,
 }
@@ -87,6 +89,7 @@ impl ScanResources {
             index_fallback: Arc::new(Semaphore::new(1)),
             replica_searches: ReplicaSearches::default(),
             last_rejection: Default::default(),
+            deletions: DeletionCache::default(),
             cache: LazyLock::new(|| {
                 ScanCache::new(Arc::new(
                     BlockCache::new(METADATA_CACHE_BYTES).with_chunk_cache(CHUNK_CACHE_BYTES),

@@ -10,7 +10,7 @@ use restow_protocol::messages::query::{ScanPage, ScanPageResponse, ScanTask};
 use restow_protocol::page_payload::decode_batches;
 use restow_scan::{CancellationSource, CompiledScan, PageOptions, ScanTarget};
 use restow_scheduler::{Priority, WorkerPool, get_core_count};
-use restow_types::{Error, ErrorKind, NodeId, Result};
+use restow_types::{Error, ErrorCode, ErrorKind, NodeId, Result};
 
 use tokio::sync::SemaphorePermit;
 
@@ -103,6 +103,7 @@ impl PageReader {
             // Each replica can have other corrupt blocks, and only a local scan chooses a replica for each block.
             Err(error)
                 if restow_scan::is_work_limit_error(&error)
+                    || error.code == Some(ErrorCode::DeletionsExpired)
                     || (error.kind == ErrorKind::Corruption && retry.get_round_count() > 0) =>
             {
                 // One row of such a page can take long, so it stays off the threads that all clients share.
@@ -156,31 +157,31 @@ impl PageReader {
             store.prefer_replica(node);
             inputs.push((task, self.client.get_manifest(snapshot, container, version).await?, store));
         }
+        let deleted_rows = self.client.load_deleted_rows(&self.view).await?;
         let cancellation = CancellationSource::default();
         let flag = cancellation.get_flag();
-        let scan = restow_sql::inherit_work_limits(move || {
-            let _guard = flag.apply_to_thread();
-            let targets: Vec<_> = inputs
-                .iter()
-                .map(|(task, manifest, store)| {
-                    ScanTarget::new(task.manifest.container, manifest, store).with_range(
-                        task.stripe,
-                        task.cursor,
-                        task.row_count_limit,
-                    )
-                })
-                .collect();
-            let options = PageOptions { max_duration: LOCAL_PAGE_DURATION, ..options };
-            let page =
-                self.compiled.scan_page(&targets, &self.client.shared.scan_resources.cache, &options)?;
-            let response = ScanPageResponse {
-                outcomes: page.cursors.into_iter().map(Ok).collect(),
-                statistics: page.statistics,
-                ..ScanPageResponse::default()
-            };
-            let byte_count = inputs.iter().map(|(_, _, store)| store.get_received_bytes()).sum();
-            Ok(ReceivedPage { response, batches: page.batches, byte_count, is_hedged: false })
-        });
+        let scan =
+            restow_sql::inherit_work_limits(move || {
+                let _guard = flag.apply_to_thread();
+                let targets: Vec<_> =
+                    inputs
+                        .iter()
+                        .map(|(task, manifest, store)| {
+                            ScanTarget::new(task.manifest.container, manifest, store, &deleted_rows)
+                                .with_range(task.stripe, task.cursor, task.row_count_limit)
+                        })
+                        .collect();
+                let options = PageOptions { max_duration: LOCAL_PAGE_DURATION, ..options };
+                let page =
+                    self.compiled.scan_page(&targets, &self.client.shared.scan_resources.cache, &options)?;
+                let response = ScanPageResponse {
+                    outcomes: page.cursors.into_iter().map(Ok).collect(),
+                    statistics: page.statistics,
+                    ..ScanPageResponse::default()
+                };
+                let byte_count = inputs.iter().map(|(_, _, store)| store.get_received_bytes()).sum();
+                Ok(ReceivedPage { response, batches: page.batches, byte_count, is_hedged: false })
+            });
         match pool {
             Some(pool) => pool.run_job(scan).await,
             None => tokio::task::spawn_blocking(scan).await.map_err(Error::internal)?,

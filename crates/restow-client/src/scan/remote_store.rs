@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use restow_format::DeletedRows;
 use restow_protocol::{ReadTimeout, RemoteBlockStore};
 use restow_types::{ContainerId, ContainerVersion, Manifest, Result};
 
 use crate::client::DEFAULT_CALL_TIMEOUT;
-use crate::{Client, TableSnapshot};
+use crate::{Client, ContainerEntry, TableSnapshot, TableView};
 
 impl Client {
     /// Returns the blocks of `container` at `version`, which is the version in `snapshot` or an earlier one.
@@ -29,6 +30,22 @@ impl Client {
         let manifest = self.open_remote_store(snapshot, container, version).read_manifest(hash).await?;
         manifests.insert(manifest.hash, manifest.clone());
         Ok(manifest)
+    }
+
+    /// Returns the rows that the containers of `view` store, and that are no part of it.
+    pub async fn load_deleted_rows(&self, view: &TableView) -> Result<DeletedRows> {
+        let Some(deletions) = view.get_deletion_view() else { return Ok(DeletedRows::default()) };
+        let snapshot = view.get_snapshot();
+        let open_store = |entry: &ContainerEntry| {
+            self.open_remote_store(snapshot, entry.definition.id, entry.publication.version)
+        };
+        let load = self.shared.scan_resources.deletions.load_rows(
+            snapshot.id,
+            deletions,
+            Some(snapshot),
+            open_store,
+        );
+        self.run_until_deadline(load).await
     }
 
     /// Must be called within a tokio runtime.

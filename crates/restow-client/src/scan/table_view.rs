@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use restow_protocol::messages::query::{ManifestReference, ScanTask};
 use restow_scan::{ScanCursor, Stripe};
+use restow_types::table::DeletionView;
 use restow_types::{ContainerId, ReadView, Result, TableSchema, TableVersion};
 
 use super::predicted_table::WitnessSlot;
@@ -14,6 +15,7 @@ use crate::{Client, ContainerEntry, TableCut, TableSnapshot};
 pub struct TableView {
     snapshot: Arc<TableSnapshot>,
     cut: Option<Arc<TableCut>>,
+    deletions: Option<DeletionView>,
     /// Present if the version is yet to be confirmed.
     pub(super) witness_slot: Option<Arc<WitnessSlot>>,
 }
@@ -23,13 +25,14 @@ impl Client {
     pub async fn get_table_view(&self, name: &str, at_version: Option<TableVersion>) -> Result<TableView> {
         let Some(version) = at_version else { return Ok(self.get_table_snapshot(name).await?.into()) };
         let (snapshot, cut) = Box::pin(self.get_table_cut(name, version)).await?;
-        Ok(TableView { snapshot, cut: Some(Arc::new(cut)), witness_slot: None })
+        let deletions = snapshot.get_earlier_deletion_view(&cut);
+        Ok(TableView { snapshot, cut: Some(Arc::new(cut)), deletions, witness_slot: None })
     }
 }
 
 impl From<Arc<TableSnapshot>> for TableView {
     fn from(snapshot: Arc<TableSnapshot>) -> Self {
-        Self { snapshot, cut: None, witness_slot: None }
+        Self { deletions: snapshot.get_deletion_view(), snapshot, cut: None, witness_slot: None }
     }
 }
 
@@ -47,6 +50,11 @@ impl TableView {
         &self.snapshot
     }
 
+    pub fn get_deletion_view(&self) -> Option<DeletionView> {
+        self.deletions
+    }
+
+    /// The counts include deleted rows.
     pub fn iter_row_counts(&self) -> impl Iterator<Item = (ContainerId, u64)> {
         self.snapshot.containers.iter().map(|entry| (entry.definition.id, self.get_row_count(entry)))
     }
@@ -57,7 +65,12 @@ impl TableView {
         }
         let sets = self.snapshot.containers.iter().map(|entry| entry.list_row_ids(self.get_row_count(entry)));
         let row_ids = Vec::from_iter(sets).iter().collect();
-        ReadView { lineage: self.snapshot.lineage, version: self.get_version(), row_ids }
+        ReadView {
+            lineage: self.snapshot.lineage,
+            version: self.get_version(),
+            row_ids,
+            deletions: self.deletions,
+        }
     }
 
     pub(super) fn get_row_count(&self, entry: &ContainerEntry) -> u64 {
@@ -78,6 +91,7 @@ impl TableView {
             stripe: Stripe::WHOLE,
             cursor: ScanCursor::default(),
             row_count_limit: (row_count < publication.statistics.row_count).then_some(row_count),
+            deletions: self.deletions,
         }
     }
 }

@@ -13,9 +13,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use restow_format::{DataBlockReader, EncodedBlock};
+use restow_format::{BlockKind, DataBlockReader, EncodedBlock};
 use restow_protocol::messages::container::{
-    AppendPurpose, AppendSize, CommitAppend, CommitUpload, CommitUploadResponse, DeferSeal,
+    AppendPurpose, AppendSize, ChangeCommit, CommitAppend, CommitUpload, CommitUploadResponse, DeferSeal,
     MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit, UploadPurpose,
 };
 use restow_protocol::{Backoff, CallError};
@@ -130,6 +130,8 @@ pub struct Upload {
     commit_id: CommitId,
     /// See [`CommitAppend::statement_digest`].
     pub(crate) statement_digest: Option<u128>,
+    /// A change sets it before its commit.
+    pub(crate) change: Option<ChangeCommit>,
     purpose: UploadPurpose,
     description: String,
     phase: Phase,
@@ -227,6 +229,7 @@ impl Upload {
             target,
             commit_id,
             statement_digest: None,
+            change: None,
             purpose,
             description,
             phase: Phase::Writing,
@@ -264,7 +267,9 @@ impl Upload {
         let id =
             BlockId { upload: self.original_upload.unwrap_or_default(), index: self.blocks.len() as u32 };
         let preceding_row_count = self.appended_size.row_count;
-        if let UploadPurpose::Append(append) = &mut self.purpose {
+        if let UploadPurpose::Append(append) = &mut self.purpose
+            && block.get_kind() != Ok(BlockKind::Deletions)
+        {
             let reader = DataBlockReader::from_block(&block)
                 .map_err(|error| error.with_kind(ErrorKind::InvalidInput))?;
             self.appended_size.row_count += reader.get_row_count() as u64;
@@ -461,6 +466,7 @@ impl Upload {
                         upload: request,
                         name_version: self.name_version,
                         statement_digest: self.statement_digest,
+                        change: self.change,
                     },
                 )
                 .await

@@ -27,8 +27,7 @@ pub(super) async fn divide_containers(
     table: TableId,
     tasks: &[ScanTask],
 ) -> (Vec<ThreadShare>, Vec<(u32, Error)>) {
-    let results =
-        join_all(tasks.iter().map(|task| (worker.resources.open_container)(table, task.manifest))).await;
+    let results = join_all(tasks.iter().map(|task| (worker.resources.open_container)(table, *task))).await;
     let mut opened = Vec::new();
     let mut rejected = Vec::new();
     for (index, (task, result)) in tasks.iter().zip(results).enumerate() {
@@ -73,22 +72,21 @@ pub(super) fn scan_containers(
         },
         false => PageOptions { max_duration: ROW_PAGE_DURATION, ..defaults },
     };
-    let scan_page = Arc::new(move |share: ThreadShare| {
-        let targets = Vec::from_iter(share.iter().map(|(task, (store, manifest))| {
-            ScanTarget::new(task.manifest.container, manifest, store.as_ref()).with_range(
-                task.stripe,
-                task.cursor,
-                task.row_count_limit,
-            )
-        }));
-        let page = scan.scan_page(&targets, &worker.resources.cache, &options)?;
-        *statistics.lock() += page.statistics;
-        let remaining = share.into_iter().zip(page.cursors);
-        let remaining = remaining.filter_map(|((task, container), cursor)| {
-            Some((ScanTask { cursor: cursor?, ..task }, container))
+    let scan_page =
+        Arc::new(move |share: ThreadShare| {
+            let targets =
+                Vec::from_iter(share.iter().map(|(task, (store, manifest, deleted_rows))| {
+                    ScanTarget::new(task.manifest.container, manifest, store.as_ref(), deleted_rows)
+                        .with_range(task.stripe, task.cursor, task.row_count_limit)
+                }));
+            let page = scan.scan_page(&targets, &worker.resources.cache, &options)?;
+            *statistics.lock() += page.statistics;
+            let remaining = share.into_iter().zip(page.cursors);
+            let remaining = remaining.filter_map(|((task, container), cursor)| {
+                Some((ScanTask { cursor: cursor?, ..task }, container))
+            });
+            Result::<_>::Ok((stream::iter(page.batches).map(Ok), remaining.collect()))
         });
-        Result::<_>::Ok((stream::iter(page.batches).map(Ok), remaining.collect()))
-    });
     let scan_next = move |share: ThreadShare| {
         let scan_page = scan_page.clone();
         async move {

@@ -13,12 +13,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use restow_format::BlockStore;
+use restow_format::{BlockStore, DeletedRows};
 use restow_protocol::messages::exchange::{
     EXCHANGE_LEASE, ExchangeId, MAX_PARTITION_COUNT, OutputChunks, ReadExchangeOutput, RunExchangeTask,
     TaskId, TaskOutcome, UpdateExchangeLease,
 };
-use restow_protocol::messages::query::ManifestReference;
+use restow_protocol::messages::query::ScanTask;
 use restow_protocol::{Authenticated, ConnectionPool, Router};
 use restow_scan::{ScanCache, SpillBudget};
 use restow_scheduler::Priority;
@@ -41,10 +41,10 @@ const MAX_OUTPUT_COUNT: usize = 1024;
 const RESPONSE_BYTES: usize = 1 << 20;
 const THREAD_STACK_BYTES: usize = 8 << 20;
 
-pub(crate) type OpenContainer = (Arc<dyn BlockStore>, Arc<Manifest>);
+pub(crate) type OpenContainer = (Arc<dyn BlockStore>, Arc<Manifest>, DeletedRows);
 /// Opens a version of a container of which this node has a replica.
 pub type ContainerOpener =
-    Box<dyn Fn(TableId, ManifestReference) -> BoxFuture<'static, Result<OpenContainer>> + Send + Sync>;
+    Box<dyn Fn(TableId, ScanTask) -> BoxFuture<'static, Result<OpenContainer>> + Send + Sync>;
 
 pub struct WorkerResources {
     pub node: NodeId,

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use restow_protocol::messages::container::{
-    CommitAppend, CommitUpload, CommitUploadResponse, OpenUpload, UploadPurpose,
+    ChangeCommit, CommitAppend, CommitUpload, CommitUploadResponse, OpenUpload, UploadPurpose,
 };
 use restow_protocol::{Authenticated, Caller, HandlerError};
 use restow_rewrite::{ContainerView, UploadedBlock, verify_reorganization};
 use restow_state::container::{
-    Commit, CommitAnnotation, CommitKind, CommitReceipt, ContainerCommand, Rejection, SourceCheck,
-    SourceRange,
+    Change, Commit, CommitAnnotation, CommitKind, CommitReceipt, ContainerCommand, DeletionBlock, Rejection,
+    SourceCheck, SourceRange,
 };
 use restow_types::{
     BlockContent, BlockDescriptor, BlockId, ContainerVersion, ContentHash, Error, ErrorKind, Result,
@@ -44,15 +44,22 @@ pub(super) async fn handle_commit_upload(
     service: Arc<ContainerService>,
     Authenticated { caller, request }: Authenticated<CommitUpload>,
 ) -> Result<CommitUploadResponse, HandlerError> {
-    commit_and_publish(&service, caller, request, None, None).await
+    commit_and_publish(&service, caller, request, None, None, None).await
 }
 
 pub(super) async fn handle_commit_append(
     service: Arc<ContainerService>,
     Authenticated { caller, request }: Authenticated<CommitAppend>,
 ) -> Result<CommitUploadResponse, HandlerError> {
-    commit_and_publish(&service, caller, request.upload, Some(request.name_version), request.statement_digest)
-        .await
+    commit_and_publish(
+        &service,
+        caller,
+        request.upload,
+        Some(request.name_version),
+        request.statement_digest,
+        request.change,
+    )
+    .await
 }
 
 async fn commit_and_publish(
@@ -61,11 +68,12 @@ async fn commit_and_publish(
     request: CommitUpload,
     name_version: Option<TableVersion>,
     statement_digest: Option<u128>,
+    change: Option<ChangeCommit>,
 ) -> Result<CommitUploadResponse, HandlerError> {
     let leadership = service.get_leadership(request.key).await?;
     leadership.uploads.lock().check_owner(request.upload, &caller)?;
     let receipt = match leadership
-        .commit_upload(request, Author::Client(caller), name_version, statement_digest)
+        .commit_upload(request, Author::Client(caller), name_version, statement_digest, change)
         .await?
     {
         Ok(receipt) => receipt,
@@ -84,12 +92,19 @@ impl Leadership {
         author: Author,
         name_version: Option<TableVersion>,
         statement_digest: Option<u128>,
+        change_commit: Option<ChangeCommit>,
     ) -> Result<Result<CommitReceipt, Rejection>> {
         let CommitUpload { upload, block_count, removed_blocks, .. } = request;
         let (opening, blocks) = self.uploads.lock().start_verification(upload, block_count)?;
         let _guard = UploadGuard { leadership: self, upload };
         let blocks: Vec<_> = (0..).map(|index| BlockId { upload, index }).zip(blocks).collect();
 
+        if change_commit.is_some() != opening.purpose.is_change() {
+            return Err(Error::invalid_input(
+                "change must be present exactly if the upload was opened as a change",
+            ));
+        }
+        let mut change = None;
         let mut checked_version = None;
         let mut fence_count = None;
         let mut source_check = None;
@@ -102,10 +117,17 @@ impl Leadership {
             UploadPurpose::Append { .. } => {
                 let earlier_check =
                     blocks.first().and_then(|(_, block)| block.appended_rows.as_ref()?.id_check);
-                let (row_digest, added_blocks) = describe_append(blocks)?;
-                let source = opening.purpose.get_source();
-                let content_digest =
-                    statement_digest.unwrap_or(row_digest) ^ source.map_or(0, compute_source_digest);
+                let (row_digest, added_blocks, deletion_blocks) = describe_append(blocks)?;
+                change = change_commit.map(|it| Change { deletion_blocks, row_count: it.row_count });
+                // The retry of a change has other offsets, and may delete other rows.
+                let content_digest = statement_digest.unwrap_or(row_digest)
+                    ^ opening
+                        .purpose
+                        .get_source()
+                        .filter(|_| change.is_none())
+                        .map_or(0, compute_source_digest);
+                let change_range = change_commit.map(|it| SourceRange::for_change(it.change_count));
+                let source = change_range.as_ref().or(opening.purpose.get_source());
                 let check = self.renew_id_check(opening.commit_id, source, earlier_check).await?;
                 let check = self.check_table_name(opening.commit_id, name_version, check).await?;
                 fence_count = Some(check.fence_count);
@@ -155,6 +177,7 @@ impl Leadership {
             added_blocks,
             clock_ms: self.get_clock_ms(),
             annotation: CommitAnnotation { author, description: opening.description.clone(), unix_time_ms },
+            change,
         });
         let command = match checked_version {
             Some(checked_version) => {
@@ -290,13 +313,20 @@ fn compute_source_digest(range: &SourceRange) -> u128 {
 }
 
 /// Returns the content digest and the descriptors of an append, whose blocks were validated when staged.
-fn describe_append(blocks: Vec<(BlockId, StagedBlock)>) -> Result<(u128, Vec<BlockDescriptor>)> {
+fn describe_append(
+    blocks: Vec<(BlockId, StagedBlock)>,
+) -> Result<(u128, Vec<BlockDescriptor>, Vec<DeletionBlock>)> {
     let mut row_count = 0;
     let mut content_digest = 0_u128;
     let mut descriptors = Vec::new();
+    let mut deletion_blocks = Vec::new();
     for (id, block) in blocks {
         let rows =
             block.appended_rows.ok_or_else(|| Error::internal(format!("block {id} was not validated")))?;
+        if let Some(deletions) = rows.deletions {
+            deletion_blocks.push(deletions);
+            continue;
+        }
         if block.preceding_row_count != row_count {
             return Err(Error::invalid_input(format!(
                 "block {id} has preceding_row_count {}, but the blocks before it hold {row_count} rows",
@@ -311,5 +341,5 @@ fn describe_append(blocks: Vec<(BlockId, StagedBlock)>) -> Result<(u128, Vec<Blo
             content: BlockContent::Data(rows.info),
         });
     }
-    Ok((content_digest, descriptors))
+    Ok((content_digest, descriptors, deletion_blocks))
 }

@@ -233,6 +233,7 @@ impl ContainerReplica {
             let is_live = |id| {
                 state.get_block(id).is_some_and(|entry| entry.removed_at.is_none())
                     || state.find_id_archive(id).is_some()
+                    || state.find_deletion_block(id).is_some()
             };
             (garbage, retained_blocks, stored_ids().all(is_live))
         };

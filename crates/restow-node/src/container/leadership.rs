@@ -114,6 +114,7 @@ impl Leadership {
             self.expire_versions(),
             self.record_version_ages(),
             self.merge_small_blocks(),
+            self.merge_deletion_blocks(),
             self.report_load(),
         );
     }

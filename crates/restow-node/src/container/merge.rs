@@ -231,6 +231,7 @@ impl Leadership {
             Author::Merge,
             None,
             None,
+            None,
         )
         .await??;
         Ok(true)

@@ -9,6 +9,7 @@ mod append_ids;
 mod archives;
 mod commit;
 mod corrupt_blocks;
+mod deletions;
 mod disk_failure;
 mod forks;
 mod garbage_collection;
@@ -122,6 +123,7 @@ impl ContainerService {
         router.register_with_payload(self, transfer::handle_push_block);
         router.register_with_payload(self, transfer::handle_fetch_block);
         router.register_with_payload(self, corrupt_blocks::handle_fetch_corrupt_block);
+        router.register_with_payload(self, deletions::handle_read_deletions);
         router.register(self, recovery::handle_read_container_state);
         router.register(self, recovery::handle_read_id_archive);
         router.register(self, recovery::handle_follow_seal);

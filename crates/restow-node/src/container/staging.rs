@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
-use restow_format::{BlockOrigin, EncodedBlock, RowDigest, RowHasher, validate_data_block};
+use restow_format::{BlockKind, BlockOrigin, EncodedBlock, RowDigest, RowHasher, validate_data_block};
 use restow_protocol::messages::container::{
     AbortUpload, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, RenewUpload, TransferClass,
     UploadPurpose, WriteBlock,
@@ -200,6 +200,10 @@ impl Leadership {
         let store = self.replica.store_block(id, block.bytes.clone(), class);
         let validate = async {
             let Some(schema) = append_schema else { return Ok(None) };
+            if upload.purpose.is_change() && block.get_kind()? == BlockKind::Deletions {
+                let deletions = Some(self.replica.validate_deletion_block(id, block.clone()).await?);
+                return Ok(Some(AppendedRows { deletions, ..AppendedRows::default() }));
+            }
             let validated_block = block.clone();
             let validate = move || validate_appended_block(&validated_block, &schema, preceding_row_count);
             let result = self.replica.shared.workers.run_for_append(validate).await;
@@ -249,5 +253,5 @@ fn validate_appended_block(
         digest += hasher.digest_zone(zone, preceding_row_count)?;
         Ok(())
     })?;
-    Ok(AppendedRows { info, digest: digest.hash_sum, id_check: None })
+    Ok(AppendedRows { info, digest: digest.hash_sum, ..AppendedRows::default() })
 }

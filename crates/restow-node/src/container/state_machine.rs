@@ -137,6 +137,7 @@ mod tests {
         let data = DataBlockInfo { statistics: Default::default(), row_offset_base: 0, row_offsets: 0..0 };
         let id = BlockId { upload, index: 0 };
         let commit = Commit {
+            change: None,
             id: CommitId::default(),
             content_digest: 0,
             upload,

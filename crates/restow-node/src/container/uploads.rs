@@ -10,7 +10,7 @@ use restow_protocol::Caller;
 use restow_protocol::messages::container::{
     AppendSize, MAX_UPLOAD_BLOCK_COUNT, OpenUpload, UploadPurpose, WriteBlock,
 };
-use restow_state::container::Rejection;
+use restow_state::container::{DeletionBlock, Rejection};
 use restow_types::{BlockFingerprint, BlockId, DataBlockInfo, Error, Result, UploadId};
 
 use super::append_ids::IdCheck;
@@ -49,9 +49,12 @@ enum Phase {
 }
 
 /// What validating a block of an append derived.
+#[derive(Default)]
 pub(super) struct AppendedRows {
     pub info: DataBlockInfo,
     pub digest: u128,
+    /// Present for a deletion block, which has no rows.
+    pub deletions: Option<DeletionBlock>,
     /// Made while the first block was staged.
     pub id_check: Option<IdCheck>,
 }

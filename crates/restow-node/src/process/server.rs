@@ -112,6 +112,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         tables: Default::default(),
         versions: Default::default(),
         global_indexes: Default::default(),
+        deletions: Default::default(),
     });
 
     let authenticator = Arc::clone(&identity.authenticator);

@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use restow_advisor::global::FanOutPage;
-use restow_format::{BlockStore, read_thread_disk_time};
+use restow_format::{BlockStore, DeletedRows, read_thread_disk_time};
 use restow_protocol::messages::query::{
     LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
     ScanTask,
@@ -22,7 +22,7 @@ use crate::process::metrics::metric;
 
 const MAX_READ_CACHE_SOURCES: usize = 8;
 
-type OpenVersion = (Arc<dyn BlockStore>, Arc<Manifest>);
+type OpenVersion = (Arc<dyn BlockStore>, Arc<Manifest>, DeletedRows);
 
 impl QueryService {
     pub(super) async fn handle_scan_page(
@@ -80,13 +80,15 @@ impl QueryService {
         let uses_read_cache = !read_cache_sources.is_empty();
         let mut versions = Vec::with_capacity(request.tasks.len());
         for task in &request.tasks {
+            let deleted_rows = self.node.load_deleted_rows(table, task.deletions).await?;
             versions.push(if uses_read_cache {
                 let version = self.read_cache.open_version(table, task.manifest, read_cache_sources).await;
-                version.map(|(store, manifest)| (Arc::new(store) as _, manifest))
+                version.map(|(store, manifest)| (Arc::new(store) as _, manifest, deleted_rows))
             } else {
                 let version = self.open_version(table, task.manifest, arrival_time + MAX_LAG_WAIT).await;
-                version
-                    .and_then(|(replica, manifest)| replica.check_reads().map(|()| (replica as _, manifest)))
+                version.and_then(|(replica, manifest)| {
+                    replica.check_reads().map(|()| (replica as _, manifest, deleted_rows))
+                })
             });
         }
         let connection_id = caller.connection_id;
@@ -161,10 +163,15 @@ impl QueryService {
         let scan = compile_plan(plan, &request.programs)?;
         let mut targets = Vec::with_capacity(versions.len());
         for (task, version) in request.tasks.iter().zip(versions) {
-            if let Ok((store, manifest)) = version {
+            if let Ok((store, manifest, deleted_rows)) = version {
                 targets.push(
-                    ScanTarget::new(task.manifest.container, manifest, thread.choose_store(store.as_ref()))
-                        .with_range(task.stripe, task.cursor, task.row_count_limit),
+                    ScanTarget::new(
+                        task.manifest.container,
+                        manifest,
+                        thread.choose_store(store.as_ref()),
+                        deleted_rows,
+                    )
+                    .with_range(task.stripe, task.cursor, task.row_count_limit),
                 );
             }
         }

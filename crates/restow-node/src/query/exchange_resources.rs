@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use restow_format::BlockStore;
-use restow_protocol::messages::query::ManifestReference;
+use restow_format::{BlockStore, DeletedRows};
+use restow_protocol::messages::query::ScanTask;
 use restow_protocol::{ConnectionPool, Router};
 use restow_scan::ScanCache;
 use restow_types::{Manifest, NodeId, Result, TableId};
@@ -20,12 +20,12 @@ use crate::process::memory::MemoryUse;
 /// A rejection costs a task another round, so it waits longer for a lagging replica than a page does.
 const MAX_LAG_WAIT: Duration = Duration::from_millis(500);
 
-type OpenContainer = BoxFuture<'static, Result<(Arc<dyn BlockStore>, Arc<Manifest>)>>;
+type OpenContainer = BoxFuture<'static, Result<(Arc<dyn BlockStore>, Arc<Manifest>, DeletedRows)>>;
 
 pub struct ExchangeResources {
     pub node: NodeId,
     pub pool: Arc<ConnectionPool>,
-    pub open_container: Box<dyn Fn(TableId, ManifestReference) -> OpenContainer + Send + Sync>,
+    pub open_container: Box<dyn Fn(TableId, ScanTask) -> OpenContainer + Send + Sync>,
     pub cache: ScanCache,
     pub thread_count: usize,
     pub memory_bytes: usize,
@@ -38,12 +38,13 @@ pub type ExchangeRegistrar = fn(ExchangeResources, &mut Router);
 impl QueryService {
     pub fn create_exchange_resources(self: &Arc<Self>, node: &Node) -> ExchangeResources {
         let service = self.clone();
-        let open_container = move |table, reference| {
+        let open_container = move |table, task: ScanTask| {
             let service = service.clone();
             async move {
                 let (replica, manifest) =
-                    service.open_version(table, reference, Instant::now() + MAX_LAG_WAIT).await?;
-                replica.check_reads().map(|()| (replica as Arc<dyn BlockStore>, manifest))
+                    service.open_version(table, task.manifest, Instant::now() + MAX_LAG_WAIT).await?;
+                let deleted_rows = service.node.load_deleted_rows(table, task.deletions).await?;
+                replica.check_reads().map(|()| (replica as Arc<dyn BlockStore>, manifest, deleted_rows))
             }
             .boxed()
         };

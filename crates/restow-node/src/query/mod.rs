@@ -3,6 +3,7 @@
 mod admission;
 mod cache_limit;
 mod container_scan;
+mod deleted_rows;
 pub(crate) mod exchange_resources;
 mod late_rows;
 mod partition_pages;
@@ -44,6 +45,7 @@ const MAX_PROGRAM_COUNT: usize = 64;
 const MAX_LAG_WAIT: Duration = Duration::from_millis(100);
 
 pub struct QueryService {
+    node: Arc<Node>,
     config: LoadConfig,
     containers: Arc<ContainerService>,
     table_logs: Arc<TableLogService>,
@@ -78,6 +80,7 @@ impl QueryService {
         let workload = WorkloadService::new(!node.config.no_merge);
         let config = *node.pool.get_load_config();
         Arc::new(Self {
+            node: node.clone(),
             config,
             global_indexes: GlobalIndexService::start(
                 node.clone(),

@@ -9,7 +9,9 @@ use restow_partition::{LookupKey, PartitionContents, Segment, compute_region};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
 use restow_protocol::page_payload::encode_batches;
-use restow_scan::{ArrayTarget, CompiledScan, PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget};
+use restow_scan::{
+    ArrayTarget, CompiledScan, DeletedRows, PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget,
+};
 use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
 use restow_types::{ColumnId, ContainerId, Error, ErrorKind, InjectedBug, Result, RowIdSet, Value};
 
@@ -29,6 +31,7 @@ struct PartitionScan {
     request: ScanPartitions,
     copies: Vec<(Arc<PartitionCopy>, Arc<PartitionContents>)>,
     row_ids: RowIdSet,
+    deleted_rows: DeletedRows,
     compiled: Option<CompiledScan>,
     /// The tails that remain, by the index of their copy, and the segments that remain.
     tails: Vec<(usize, ScanCursor)>,
@@ -61,6 +64,7 @@ impl QueryService {
         request: ScanPartitions,
         copies: Vec<(Arc<PartitionCopy>, Arc<PartitionContents>)>,
         row_ids: RowIdSet,
+        deleted_rows: DeletedRows,
         arrival_time: Instant,
     ) -> Result<Option<ScannedRows>> {
         let timeout = request.timeout;
@@ -68,6 +72,7 @@ impl QueryService {
             request,
             copies,
             row_ids,
+            deleted_rows,
             compiled: None,
             tails: Vec::new(),
             segments: Vec::new(),
@@ -154,7 +159,13 @@ impl PartitionScan {
         let tails = Vec::from_iter(self.tails.iter().zip(&tail_zones).map(|((index, cursor), zones)| {
             let (copy, contents) = &self.copies[*index];
             let visible_row_ids = get_visible_row_ids(contents.get_tail_row_ids());
-            ArrayTarget { columns: &copy.store.layout.columns, zones, cursor: *cursor, visible_row_ids }
+            ArrayTarget {
+                columns: &copy.store.layout.columns,
+                zones,
+                cursor: *cursor,
+                visible_row_ids,
+                deleted_rows: &self.deleted_rows,
+            }
         }));
         let targets = Vec::from_iter(self.segments.iter().map(
             |SegmentScan { segment: Segment { row_ids, blocks }, cursor, keys }| ScanTarget {
@@ -165,6 +176,7 @@ impl PartitionScan {
                     ContainerId(0),
                     &blocks.manifest,
                     thread.choose_store(blocks.store.as_ref()),
+                    &self.deleted_rows,
                 )
             },
         ));

@@ -10,7 +10,7 @@ use restow_protocol::messages::global_index::{
     ScanPartitionsResponse,
 };
 use restow_protocol::{Authenticated, Caller};
-use restow_types::{Error, ErrorKind, ReadView, Result, RowIdSet};
+use restow_types::{Error, ErrorKind, InjectedBug, ReadView, Result, RowIdSet};
 
 use super::late_rows::LateRowFilter;
 use super::partition_pages::ScannedRows;
@@ -88,8 +88,16 @@ impl QueryService {
                 return Ok((PartitionOutcome::NeedsContainers, Bytes::new()));
             }
         }
+        let deletions = view.deletions.filter(|_| !InjectedBug::PartitionReadsDeletedRows.is_active());
+        let deleted_rows = match self.node.load_deleted_rows(request.table, deletions).await {
+            Err(error) if error.kind == ErrorKind::VersionExpired => {
+                return Ok((PartitionOutcome::Outdated, Bytes::new()));
+            }
+            result => result?,
+        };
         let queue_time = Instant::now();
-        let scan = self.run_partition_scan(caller, request, copies.clone(), row_ids, arrival_time);
+        let scan =
+            self.run_partition_scan(caller, request, copies.clone(), row_ids, deleted_rows, arrival_time);
         let ScannedRows { payload, statistics, service_time } = match scan.await {
             Ok(Some(rows)) => rows,
             Ok(None) => return Ok((PartitionOutcome::TooLarge, Bytes::new())),

@@ -1,6 +1,7 @@
 //! Serves the table logs of which this node holds a replica.
 
 pub(crate) mod batches;
+mod change_turns;
 mod early_seal;
 mod global_indexes;
 mod id_run;
@@ -71,6 +72,7 @@ pub struct TableLogService {
     dropped_tables: RwLock<HashSet<TableId>>,
     direct_readers: DirectReaders,
     organizer_leases: global_indexes::OrganizerLeases,
+    change_turns: change_turns::ChangeTurns,
     container_checks: early_seal::ContainerChecks,
     log_space: Arc<log_space::LogSpace>,
 }
@@ -83,6 +85,7 @@ impl TableLogService {
             dropped_tables: RwLock::default(),
             direct_readers: DirectReaders::default(),
             organizer_leases: Default::default(),
+            change_turns: Default::default(),
             container_checks: Default::default(),
             log_space: Arc::default(),
         });
@@ -106,6 +109,8 @@ impl TableLogService {
         });
         router.register(self, Self::import_appends);
         router.register(self, Self::read_source_offsets);
+        router.register(self, Self::claim_change_turn);
+        router.register(self, Self::update_change_turn);
         router.register(self, Self::report_stream_load);
         router.register(self, Self::change_streams);
         router.register(self, segment_tasks::handle_copy_segment);

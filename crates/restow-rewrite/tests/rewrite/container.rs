@@ -199,6 +199,7 @@ impl TestContainer {
         upload.blocks.iter().for_each(|(block, _)| self.store.insert_block(block));
         let id = CommitId::for_reorganization(&upload.id.to_string());
         let commit = Commit {
+            change: None,
             id,
             content_digest: Default::default(),
             upload: upload.id,

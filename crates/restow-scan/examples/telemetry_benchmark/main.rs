@@ -164,7 +164,14 @@ impl Benchmark {
         };
         let plans: Vec<_> = (0..query_count).map(create_plan).collect();
         let targets: Vec<_> = (self.containers.iter().zip(0..))
-            .map(|(container, id)| ScanTarget::new(ContainerId(id), &container.manifest, &container.store))
+            .map(|(container, id)| {
+                ScanTarget::new(
+                    ContainerId(id),
+                    &container.manifest,
+                    &container.store,
+                    restow_scan::DeletedRows::NONE,
+                )
+            })
             .collect();
         let options =
             PageOptions { max_duration: Duration::MAX, use_filter_cache: false, ..Default::default() };

@@ -9,7 +9,7 @@ use crate::model::compute_result;
 
 /// Checks `plan` on arrays, and with and without pruning. Returns the result with pruning, or `None` if the plan must fail.
 pub fn check_plan(containers: &[Container], plan: &ScanPlan, options: &RunOptions) -> Option<RunResult> {
-    let expected = compute_result(containers, plan, options.row_count_limit);
+    let expected = compute_result(containers, plan, options.row_count_limit, &options.deleted_rows);
     let [.., result] = [(true, true), (false, false), (false, true)].map(|(uses_arrays, use_pruning)| {
         let run_scan = if uses_arrays { run_array_scan } else { run_scan };
         let plan = ScanPlan { use_pruning, ..plan.clone() };
@@ -28,6 +28,30 @@ pub fn check_plan(containers: &[Container], plan: &ScanPlan, options: &RunOption
         }
     });
     result
+}
+
+#[test]
+fn no_access_path_reads_a_deleted_row() {
+    let mut statistics = ScanStatistics::default();
+    for seed in 100..124 {
+        println!("seed {seed}");
+        let mut generator = Generator::new(seed);
+        let containers = generator.generate_containers();
+        // The first container keeps all its rows or none in some tables.
+        let row_ids = containers.iter().enumerate().flat_map(|(index, container)| {
+            let step = if index == 0 { [1, 2, 97, usize::MAX][seed as usize % 4] } else { 3 };
+            let first_row_id = container.id.get_first_row_id() as u64;
+            (first_row_id..first_row_id + container.rows.len() as u64).step_by(step)
+        });
+        let deleted_rows = restow_scan::DeletedRows::from(&row_ids.collect());
+        for _ in 0..40 {
+            let options =
+                RunOptions { deleted_rows: deleted_rows.clone(), ..generator.generate_run_options() };
+            statistics +=
+                check_plan(&containers, &generator.generate_plan(), &options).unwrap_or_default().statistics;
+        }
+    }
+    assert!(statistics.secondary_indexes_used > 0 && statistics.covering_indexes_used > 0, "{statistics:?}");
 }
 
 /// `RESTOW_SCAN_SEEDS` sets the number of tables, for a longer run.

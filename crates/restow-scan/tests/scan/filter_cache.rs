@@ -57,8 +57,10 @@ impl Scanner {
     /// Returns the rows matched and the zones read by the first page.
     fn scan_page(&self) -> (u64, u64) {
         let Container { id, manifest, store, .. } = &self.container;
-        let target =
-            ScanTarget { row_count_limit: self.row_count_limit, ..ScanTarget::new(*id, manifest, store) };
+        let target = ScanTarget {
+            row_count_limit: self.row_count_limit,
+            ..ScanTarget::new(*id, manifest, store, restow_scan::DeletedRows::NONE)
+        };
         let scan = CompiledScan::new(&self.plan, vec![self.program.clone()]).unwrap();
         let statistics = scan.scan_page(&[target], &self.cache, &self.options).unwrap().statistics;
         (statistics.rows_matched, statistics.zones_read)

@@ -193,6 +193,7 @@ pub struct RunOptions {
     /// The number of unfinished stripes that the client splits.
     pub split_count: usize,
     pub row_count_limit: Option<u64>,
+    pub deleted_rows: DeletedRows,
 }
 
 #[derive(Debug, Default)]
@@ -223,7 +224,7 @@ pub fn run_scan(containers: &[Container], plan: &ScanPlan, options: &RunOptions)
         .filter(|container| scan.may_match(container.id, &container.compute_statistics()))
         .map(|container| ScanTarget {
             row_count_limit: options.row_count_limit,
-            ..ScanTarget::new(container.id, &container.manifest, &container.store)
+            ..ScanTarget::new(container.id, &container.manifest, &container.store, &options.deleted_rows)
         })
         .collect();
     let mut remaining_splits = options.split_count;
@@ -290,6 +291,7 @@ pub fn run_array_scan(containers: &[Container], plan: &ScanPlan, options: &RunOp
                 columns: &columns,
                 zones: &zones,
                 cursor,
+                deleted_rows: &options.deleted_rows,
                 visible_row_ids: visible_row_ids.as_ref(),
             };
             let page_options = PageOptions { top_k_bound: merger.get_top_k_bound(), ..options.page.clone() };

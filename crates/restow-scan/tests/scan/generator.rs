@@ -355,6 +355,6 @@ impl Generator {
             top_k_bound: None,
         };
         let row_count_limit = self.choose(&[None, None, None, None, Some(0), Some(61), Some(1000)]);
-        RunOptions { page, split_count: self.choose(&[0, 1, 5]), row_count_limit }
+        RunOptions { page, split_count: self.choose(&[0, 1, 5]), row_count_limit, ..RunOptions::default() }
     }
 }

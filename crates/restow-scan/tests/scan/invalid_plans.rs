@@ -104,7 +104,8 @@ fn invalid_outputs_are_rejected() {
 fn a_request_that_does_not_fit_the_container_is_rejected() {
     let mut container = Container::new(0, &create_test_schema());
     container.append_rows(vec![vec![Some(Value::Int(1)), None]], 1);
-    let target = ScanTarget::new(container.id, &container.manifest, &container.store);
+    let target =
+        ScanTarget::new(container.id, &container.manifest, &container.store, restow_scan::DeletedRows::NONE);
     let cache = ScanCache::new(Arc::new(BlockCache::new(1 << 20)));
     for (schema, target, expected_text) in [
         (create_schema(&[ColumnType::Date]), target, "stored as Int64"),

@@ -365,13 +365,16 @@ pub fn compute_result(
     containers: &[Container],
     plan: &ScanPlan,
     row_count_limit: Option<u64>,
+    deleted_rows: &restow_scan::DeletedRows,
 ) -> Result<Vec<Row>, Failure> {
     let mut rows = Vec::new();
     for container in containers {
         for offset in 0..container.rows.len().min(row_count_limit.map_or(usize::MAX, |limit| limit as usize))
         {
             let row = ModelRow { container, offset };
-            if plan.filter.as_ref().map_or(Ok(true), |filter| row.passes_filter(filter))? {
+            if !deleted_rows.contains_row(container.id.get_first_row_id() as u64 + offset as u64)
+                && plan.filter.as_ref().map_or(Ok(true), |filter| row.passes_filter(filter))?
+            {
                 rows.push(row);
             }
         }

@@ -22,7 +22,8 @@ fn create_container(row_count: i64, text_bytes: usize, zone_rows: usize) -> Cont
 }
 
 fn scan_first_page(container: &Container, scan: &CompiledScan) -> Result<Page> {
-    let target = ScanTarget::new(container.id, &container.manifest, &container.store);
+    let target =
+        ScanTarget::new(container.id, &container.manifest, &container.store, restow_scan::DeletedRows::NONE);
     scan.scan_page(&[target], &ScanCache::new(Arc::new(BlockCache::new(1 << 20))), &PageOptions::default())
 }
 

@@ -123,7 +123,7 @@ fn a_missing_block_is_an_error_even_if_its_metadata_is_cached() {
     let cache = ScanCache::new(Arc::new(BlockCache::new(1 << 20)));
     let scan_store = |store| {
         scan.scan_page(
-            &[ScanTarget::new(container.id, &container.manifest, store)],
+            &[ScanTarget::new(container.id, &container.manifest, store, restow_scan::DeletedRows::NONE)],
             &cache,
             &PageOptions::default(),
         )

@@ -4,7 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use restow_types::{BlockDescriptor, BlockId, ContainerVersion, ContentHash, UploadId};
 
-use super::{Archive, CommitAnnotation, CommitId, CommitRecord, IdArchive, SourceCheck};
+use super::{
+    Archive, Change, CommitAnnotation, CommitId, CommitRecord, DeletionBlock, IdArchive, SourceCheck,
+};
 use crate::table::Publication;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -49,6 +51,8 @@ pub enum ContainerCommand {
     ArchiveAppends(IdArchive),
     /// While true, no append seals the container. After it, the next append does if the container is full.
     SetSealDeferred(bool),
+    /// Replaces consecutive, published deletion blocks with one that has their contents.
+    MergeDeletions { block: DeletionBlock, replaced_blocks: Vec<BlockId> },
 }
 
 /// `version` was published at least `age_ms` before the log entry that says so was proposed.
@@ -63,11 +67,19 @@ impl ContainerCommand {
     pub fn list_added_blocks(&self) -> Vec<(BlockId, ContentHash)> {
         match self {
             Self::Commit(commit) | Self::CommitV1(commit) | Self::CommitAppend { commit, .. } => {
-                commit.added_blocks.iter().map(|block| (block.id, block.fingerprint.hash)).collect()
+                let deletions =
+                    commit.get_deletion_blocks().iter().map(|block| (block.id, block.fingerprint.hash));
+                commit
+                    .added_blocks
+                    .iter()
+                    .map(|block| (block.id, block.fingerprint.hash))
+                    .chain(deletions)
+                    .collect()
             }
             Self::CommitStaged { staged_blocks, command } => {
                 [&staged_blocks[..], &command.list_added_blocks()].concat()
             }
+            Self::MergeDeletions { block, .. } => vec![(block.id, block.fingerprint.hash)],
             Self::ArchiveAppends(archive) => vec![(archive.id, archive.fingerprint.hash)],
             Self::AddArchive { archive, .. } => vec![(archive.id, archive.fingerprint.hash)],
             _ => Vec::new(),
@@ -91,6 +103,14 @@ pub struct Commit {
     /// never runs faster than real time, so commit ids never expire early.
     pub clock_ms: u64,
     pub annotation: CommitAnnotation,
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    pub change: Option<Change>,
+}
+
+impl Commit {
+    pub fn get_deletion_blocks(&self) -> &[DeletionBlock] {
+        self.change.as_ref().map_or(&[], |change| &change.deletion_blocks)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

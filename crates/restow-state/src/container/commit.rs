@@ -42,10 +42,14 @@ impl ContainerState {
 
         let is_append = commit.kind == CommitKind::Append;
         let version = ContainerVersion(self.get_version().0 + 1);
-        let byte_count = commit.added_blocks.iter().map(|block| block.fingerprint.length).sum();
+        let fingerprints = commit.added_blocks.iter().map(|block| block.fingerprint);
+        let fingerprints =
+            fingerprints.chain(commit.get_deletion_blocks().iter().map(|block| block.fingerprint));
+        let byte_count = fingerprints.map(|fingerprint| fingerprint.length).sum();
+        let row_count = commit.change.as_ref().map_or(row_count, |change| change.row_count);
         let receipt = CommitReceipt { container: self.definition.id, version, row_count, byte_count };
         let previous_hash = self.get_current_record().manifest_hash;
-        let manifest_hash = compute_manifest_hash(previous_hash, &commit.kind, &commit.added_blocks);
+        let manifest_hash = compute_manifest_hash(previous_hash, &commit);
         self.record_summary(CommitSummary {
             receipt,
             is_append,
@@ -64,6 +68,10 @@ impl ContainerState {
             self.blocks.add(block, version);
         }
         self.statistics.columns.compact();
+        if let Some(change) = commit.change {
+            assert!(is_append, "only an append deletes rows");
+            self.add_deletion_blocks(change.deletion_blocks, version);
+        }
         for id in touched {
             self.blocks.touch(id, version);
         }

@@ -74,6 +74,7 @@ impl ContainerState {
         self.purged_row_count = purged_row_count;
         self.definition.row_limit = self.get_next_offset();
         self.source_appends.retain(|append| append.version <= version);
+        self.deletion_blocks.retain(|block| *block.versions.start() <= version);
         self.blocks.revert_to_version(version);
         self.commit_records.remove_later_commits(self.definition.id, version);
         self.history.retain(|summary| summary.receipt.version <= version);

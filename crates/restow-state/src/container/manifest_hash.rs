@@ -6,23 +6,23 @@
 
 use restow_types::{BlockContent, BlockDescriptor, BlockId, ContentHash, IndexDefinition, Statistics, Value};
 
-use super::CommitKind;
+use super::{Commit, CommitKind};
 
 /// Returns the hash of the version that a commit makes from the version with `previous_hash`.
-pub(super) fn compute_manifest_hash(
-    previous_hash: ContentHash,
-    kind: &CommitKind,
-    added_blocks: &[BlockDescriptor],
-) -> ContentHash {
+pub(super) fn compute_manifest_hash(previous_hash: ContentHash, commit: &Commit) -> ContentHash {
     let mut input = HashInput(previous_hash.0.to_vec());
-    match kind {
+    match &commit.kind {
         CommitKind::Append => input.add_unsigned(0_u8),
         CommitKind::Reorganization { base_version, removed_blocks } => {
             input.add_numbers([1, base_version.0]);
             input.add_list(removed_blocks, HashInput::add_block_id);
         }
     }
-    input.add_list(added_blocks, HashInput::add_block);
+    input.add_list(&commit.added_blocks, HashInput::add_block);
+    for block in commit.get_deletion_blocks() {
+        input.add_block_id(&block.id);
+        input.0.extend(block.fingerprint.hash.0);
+    }
     ContentHash::compute(&input.0)
 }
 

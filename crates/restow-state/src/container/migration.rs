@@ -66,6 +66,7 @@ impl From<ContainerStateV2> for ContainerState {
             is_seal_deferred: false,
             purged_row_count: 0,
             source_appends: Vec::new(),
+            deletion_blocks: Vec::new(),
         }
     }
 }
@@ -107,6 +108,7 @@ impl From<v1::ContainerState> for ContainerState {
             is_seal_deferred: false,
             purged_row_count: 0,
             source_appends: Vec::new(),
+            deletion_blocks: Vec::new(),
         }
     }
 }
@@ -121,6 +123,7 @@ impl From<v1::ContainerCommand> for ContainerCommand {
     fn from(old: v1::ContainerCommand) -> Self {
         match old {
             v1::ContainerCommand::Commit(commit) => Self::CommitV1(Box::new(Commit {
+                change: None,
                 id: convert_unchanged(commit.id),
                 content_digest: commit.content_digest,
                 upload: commit.upload,

@@ -7,6 +7,7 @@ mod closed_uploads;
 mod command;
 mod commit;
 mod commit_records;
+mod deletions;
 mod early_seal;
 mod id_archives;
 mod large_commits;
@@ -28,6 +29,7 @@ pub use archives::{Archive, ArchiveIndex, MAX_ARCHIVED_BLOCK_BYTES};
 pub use blocks::{BlockEntry, BlockUsage};
 pub use command::{Commit, CommitKind, ContainerCommand, VersionAge};
 pub use commit_records::{COMMIT_ID_RETENTION_MS, CommitRecord};
+pub use deletions::{Change, DeletionBlock};
 pub use id_archives::IdArchive;
 pub use restow_types::container::*;
 pub use source_offsets::SourceCheck;
@@ -81,6 +83,8 @@ pub struct ContainerState {
     /// In order of version.
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     source_appends: Vec<SourceAppend>,
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    deletion_blocks: Vec<DeletionBlock>,
 }
 
 impl ContainerState {
@@ -106,6 +110,7 @@ impl ContainerState {
             id_archives: Vec::new(),
             purged_row_count: 0,
             source_appends: Vec::new(),
+            deletion_blocks: Vec::new(),
         }
     }
 
@@ -166,6 +171,9 @@ impl ContainerState {
                 // A version that has been published as open must stay so.
                 self.definition.row_limit = self.definition.row_limit.max(self.get_next_offset() + 1);
                 self.is_seal_deferred = is_deferred;
+            }
+            ContainerCommand::MergeDeletions { block, replaced_blocks } => {
+                self.merge_deletion_blocks(block, &replaced_blocks)?
             }
             ContainerCommand::Seal(publication) => self.seal_at_publication(*publication)?,
             ContainerCommand::StageDescriptors { upload, blocks } => {
@@ -254,6 +262,7 @@ impl ContainerState {
             purged_row_count: self.purged_row_count,
             source_appends: self.list_source_appends_after(published_version).to_vec(),
             appended_rows: None,
+            deletions: self.summarize_deletions(),
         }
     }
 
@@ -290,18 +299,20 @@ impl ContainerState {
         self.blocks.entries.get(&id)
     }
 
-    /// Iterates over what a replica's file must hold: [`Self::iter_blocks`] and the archives.
+    /// Iterates over what a replica's file must hold: [`Self::iter_blocks`], the archives and the deletions.
     pub fn iter_stored_blocks(&self) -> impl Iterator<Item = (BlockId, ContentHash)> {
         let blocks = self.iter_blocks().map(|entry| (entry.descriptor.id, entry.descriptor.fingerprint.hash));
         let archives = self.archives.iter().map(|archive| (archive.id, archive.fingerprint.hash));
         blocks
             .chain(archives)
+            .chain(self.deletion_blocks.iter().map(|block| (block.id, block.fingerprint.hash)))
             .chain(self.id_archives.iter().map(|archive| (archive.id, archive.fingerprint.hash)))
     }
 
     /// Returns `None` unless `id` is in [`Self::iter_stored_blocks`].
     pub fn find_fingerprint(&self, id: BlockId) -> Option<BlockFingerprint> {
         let fingerprint = self.get_block(id).map(|entry| entry.descriptor.fingerprint);
+        let fingerprint = fingerprint.or_else(|| Some(self.find_deletion_block(id)?.fingerprint));
         fingerprint.or_else(|| Some(self.find_id_archive(id)?.fingerprint)).or_else(|| {
             let index = self.archives.binary_search_by_key(&id, |archive| archive.id).ok()?;
             Some(self.archives[index].fingerprint)

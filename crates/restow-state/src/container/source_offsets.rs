@@ -30,7 +30,8 @@ impl ContainerState {
         }
         let latest = self.source_appends.iter().rfind(|append| append.range.source == range.source);
         let stored_end = latest.map(|append| append.range.offsets.end).or(published_end);
-        if let Some(stored_end) = stored_end.filter(|end| *end != range.offsets.start) {
+        let is_unchecked = range.is_change() && restow_types::InjectedBug::SkipChangeOrder.is_active();
+        if let Some(stored_end) = stored_end.filter(|end| *end != range.offsets.start && !is_unchecked) {
             self.closed_uploads.close(commit.upload);
             return Err(Rejection::OffsetMismatch { range, stored_end });
         }

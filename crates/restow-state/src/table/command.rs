@@ -126,4 +126,6 @@ pub enum TableCommand {
         contents_hash: ContentHash,
     },
     ChangeStreams(StreamCommand),
+    /// Precedes the table's first change. From then on, a container that loses rows is sealed.
+    EnableChanges,
 }

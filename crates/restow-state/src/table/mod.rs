@@ -3,6 +3,7 @@
 mod append_ids;
 mod command;
 mod container_size;
+mod deletions;
 mod global_indexes;
 mod history;
 mod migration;
@@ -207,6 +208,7 @@ impl TableState {
                 self.check_early_seal(container)?;
                 self.seal_stalled_container(container)?;
             }
+            TableCommand::EnableChanges => self.enable_changes(),
             TableCommand::ChangeStreams(command) => self.apply_stream_command(command)?,
             TableCommand::StartRecovery { lineage, lost_nodes } => self.start_recovery(lineage, lost_nodes),
             TableCommand::Recover(command) => self.apply_recovery_command(command)?,
@@ -347,6 +349,7 @@ impl TableState {
             } else {
                 self.history.record_rewind(change);
             }
+            self.retire_row_ids(id);
         }
         Ok(())
     }

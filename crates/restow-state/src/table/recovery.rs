@@ -192,6 +192,7 @@ impl TableState {
         self.add_publication(container, publication)?;
         self.get_record_mut(container)?.published_at = Some(self.snapshot.version);
         self.record_appends(appends);
+        self.retire_row_ids(container);
         Ok(())
     }
 
@@ -319,6 +320,15 @@ impl TableState {
 
     fn complete_recovery(&mut self) {
         self.recovery = None;
+        self.reopen_streams();
+        // The lost entries may have published rows that their containers have lost too.
+        let entries = self.snapshot.iter_open_containers().filter(|entry| !entry.needs_placement());
+        for container in Vec::from_iter(entries.map(|entry| entry.definition.id)) {
+            self.retire_row_ids(container);
+        }
+    }
+
+    fn reopen_streams(&mut self) {
         if self.snapshot.options.has_automatic_streams() && !self.snapshot.options.is_restoring {
             return self.reset_streams();
         }

@@ -76,11 +76,24 @@ impl TableState {
         let clock_ms = start_ms.saturating_add(elapsed_ms);
         let retention_ms = self.snapshot.options.retention_ms;
         self.retention.clock_ms = clock_ms;
-        let expired = self.retention.seal_times_ms.extract_if(.., |_, seal_time_ms| {
-            let age_ms = clock_ms - *seal_time_ms.get_or_insert(clock_ms);
-            retention_ms.is_some_and(|retention_ms| age_ms >= retention_ms)
-        });
-        for (container, _) in expired.collect::<Vec<_>>() {
+        let due_containers =
+            self.retention.seal_times_ms.iter_mut().filter_map(|(container, seal_time_ms)| {
+                let age_ms = clock_ms - *seal_time_ms.get_or_insert(clock_ms);
+                retention_ms.is_some_and(|retention_ms| age_ms >= retention_ms).then_some(*container)
+            });
+        for container in Vec::from_iter(due_containers) {
+            // A holder outlasts the rows that it deletes. It never deletes rows of a later holder, so there is no cycle.
+            let targets = self.list_deletion_targets(container);
+            if !targets.is_empty() {
+                // An idle write stream would keep its container open, and the holder's own rows, for ever.
+                for target in targets {
+                    if self.check_early_seal(target).is_ok() {
+                        self.seal_container(target);
+                    }
+                }
+                continue;
+            }
+            self.retention.seal_times_ms.remove(&container);
             self.expire_container(container);
             self.retention.unreleased_containers.insert(container);
         }

@@ -5,7 +5,7 @@
 
 use restow_types::{ContainerId, Result};
 
-use super::TableState;
+use super::{CHANGE_SOURCE, TableState};
 use crate::container::{AppendRecord, CommitId};
 
 impl TableState {
@@ -28,7 +28,11 @@ impl TableState {
         let table_version = self.snapshot.version;
         for append in appends {
             self.append_ids.record_append(append, table_version);
-            let salvage = self.salvages.iter().find(|(_, id)| CommitId::for_append(id, id) == append.id);
+            let salvage = self.salvages.iter().find(|(_, id)| {
+                [id, CHANGE_SOURCE]
+                    .into_iter()
+                    .any(|routing_key| CommitId::for_append(routing_key, id) == append.id)
+            });
             if let Some((&container, _)) = salvage {
                 self.release_container(container);
             }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use restow_types::{ContainerId, ContainerVersion, Error, Result};
 use serde::{Deserialize, Serialize};
 
-use super::TableState;
+use super::{CHANGE_SOURCE, TableState};
 use crate::container::{MAX_SOURCE_COUNT, SourceAppend};
 
 /// For each source, its offsets in its latest container. A recovery keeps those of every container that it adopts.
@@ -28,7 +28,7 @@ impl SourceOffsets {
 
 impl TableState {
     pub fn list_source_ends(&self) -> BTreeMap<String, u64> {
-        let sources = self.source_offsets.0.keys();
+        let sources = self.source_offsets.0.keys().filter(|source| *source != CHANGE_SOURCE);
         sources.filter_map(|source| Some((source.clone(), self.find_source_end(source)?))).collect()
     }
 
@@ -73,7 +73,7 @@ impl TableState {
         }
     }
 
-    fn find_source_end(&self, source: &str) -> Option<u64> {
+    pub(super) fn find_source_end(&self, source: &str) -> Option<u64> {
         Some(self.source_offsets.0.get(source)?.last_key_value()?.1.end)
     }
 }

@@ -42,6 +42,7 @@ pub fn create_commit(sequence: u64, kind: CommitKind, contents: Vec<BlockContent
         content,
     };
     Commit {
+        change: None,
         id: CommitId::for_append("", &sequence.to_string()),
         content_digest: 0,
         upload: UploadId { term: TERM, sequence },

@@ -16,19 +16,23 @@ pub enum Right {
     Organizer,
     /// `Organizer` and `Appender`.
     Writer,
-    /// `Writer`, and creating, altering and dropping the table.
+    /// `Editor`, and creating, altering and dropping the table.
     Admin,
     /// `Reader` and appends.
     Appender,
+    /// `Writer`, and deleting and updating rows.
+    Editor,
 }
 
 impl Right {
-    pub const ALL: [Self; 5] = [Self::Reader, Self::Appender, Self::Organizer, Self::Writer, Self::Admin];
+    pub const ALL: [Self; 6] =
+        [Self::Reader, Self::Appender, Self::Organizer, Self::Writer, Self::Editor, Self::Admin];
 
     pub fn includes(self, other: Self) -> bool {
         match self {
             Self::Admin => true,
-            Self::Writer => other != Self::Admin,
+            Self::Editor => other != Self::Admin,
+            Self::Writer => !matches!(other, Self::Editor | Self::Admin),
             _ => other == self || other == Self::Reader,
         }
     }
@@ -47,6 +51,7 @@ impl fmt::Display for Right {
             Self::Organizer => "organizer",
             Self::Appender => "appender",
             Self::Writer => "writer",
+            Self::Editor => "editor",
             Self::Admin => "admin",
         })
     }
@@ -57,8 +62,9 @@ impl FromStr for Right {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let right = Self::ALL.into_iter().find(|right| right.to_string() == text);
-        right
-            .ok_or_else(|| format!("the right is {text:?}; use reader, appender, organizer, writer or admin"))
+        right.ok_or_else(|| {
+            format!("the right is {text:?}; use reader, appender, organizer, writer, editor or admin")
+        })
     }
 }
 

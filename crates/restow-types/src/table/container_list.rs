@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use crate::{ContainerId, RowIdSet, Statistics, StoredSize, TableVersion};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::ContainerEntry;
+use super::{ContainerEntry, DeletionPosition};
 
 /// A chunk has the containers whose ids have the same quotient by this.
 const CHUNK_LENGTH: u32 = 64;
@@ -41,6 +41,8 @@ pub struct ContainerTotals {
     pub row_count: u64,
     pub size: StoredSize,
     pub unplaced_count: usize,
+    /// The greatest.
+    pub deletion_position: Option<DeletionPosition>,
 }
 
 impl Sum for ContainerTotals {
@@ -52,6 +54,7 @@ impl Sum for ContainerTotals {
                 index_bytes: total.size.index_bytes + part.size.index_bytes,
             },
             unplaced_count: total.unplaced_count + part.unplaced_count,
+            deletion_position: total.deletion_position.max(part.deletion_position),
         })
     }
 }
@@ -93,6 +96,7 @@ impl ContainerChunk {
             row_count: entry.publication.statistics.row_count,
             size: entry.publication.size,
             unplaced_count: entry.needs_placement().into(),
+            deletion_position: entry.get_deletion_position(),
         };
         *self.totals.get_or_init(|| self.entries.iter().map(describe_entry).sum())
     }

@@ -2,6 +2,7 @@
 
 mod changes;
 mod container_list;
+mod deletions;
 mod history;
 mod outline;
 mod recent_appends;
@@ -14,6 +15,7 @@ pub use changes::{
     RestoredContainer, SchemaChange, WitnessUpdate,
 };
 pub use container_list::ContainerList;
+pub use deletions::{CHANGE_SOURCE, DeletionPosition, DeletionSummary, DeletionView};
 pub use history::{ContainerFork, ContainerPosition, PublishedVersion, TableCut};
 pub use outline::{TableOutline, VersionSummary};
 pub use recent_appends::{AppendedBlock, AppendedRows, PublishedAppend, RecentAppends};

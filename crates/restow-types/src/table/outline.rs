@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::{GlobalIndexes, Lineage, ReadView, RowIdSet, TableSchema, TableVersion};
 use serde::{Deserialize, Serialize};
 
-use super::TableSnapshot;
+use super::{DeletionView, TableSnapshot};
 
 /// What identifies a table version's rows, schema and global indexes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,8 +15,9 @@ pub struct VersionSummary {
     pub schema_version: TableVersion,
     pub name_version: TableVersion,
     pub indexes_version: TableVersion,
-    /// Within a lineage, a published row never changes, so these ids determine the rows.
+    /// Within a lineage, a published row never changes, so these ids and `deletions` determine the rows.
     pub row_ids: RowIdSet,
+    pub deletions: Option<DeletionView>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,13 +29,23 @@ pub struct TableOutline {
 
 impl VersionSummary {
     pub fn to_read_view(&self) -> ReadView {
-        ReadView { lineage: self.lineage, version: self.version, row_ids: self.row_ids.clone() }
+        ReadView {
+            lineage: self.lineage,
+            version: self.version,
+            row_ids: self.row_ids.clone(),
+            deletions: self.deletions,
+        }
     }
 }
 
 impl TableSnapshot {
     pub fn to_read_view(&self) -> ReadView {
-        ReadView { lineage: self.lineage, version: self.version, row_ids: self.containers.list_row_ids() }
+        ReadView {
+            lineage: self.lineage,
+            version: self.version,
+            row_ids: self.containers.list_row_ids(),
+            deletions: self.get_deletion_view(),
+        }
     }
 
     pub fn to_outline(&self) -> TableOutline {
@@ -45,6 +56,7 @@ impl TableSnapshot {
             name_version: self.name_version,
             indexes_version: self.global_indexes.changed_at,
             row_ids: self.containers.list_row_ids(),
+            deletions: self.get_deletion_view(),
         };
         TableOutline { summary, schema: self.schema.clone(), global_indexes: self.global_indexes.clone() }
     }

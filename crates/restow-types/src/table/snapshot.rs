@@ -10,7 +10,7 @@ use crate::{
     NodeId, Result, RowIdSet, Statistics, StoredSize, TableId, TableLayout, TableSchema, TableVersion,
 };
 
-use super::{AppendedRows, ContainerList, PublishedAppend, RecentAppends};
+use super::{AppendedRows, ContainerList, DeletionSummary, PublishedAppend, RecentAppends};
 use crate::container::{ContainerDefinition, SourceAppend};
 
 pub const MAX_WRITE_STREAMS: u32 = 1024;
@@ -98,6 +98,9 @@ pub struct Publication {
     /// The table log moves these to [`TableSnapshot::recent_appends`].
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
     pub appended_rows: Option<Box<AppendedRows>>,
+    /// Present if the container holds deletions. `statistics` describe the stored rows, deleted ones included.
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub deletions: Option<Box<DeletionSummary>>,
 }
 
 impl Publication {
@@ -214,6 +217,7 @@ impl TableSnapshot {
             self.schema_version,
             expired_count,
             row_counts,
+            self.containers.compute_totals().deletion_position,
         )))
     }
 
@@ -246,6 +250,7 @@ impl TableSnapshot {
         self.containers.compute_totals().size
     }
 
+    /// Counts the stored rows, deleted ones included.
     pub fn get_row_count(&self) -> u64 {
         self.containers.compute_totals().row_count
     }

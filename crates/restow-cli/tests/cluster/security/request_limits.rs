@@ -42,8 +42,13 @@ async fn oversized_reads_are_rejected() {
     };
     let version = ContainerVersion(1);
     let manifest = ManifestReference { container: KEY.container, version, hash: None };
-    let task =
-        ScanTask { manifest, stripe: Stripe::WHOLE, cursor: Default::default(), row_count_limit: None };
+    let task = ScanTask {
+        manifest,
+        stripe: Stripe::WHOLE,
+        cursor: Default::default(),
+        row_count_limit: None,
+        deletions: None,
+    };
     for (request, expected_text) in [
         (ScanPage { tasks: vec![task; 4097], ..scan.clone() }, "number of tasks"),
         (ScanPage { programs: vec![Bytes::new(); 65], ..scan.clone() }, "number of programs"),

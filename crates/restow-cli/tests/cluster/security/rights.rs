@@ -1,5 +1,5 @@
 use restow_protocol::messages::{
-    container, directory, global_index, history, index_feed, index_shuffle, index_verification, node,
+    change, container, directory, global_index, history, index_feed, index_shuffle, index_verification, node,
     placement, query, recovery, streams, table, token, view, workload,
 };
 use restow_protocol::{CallError, Request};
@@ -24,7 +24,7 @@ enum Level {
 
 impl Level {
     fn satisfies(self, required: Self) -> bool {
-        use Right::{Admin, Appender, Organizer, Reader, Writer};
+        use Right::{Admin, Appender, Editor, Organizer, Reader, Writer};
 
         match (self, required) {
             (_, Self::AnyToken) => true,
@@ -35,6 +35,7 @@ impl Level {
             (Self::Table(held), Self::Upload) => held != Reader,
             (Self::Table(Admin), Self::Table(_)) | (Self::Table(_), Self::Table(Reader)) => true,
             (Self::Table(Writer), Self::Table(Appender | Organizer)) => true,
+            (Self::Table(Editor), Self::Table(Appender | Organizer | Writer)) => true,
             _ => self == required,
         }
     }
@@ -134,7 +135,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         token::DescribeCaller, placement::GetTopology, placement::GetPlacement, placement::DescribeCluster,
         node::CheckLinks, node::ProbePeer, node::ListReachablePeers, node::TestDisk);
     check_requests!(Level::Table(Reader);
-        query::ReadManifest, query::ReadBlockRanges, query::ListHeldContainers,
+        query::ReadManifest, query::ReadBlockRanges, change::ReadDeletions, query::ListHeldContainers,
         table::ReadTable, table::ReadTableCut, streams::ReadSourceOffsets, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
         table::ReadTableReplica,
         container::ReadHistory, container::GetReplicaStatus, container::ReportCorruption,
@@ -159,6 +160,11 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
     check_request(callers, Level::Table(Appender), &append).await;
+    check_requests!(Level::Table(Right::Editor); change::ClaimChangeTurn, change::UpdateChangeTurn);
+    let source = Some(restow_client::SourceRange::for_change(0));
+    let purpose = container::UploadPurpose::Append(container::AppendPurpose { source, ..Default::default() });
+    check_request(callers, Level::Table(Right::Editor), &container::OpenUpload { purpose, ..append.clone() })
+        .await;
     let purpose = container::UploadPurpose::Reorganization {
         request_digest: 0,
         base_version: Default::default(),

@@ -1,0 +1,144 @@
+//! A holder's deletion blocks: validates uploaded ones, merges small ones, and serves them to scans.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use restow_format::{EncodedBlock, decode_deletion_block, list_last_row_ids};
+use restow_protocol::messages::change::ReadDeletions;
+use restow_state::container::{ContainerCommand, DeletionBlock};
+use restow_state::table::TableSnapshot;
+use restow_types::{BlockId, ContainerId, ContainerVersion, Error, ErrorKind, Result, RowIdSet, serialize};
+
+use super::archives::{decode_archive, encode_archive};
+use super::leadership::{Leadership, get_call_deadline};
+use super::{ContainerReplica, ContainerService, run_blocking};
+
+/// A response ends with the stored block that reaches this size.
+const RESPONSE_BYTES: usize = 4 << 20;
+/// A replica that lags for longer rejects, and the caller tries another.
+const MAX_LAG_WAIT: Duration = Duration::from_millis(100);
+
+pub(super) async fn handle_read_deletions(
+    service: Arc<ContainerService>,
+    ReadDeletions { table, manifest, first_version, mut skipped_count }: ReadDeletions,
+    _payload: Bytes,
+) -> Result<(bool, Bytes)> {
+    let replica = service.get_replica(restow_types::ContainerKey { table, container: manifest.container })?;
+    replica.wait_for_manifest(manifest.version, manifest.hash, Instant::now() + MAX_LAG_WAIT).await?;
+    replica.check_reads()?;
+    let versions = first_version..=manifest.version;
+    let has_version = |block: &&DeletionBlock| {
+        block.versions.end() >= versions.start() && block.versions.start() <= versions.end()
+    };
+    let blocks = Vec::from_iter(
+        replica.storage.state.read().get_deletion_blocks().iter().filter(has_version).cloned(),
+    );
+    run_blocking(move || {
+        let mut parts = Vec::new();
+        let mut byte_count = 0;
+        let mut blocks = blocks.iter().peekable();
+        while let Some(block) = blocks.next_if(|_| byte_count < RESPONSE_BYTES) {
+            if skipped_count > 0 && !block.is_merged {
+                skipped_count -= 1;
+                continue;
+            }
+            for part in replica.read_deletion_block(block)?.into_iter().filter(|it| versions.contains(&it.0))
+            {
+                if skipped_count > 0 {
+                    skipped_count -= 1;
+                } else {
+                    byte_count += part.1.len();
+                    parts.push(part);
+                }
+            }
+        }
+        Ok((blocks.peek().is_none(), serialize(&parts).into()))
+    })
+    .await
+}
+
+impl ContainerReplica {
+    /// Returns the uploaded blocks that `block` is or contains. It reads the disk.
+    fn read_deletion_block(&self, block: &DeletionBlock) -> Result<Vec<(ContainerVersion, Bytes)>> {
+        let bytes =
+            self.open_stored_block(block.id).and_then(|stored| self.storage.read_block(block.id, &stored));
+        let bytes = bytes.map_err(|error| match error.kind {
+            ErrorKind::VersionExpired => {
+                Error::unavailable(format!("block {} has been merged; retry", block.id))
+            }
+            _ => error,
+        })?;
+        if block.is_merged { decode_archive(&bytes) } else { Ok(vec![(*block.versions.start(), bytes)]) }
+    }
+
+    /// Checks that `block` names only published rows, so that it cannot delete a row that is appended later.
+    pub(super) async fn validate_deletion_block(
+        &self,
+        id: BlockId,
+        block: EncodedBlock,
+    ) -> Result<DeletionBlock> {
+        let decode = move || Ok(list_last_row_ids(&decode_deletion_block(&block.bytes)?));
+        let last_row_ids = self.shared.workers.run_for_append(decode).await?;
+        let find_missing_row = |snapshot: &TableSnapshot| {
+            let is_published = |container: ContainerId, row_id: u64| {
+                let offset = row_id - container.get_first_row_id() as u64;
+                snapshot
+                    .get_container(container)
+                    .is_some_and(|entry| offset < entry.publication.get_next_offset())
+            };
+            last_row_ids
+                .iter()
+                .find(|(container, row_id)| !is_published(**container, **row_id))
+                .map(|it| *it.1)
+        };
+        let handle = self.shared.node.versions.get_handle(self.key.table);
+        if handle.get_cached_snapshot().is_none_or(|snapshot| find_missing_row(&snapshot).is_some())
+            && let Some(row_id) = find_missing_row(&*handle.read_snapshot(get_call_deadline()).await?)
+        {
+            return Err(Error::conflict(format!(
+                "conflict: the table has no row with _row_id {row_id}, or it has expired since the statement read it; \
+                 run the statement again"
+            )));
+        }
+        Ok(DeletionBlock {
+            id,
+            fingerprint: block.fingerprint,
+            versions: ContainerVersion(0)..=ContainerVersion(0),
+            targets: RowIdSet::for_containers(last_row_ids.into_keys()),
+            is_merged: false,
+        })
+    }
+}
+
+impl Leadership {
+    /// Bounds the state, the file's metadata and the reads of a new node, at any rate of changes.
+    pub async fn merge_deletion_blocks(&self) {
+        loop {
+            self.replica.storage.wait_for_state(|state| state.plan_deletion_merge().is_some()).await;
+            self.retry_step("merge deletion blocks", || self.write_merged_deletions()).await;
+        }
+    }
+
+    async fn write_merged_deletions(&self) -> Result<()> {
+        let blocks = self.replica.storage.state.read().plan_deletion_merge().unwrap_or_default().to_vec();
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return Ok(()) };
+        let versions = *first.versions.start()..=*last.versions.end();
+        // A seal can discard a version until it is published.
+        self.publish_version(*versions.end()).await?;
+        let targets = blocks.iter().map(|block| &block.targets).collect();
+        let replaced_blocks = blocks.iter().map(|block| block.id).collect();
+        let replica = self.replica.clone();
+        let archive = run_blocking(move || {
+            let parts = blocks.iter().map(|block| replica.read_deletion_block(block));
+            encode_archive(&parts.collect::<Result<Vec<_>>>()?.concat())
+        })
+        .await?;
+        self.commit_archive(&archive, |id| {
+            let block =
+                DeletionBlock { id, fingerprint: archive.fingerprint, versions, targets, is_merged: true };
+            ContainerCommand::MergeDeletions { block, replaced_blocks }
+        })
+        .await
+    }
+}
