@@ -59,7 +59,9 @@ impl Client {
                 break;
             }
             let latest = self.refresh_table_snapshot(snapshot.id).await;
-            let Some(latest) = latest.ok().filter(|latest| latest.lineage == snapshot.lineage) else { break };
+            let Some(latest) = latest.ok().filter(|latest| latest.shares_history_with(snapshot)) else {
+                break;
+            };
             let Some(entry) = latest.get_container(container) else { return Ok(Vec::new()) };
             if entry.replicas == replicas && !has_error(ErrorKind::VersionExpired) {
                 break;

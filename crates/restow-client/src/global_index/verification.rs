@@ -66,7 +66,7 @@ impl Client {
         target: &ExtractionTarget,
     ) -> Result<Vec<RowDigest>> {
         let latest = self.refresh_table_snapshot(snapshot.id).await?;
-        let entry = latest.get_container(container).filter(|_| latest.lineage == snapshot.lineage);
+        let entry = latest.get_container(container).filter(|_| latest.shares_history_with(snapshot));
         let entry = entry.ok_or_else(|| {
             Error::version_expired(format!(
                 "container {container} was removed during the verification; retry"

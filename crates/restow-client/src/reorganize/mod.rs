@@ -197,7 +197,7 @@ impl Client {
                 return Ok(None);
             }
         }
-        let entry = latest.get_container(container).filter(|_| latest.lineage == snapshot.lineage);
+        let entry = latest.get_container(container).filter(|_| latest.shares_history_with(snapshot));
         Ok(entry.map(|entry| (latest.clone(), entry.publication.version)))
     }
 

@@ -102,10 +102,8 @@ impl IndexFollower {
             self.read_wakeup.notify_one();
             return Ok(None);
         };
-        let includes_snapshot = |state: &Arc<FollowerState>| {
-            state.snapshot.lineage == snapshot.lineage && state.snapshot.version >= snapshot.version
-        };
-        self.get_state().filter(includes_snapshot).map_or_else(|| self.advance_state(), Ok).map(Some)
+        let state = self.get_state().filter(|state| state.includes_snapshot(&snapshot));
+        state.map_or_else(|| self.advance_state(), Ok).map(Some)
     }
 
     /// Like [`Self::read_current_state`], but fails early on an isolated node, whose clients can still ask others.
@@ -224,8 +222,8 @@ impl IndexFollower {
         let snapshot = self.versions.get_cached_snapshot().filter(|_| !*is_stopped);
         let snapshot =
             snapshot.ok_or_else(|| Error::unavailable("the node has stopped following the table"))?;
-        let previous = self.get_state().filter(|state| state.snapshot.lineage == snapshot.lineage);
-        if let Some(state) = previous.clone().filter(|state| state.snapshot.version >= snapshot.version) {
+        let previous = self.get_state().filter(|state| snapshot.shares_history_with(&state.snapshot));
+        if let Some(state) = previous.clone().filter(|state| state.includes_snapshot(&snapshot)) {
             return Ok(state);
         }
         let state = Arc::new(self.create_state(snapshot, previous.as_deref())?);
@@ -268,7 +266,7 @@ impl IndexFollower {
         }
     }
 
-    /// `previous` has the lineage of `snapshot`.
+    /// `previous` is an earlier version of the history of `snapshot`.
     fn create_state(
         &self,
         snapshot: Arc<TableSnapshot>,
@@ -287,7 +285,13 @@ impl IndexFollower {
             });
         }
         let own_id = self.service.node.id;
-        let directory = self.get_table_directory().join(outline.summary.lineage.to_string());
+        // Copies outlive an incarnation, unless this node has followed a version that it has lost.
+        let lineage = snapshot.get_root_lineage();
+        let directory = match (previous, self.get_state()) {
+            (Some(previous), _) => previous.directory.clone(),
+            (None, Some(_)) => self.get_table_directory().join(snapshot.lineage.to_string()),
+            (None, None) => self.get_table_directory().join(lineage.to_string()),
+        };
         let mut copies = HashMap::new();
         let mut layouts = HashMap::new();
         for index in &outline.global_indexes.indexes {
@@ -296,7 +300,6 @@ impl IndexFollower {
                 let existing = previous.and_then(|state| state.copies.get(&partition.id)).cloned();
                 let create_copy = || {
                     let path = get_partition_directory(&directory, partition.id);
-                    let lineage = outline.summary.lineage;
                     let cell = partition.cell.clone();
                     let fingerprint =
                         PartitionFingerprint::compute(self.table, lineage, &index.definition, &cell);
@@ -325,6 +328,10 @@ impl IndexFollower {
 type IndexPartitions = (GlobalIndexId, Vec<PartitionId>);
 
 impl FollowerState {
+    fn includes_snapshot(&self, snapshot: &TableSnapshot) -> bool {
+        self.snapshot.lineage == snapshot.lineage && self.snapshot.version >= snapshot.version
+    }
+
     fn needs_fill(&self) -> bool {
         let row_ids = &self.outline.summary.row_ids;
         self.copies.values().any(|copy| {

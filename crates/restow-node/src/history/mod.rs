@@ -5,6 +5,7 @@
 //! 2. Nodes with different lists of incarnations exchange nothing but those lists (`restow_protocol::HistoryFence`).
 //! 3. A node that took no part in an incarnation compares what it knows (`knowledge`) with the branch before it adopts
 //!    the list. If it is past the branch, it first restarts without those replicas (`quarantine`).
+//! 4. Clients have no list, and reach such a node before its peers do. So each incarnation changes the table's lineage.
 //!
 //! The new list is durable before the node connects under it, and the decision to quarantine before any file moves.
 
@@ -24,8 +25,9 @@ use parking_lot::Mutex;
 use restow_consensus::Consensus;
 use restow_protocol::messages::history::AdoptIncarnations;
 use restow_protocol::{ClusterConfig, HistoryFence, Router, read_checksummed_file, write_checksummed_file};
+use restow_state::table::{RecoveryCommand, TableCommand, TableState};
 use restow_types::directory::{HistoryDifference, Incarnation};
-use restow_types::{Error, ErrorKind, GroupId, NodeId, Record, Result, TableId};
+use restow_types::{Error, ErrorKind, GroupId, Lineage, NodeId, Record, Result, TableId};
 use serde::{Deserialize, Serialize};
 
 pub use self::continuation::{
@@ -39,6 +41,7 @@ use crate::Node;
 use crate::container::run_blocking;
 use crate::process::data_directory::DataDirectory;
 use crate::replicas::ReplicaManager;
+use crate::replicas::replicated::Prerequisite;
 
 /// A node that restarts more often before it learns of an incarnation no longer counts as its participant.
 const MAX_RUN_ID_COUNT: usize = 16;
@@ -146,6 +149,20 @@ impl History {
         let incarnations = self.fence.get_incarnations();
         let branches = incarnations.iter().filter_map(|incarnation| incarnation.tables.get(&table));
         branches.map(|branch| branch.max_epoch + 1).max().unwrap_or(0)
+    }
+
+    /// Makes a table's log start a new lineage in each unforced incarnation. A forced recovery does that by itself.
+    pub fn create_lineage_check(&self) -> Prerequisite<TableState> {
+        let fence = Arc::clone(&self.fence);
+        Box::new(move |state| {
+            let incarnations = fence.get_incarnations();
+            let latest = incarnations.iter().rfind(|it| it.tables.contains_key(&state.get_snapshot().id))?;
+            let is_started = latest.is_forced || state.get_incarnation_id() == Some(latest.id);
+            (!is_started && !state.is_dropped()).then(|| {
+                let lineage = Lineage(rand::random());
+                TableCommand::Recover(RecoveryCommand::StartIncarnation { id: latest.id, lineage })
+            })
+        })
     }
 
     /// Records that `peer` has `difference`, and returns whether that history is the newer one.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use restow_consensus::{
-    Consensus, Group, GroupHandle, GroupOptions, LogPosition, SnapshotEncoder, StateMachine,
+    Consensus, ConsensusError, Group, GroupHandle, GroupOptions, LogPosition, SnapshotEncoder, StateMachine,
 };
 use restow_protocol::HandlerError;
 use restow_types::{Error, NodeId, Record, Result, VoterLog, serialize_record};
@@ -33,10 +33,14 @@ pub trait PayloadStore<S: ReplicatedState>: Send + Sync {
     fn is_fetching(&self) -> bool;
 }
 
+/// Returns an idempotent command that must be applied before the state serves a read or another command.
+pub type Prerequisite<S> = Box<dyn Fn(&S) -> Option<<S as ReplicatedState>::Command> + Send + Sync>;
+
 pub struct Replicated<S: ReplicatedState> {
     group: Group<Result<S::Output>>,
     state: watch::Receiver<S>,
     applied_position: Arc<Mutex<LogPosition>>,
+    find_prerequisite: Prerequisite<S>,
 }
 
 impl<S: ReplicatedState> Replicated<S> {
@@ -53,7 +57,21 @@ impl<S: ReplicatedState> Replicated<S> {
         let (sender, state) = watch::channel(initial_state);
         let applied_position = Arc::default();
         let applier = Applier { state: sender, applied_position: Arc::clone(&applied_position), payloads };
-        Ok(Self { group: consensus.open_group(options, applier).await?, state, applied_position })
+        let group = consensus.open_group(options, applier).await?;
+        Ok(Self { group, state, applied_position, find_prerequisite: Box::new(|_| None) })
+    }
+
+    pub fn with_prerequisite(self, find_prerequisite: Prerequisite<S>) -> Self {
+        Self { find_prerequisite, ..self }
+    }
+
+    pub async fn commit_prerequisite(&self) -> Result<(), HandlerError> {
+        let Some(command) = self.read_applied(&self.find_prerequisite) else { return Ok(()) };
+        match self.group.propose(serialize_record(&command)).await {
+            // The caller's own command has not been submitted.
+            Err(ConsensusError::OutcomeUnknown(message)) => Err(Error::unavailable(message).into()),
+            result => result.map(drop).map_err(convert_consensus_error),
+        }
     }
 
     pub fn check_leadership(&self) -> Result<(), HandlerError> {
@@ -62,6 +80,7 @@ impl<S: ReplicatedState> Replicated<S> {
 
     pub async fn propose(&self, command: &S::Command) -> Result<S::Output, HandlerError> {
         self.check_leadership()?;
+        self.commit_prerequisite().await?;
         let command = serialize_record(command);
         if command.len() > MAX_COMMAND_BYTES {
             let message =
@@ -74,6 +93,7 @@ impl<S: ReplicatedState> Replicated<S> {
     /// Passes `read` a state that includes every command that committed before this call.
     pub async fn read_linearizable<T>(&self, read: impl FnOnce(&S) -> T) -> Result<T, HandlerError> {
         self.check_leadership()?;
+        self.commit_prerequisite().await?;
         self.group.wait_for_read_barrier().await.map_err(convert_consensus_error)?;
         Ok(self.read_applied(read))
     }
@@ -81,7 +101,7 @@ impl<S: ReplicatedState> Replicated<S> {
     /// Calls `read` if this replica may take part in a quorum read. The state includes the applied entries of that log.
     pub fn read_as_voter<T>(&self, read: impl FnOnce(VoterLog, &S) -> Option<T>) -> Option<T> {
         let log = self.group.get_voter_log()?;
-        self.read_applied(|state| read(log, state))
+        self.read_applied(|state| (self.find_prerequisite)(state).is_none().then(|| read(log, state))?)
     }
 
     /// Passes `read` this replica's state, which may be stale. The consensus thread waits while `read` runs.

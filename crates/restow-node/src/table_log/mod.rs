@@ -143,7 +143,7 @@ impl TableLogService {
         let store = Arc::new(run_blocking(move || SegmentStore::open(directory)).await?);
         let log =
             TableLog::open_with_payloads(&self.node.consensus, options, initial_state, Some(store.clone()));
-        let log = Arc::new(log.await?);
+        let log = Arc::new(log.await?.with_prerequisite(self.node.history.create_lineage_check()));
         let replica = Arc::new(SegmentedLog {
             node: self.node.clone(),
             table: table.id,

@@ -147,6 +147,8 @@ struct Round<'a> {
 
 impl<'a> Round<'a> {
     async fn start(replica: &'a SegmentedLog) -> Result<Self, HandlerError> {
+        // The steps name the lineage.
+        replica.log.commit_prerequisite().await?;
         let (snapshot, container_count, pending_containers) = replica.log.read_applied(|state| {
             let pending_containers = state.get_recovery().map(|it| it.pending_containers.clone());
             (state.get_snapshot().clone(), state.get_next_open_id().0, pending_containers)

@@ -72,6 +72,7 @@ impl From<TableStateV2> for TableState {
             salvages: BTreeMap::new(),
             streams: Default::default(),
             source_offsets: Default::default(),
+            incarnation_id: None,
         }
     }
 }
@@ -91,6 +92,7 @@ impl From<TableSnapshotV2> for TableSnapshot {
             global_indexes: old.global_indexes,
             containers: old.containers,
             expiry_version: old.expiry_version,
+            ancestors: Vec::new(),
             recent_appends: Default::default(),
         }
     }
@@ -154,6 +156,7 @@ impl From<v1::TableState> for TableState {
             salvages: BTreeMap::new(),
             streams: Default::default(),
             source_offsets: Default::default(),
+            incarnation_id: None,
         };
         (0..state.snapshot.options.write_streams).for_each(|stream| state.require_import(stream));
         state
@@ -177,6 +180,7 @@ impl From<v1::TableSnapshot> for TableSnapshot {
             global_indexes: Arc::default(),
             containers,
             expiry_version: Default::default(),
+            ancestors: Vec::new(),
             recent_appends: Default::default(),
         }
     }

@@ -77,6 +77,9 @@ pub struct TableState {
     streams: Streams,
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     source_offsets: SourceOffsets,
+    /// See [`RecoveryCommand::StartIncarnation`].
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    incarnation_id: Option<u64>,
 }
 
 impl TableState {
@@ -98,6 +101,7 @@ impl TableState {
             salvages: BTreeMap::new(),
             streams: Streams::default(),
             source_offsets: SourceOffsets::default(),
+            incarnation_id: None,
         };
         for stream in (0..options.get_initial_stream_count()).filter(|_| !options.is_restoring) {
             state.add_container(stream, None);
@@ -341,7 +345,7 @@ impl TableState {
             publication.is_sealed |= published.is_sealed;
             self.source_offsets.withdraw_container(id);
             let change = self.replace_publication(id, publication);
-            self.snapshot.lineage = lineage;
+            self.replace_lineage(lineage);
             self.history.withdraw_versions(change);
             // Only a command of format version 1 lacks a lineage, and that format did not record the rewind.
             if lineage == Lineage::default() {

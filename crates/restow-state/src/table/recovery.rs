@@ -41,6 +41,9 @@ pub enum RecoveryCommand {
     StartSalvage { container: ContainerId, append_id: String },
     /// Expires a container that has lost all its blocks.
     ExpireContainer(ContainerId),
+    /// Precedes every read and command of the unforced incarnation `id`, because a lost history may have used the next
+    /// versions and row ids of the current lineage. It makes no table version, and a repetition has no effect.
+    StartIncarnation { id: u64, lineage: Lineage },
 }
 
 /// What the directory and the nodes know of a table.
@@ -168,8 +171,25 @@ impl TableState {
                 self.start_salvage(container, append_id)?
             }
             RecoveryCommand::ExpireContainer(container) => self.release_container(container),
+            RecoveryCommand::StartIncarnation { id, lineage } => {
+                if self.incarnation_id.replace(id) != Some(id) {
+                    let parent = std::mem::replace(&mut self.snapshot.lineage, lineage);
+                    self.snapshot.ancestors.push((parent, self.snapshot.version));
+                }
+            }
         }
         Ok(())
+    }
+
+    pub fn get_incarnation_id(&self) -> Option<u64> {
+        self.incarnation_id
+    }
+
+    /// Starts a lineage that inherits nothing, since earlier versions may have been withdrawn.
+    pub(super) fn replace_lineage(&mut self, lineage: Lineage) {
+        if std::mem::replace(&mut self.snapshot.lineage, lineage) != lineage {
+            self.snapshot.ancestors.clear();
+        }
     }
 
     /// Withdraws the versions after the fork and publishes the survivor's at once, so that no reader misses its rows.
@@ -183,7 +203,7 @@ impl TableState {
         if !self.reset_witness(container, fence_term)? || self.snapshot.get_container(container).is_none() {
             return Ok(());
         }
-        self.snapshot.lineage = lineage;
+        self.replace_lineage(lineage);
         self.snapshot.version.0 += 1;
         let change = PositionChange { table_version: self.snapshot.version, container, position: base };
         self.history.withdraw_versions(change);
@@ -197,7 +217,7 @@ impl TableState {
     }
 
     fn adopt_inventory(&mut self, lineage: Lineage, inventory: TableInventory) {
-        self.snapshot.lineage = lineage;
+        self.replace_lineage(lineage);
         self.snapshot.version.0 += 1;
         // A lost entry may have lengthened the retention, and an expiry cannot be undone.
         self.snapshot.options.retention_ms = None;
@@ -347,7 +367,7 @@ impl TableState {
         let open_entries = self.snapshot.containers.iter().filter(|entry| !entry.publication.is_sealed);
         let pending_containers = open_entries.map(|entry| entry.definition.id).collect();
         lost_nodes.extend(self.recovery.take().into_iter().flat_map(|recovery| recovery.lost_nodes));
-        self.snapshot.lineage = lineage;
+        self.replace_lineage(lineage);
         self.recovery = Some(Recovery { pending_containers, lost_nodes });
     }
 

@@ -158,6 +158,10 @@ pub struct TableSnapshot {
     pub containers: ContainerList,
     /// The table version in which a container last expired, or 0.
     pub expiry_version: TableVersion,
+    /// The lineages that incarnations have ended since the last forced recovery, oldest first, each with the last
+    /// version that its successor shares.
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub ancestors: Vec<(Lineage, TableVersion)>,
     #[serde(skip)]
     pub recent_appends: RecentAppends,
 }
@@ -200,8 +204,21 @@ impl TableSnapshot {
             global_indexes: Arc::default(),
             containers: ContainerList::default(),
             expiry_version: version,
+            ancestors: Vec::new(),
             recent_appends: RecentAppends::default(),
         }
+    }
+
+    /// Returns whether `other` is a version of this lineage, or one that this lineage has inherited.
+    pub fn shares_history_with(&self, other: &Self) -> bool {
+        let is_inherited =
+            |(lineage, version): &(_, _)| other.lineage == *lineage && other.version <= *version;
+        self.lineage == other.lineage || self.ancestors.iter().any(is_inherited)
+    }
+
+    /// Returns the first of the lineages that only incarnations separate from this one.
+    pub fn get_root_lineage(&self) -> Lineage {
+        self.ancestors.first().map_or(self.lineage, |(lineage, _)| *lineage)
     }
 
     /// Identifies the table's rows and columns. A reorganization or a seal keeps the hash, and no later version returns

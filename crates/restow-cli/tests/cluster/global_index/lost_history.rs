@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
+use restow_protocol::messages::global_index::ScanPartitions;
 use restow_protocol::messages::history::ReadKnownCommits;
-use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
+use restow_protocol::{ClusterConfig, ConnectionPool, Credentials, Request};
+use restow_testkit::faults::{Endpoint, FaultCluster};
 use restow_types::{GroupId, TableId};
 
 use super::*;
 use crate::repair::lost_history::wait_for_quarantine;
 use crate::repair::old_disks::{copy_disks, restart_from_copies};
+use crate::support::BINARY;
 
 /// One more than the replicas of the table's log and of its container, and the log's other observers.
 const NODE_COUNT: usize = 13;
@@ -54,4 +57,53 @@ async fn a_node_that_has_only_partitions_of_a_lost_history_gives_them_up() {
     wait_for_quarantine(&fixture.cluster, returning).await;
     check_indexed_query(&fixture.client, RANGE).await;
     check_indexed_query(&fixture.client, LOOKUP).await;
+}
+
+/// The node resumes with its memory, and only clients reach it. A query of a given version needs no confirmation by it.
+#[tokio::test(flavor = "multi_thread")]
+async fn neither_a_resumed_node_nor_a_client_answers_from_a_lost_history() {
+    let repair_delay = Some(Duration::from_secs(5));
+    let options = ClusterOptions { node_count: 5, repair_delay, no_merge: true, ..ClusterOptions::default() };
+    let FaultCluster { processes, network, .. } =
+        FaultCluster::start(BINARY.as_ref(), options, &[]).await.unwrap();
+    let mut fixture = Fixture { client: processes.create_client(), cluster: processes };
+    fixture.create_table(1_000_000).await;
+    fixture.append_ids(0..1000).await;
+    // Without a replica on that node, the container stays open, and both histories use the same row ids.
+    let replicas = fixture.get_snapshot().await.containers[0].replicas.clone();
+    let node = (1..=5).map(NodeId).find(|node| !replicas.contains(node)).unwrap();
+    let returning = node.0 as usize - 1;
+    fixture.create_index([(); 4].map(|()| vec![node])).await;
+    check_indexed_query(&fixture.client, RANGE).await;
+    let others = Vec::from_iter((0..5).filter(|index| *index != returning));
+    copy_disks(&fixture.cluster, &others);
+    for start in (50_000..60_000).step_by(1000) {
+        fixture.append_ids(start..start + 1000).await;
+    }
+    check_indexed_query(&fixture.client, RANGE).await;
+
+    fixture.cluster.pause_node(returning).unwrap();
+    restart_from_copies(&mut fixture.cluster, &others);
+    for other in others {
+        network.separate_endpoints(Endpoint::Node(returning), Endpoint::Node(other));
+    }
+    let client = fixture.cluster.create_client();
+    wait_until("the table returns", async || client.get_table_snapshot(TABLE).await.is_ok()).await;
+    let version = append_batch(&client, create_rows(1000..2000)).await;
+    fixture.cluster.resume_node(returning).unwrap();
+
+    let client = fixture.cluster.create_client();
+    let count_scans = async || {
+        let status = client.get_status().await.swap_remove(returning).status.unwrap();
+        status.request_counts[ScanPartitions::METHOD]
+    };
+    let scan_count = count_scans().await;
+    let statement = "SELECT id FROM events WHERE key = 7";
+    wait_until("a query asks the resumed node", async || {
+        assert_eq!(check_query_at(&client, statement, Some(version)).await.rows, ["1", "1001"]);
+        count_scans().await > scan_count
+    })
+    .await;
+    // This client has cached a version of the lost history, with a greater number.
+    assert_eq!(check_query(&fixture.client, statement).await.rows, ["1", "1001"]);
 }
