@@ -18,8 +18,8 @@ mod storage;
 pub use error::ConsensusError;
 pub use restow_types::{LogPosition, WitnessRecord};
 pub use runtime::{
-    CheckpointStore, Consensus, ConsensusConfig, Group, GroupHandle, GroupOptions, MessageSender, Witness,
-    read_stored_groups,
+    CheckpointStore, Consensus, ConsensusConfig, Group, GroupHandle, GroupOptions, LogMarker, MessageSender,
+    Witness, read_stored_groups,
 };
 pub use state_machine::{Checkpoint, SnapshotEncoder, StateMachine};
 pub use status::{GroupStatus, Membership, NonVotingReason, Role};

@@ -184,8 +184,6 @@ pub struct ReplicaReport {
     pub is_empty: bool,
     /// Whether the replica is known to have lost synced writes.
     pub is_corrupt: bool,
-    /// Whether the replica is non-voting, so that its own disk may be an old copy.
+    /// Whether the replica is non-voting and has no proof that its disk is current.
     pub is_recovering: bool,
-    /// Whether the node's previous process ran on the replica's disk until a moment before its restart.
-    pub has_recent_disk: bool,
 }

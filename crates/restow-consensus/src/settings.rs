@@ -26,8 +26,6 @@ pub const RETRY_TICKS: u32 = 4;
 pub const PING_TICKS: u32 = 40;
 /// A non-voting replica waits this long for a missing peer before it asks the witness.
 pub const WITNESS_DELAY_TICKS: u32 = 8;
-/// Replicas that have restarted on recent disks wait this long for a silent voter, which may be restarting too.
-pub const RECENT_DISK_WAIT_TICKS: u64 = 40;
 pub const READ_TIMEOUT_TICKS: u32 = 40;
 pub const REQUEST_TIMEOUT_TICKS: u32 = 100;
 /// A snapshot transfer without progress is restarted after this long, and dropped after five times as long.

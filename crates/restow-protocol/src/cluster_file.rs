@@ -13,6 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuthorityKey, NodeSettings, TlsSettings, Token};
 
+/// Returns the file in shared memory that shows a restarted node whether its disk is current.
+pub fn get_log_marker_path(cluster_id: &str, node: NodeId) -> PathBuf {
+    format!("/dev/shm/{}-{node}.restow-marker", ContentHash::compute(cluster_id.as_bytes())).into()
+}
+
 /// `cluster.json`, for clients.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ClusterFile {

@@ -24,7 +24,8 @@ mod transport;
 
 pub use checksummed_file::{read_checksummed_file, write_checksummed_file};
 pub use cluster_file::{
-    ClusterConfig, ClusterFile, NodeEntry, get_next_node_id, read_json_file, write_private_json_file,
+    ClusterConfig, ClusterFile, NodeEntry, get_log_marker_path, get_next_node_id, read_json_file,
+    write_private_json_file,
 };
 pub use deletion_cache::DeletionCache;
 pub use failover::{

@@ -84,7 +84,7 @@ impl Injector<'_> {
         match kind {
             FaultKind::Kill => self.cluster.processes.kill_node(node),
             FaultKind::Restart => self.cluster.processes.spawn_node(node)?,
-            FaultKind::KillAll => self.cluster.processes.kill_all_nodes(),
+            FaultKind::KillAll => self.cluster.processes.kill_all_processes(),
             FaultKind::PowerLoss | FaultKind::PowerLossAll => {
                 let nodes = if kind == FaultKind::PowerLoss { vec![node] } else { self.cluster.list_nodes() };
                 self.cluster.cut_power(&nodes);

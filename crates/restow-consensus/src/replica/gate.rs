@@ -5,7 +5,8 @@
 //! From then on it accepts entries, and it votes once its durable log has reached the minimum log position.
 //!
 //! Several disks can be old at once. If the replicas that are recovering or silent form a majority, the replies are
-//! *unconfirmed*: a container then asks its witness, and a log waits for the silent voters and for an incarnation.
+//! *unconfirmed*: a container then asks its witness, and a log waits for the silent voters and for an incarnation. A
+//! restarted replica does not count as recovering if its node proves that its disk is current (`LogMarker`).
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +20,7 @@ use super::witness::get_state_order;
 use super::{Replica, to_raft_id};
 use crate::effects::WitnessCall;
 use crate::message::{Body, ReplicaReport};
-use crate::settings::{QUORUM_TIMEOUT_TICKS, RECENT_DISK_WAIT_TICKS, RETRY_TICKS, WITNESS_DELAY_TICKS};
+use crate::settings::{QUORUM_TIMEOUT_TICKS, RETRY_TICKS, WITNESS_DELAY_TICKS};
 use crate::{LogPosition, Membership, NonVotingReason, StateMachine};
 
 pub struct Gate {
@@ -127,17 +128,12 @@ impl Evidence {
             .all(|membership| membership.is_quorum(|node| self.reports.contains_key(&node)))
     }
 
-    /// Returns whether every quorum has a member whose report satisfies `predicate`.
-    fn intersects_every_quorum(&self, predicate: impl Fn(&ReplicaReport) -> bool) -> bool {
-        let is_suspect = |voter: &&NodeId| !self.reports.get(voter).is_some_and(&predicate);
+    /// Returns whether every quorum has a member that answered and is not recovering itself.
+    fn is_confirmed(&self) -> bool {
+        let is_suspect = |voter: &&NodeId| self.reports.get(voter).is_none_or(|report| report.is_recovering);
         self.get_voter_sets()
             .iter()
             .all(|voters| voters.iter().filter(is_suspect).count() <= voters.len() / 2)
-    }
-
-    /// Returns whether every quorum has a member that answered and is not recovering itself.
-    fn is_confirmed(&self) -> bool {
-        self.intersects_every_quorum(|report| !report.is_recovering)
     }
 
     /// Returns whether every quorum has a member that answered from a disk with no sign of loss.
@@ -211,6 +207,7 @@ impl<M: StateMachine> Replica<M> {
             .filter(|entry| entry.get_entry_type() != EntryType::EntryNormal)
             .filter_map(|entry| Some((entry.index, deserialize_record(&entry.data).ok()?)))
             .collect();
+        let is_unproven = |gate: &Gate| !self.has_current_disk || gate.is_corrupt || gate.is_diverged;
         ReplicaReport {
             term: self.raft.term,
             last: self.get_last_position(),
@@ -220,9 +217,8 @@ impl<M: StateMachine> Replica<M> {
             is_empty: self.gate.is_some() && log.last_index() == 0,
             is_corrupt: self.is_corrupt(),
             // Until a leader has committed, each restarted peer must ask for the incarnation too, since it may win.
-            is_recovering: self.gate.is_some()
+            is_recovering: self.gate.as_ref().is_some_and(is_unproven)
                 || self.branch_position.is_some_and(|branch| self.applied <= branch),
-            has_recent_disk: self.has_recent_disk && !self.is_corrupt(),
         }
     }
 
@@ -304,11 +300,7 @@ impl<M: StateMachine> Replica<M> {
     /// A silent voter may be the only one whose disk is current, so it gets the time after which it counts as dead.
     fn adopt_unconfirmed_evidence(&mut self, evidence: &Evidence) {
         let has_silent_voter = !evidence.get_missing_voters().is_empty();
-        let mut wait_ticks = self.silent_voter_ticks;
-        if evidence.intersects_every_quorum(|report| !report.is_recovering || report.has_recent_disk) {
-            wait_ticks = wait_ticks.min(RECENT_DISK_WAIT_TICKS);
-        }
-        if !evidence.is_sufficient() || (has_silent_voter && self.tick_count < wait_ticks) {
+        if !evidence.is_sufficient() || (has_silent_voter && self.tick_count < self.silent_voter_ticks) {
             return;
         }
         if self.needs_incarnation

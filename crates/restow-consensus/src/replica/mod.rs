@@ -91,7 +91,7 @@ pub struct Replica<M: StateMachine> {
     /// The last entry when the embedder confirmed an incarnation.
     branch_position: Option<LogPosition>,
     silent_voter_ticks: u64,
-    has_recent_disk: bool,
+    has_current_disk: bool,
     payload_check: lost_payload::PayloadCheck,
     election: election::Election,
     idleness: idle::Idleness,

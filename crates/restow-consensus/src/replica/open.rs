@@ -30,7 +30,7 @@ pub struct ReplicaOptions {
     /// See [`GroupOptions`](crate::GroupOptions).
     pub needs_incarnation: bool,
     pub silent_voter_ticks: u64,
-    pub has_recent_disk: bool,
+    pub has_current_disk: bool,
     pub stored: StoredGroup,
     /// Whether checkpoints are stored through `Effects::checkpoints`, and not in the log store.
     pub has_external_checkpoints: bool,
@@ -129,7 +129,7 @@ impl<M: StateMachine> Replica<M> {
             witness: options.has_witness.then(Default::default),
             needs_incarnation: options.needs_incarnation,
             silent_voter_ticks: options.silent_voter_ticks,
-            has_recent_disk: options.has_recent_disk,
+            has_current_disk: options.has_current_disk,
             branch_position: None,
             payload_check: Default::default(),
             joint_marker: None,

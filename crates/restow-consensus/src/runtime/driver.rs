@@ -250,7 +250,7 @@ impl Driver {
             may_have_lost_log,
             needs_incarnation,
             silent_voter_timeout,
-            has_recent_disk,
+            has_current_disk,
             checkpoint_store,
         } = options;
         let is_new = stored.header.term == 0 && external_checkpoint.is_none();
@@ -263,7 +263,7 @@ impl Driver {
             has_witness: witness.is_some(),
             needs_incarnation,
             silent_voter_ticks: silent_voter_timeout.div_duration_f64(TICK_INTERVAL) as u64,
-            has_recent_disk: has_recent_disk && !is_new,
+            has_current_disk: has_current_disk && !is_new,
             stored,
             has_external_checkpoints: checkpoint_store.is_some(),
             external_checkpoint,

@@ -16,6 +16,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use raft_engine::{Command, LogBatch};
 use restow_types::{Error, GroupId, Result, serialize_record};
@@ -24,6 +25,7 @@ use super::log_engine::{
     Engine, OpenedEngine, catch_engine_panic, evict_cached_files, open_or_replace_engine,
 };
 use super::log_files::LogFileSystem;
+use super::log_marker::LogMarker;
 use super::log_records::{
     CHECKPOINT_KEY, GroupHeader, HEADER_KEY, RecordKey, STORE_REGION, StoreHeader, get_entry_key, get_region,
     hash_record, list_records, read_value, scan_region,
@@ -43,6 +45,7 @@ pub struct LogStore {
     /// Holds `header.write_count`. It is not synced, so after a power loss it may be lower.
     count_file: File,
     bytes_since_purge: usize,
+    marker: Option<Arc<LogMarker>>,
 }
 
 /// The kind is `Unavailable` unless waiting cannot help.
@@ -84,9 +87,19 @@ impl LogStore {
             stale_records: Vec::new(),
             count_file,
             bytes_since_purge: 0,
+            marker: None,
         };
         store.open_engine()?;
         Ok(store)
+    }
+
+    /// Must precede the first write.
+    pub fn open_marker(&mut self, path: &Path) -> Option<Arc<LogMarker>> {
+        let marker = LogMarker::open(path, self.header.checksum).inspect_err(|error| {
+            tracing::warn!("cannot use {}, so each restart counts as a reboot: {error}", path.display());
+        });
+        self.marker = marker.ok().map(Arc::new);
+        self.marker.clone()
     }
 
     /// Marks every group as corrupt if the log lacks a write that is known to have been synced.
@@ -141,6 +154,9 @@ impl LogStore {
         self.open_if_closed()?;
         let mut header = StoreHeader { write_count: self.header.write_count + 1, ..self.header };
         let stale_records = std::mem::take(&mut self.stale_records);
+        let old_checksum = header.checksum;
+        let marker = self.marker.clone();
+        let accept_checksums = |checksums| marker.iter().try_for_each(|it| it.accept_checksums(checksums));
         self.bytes_since_purge += self.change_engine(|engine| {
             let mut batch = LogBatch::default();
             stale_records.into_iter().for_each(|(region, key)| batch.delete(region, key));
@@ -148,6 +164,7 @@ impl LogStore {
             let mut batch = LogBatch::default();
             fill(engine, &mut batch, &mut header)?;
             batch.put(STORE_REGION, HEADER_KEY.to_vec(), serialize_record(&header))?;
+            accept_checksums([old_checksum, header.checksum])?;
             engine.write(
                 &mut batch,
                 !restow_types::InjectedBug::AcknowledgeBeforeSync.is_active()
@@ -155,6 +172,8 @@ impl LogStore {
             )
         })?;
         self.header = header;
+        accept_checksums([header.checksum; 2])
+            .map_err(|error| describe_failure(&self.directory, error.into()))?;
         let count = u128::from(!header.write_count) << 64 | u128::from(header.write_count);
         // A lower count only weakens the detection of corruption, and the recovery gate does not depend on it.
         let _ = self.count_file.write_all_at(&count.to_le_bytes(), 0);

@@ -9,6 +9,7 @@ mod erased;
 mod group;
 mod log_engine;
 mod log_files;
+mod log_marker;
 mod log_records;
 mod log_reserve;
 mod log_store;
@@ -32,6 +33,7 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard, oneshot};
 use self::driver::{Driver, Input};
 use self::erased::erase_output;
 pub use self::group::{Group, GroupHandle};
+pub use self::log_marker::LogMarker;
 use self::log_store::LogStore;
 use self::workers::{CheckpointTask, LogActivity, LogTask};
 use crate::{Checkpoint, StateMachine, StoredGroup};
@@ -85,11 +87,13 @@ pub struct ConsensusConfig {
     pub node_id: NodeId,
     /// The directory of the log store, which all groups share. It is created if it is missing.
     pub log_directory: PathBuf,
+    /// The file of the store's [`LogMarker`], in shared memory.
+    pub marker_path: Option<PathBuf>,
 }
 
 impl ConsensusConfig {
     pub fn new(node_id: NodeId, log_directory: impl Into<PathBuf>) -> Self {
-        Self { node_id, log_directory: log_directory.into() }
+        Self { node_id, log_directory: log_directory.into(), marker_path: None }
     }
 }
 
@@ -113,9 +117,9 @@ pub struct GroupOptions {
     /// How long a replica without a witness waits for a silent voter, if the voters that are silent or have restarted
     /// form a majority.
     pub silent_voter_timeout: Duration,
-    /// Whether the node's previous process ran on this disk until a moment ago. That timeout is short unless the voters
-    /// that are silent or have restarted without such a disk form a majority.
-    pub has_recent_disk: bool,
+    /// Whether the replica provably has every write that it has acknowledged; see [`LogMarker`]. It still passes the gate,
+    /// but does not count as restarted for the two options above.
+    pub has_current_disk: bool,
     /// Where checkpoints are stored. With `None`, they are stored in the log store.
     pub checkpoint_store: Option<Arc<dyn CheckpointStore>>,
 }
@@ -131,7 +135,7 @@ impl GroupOptions {
             may_have_lost_log: false,
             needs_incarnation: false,
             silent_voter_timeout: Duration::MAX,
-            has_recent_disk: false,
+            has_current_disk: false,
             checkpoint_store: None,
         }
     }
@@ -149,6 +153,7 @@ struct Threads {
     checkpoint_tasks: Sender<CheckpointTask>,
     queued_message_bytes: Arc<AtomicUsize>,
     log_activity: Arc<Mutex<LogActivity>>,
+    log_marker: Option<Arc<LogMarker>>,
     handles: Mutex<Vec<JoinHandle<()>>>,
     /// Excludes a group's opening during its removal, so that it never opens from a log that is still being written.
     lifecycles: Mutex<HashMap<GroupId, Arc<AsyncMutex<Lifecycle>>>>,
@@ -232,7 +237,8 @@ impl Consensus {
     ///
     /// Fails with `Unavailable` while the disk's syncs fail, or while a new log store has no space.
     pub fn start(config: ConsensusConfig, sender: Arc<dyn MessageSender>) -> Result<Self> {
-        let store = LogStore::open(&config.log_directory)?;
+        let mut store = LogStore::open(&config.log_directory)?;
+        let log_marker = config.marker_path.and_then(|path| store.open_marker(&path));
         let (inputs, input_queue) = mpsc::channel();
         let (log_tasks, log_queue) = mpsc::channel();
         let (checkpoint_tasks, checkpoint_queue) = mpsc::channel();
@@ -270,6 +276,7 @@ impl Consensus {
             checkpoint_tasks,
             queued_message_bytes,
             log_activity,
+            log_marker,
             handles: Mutex::new(handles),
             lifecycles: Mutex::default(),
             removal_queue: AsyncMutex::default(),
@@ -291,6 +298,10 @@ impl Consensus {
     /// Reports that the connection to `peer` was closed or rejected, which is how the death of a process shows.
     pub fn report_connection_failure(&self, peer: NodeId) {
         let _ = self.threads.inputs.send(Input::ConnectionFailed(peer));
+    }
+
+    pub fn get_log_marker(&self) -> Option<&LogMarker> {
+        self.threads.log_marker.as_deref()
     }
 
     /// Returns when the running write to the log store began, if there is one.

@@ -97,7 +97,11 @@ impl<W: Workload> World<W> {
             has_witness: self.config.has_witness,
             needs_incarnation: false,
             silent_voter_ticks: SILENT_VOTER_TICKS,
-            has_recent_disk: false,
+            // Every third start follows a reboot.
+            has_current_disk: !self.config.has_witness
+                && !node.has_bad_disk
+                && node.disk.log.header.term > 0
+                && !node.boot_count.is_multiple_of(3),
             stored: node.disk.log.clone(),
             has_external_checkpoints: self.config.has_external_checkpoints,
             external_checkpoint: node.disk.external_checkpoint.clone(),

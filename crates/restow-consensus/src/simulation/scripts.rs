@@ -34,6 +34,8 @@ struct Script {
     /// Whether a replica that starts empty knows that its disk was replaced.
     marks_empty_disks: bool,
     needs_incarnation: bool,
+    /// The nodes that start with a proof that their disks are current.
+    proven_nodes: Vec<u32>,
     disks: BTreeMap<u32, Disk>,
     /// How many of a node's ticks its syncs take.
     sync_ticks: BTreeMap<u32, u32>,
@@ -73,7 +75,7 @@ impl Script {
             has_witness: false,
             needs_incarnation: self.needs_incarnation,
             silent_voter_ticks: SILENT_VOTER_TICKS,
-            has_recent_disk: false,
+            has_current_disk: self.proven_nodes.contains(&node),
             stored: if group_id == GROUP { self.disks[&node].log.clone() } else { StoredGroup::default() },
             has_external_checkpoints: false,
             external_checkpoint: None,
@@ -254,6 +256,56 @@ fn restarted_replicas_wait_for_a_silent_voter_that_has_their_lost_commits() {
     script.deliver_among(&[0, 1, 2, 3, 4]);
     let (leader, _) = script.elect_among(&[0, 1, 2, 3, 4]);
     assert_eq!(script.read_state(leader), expected_state);
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Restart {
+    Never,
+    Silent,
+    Proven,
+    Reboot,
+    Rollback,
+}
+
+/// Nodes 0 to 2 commit alone. Then each node takes each of the five courses, and no incarnation is ever confirmed.
+#[test]
+fn proofs_of_current_disks_end_the_wait_and_lose_no_commit_in_any_combination_of_restarts() {
+    use Restart::*;
+    for code in 0..5_usize.pow(5) {
+        let restarts = [0, 1, 2, 3, 4]
+            .map(|node| [Never, Silent, Proven, Reboot, Rollback][code / 5_usize.pow(node) % 5]);
+        let list_nodes = |kinds: &[Restart]| {
+            Vec::from_iter((0..5).filter(|node| kinds.contains(&restarts[*node as usize])))
+        };
+        let running = list_nodes(&[Never, Proven, Reboot, Rollback]);
+        // Nodes 1 and 2 are alike, and so are nodes 3 and 4.
+        if running.len() < 3 || restarts[1] as u8 > restarts[2] as u8 || restarts[3] as u8 > restarts[4] as u8
+        {
+            continue;
+        }
+        let mut script =
+            Script { needs_incarnation: true, proven_nodes: list_nodes(&[Proven]), ..Script::start(5) };
+        let old_disks = script.disks.clone();
+        script.propose(0, 1);
+        script.deliver_among(&[0, 1, 2]);
+        assert!(script.has_succeeded(1));
+        let expected_state = script.read_state(0);
+        script.messages.clear();
+        for node in list_nodes(&[Proven, Reboot, Rollback]) {
+            let disks = if restarts[node as usize] == Rollback { &old_disks } else { &script.disks };
+            script.start_with_disk(node, disks[&node].clone(), false);
+        }
+        running.iter().for_each(|node| script.run_on(*node, |core| core.wake_group(GROUP)));
+        (1..SILENT_VOTER_TICKS).for_each(|_| script.tick_among(&running));
+
+        let leader = running.iter().find(|node| script.statuses[node].is_ready_leader);
+        if let Some(leader) = leader {
+            assert_eq!(script.read_state(*leader), expected_state, "{restarts:?}");
+        }
+        if running.len() >= 4 && list_nodes(&[Never, Proven]).len() >= 3 {
+            assert!(leader.is_some(), "{restarts:?}");
+        }
+    }
 }
 
 #[test]

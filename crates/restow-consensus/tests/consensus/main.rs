@@ -6,6 +6,7 @@ mod history_model;
 mod lifecycle;
 mod limits;
 mod log_store;
+mod marker_model;
 mod measurements;
 mod model_check;
 mod quorum_read_model;

@@ -2,11 +2,11 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use restow_consensus::{LogPosition, NonVotingReason};
+use restow_consensus::{GroupOptions, LogPosition, NonVotingReason};
 use restow_test_files::copy_directory;
 use restow_types::NodeId;
 
-use crate::cluster::{Cluster, MemoryWitness, wait_for, wait_until};
+use crate::cluster::{Cluster, GROUP, MemoryWitness, wait_for, wait_until};
 
 fn get_log_file(cluster: &Cluster, node: u32) -> PathBuf {
     let paths =
@@ -246,4 +246,81 @@ async fn forced_recovery_keeps_one_survivor_and_replaces_the_state_of_returning_
         assert_eq!(returned.read_commands().await, ["kept", "marker", "new"]);
         assert!(returned.group.get_status().membership.learners.contains(&NodeId(node)));
     }
+}
+
+#[tokio::test]
+async fn a_log_that_is_told_of_a_lost_commit_stops_even_after_a_checkpoint() {
+    let mut cluster = Cluster::start(1).await;
+    cluster.commit("first").await;
+    let group = cluster.replicas[&0].group.clone();
+    group.store_checkpoint().await.unwrap();
+    let kept_position = group.wait_for_read_barrier().await.unwrap();
+    copy_directory(&cluster.get_path(0), &cluster.get_path("backup")).unwrap();
+    cluster.commit("lost").await;
+    let lost_position = group.wait_for_read_barrier().await.unwrap();
+
+    for position in [kept_position, lost_position] {
+        cluster.stop_node(0);
+        fs::remove_dir_all(cluster.get_path(0)).unwrap();
+        copy_directory(&cluster.get_path("backup"), &cluster.get_path(0)).unwrap();
+        let options = GroupOptions { needs_incarnation: true, ..cluster.get_options(GROUP) };
+        let group = cluster.start_node_with(0, options).await.group;
+        let reason = NonVotingReason::AwaitingIncarnation { last: kept_position, replicas: vec![NodeId(0)] };
+        wait_until("the log waits", || group.get_status().non_voting_reason.as_ref() == Some(&reason)).await;
+        group.report_observation(position);
+        group.confirm_incarnation();
+        if position == kept_position {
+            cluster.commit("second").await;
+        } else {
+            group.propose("second").await.unwrap_err();
+            let reason = NonVotingReason::CatchingUp { min_log_position: lost_position };
+            wait_until("the log stops", || group.get_status().non_voting_reason.as_ref() == Some(&reason))
+                .await;
+        }
+    }
+}
+
+/// Both histories have an entry at the lost commit's index, and both have a checkpoint and a restart after it.
+#[tokio::test]
+async fn a_replica_that_returns_with_a_lost_commit_stops_its_group_even_after_checkpoints() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.commit("first").await;
+    for node in 0..4 {
+        cluster.replicas[&node].read_commands().await;
+    }
+    for node in 0..4 {
+        cluster.stop_node(node);
+        copy_directory(&cluster.get_path(node), &cluster.get_path(format!("backup{node}"))).unwrap();
+    }
+    for node in 0..4 {
+        cluster.start_node(node).await;
+    }
+    cluster.commit("lost").await;
+    let lost_commands = cluster.replicas[&4].read_commands().await;
+    cluster.replicas[&4].group.store_checkpoint().await.unwrap();
+    (0..5).for_each(|node| cluster.stop_node(node));
+    for node in 0..4 {
+        fs::remove_dir_all(cluster.get_path(node)).unwrap();
+        fs::rename(cluster.get_path(format!("backup{node}")), cluster.get_path(node)).unwrap();
+    }
+    // Each election passes a term, so the newer history ends in a later one.
+    for command in ["second", "third", "fourth"] {
+        for node in 0..4 {
+            cluster.start_node(node).await;
+        }
+        cluster.commit(command).await;
+        for node in 0..4 {
+            cluster.replicas[&node].read_commands().await;
+            cluster.replicas[&node].group.store_checkpoint().await.unwrap();
+        }
+        (0..4).for_each(|node| cluster.stop_node(node));
+    }
+    for node in 0..5 {
+        cluster.start_node(node).await;
+    }
+    let is_stopped = |node| {
+        cluster.replicas[&node].group.get_status().non_voting_reason == Some(NonVotingReason::Diverged)
+    };
+    wait_until("every replica stops", || (0..5).all(is_stopped)).await;
+    assert_eq!(cluster.replicas[&4].list.0.lock().commands, lost_commands);
 }

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use restow_client::{Client, ClientOptions, NodeReport};
 use restow_protocol::messages::node::NodeStatus;
-use restow_protocol::{ClusterFile, NodeEntry, write_private_json_file};
+use restow_protocol::{ClusterFile, NodeEntry, get_log_marker_path, write_private_json_file};
 use restow_types::{Error, GroupId, Result};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
@@ -80,6 +80,7 @@ pub struct ProcessCluster {
     directory: PathBuf,
     options: ClusterOptions,
     cluster: ClusterFile,
+    cluster_id: String,
     /// `None` for a node that is known to have exited.
     processes: Vec<Option<Child>>,
     has_disk_faults: bool,
@@ -118,6 +119,7 @@ impl ProcessCluster {
             processes: config.cluster.nodes.iter().map(|_| None).collect(),
             options: options.clone(),
             cluster: config.cluster,
+            cluster_id: config.cluster_id,
             has_disk_faults: options.enable_disk_faults,
             directory_lock,
             ports,
@@ -194,7 +196,24 @@ impl ProcessCluster {
         }
     }
 
+    pub fn get_log_marker_path(&self, index: usize) -> PathBuf {
+        get_log_marker_path(&self.cluster_id, self.cluster.nodes[index].id)
+    }
+
+    /// Kills the node, and clears its shared memory as a reboot does.
+    pub fn kill_machine(&mut self, index: usize) {
+        self.kill_node(index);
+        _ = std::fs::remove_file(self.get_log_marker_path(index));
+    }
+
+    /// Like [`Self::kill_machine`] for all nodes at once.
     pub fn kill_all_nodes(&mut self) {
+        self.kill_all_processes();
+        (0..self.processes.len()).for_each(|index| self.kill_machine(index));
+    }
+
+    /// Like [`Self::kill_node`] for all nodes at once.
+    pub fn kill_all_processes(&mut self) {
         for process in self.processes.iter_mut().flatten() {
             let _ = process.kill();
         }

@@ -2,7 +2,6 @@
 
 pub(crate) mod data_directory;
 pub(crate) mod disk;
-pub(crate) mod disk_heartbeat;
 mod http;
 pub(crate) mod log_writer;
 pub(crate) mod memory;

@@ -83,7 +83,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let history = block_in_place(|| History::open(id, &config, &data_directory))?;
     let credentials = Credentials::for_node(&config, id).with_history(&history.fence);
     let pool = Arc::new(ConnectionPool::new(credentials, &config.cluster.nodes));
-    let consensus_config = ConsensusConfig::new(id, &data_directory.log_directory);
+    let consensus_config = ConsensusConfig {
+        marker_path: Some(restow_protocol::get_log_marker_path(&config.cluster_id, id)),
+        ..ConsensusConfig::new(id, &data_directory.log_directory)
+    };
     let sender = Arc::new(PoolSender(Arc::clone(&pool)));
     let consensus = wait_for_disk(|| Consensus::start(consensus_config.clone(), sender.clone())).await?;
     history.finish_quarantine(id, &mut data_directory, &consensus).await?;

@@ -195,7 +195,9 @@ impl ReplicaManager {
             GroupId::Table(_) => true,
             GroupId::Container(_) => false,
         };
-        options.has_recent_disk = self.has_recent_disk;
+        // The marker does not cover a container's file.
+        options.has_current_disk = !group.is_container()
+            && self.node.consensus.get_log_marker().is_some_and(|marker| marker.was_disk_current());
         options.silent_voter_timeout = self.node.config.repair_delay;
         match (*group, table, record.definition) {
             (GroupId::Directory, ..) => self.directory.open_replica(options).await,

@@ -34,13 +34,14 @@ use crate::Node;
 use crate::container::ContainerService;
 use crate::directory::DirectoryService;
 use crate::process::data_directory::DataDirectory;
-use crate::process::disk_heartbeat::{has_recent_heartbeat, write_heartbeats};
 use crate::table_log::TableLogService;
 use dropped_tables::{DroppedTables, open_dropped_tables};
 use record::ReplicaRecord;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+const MARKER_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const MARKER_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
 pub struct ReplicaManager {
     pub(crate) node: Arc<Node>,
@@ -52,8 +53,6 @@ pub struct ReplicaManager {
     disk_id: u64,
     /// Whether the node had a record of the directory at its start. Otherwise it may be founding the cluster.
     had_directory_record: bool,
-    /// Whether the previous process ran on this disk until just before this one started.
-    has_recent_disk: bool,
     /// It has a group before that group is assigned.
     logs_of_earlier_disks: Mutex<BTreeSet<GroupId>>,
     /// Makes the node register again, and read its assignments from the start.
@@ -106,7 +105,6 @@ impl ReplicaManager {
             record_directory,
             disk_id: data_directory.disk_id,
             had_directory_record: has_directory_record,
-            has_recent_disk: has_recent_heartbeat(&data_directory.heartbeat_file),
             logs_of_earlier_disks: Mutex::default(),
             directory_recovery: Notify::new(),
             is_registered: AtomicBool::new(false),
@@ -123,9 +121,7 @@ impl ReplicaManager {
         }
         tokio::spawn(Arc::clone(&manager).hand_over_leaderships());
         tokio::spawn(Arc::clone(&manager).follow_directory());
-        let heartbeat_manager = Arc::clone(&manager);
-        let is_disk_current = move || heartbeat_manager.is_disk_current();
-        tokio::spawn(write_heartbeats(data_directory.heartbeat_file.clone(), is_disk_current));
+        tokio::spawn(Arc::clone(&manager).renew_log_marker());
         Ok(manager)
     }
 
@@ -146,13 +142,22 @@ impl ReplicaManager {
         self.is_registered.load(Ordering::Acquire)
     }
 
-    /// Returns whether the disk lacks no entry of a log that its node has acknowledged.
-    fn is_disk_current(&self) -> bool {
+    /// Runs forever. It starts once the disk lacks no entry of a log that its node has acknowledged.
+    async fn renew_log_marker(self: Arc<Self>) {
+        let Some(marker) = self.node.consensus.get_log_marker() else { return };
+        while !marker.was_disk_current() && !self.are_logs_voting() {
+            tokio::time::sleep(MARKER_POLL_INTERVAL).await;
+        }
+        while marker.confirm_disk().is_ok() {
+            tokio::time::sleep(MARKER_RENEWAL_INTERVAL).await;
+        }
+    }
+
+    fn are_logs_voting(&self) -> bool {
         let is_current = |(group, replica): (GroupId, Result<OpenReplica>)| {
             group.is_container() || replica.is_ok_and(|it| it.group.get_status().non_voting_reason.is_none())
         };
-        self.has_recent_disk
-            || (self.is_registered() && self.list_live_replicas().into_iter().all(is_current))
+        self.is_registered() && self.list_live_replicas().into_iter().all(is_current)
     }
 
     /// Lists the replicas, each with its handle if it is open.

@@ -119,7 +119,7 @@ impl FaultCluster {
             others.for_each(|other| self.network.separate_endpoints(endpoint, other));
             self.network.abandon_connections(endpoint);
         }
-        indexes.iter().for_each(|index| self.processes.kill_node(*index));
+        indexes.iter().for_each(|index| self.processes.kill_machine(*index));
     }
 
     /// Kills the node and drops the writes that it has not synced. Returns their count.

@@ -155,7 +155,6 @@ async fn check_reboots_after_a_death(node_count: usize) {
     .await;
     cluster.kill_all_nodes();
     for index in 1..node_count {
-        remove_disk_heartbeat(&cluster, index);
         cluster.spawn_node(index).unwrap();
     }
     append_batches(&client, 100..130).await;

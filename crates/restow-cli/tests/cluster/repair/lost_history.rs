@@ -74,7 +74,7 @@ impl Fork {
     }
 
     fn restart_nodes(&mut self, indexes: &[usize]) {
-        indexes.iter().for_each(|index| self.cluster.kill_node(*index));
+        indexes.iter().for_each(|index| self.cluster.kill_machine(*index));
         indexes.iter().for_each(|index| self.cluster.spawn_node(*index).unwrap());
     }
 
@@ -377,7 +377,8 @@ async fn a_returning_node_keeps_the_sealed_containers_of_both_histories() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_misses_the_restart_of_current_disks_quarantines_nothing() {
-    let (mut cluster, client) = start_with_table(8, None).await;
+    // After a reboot, the directory waits this long for the first late node, and then starts an incarnation.
+    let (mut cluster, client) = start_with_table(8, Some(Duration::from_secs(5))).await;
     let late_nodes = [0, 6, 7];
     for round in 0..2 {
         cluster.kill_all_nodes();

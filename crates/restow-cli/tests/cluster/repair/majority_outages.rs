@@ -1,6 +1,7 @@
 //! The outages with a majority of the nodes up, which docs/guarantees.md lists. Each test fails while its outage exists.
 //! `old_disks` has the wait for observers.
 
+use super::scenario::Scenario;
 use super::*;
 
 async fn assert_append_succeeds(cluster: &ProcessCluster) {
@@ -48,9 +49,8 @@ async fn one_of_five_nodes_may_restart_while_two_are_down() {
 #[tokio::test(flavor = "multi_thread")]
 async fn most_of_five_nodes_may_restart_together_while_one_is_down() {
     let (mut cluster, _) = start_with_table(5, None).await;
-    let has_heartbeat = |index| cluster.get_data_directory(index).join("raft/heartbeat").exists();
-    wait_until("every disk has a heartbeat", async || (0..5).all(has_heartbeat)).await;
-    cluster.kill_all_nodes();
+    wait_for_log_markers(&cluster, &[0, 1, 2, 3, 4]).await;
+    cluster.kill_all_processes();
     (0..4).for_each(|index| cluster.spawn_node(index).unwrap());
     assert_append_succeeds(&cluster).await;
 }
@@ -61,8 +61,37 @@ async fn most_of_five_machines_may_reboot_together_just_after_one_has_died() {
     let (mut cluster, _) = start_with_table(5, None).await;
     cluster.kill_all_nodes();
     for index in 0..4 {
-        remove_disk_heartbeat(&cluster, index);
         cluster.spawn_node(index).unwrap();
     }
     assert_append_succeeds(&cluster).await;
+}
+
+/// Stops three nodes of the directory that have no replica of a table's log, and restarts all nodes of that log.
+async fn check_restart_without_directory(kill_node: fn(&mut ProcessCluster, usize)) {
+    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    let mut log_nodes = scenario.list_log_holders().await;
+    while !(5..8).all(|index| log_nodes.contains(&index)) {
+        scenario.client.drop_table(TABLE).await.unwrap();
+        scenario.table = create_table(&scenario.client, 1000).await;
+        log_nodes = scenario.list_log_holders().await;
+    }
+    let Scenario { mut cluster, client, table, .. } = scenario;
+    append_batches(&client, 0..10).await;
+    cluster.wait_until_ready().await.unwrap();
+    wait_for_log_markers(&cluster, &log_nodes).await;
+    (0..8).for_each(|index| kill_node(&mut cluster, index));
+    log_nodes.into_iter().for_each(|index| cluster.spawn_node(index).unwrap());
+    let result = client.with_timeout(Duration::from_secs(15)).refresh_table_snapshot(table).await;
+    assert_eq!(result.expect("an outage with a majority up").get_row_count(), 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_nodes_of_a_table_log_may_restart_while_the_directory_is_unavailable() {
+    check_restart_without_directory(ProcessCluster::kill_node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "an outage with a majority up")]
+async fn the_machines_of_a_table_log_may_reboot_while_the_directory_is_unavailable() {
+    check_restart_without_directory(ProcessCluster::kill_machine).await;
 }

@@ -43,9 +43,12 @@ async fn start_with_table(node_count: usize, repair_delay: Option<Duration>) -> 
     (cluster, client)
 }
 
-/// Leaves the disk of a stopped node as a reboot does.
-fn remove_disk_heartbeat(cluster: &ProcessCluster, index: usize) {
-    _ = std::fs::remove_file(cluster.get_data_directory(index).join("raft/heartbeat"));
+/// Waits until the node at each of `indexes` has marked its disk as current.
+async fn wait_for_log_markers(cluster: &ProcessCluster, indexes: &[usize]) {
+    let is_marked = |index: &usize| {
+        std::fs::read(cluster.get_log_marker_path(*index)).is_ok_and(|bytes| bytes.first() == Some(&1))
+    };
+    wait_until("the disks are marked as current", async || indexes.iter().all(is_marked)).await;
 }
 
 /// Adds a node and starts it, without listing it in the cluster file.

@@ -1,6 +1,7 @@
 //! Most disks of a group return to old copies. Every answer is then exact or an error.
 
 use std::ops::Range;
+use std::path::Path;
 
 use restow_client::TableOptions;
 use restow_protocol::messages::node::Ping;
@@ -121,6 +122,45 @@ async fn restarted_replicas_of_a_log_wait_for_a_silent_voter() {
     let (mut cluster, client, _) = restart_four_old_disks(None).await;
     assert_unavailable(&cluster).await;
     wait_for_problem(&client, is_table_log, "no answer from nodes").await;
+    cluster.restart_stopped_nodes().await.unwrap();
+    assert_values(&cluster, 0..40).await;
+}
+
+/// Gives the files of `target` the contents that they have in `source`, and keeps their inodes.
+fn roll_back_in_place(source: &Path, target: &Path) {
+    for path in restow_testkit::list_files(target) {
+        if !source.join(path.strip_prefix(target).unwrap()).exists() {
+            std::fs::remove_file(path).unwrap();
+        }
+    }
+    for path in restow_testkit::list_files(source) {
+        let target_path = target.join(path.strip_prefix(source).unwrap());
+        std::fs::create_dir_all(target_path.parent().unwrap()).unwrap();
+        std::fs::write(target_path, std::fs::read(path).unwrap()).unwrap();
+    }
+}
+
+/// No machine reboots, and the snapshots are seconds old. A second restart does not make the disks current either.
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_that_are_rolled_back_in_place_wait_for_a_silent_voter() {
+    let (mut cluster, client, indexes) = start_with_container(5, None, 1000).await;
+    let others = Vec::from_iter((0..5).filter(|index| *index != indexes[0]));
+    wait_for_log_markers(&cluster, &others).await;
+    copy_disks(&cluster, &others);
+    append_batches(&client, 10..20).await;
+    // The log and the container now commit only with the first replica's node.
+    let outsider = *others.iter().find(|index| !indexes.contains(index)).unwrap();
+    [outsider, indexes[1]].into_iter().for_each(|index| cluster.kill_node(index));
+    append_batches(&client, 20..40).await;
+    cluster.kill_all_processes();
+    for directory in others.iter().map(|index| cluster.get_data_directory(*index)) {
+        roll_back_in_place(&directory.with_extension("copy"), &directory);
+    }
+    for _ in 0..2 {
+        others.iter().for_each(|index| cluster.spawn_node(*index).unwrap());
+        assert_unavailable(&cluster).await;
+        wait_for_problem(&client, is_table_log, "no answer from nodes").await;
+    }
     cluster.restart_stopped_nodes().await.unwrap();
     assert_values(&cluster, 0..40).await;
 }
