@@ -50,8 +50,34 @@ The model found one mistake of the design. Two histories without a common partic
 by their last. It also shows a limit: if a majority of the nodes named as lost continues while it cannot reach a survivor, both histories are
 live, and one of them ends in quarantine.
 
+## Clients
+
+Clients have no list, and the first design left the lineage alone. A node that resumed from a pause then answered a query of a given version from
+its lost partitions: the test got id 50,001 in place of 1,001, for the same lineage, version and row id. A client that had cached a lost version also
+ignored the newer history until that reached the same number.
+
+| Option | Verdict |
+|---|---|
+| Read views name the incarnation | Rejected. Snapshots, deltas, routes, pushed rows and every later cache would each need it too. |
+| A node confirms each given version itself | Rejected. It costs a round trip for each request, and leaves the clients' caches. |
+| Each incarnation changes the lineage, and nothing else | Rejected. Every power loss would rebuild every global index. |
+| **It changes the lineage, and the snapshot lists the ancestors with their last versions** | Chosen. A node keeps its partitions if the version that it has followed is inherited. |
+
+The change is a command of the table's log, which `Replicated` commits before any other command or read. Idle tables stay idle. Scans of containers,
+their cached aggregates and exchanges name a manifest's hash, so a node with other rows under that version fails the request.
+
+A node that starts knows no version that it has followed, and relies on the quarantine for its index files. The position that triggers it reaches its disk
+up to 2 s late. To close that gap, name each directory after the lineage that wrote it, keep the row ids of each ancestor, and drop other segments when loading.
+
 ## Cost
 
-- A table log whose replicas have mostly restarted needs the directory to continue. Logs that ask together share one incarnation.
-- The list is never shortened. It grows by a few entries for each restart of the cluster, with about 20 bytes for each node and table.
-- Clients have no list. A node that starts delays them for up to 1 s, until it has met a peer. One that resumes from a pause does not.
+- A table log whose replicas have mostly [rebooted](unresponsive-voters.md) needs the directory to continue. Logs that ask together share one incarnation.
+  Without the directory, three nodes are silent, and may hold a lost history that nothing would fence off. Doing without it needs a list for each log, and a
+  fence for each log in every channel.
+- Old disks of the directory stop it if a running node knows a later entry. Continuing would silently undo a drop or a revocation that is still known.
+  The forced recovery takes those over.
+- A directory's incarnation skips a random number of token versions, below 2^32, so that no id of a lost token is used again.
+- `cluster recover --drop-table` guarded the rows that a table had taken since its drop was lost. The table takes none while a running node knows the
+  drop, and a node that returns later quarantines it. So the option is gone.
+- The list is never shortened. It grows by a few entries for each reboot of the cluster, with about 20 bytes for each node and table.
+- A node that starts delays clients for up to 1 s, until it has met a peer.

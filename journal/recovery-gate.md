@@ -93,7 +93,8 @@ A replica of a table log or of the directory that an earlier disk of its node ma
 has reached its floor. A majority of damaged replicas passes the gate only by a [forced recovery](emptied-disks.md).
 
 Replicas that have all restarted cannot vouch for one another. If they and the silent voters are a majority, a container
-[asks its witness](bugs/101-container-fork.md), and a log [waits](bugs/109-old-disks.md) and starts an [incarnation](incarnations.md).
+[asks its witness](bugs/101-container-fork.md), and a log [waits](bugs/109-old-disks.md) and starts an [incarnation](incarnations.md),
+unless a [marker in shared memory](unresponsive-voters.md) proves that enough disks are current.
 
 Muted replicas answer probes, so a cold start cannot deadlock. Only a replica that was placed during the node's
 current run skips the gate. `restow status` says what a muted replica is waiting for.

@@ -19,15 +19,29 @@ facts outside the data:
 
 | Sign that a disk is current | Result |
 |---|---|
-| A counter in `/dev/shm` that follows the log | Sound, but it leaves files outside the data directory, and a container loses it. Not built. |
 | The inode and creation time of a file | Shows a copied directory, but not a volume that is restored block by block. |
 | A heartbeat with the time of day | A restored virtual machine can have its clock restored too. |
-| **A heartbeat with the boot id, the uptime, and its own inode and creation time** | Chosen. It passes for current only if a file system is rolled back in place, without a reboot, within 30 s of its snapshot. |
+| A heartbeat on the disk, with the boot id, the uptime, and its own inode | Built first, with a wait of 2 s. It was wrong: a file system that was rolled back in place within 30 s passed for current, and lost commits that the full wait had kept. |
+| Surviving replicas or observers vouch for the position | Impossible. The three others can have committed while cut off from them, and the survivors see the same if they have not. |
+| **The log store's checksum in `/dev/shm`** | Chosen. No rollback of a disk restores it, and a reboot deletes it. |
 
-The heartbeat only shortens the wait, to 2 s. It starts once the node's logs vote, so an old copy does not become recent by a second restart.
-Its 30 s exceed the 10 s of the removal, so a process that restarts is either recent or no longer a voter.
+The marker accepts the old and the new checksum during a write, and only the new one before the write is acknowledged. It is valid only once the
+node's logs vote, so an old copy does not become current by a second restart. It is renewed every 5 s and trusted for 30 s, in case the node has
+run on another machine in between. That exceeds the 10 s of the removal, so a process that restarts is either proven or no longer a voter.
+
+A proven replica counts like one that has not restarted. So restarts of processes need no wait, no observer, no incarnation and no directory.
+An incarnation that is tried and then skipped was rejected: it can commit later, and quarantine a node for commits of the live history.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `marker_model.rs`: a crash, reboot or rollback between any two steps of three writes | Safe. A heartbeat, an acknowledgement before the marker's write, and a marker that is valid from the start each prove an old disk. |
+| The real core: three of five commit, and each replica then runs on, stays silent, or restarts proven, rebooted or rolled back | No leader lacks the commit, and one is elected at once if four answer and three of them are current. |
+| `disks_that_are_rolled_back_in_place_wait_for_a_silent_voter` | Real processes, with snapshots that are seconds old |
 
 ## Cost
 
-One unsynced write of 100 bytes every 5 s on each node. A power loss after which one voter stays down still waits for the repair delay.
-Tests that need a stale voter set `voter_timeout_seconds` to an hour.
+Two writes of 24 bytes to shared memory for each sync of the log. A power loss after which one voter stays down still waits for the repair delay,
+and so do containers that restart with a new `/dev/shm`. A snapshot of a machine's memory restores the marker; it restores a running replica's votes too,
+which no design here tolerates. Tests that need a stale voter set `voter_timeout_seconds` to an hour.

@@ -24,8 +24,11 @@ Inferring an expiry from that of a later container would delete rows on a guess,
 **Fix.** A node with a release of a lost history now quarantines it before it takes part in anything. So every release that a recovery sees is
 of its own history, and it applies them all. Nodes store their releases, so that a restart does not forget one.
 
-**What remains.** An expiry that no survivor has learned is lost like any other entry of the directory. Nothing that survives differs from a
-cluster without it.
+Only the holders of a container read its release, so the rows still returned if the one surviving holder had been down. Now every node reads all
+releases at its next poll, and stores them as ranges of ids. One survivor that ran for a few seconds after the expiry is enough.
 
-**Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows`, and the same for a restarted node.
+**What remains.** If every survivor was down or cut off, their disks equal those of a cluster without the expiry, in which the rows must be kept.
+The only other rule would be to let nothing expire while any node is down, and a dead node would then stop the retention for good.
+
+**Tests.** `a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows`, and the same for a restarted node and for one without a replica.
 `an_expiry_that_no_survivor_knows_stays_in_effect` is expected to fail.

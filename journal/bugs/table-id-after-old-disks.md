@@ -33,7 +33,7 @@ messages are all keyed by the id.
 | Node | The operator chooses it. |
 | Lineage | It is random. |
 
-**Tests.** `a_directory_that_continues_from_old_disks_reuses_no_table_id`, which was an expected failure,
+**Tests.** `a_directory_that_continues_from_old_disks_reuses_no_table_id_or_token_id`, which was an expected failure,
 `a_node_that_knows_lost_entries_of_the_directory_learns_new_tables_and_tokens` and
 `a_recovery_keeps_a_table_with_a_random_id_apart_from_lost_ones`.
 

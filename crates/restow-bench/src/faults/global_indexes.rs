@@ -94,7 +94,7 @@ impl Worker {
                     && partition.changed_at <= base.version
                     && (!needs_serving_state || partition.state == PartitionState::Serving)
             });
-            let has_changed = unchanged.count() < ids.len() || !latest.shares_history_with(&base);
+            let has_changed = unchanged.count() < ids.len() || !latest.shares_history_with(base);
             Ok(Reply::PartitionsRejected { has_changed })
         };
         let request = Request::CommitPartitions { base_version: base.version.0, partitions };

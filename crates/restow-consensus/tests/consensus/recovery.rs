@@ -280,20 +280,15 @@ async fn a_log_that_is_told_of_a_lost_commit_stops_even_after_a_checkpoint() {
     }
 }
 
-/// Both histories have an entry at the lost commit's index, and both have a checkpoint and a restart after it.
+/// The newer history has an entry of a later term at that index, and both have a checkpoint and a restart after it.
 #[tokio::test]
 async fn a_replica_that_returns_with_a_lost_commit_stops_its_group_even_after_checkpoints() {
     let mut cluster = Cluster::start(5).await;
     cluster.commit("first").await;
     for node in 0..4 {
         cluster.replicas[&node].read_commands().await;
-    }
-    for node in 0..4 {
-        cluster.stop_node(node);
+        cluster.replicas[&node].group.store_checkpoint().await.unwrap();
         copy_directory(&cluster.get_path(node), &cluster.get_path(format!("backup{node}"))).unwrap();
-    }
-    for node in 0..4 {
-        cluster.start_node(node).await;
     }
     cluster.commit("lost").await;
     let lost_commands = cluster.replicas[&4].read_commands().await;
@@ -303,8 +298,7 @@ async fn a_replica_that_returns_with_a_lost_commit_stops_its_group_even_after_ch
         fs::remove_dir_all(cluster.get_path(node)).unwrap();
         fs::rename(cluster.get_path(format!("backup{node}")), cluster.get_path(node)).unwrap();
     }
-    // Each election passes a term, so the newer history ends in a later one.
-    for command in ["second", "third", "fourth"] {
+    for command in ["second", "third"] {
         for node in 0..4 {
             cluster.start_node(node).await;
         }

@@ -4,13 +4,14 @@
 //! other nodes have the same facts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use restow_protocol::messages::table::TableLogPosition;
 use restow_protocol::{read_checksummed_file, write_checksummed_file};
-use restow_types::{ContainerKey, GroupId, LogPosition, Record, Result, TableId};
+use restow_types::{ContainerId, ContainerKey, GroupId, LogPosition, Record, Result, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
@@ -22,8 +23,20 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 struct StoredCommits {
     directory: LogPosition,
     tables: BTreeMap<TableId, LogPosition>,
-    /// The containers of this node that the directory had released by `directory`. A forced recovery keeps them expired.
-    released_containers: BTreeSet<ContainerKey>,
+    /// The ids of the containers that the directory had released by `directory`, as sorted ranges that do not touch.
+    /// A forced recovery keeps them expired.
+    released_containers: BTreeMap<TableId, Vec<Range<u32>>>,
+}
+
+/// Returns whether `id` is new.
+fn insert_id(ranges: &mut Vec<Range<u32>>, id: u32) -> bool {
+    let first = ranges.partition_point(|range| range.end < id);
+    let adjacent = first..ranges.partition_point(|range| range.start <= id + 1);
+    let is_new = !ranges[adjacent.clone()].iter().any(|range| range.contains(&id));
+    let merged =
+        ranges.drain(adjacent).fold(id..id + 1, |all, it| all.start.min(it.start)..all.end.max(it.end));
+    ranges.insert(first, merged);
+    is_new
 }
 
 impl Record for StoredCommits {
@@ -60,7 +73,11 @@ impl KnownCommits {
     }
 
     pub fn list_released_containers(&self) -> BTreeSet<ContainerKey> {
-        self.commits.lock().released_containers.clone()
+        let tables = self.commits.lock().released_containers.clone();
+        let list_keys = |(table, ranges): (TableId, Vec<Range<u32>>)| {
+            ranges.into_iter().flatten().map(move |id| ContainerKey { table, container: ContainerId(id) })
+        };
+        tables.into_iter().flat_map(list_keys).collect()
     }
 
     /// The position reaches the file only with the next change, so this suits the path of an append.
@@ -78,9 +95,13 @@ impl KnownCommits {
     /// Called before the node acts on what it has read from the directory at `position`.
     pub fn record_directory_position(&self, position: LogPosition, released_containers: &[ContainerKey]) {
         let mut commits = self.commits.lock();
-        if position > commits.directory || !released_containers.is_empty() {
-            commits.directory = position.max(commits.directory);
-            commits.released_containers.extend(released_containers);
+        let mut has_change = position > commits.directory;
+        commits.directory = position.max(commits.directory);
+        for key in released_containers {
+            has_change |=
+                insert_id(commits.released_containers.entry(key.table).or_default(), key.container.0);
+        }
+        if has_change {
             self.has_change.notify_one();
         }
     }
@@ -88,7 +109,7 @@ impl KnownCommits {
     pub fn forget_dropped_table(&self, table: TableId) {
         let mut commits = self.commits.lock();
         commits.tables.remove(&table);
-        commits.released_containers.retain(|key| key.table != table);
+        commits.released_containers.remove(&table);
         self.has_change.notify_one();
     }
 
@@ -103,5 +124,18 @@ impl KnownCommits {
             }
             tokio::time::sleep(WRITE_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ids_merge_into_ranges_in_any_order() {
+        let mut ranges = Vec::new();
+        let are_new = [5, 0, 2, 5, 9, 1, 4, 0, 6].map(|id| insert_id(&mut ranges, id));
+        assert_eq!(are_new, [true, true, true, false, true, true, true, false, true]);
+        assert_eq!(ranges, [0..3, 4..7, 9..10]);
     }
 }

@@ -1,10 +1,11 @@
 //! The log of the groups that concern each node, which the node reads in pages.
 
-use restow_types::{GroupId, NodeId, TableId};
+use restow_types::{ContainerKey, GroupId, NodeId, TableId};
 
 use super::{Assignment, AssignmentCursor, AssignmentPage, DirectoryState, Placement, TableEntry};
 
 const MAX_PAGE_ASSIGNMENTS: usize = 64;
+const MAX_PAGE_RELEASES: usize = 16_384;
 
 impl DirectoryState {
     /// Lists a group once for each version of its placement that includes `node` or has just ceased to, and once
@@ -17,6 +18,12 @@ impl DirectoryState {
         nodes.into_iter().for_each(|node| self.assignment_logs.entry(node).or_default().push(group));
     }
 
+    pub(super) fn log_release(&mut self, key: ContainerKey) {
+        if self.released_containers.insert(key) {
+            self.release_log.push(key);
+        }
+    }
+
     /// Returns what `node` has not read at `cursor`. A replica that is behind `cursor` returns nothing.
     ///
     /// The state does not know its log position, so the caller sets that.
@@ -24,17 +31,16 @@ impl DirectoryState {
         let unread_groups = self.get_assignment_log(node).get(cursor.group_count..).unwrap_or_default();
         let groups = &unread_groups[..unread_groups.len().min(MAX_PAGE_ASSIGNMENTS)];
         let dropped_tables = self.dropped_tables.get(cursor.dropped_table_count..).unwrap_or_default();
-        let released_containers = groups.iter().filter_map(|group| match group {
-            GroupId::Container(key) => self.released_containers.get(key).copied(),
-            _ => None,
-        });
+        let unread_releases = self.release_log.get(cursor.release_count..).unwrap_or_default();
+        let releases = &unread_releases[..unread_releases.len().min(MAX_PAGE_RELEASES)];
+        let has_table = |key: &ContainerKey| self.get_table(key.table).is_some_and(|table| !table.is_dropped);
         AssignmentPage {
             assignments: groups.iter().filter_map(|group| self.describe_assignment(*group)).collect(),
             dropped_tables: dropped_tables.to_vec(),
             drop_token_versions: (0..dropped_tables.len())
                 .map(|offset| self.find_drop_token_version(cursor.dropped_table_count + offset))
                 .collect(),
-            released_containers: released_containers.collect(),
+            released_containers: releases.iter().copied().filter(has_table).collect(),
             topology_delta: self.topology.get_delta(cursor.topology_version),
             incarnations: match self.incarnations.len() > cursor.incarnation_count {
                 true => self.incarnations.clone(),
@@ -44,10 +50,11 @@ impl DirectoryState {
             next_cursor: AssignmentCursor {
                 group_count: cursor.group_count + groups.len(),
                 dropped_table_count: cursor.dropped_table_count + dropped_tables.len(),
+                release_count: cursor.release_count + releases.len(),
                 topology_version: cursor.topology_version.max(self.topology.version),
                 incarnation_count: cursor.incarnation_count.max(self.incarnations.len()),
             },
-            has_more: groups.len() < unread_groups.len(),
+            has_more: groups.len() < unread_groups.len() || releases.len() < unread_releases.len(),
         }
     }
 

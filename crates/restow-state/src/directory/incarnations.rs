@@ -34,7 +34,8 @@ impl DirectoryState {
         self.incarnations.iter().rfind(has_branch).is_some_and(|incarnation| incarnation.covers_runs(runs))
     }
 
-    pub(super) fn start_incarnation(&mut self, command: StartIncarnation) {
+    /// Returns whether it has added an incarnation of the directory itself.
+    pub(super) fn start_incarnation(&mut self, command: StartIncarnation) -> bool {
         let StartIncarnation { known, mut incarnation, replica_runs, copied_versions } = command;
         if HistoryDifference::new(&self.incarnations, &known).own.is_empty() {
             self.incarnations = known;
@@ -42,7 +43,7 @@ impl DirectoryState {
         if self.has_incarnation_for(GroupId::Directory, &replica_runs)
             || self.incarnations.iter().any(|other| other.id == incarnation.id)
         {
-            return;
+            return false;
         }
         if let Some(branch) = &mut incarnation.directory {
             branch.versions = DirectoryVersions {
@@ -56,6 +57,8 @@ impl DirectoryState {
                 |node: &NodeId| copied_versions.get(node).is_some_and(|it| it.exceeds(&branch.versions));
             incarnation.participants.retain(|node, _| !is_ahead(node));
         }
+        let has_branched = incarnation.directory.is_some();
         self.incarnations.push(incarnation);
+        has_branched
     }
 }

@@ -130,9 +130,11 @@ pub struct DirectoryState {
     /// The groups that can need a change while all their nodes are healthy. The planner skips the others.
     irregular_groups: BTreeSet<GroupId>,
     topology: Topology,
-    /// These lists and the next only grow, so a node reads them incrementally from any replica.
+    /// These lists and the next two only grow, so a node reads them incrementally from any replica.
     assignment_logs: BTreeMap<NodeId, Vec<GroupId>>,
     dropped_tables: Vec<TableId>,
+    /// The order in which the nodes read `released_containers`.
+    release_log: Vec<ContainerKey>,
     released_containers: BTreeSet<ContainerKey>,
     disks: BTreeMap<NodeId, recovery::DiskEntry>,
     names: names::NameState,
@@ -158,6 +160,7 @@ impl DirectoryState {
             topology: Topology::default(),
             assignment_logs: BTreeMap::new(),
             dropped_tables: Vec::new(),
+            release_log: Vec::new(),
             released_containers: BTreeSet::new(),
             disks: BTreeMap::new(),
             names: names::NameState::default(),
@@ -237,7 +240,7 @@ impl DirectoryState {
                 }
             }
             DirectoryCommand::ReleaseContainer { key } => {
-                self.released_containers.insert(key);
+                self.log_release(key);
                 let group = GroupId::Container(key);
                 let holders = self.get_placement(group).map(Placement::list_holders).unwrap_or_default();
                 self.log_assignment(group, holders);

@@ -109,8 +109,13 @@ impl DirectoryState {
         match command {
             RecoveryCommand::AdoptInventory(inventory) => self.adopt_inventory(*inventory),
             RecoveryCommand::StartIncarnation(command, inventory) => {
-                self.start_incarnation(*command);
+                let id = command.incarnation.id;
+                let has_branched = self.start_incarnation(*command);
                 inventory.into_iter().for_each(|inventory| self.adopt_inventory(*inventory));
+                // A token's id is a version, and lost entries may have used the next ones. The id is random.
+                if has_branched {
+                    self.tokens.skip_versions(id % VERSION_GAP);
+                }
             }
             RecoveryCommand::MarkNodesLost(nodes) => self.mark_nodes_lost(&nodes),
             RecoveryCommand::SkipVersions { min_version, tokens } => {
@@ -254,7 +259,7 @@ impl DirectoryState {
     }
 
     fn adopt_placements(&mut self, inventory: &mut ClusterInventory) {
-        self.released_containers.append(&mut inventory.released_containers);
+        inventory.released_containers.iter().for_each(|key| self.log_release(*key));
         let groups = BTreeSet::from_iter(self.placements.keys().chain(inventory.placements.keys()).copied());
         for group in groups {
             let own = self.get_placement(group).cloned();

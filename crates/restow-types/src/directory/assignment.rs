@@ -14,11 +14,12 @@ pub struct Announcement {
     pub has_access: bool,
 }
 
-/// How much a node has read of the topology, of its assignment log and of the list of dropped tables.
+/// How much a node has read of the topology, of its assignment log and of the lists of drops and releases.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AssignmentCursor {
     pub group_count: usize,
     pub dropped_table_count: usize,
+    pub release_count: usize,
     pub topology_version: u64,
     pub incarnation_count: usize,
 }
@@ -39,7 +40,7 @@ pub struct AssignmentPage {
     pub dropped_tables: Vec<TableId>,
     /// The token list's version at the drop of each of `dropped_tables`.
     pub drop_token_versions: Vec<u64>,
-    /// The containers that the node has held, and that data retention has removed.
+    /// The containers that data retention has removed. Every node reads all, since any can be the one that survives.
     pub released_containers: Vec<ContainerKey>,
     pub topology_delta: Option<Topology>,
     /// The whole list if it is longer than the cursor's, and otherwise empty.
@@ -47,6 +48,6 @@ pub struct AssignmentPage {
     /// The page depends on no later entry of the directory.
     pub position: LogPosition,
     pub next_cursor: AssignmentCursor,
-    /// Whether the assignment log continues after `next_cursor`.
+    /// Whether the assignment log or the list of releases continues after `next_cursor`.
     pub has_more: bool,
 }

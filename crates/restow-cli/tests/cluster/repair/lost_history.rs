@@ -307,9 +307,11 @@ async fn a_paused_node_treats_no_new_container_as_one_that_has_expired_in_a_lost
     let client = fork.create_client();
     append_batches(&client, 1000..1150).await;
     fork.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
-    let path = fork.cluster.get_data_directory(fork.returning).join("known-commits.json");
-    let has_release =
-        async || std::fs::read_to_string(&path).is_ok_and(|text| text.contains("\"container\""));
+    let has_release = async || {
+        let directory = fork.cluster.get_data_directory(fork.returning).join("containers");
+        let is_held = |id: &u32| directory.join(format!("0-{id}.restow")).exists();
+        read_stored_expiries(&fork.cluster, fork.returning).iter().any(is_held)
+    };
     wait_until("the node knows an expiry", has_release).await;
     append_batches(&fork.continue_from_old_disks().await, 10..100).await;
     fork.return_node().await;

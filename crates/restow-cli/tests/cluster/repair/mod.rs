@@ -51,6 +51,15 @@ async fn wait_for_log_markers(cluster: &ProcessCluster, indexes: &[usize]) {
     wait_until("the disks are marked as current", async || indexes.iter().all(is_marked)).await;
 }
 
+/// Returns the ids of the expired containers of the first table that the node at `index` has stored.
+fn read_stored_expiries(cluster: &ProcessCluster, index: usize) -> Vec<u32> {
+    let path = cluster.get_data_directory(index).join("known-commits.json");
+    let file: serde_json::Value = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+    let ranges = file["contents"]["released_containers"]["0"].clone();
+    let ranges: Option<Vec<std::ops::Range<u32>>> = serde_json::from_value(ranges).unwrap();
+    ranges.into_iter().flatten().flatten().collect()
+}
+
 /// Adds a node and starts it, without listing it in the cluster file.
 async fn join_node(cluster: &mut ProcessCluster) -> usize {
     let index = cluster.add_node().unwrap();

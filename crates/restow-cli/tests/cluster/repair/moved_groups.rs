@@ -7,7 +7,7 @@ use super::*;
 
 /// Moves the replicas of the first container, except that of a stale node, and then destroys the new ones.
 async fn check_recovery_after_moves(has_stale_node: bool) {
-    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(8, 0).await;
     scenario.append_batches(3).await;
     let group = GroupId::Container(ContainerKey { table: scenario.table, container: ContainerId(0) });
     let first_nodes = scenario.list_holders(group).await;

@@ -398,18 +398,24 @@ async fn a_table_stops_when_every_disk_is_old() {
 
 /// If a node that knew a lost table returns, its replicas must not be taken for those of a new one.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_directory_that_continues_from_old_disks_reuses_no_table_id() {
+async fn a_directory_that_continues_from_old_disks_reuses_no_table_id_or_token_id() {
     let (mut cluster, client, indexes) = start_with_container(3, None, 1000).await;
     copy_disks(&cluster, &indexes);
     let lost_table = client.create_table("lost", get_schema(), TableOptions::default()).await.unwrap();
     let mut table_ids = BTreeSet::from([lost_table.id]);
-    for _ in 0..2 {
+    let create_token = async |cluster: &ProcessCluster, file: &str| {
+        let arguments = ["token", "create", "ada", "--grant", "reader:events", "--output", file];
+        run_restow_json(cluster, &arguments).await["id"].to_string()
+    };
+    let mut token_ids = BTreeSet::from([create_token(&cluster, "lost.json").await]);
+    for file in ["first.json", "second.json"] {
         cluster.kill_all_nodes();
         restart_from_copies(&mut cluster, &indexes);
         cluster.wait_until_ready().await.unwrap();
         copy_disks(&cluster, &indexes);
         let table = cluster.create_client().create_table("new", get_schema(), TableOptions::default()).await;
         assert!(table_ids.insert(table.unwrap().id), "the id of the lost table is reused");
+        assert!(token_ids.insert(create_token(&cluster, file).await), "the id of the lost token is reused");
     }
 }
 
@@ -456,4 +462,93 @@ async fn a_node_that_knows_lost_entries_of_the_directory_learns_new_tables_and_t
     run_restow_json(&cluster, &["token", "revoke", &kept_token]).await;
     wait_until("the revocation takes effect", async || is_denied(&kept_reader).await).await;
     assert!(!lost_tokens.contains(&create_reader(&cluster, "new").await.0));
+}
+
+/// The five disks of both logs lose the drop of the table, which the sixth node knows.
+async fn lose_drop() -> ProcessCluster {
+    let (mut cluster, client, _) = start_with_container(5, None, 1000).await;
+    let joined = join_node(&mut cluster).await;
+    let founders = [0, 1, 2, 3, 4];
+    copy_disks(&cluster, &founders);
+    assert_exit_code(&run_restow(&cluster, &["sql", &format!("DROP TABLE {TABLE}")]).await, 0);
+    let path = cluster.get_data_directory(joined).join("dropped_tables.json");
+    wait_until("the sixth node stores the drop", async || path.exists()).await;
+    restart_from_copies(&mut cluster, &founders);
+    wait_for_problem(&client, |group| group == GroupId::Directory, "cluster recover").await;
+    let estimate = run_restow_json(&cluster, &["cluster", "recover"]).await;
+    let is_dropped = |group: &serde_json::Value| {
+        group["table"] == TABLE && group["loss"].as_str().unwrap().contains("is DROPPED with all its rows")
+    };
+    assert!(estimate["groups"].as_array().unwrap().iter().any(is_dropped), "{estimate}");
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_without_the_node_that_knows_a_lost_drop_keeps_the_table() {
+    let mut cluster = lose_drop().await;
+    cluster.kill_node(5);
+    run_restow_json(&cluster, &[&RECOVER[..], &["--lost", &cluster.get_nodes()[5].name]].concat()).await;
+    append_batches(&cluster.create_client(), 10..20).await;
+    assert_values(&cluster, 0..20).await;
+}
+
+/// So the drop removes no row that it had not removed before.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_recovery_repeats_a_lost_drop_of_a_table_that_can_take_no_append_until_then() {
+    let cluster = lose_drop().await;
+    let client = cluster.create_client();
+    append_values(&client.with_timeout(Duration::from_secs(4)), 10..20).await.unwrap_err();
+    run_restow_json(&cluster, &RECOVER).await;
+    create_table(&client, 1000).await;
+    append_batches(&client, 100..110).await;
+    assert_values(&cluster, 100..110).await;
+}
+
+/// Each restart starts epochs in the container. Without `is_replaced`, the node with that history returns while it is
+/// still a voter of the container.
+async fn check_lost_history_with_restarts(restart_count: i64, is_replaced: bool) {
+    let (mut cluster, client, indexes) = start_with_container(5, Some(Duration::from_secs(5)), 1000).await;
+    let current = indexes[0];
+    let others = Vec::from_iter((0..5).filter(|index| *index != current));
+    copy_disks(&cluster, &others);
+    client.create_table("twice", get_schema(), TableOptions::default()).await.unwrap();
+    for start in (0..restart_count).map(|index| 1000 + 10 * index) {
+        cluster.kill_all_nodes();
+        cluster.restart_stopped_nodes().await.unwrap();
+        append_batches(&cluster.create_client(), start..start + 10).await;
+    }
+    // The log and the container now commit only with that node, which stores the commit index with each entry.
+    let outsider = *others.iter().find(|index| !indexes.contains(index)).unwrap();
+    [outsider, indexes[1]].into_iter().for_each(|index| cluster.kill_node(index));
+    append_batches(&cluster.create_client(), 2000..2020).await;
+    cluster.kill_all_nodes();
+    restart_from_copies(&mut cluster, &others);
+    let client = cluster.create_client();
+    let current_id = cluster.get_nodes()[current].id;
+    wait_until("the table returns with the required replicas", async || {
+        let snapshot = client.get_table_snapshot(TABLE).await;
+        snapshot.is_ok_and(|it| !(is_replaced && it.containers[0].replicas.contains(&current_id)))
+    })
+    .await;
+    let table = client.create_table("twice", get_schema(), TableOptions::default()).await.unwrap();
+    append_batches(&client, 10..30).await;
+    cluster.spawn_node(current).unwrap();
+    wait_for_quarantine(&cluster, current).await;
+    cluster.wait_until_ready().await.unwrap();
+    assert_values(&cluster, 0..30).await;
+    wait_for_full_groups(&cluster, &client, &[0, 1, 2, 3, 4]).await;
+    assert_replicas_agree(&cluster).await;
+    let client = cluster.create_client();
+    assert_eq!(client.list_tables().await.unwrap(), [TABLE, "twice"]);
+    assert_eq!(client.get_table_snapshot("twice").await.unwrap().id, table.id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_lost_history_has_more_fences_replaces_no_newer_rows_or_names() {
+    check_lost_history_with_restarts(2, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_former_member_whose_lost_history_has_later_terms_replaces_no_newer_rows_or_names() {
+    check_lost_history_with_restarts(4, true).await;
 }

@@ -14,10 +14,14 @@ const DEFAULT_SEEDS: [u64; 4] = [0, 1, 2, 5];
 const SEED_COUNT: u64 = 3;
 
 /// Returns each condition that the test must cover, and whether this seed has it.
-async fn run_seed(seed: u64) -> [(&'static str, bool); 7] {
+async fn run_seed(seed: u64, voter_timeout_seconds: Option<u64>) -> [(&'static str, bool); 7] {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let joined_count = if random.random() { 3 } else { 0 };
-    let options = ClusterOptions { node_count: NODE_COUNT - joined_count, ..ClusterOptions::default() };
+    let options = ClusterOptions {
+        node_count: NODE_COUNT - joined_count,
+        voter_timeout_seconds,
+        ..ClusterOptions::default()
+    };
     let mut scenario = Scenario::start(options, joined_count, random.random_range(1..=3)).await;
     scenario.append_batches(random.random_range(1..8)).await;
 
@@ -38,6 +42,13 @@ async fn run_seed(seed: u64) -> [(&'static str, bool); 7] {
     );
 
     scenario.stop_nodes(stale_nodes).await;
+    if voter_timeout_seconds.is_none() {
+        wait_until("the stopped nodes have left the logs", async || {
+            let nodes = scenario.client.describe_cluster().await.unwrap().nodes;
+            stale_nodes.iter().all(|index| nodes[*index].load.log_count == 0)
+        })
+        .await;
+    }
     let is_restored = random.random_ratio(1, 3);
     if is_restored {
         scenario.restore_table().await;
@@ -77,12 +88,23 @@ async fn run_seed(seed: u64) -> [(&'static str, bool); 7] {
 }
 
 /// `RESTOW_FIRST_SEED` selects other seeds.
-#[tokio::test(flavor = "multi_thread")]
-async fn random_recoveries_keep_every_surviving_row() {
+async fn run_seeds(voter_timeout_seconds: Option<u64>) {
     let first_seed = std::env::var("RESTOW_FIRST_SEED").ok().map(|seed| seed.parse::<u64>().unwrap());
     let seeds = first_seed.map_or(DEFAULT_SEEDS.to_vec(), |seed| (seed..seed + SEED_COUNT).collect());
-    let conditions = join_all(seeds.into_iter().map(run_seed)).await.concat();
+    let conditions =
+        join_all(seeds.into_iter().map(|seed| run_seed(seed, voter_timeout_seconds))).await.concat();
     for (name, _) in conditions.iter().filter(|_| first_seed.is_none()) {
         assert!(conditions.contains(&(name, true)), "no default seed has {name}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn random_recoveries_keep_every_surviving_row() {
+    run_seeds(LONG_VOTER_TIMEOUT).await;
+}
+
+/// With the default timeout, a stale node returns with replicas of logs that it has left.
+#[tokio::test(flavor = "multi_thread")]
+async fn random_recoveries_keep_every_surviving_row_after_stopped_voters_are_replaced() {
+    run_seeds(None).await;
 }

@@ -40,8 +40,7 @@ pub struct Scenario {
 impl Scenario {
     /// Creates the table before `joined_count` more nodes join. Two batches fill a container.
     pub async fn start(options: ClusterOptions, joined_count: usize, write_streams: u32) -> Self {
-        let options = ClusterOptions { no_merge: true, voter_timeout_seconds: LONG_VOTER_TIMEOUT, ..options };
-        let mut cluster = start_cluster_with(options).await;
+        let mut cluster = start_cluster_with(ClusterOptions { no_merge: true, ..options }).await;
         let client = cluster.create_client();
         let container_rows = 2 * BATCH_ROW_COUNT as u64;
         let options = TableOptions { container_rows, write_streams, ..TableOptions::default() };
@@ -62,6 +61,21 @@ impl Scenario {
 
     pub async fn start_with_nodes(node_count: usize, joined_count: usize) -> Self {
         Self::start(ClusterOptions { node_count, ..ClusterOptions::default() }, joined_count, 1).await
+    }
+
+    /// Like [`Self::start`], but a stopped node stays a voter of the logs, so that a recovery finds its stale replicas.
+    pub async fn start_keeping_voters(
+        options: ClusterOptions,
+        joined_count: usize,
+        write_streams: u32,
+    ) -> Self {
+        let options = ClusterOptions { voter_timeout_seconds: LONG_VOTER_TIMEOUT, ..options };
+        Self::start(options, joined_count, write_streams).await
+    }
+
+    pub async fn start_with_kept_voters(node_count: usize, joined_count: usize) -> Self {
+        let options = ClusterOptions { node_count, ..ClusterOptions::default() };
+        Self::start_keeping_voters(options, joined_count, 1).await
     }
 
     /// Replaces the table with one whose container has exactly one replica outside its log's nodes. Returns those nodes.

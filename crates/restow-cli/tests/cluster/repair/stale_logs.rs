@@ -18,7 +18,7 @@ use crate::values::{create_batch, get_schema};
 
 /// The founders hold the directory and the table's log. Later containers go to the nodes that have joined.
 async fn start_with_stale_founders() -> Scenario {
-    let mut scenario = Scenario::start_with_nodes(5, 3).await;
+    let mut scenario = Scenario::start_with_kept_voters(5, 3).await;
     scenario.append_batches(1).await;
     scenario.stop_nodes(&[0, 1]).await;
     scenario
@@ -40,7 +40,7 @@ async fn containers_that_both_logs_have_lost_keep_their_rows_and_their_ids() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn containers_whose_placements_are_lost_are_repaired_and_moved() {
-    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(8, 0).await;
     let log_nodes = scenario.list_log_holders().await;
     // The table's log keeps a current majority.
     let mut founders = Vec::from_iter(0..5);
@@ -60,7 +60,7 @@ async fn containers_whose_placements_are_lost_are_repaired_and_moved() {
 #[tokio::test(flavor = "multi_thread")]
 async fn the_reports_name_a_container_whose_table_log_has_forgotten_its_rows() {
     let check_report = async |emptied_nodes: &[usize], lost_nodes: &[usize]| {
-        let mut scenario = Scenario::start_with_nodes(3, 0).await;
+        let mut scenario = Scenario::start_with_kept_voters(3, 0).await;
         scenario.append_batches(1).await;
         scenario.stop_nodes(&[0]).await;
         scenario.append_batches(1).await;
@@ -72,7 +72,7 @@ async fn the_reports_name_a_container_whose_table_log_has_forgotten_its_rows() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_reports_name_a_table_whose_log_waits_for_the_directory() {
-    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(8, 0).await;
     scenario.stop_nodes(&[0, 1]).await;
     scenario.run_sql("CREATE TABLE orders (n BIGINT) WITH (write_streams = 1)").await;
     scenario.run_sql("INSERT INTO orders VALUES (1), (2), (3)").await;
@@ -137,7 +137,7 @@ async fn a_lost_column_keeps_its_type_although_an_earlier_container_has_it_only_
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_estimate_counts_no_rows_as_kept_if_the_survivor_lacks_a_block() {
-    let mut scenario = Scenario::start_with_nodes(3, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(3, 0).await;
     scenario.append_batches(1).await;
     scenario.stop_nodes(&[1, 2]).await;
     let paths = restow_testkit::list_files(&scenario.cluster.get_data_directory(0).join("containers"));
@@ -303,7 +303,7 @@ async fn a_container_without_a_survivor_loses_only_its_own_rows() {
 async fn a_recovered_directory_has_the_drops_renames_and_tables_that_the_nodes_know() {
     let version_retention = Some(Duration::from_secs(3));
     let options = ClusterOptions { node_count: 5, version_retention, ..ClusterOptions::default() };
-    let mut scenario = Scenario::start(options, 3, 1).await;
+    let mut scenario = Scenario::start_keeping_voters(options, 3, 1).await;
     for statement in ["CREATE TABLE dropped (n BIGINT)", "CREATE TABLE first AS SELECT 1 AS n"] {
         scenario.run_sql(statement).await;
     }
@@ -342,10 +342,36 @@ async fn a_recovered_directory_has_the_drops_renames_and_tables_that_the_nodes_k
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_table_whose_drop_no_survivor_knows_yields_its_name_to_the_newer_one() {
+    let mut scenario = start_with_stale_founders().await;
+    scenario.run_sql(&format!("DROP TABLE {TABLE}")).await;
+    scenario.run_sql(&format!("CREATE TABLE {TABLE} (newer BIGINT)")).await;
+    let table = scenario.client.get_table_snapshot(TABLE).await.unwrap().id;
+    let directories = [5, 6, 7].map(|index| scenario.cluster.get_data_directory(index));
+    wait_until("a joined node has a replica of the newer table's log", async || {
+        directories.iter().any(|path| path.join(format!("replicas/table-{table}-log.json")).exists())
+    })
+    .await;
+    scenario.lost_nodes = OTHER_FOUNDERS.to_vec();
+    scenario.cluster.kill_all_nodes();
+    // A crash can come before the node has stored the drop.
+    directories.iter().for_each(|path| _ = std::fs::remove_file(path.join("dropped_tables.json")));
+    scenario.start_stopped_nodes().await;
+    scenario.run_recovery(true).await;
+
+    let client = scenario.cluster.create_client();
+    assert_eq!(client.get_table_snapshot(TABLE).await.unwrap().id, table);
+    let name = format!("{TABLE}_recovered_{}", scenario.table);
+    assert_eq!(client.get_table_snapshot(&name).await.unwrap().id, scenario.table);
+    let query = format!("SELECT count(*) FROM {name}");
+    assert_eq!(scenario.run_sql(&query).await, [BATCH_ROW_COUNT.to_string()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_table_log_has_the_reorganizations_of_its_sealed_containers() {
     let version_retention = Some(Duration::from_secs(1));
     let options = ClusterOptions { node_count: 8, version_retention, ..ClusterOptions::default() };
-    let mut scenario = Scenario::start(options, 0, 1).await;
+    let mut scenario = Scenario::start_keeping_voters(options, 0, 1).await;
     scenario.append_batches(24).await;
     let log_nodes = scenario.list_log_holders().await;
     scenario.stop_nodes(&log_nodes[..1]).await;
@@ -438,7 +464,7 @@ async fn a_recovery_that_a_crash_of_every_node_interrupts_is_completed_by_the_ne
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restarted_survivor_keeps_the_last_append_of_a_sealed_container() {
-    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(8, 0).await;
     let key = restow_types::ContainerKey { table: scenario.table, container: ContainerId(0) };
     scenario.append_batches(1).await;
     let leader = scenario.cluster.find_leader(GroupId::Container(key)).await.unwrap();
@@ -483,7 +509,7 @@ async fn retries_add_no_rows_after_their_container_has_archived_its_ids() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_table_log_applies_no_retention_that_may_have_been_changed() {
-    let mut scenario = Scenario::start_with_nodes(3, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(3, 0).await;
     scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1h')")).await;
     scenario.append_batches(2).await;
     scenario.stop_nodes(&[0]).await;
@@ -495,7 +521,7 @@ async fn a_recovered_table_log_applies_no_retention_that_may_have_been_changed()
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_recovered_directory_keeps_the_moves_that_it_has_lost() {
-    let mut scenario = Scenario::start_with_nodes(15, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(15, 0).await;
     scenario.append_batches(4).await;
     let log_nodes = scenario.list_log_holders().await;
     scenario.stop_nodes(&[0, 1]).await;
@@ -513,7 +539,7 @@ async fn a_recovered_directory_keeps_the_moves_that_it_has_lost() {
 async fn a_stale_replica_does_not_undo_an_expiry_that_a_running_node_knows() {
     let version_retention = Some(Duration::from_secs(1));
     let options = ClusterOptions { node_count: 5, version_retention, ..ClusterOptions::default() };
-    let mut scenario = Scenario::start(options, 3, 1).await;
+    let mut scenario = Scenario::start_keeping_voters(options, 3, 1).await;
     scenario.append_batches(40).await;
     scenario.stop_nodes(&[0]).await;
     let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
@@ -552,7 +578,7 @@ async fn a_stale_replica_does_not_undo_an_expiry_that_a_restarted_node_knew() {
     let retention = Duration::from_secs(20);
     let options =
         ClusterOptions { node_count: 5, version_retention: Some(retention), ..ClusterOptions::default() };
-    let mut scenario = Scenario::start(options, 3, 1).await;
+    let mut scenario = Scenario::start_keeping_voters(options, 3, 1).await;
     scenario.append_batches(40).await;
     scenario.stop_nodes(&[0]).await;
     let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
@@ -566,14 +592,8 @@ async fn a_stale_replica_does_not_undo_an_expiry_that_a_restarted_node_knew() {
         })
         .unwrap();
     let key = snapshot.get_container_key(entry.definition.id);
-    let path = scenario.cluster.get_data_directory(joined_node.0 as usize - 1).join("known-commits.json");
     wait_until("the joined node has stored the expiry", async || {
-        let file: serde_json::Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
-        file["contents"]["released_containers"]
-            .as_array()
-            .unwrap()
-            .iter()
-            .any(|it| it["container"] == key.container.0)
+        read_stored_expiries(&scenario.cluster, joined_node.0 as usize - 1).contains(&key.container.0)
     })
     .await;
     scenario.lost_nodes = vec![1, 2, 3, 4];
@@ -586,11 +606,31 @@ async fn a_stale_replica_does_not_undo_an_expiry_that_a_restarted_node_knew() {
     assert_replicas_agree(&scenario.cluster).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_replica_does_not_undo_an_expiry_that_only_a_node_without_any_replica_of_it_knew() {
+    let mut scenario = Scenario::start_with_kept_voters(5, 1).await;
+    scenario.append_batches(3).await;
+    let key = ContainerKey { table: scenario.table, container: ContainerId(0) };
+    let holders = scenario.list_holders(GroupId::Container(key)).await;
+    assert!(!holders.contains(&5) && !scenario.list_log_holders().await.contains(&5), "{holders:?}");
+    scenario.stop_nodes(&holders[..1]).await;
+    scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
+    let has_expiry = async || read_stored_expiries(&scenario.cluster, 5).contains(&0);
+    wait_until("the joined node has stored the expiry", has_expiry).await;
+    scenario.lost_nodes = Vec::from_iter((0..5).filter(|index| *index != holders[0]));
+    scenario.cluster.kill_all_nodes();
+    scenario.start_stopped_nodes().await;
+
+    scenario.run_recovery(true).await;
+    let query = format!("SELECT count(*) FROM {TABLE} WHERE value < {}", 2 * BATCH_ROW_COUNT);
+    assert_eq!(scenario.run_sql(&query).await, ["0"], "expired rows have returned");
+}
+
 /// The survivor's disk equals that of a cluster in which nothing has expired.
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "expired rows have returned")]
 async fn an_expiry_that_no_survivor_knows_stays_in_effect() {
-    let mut scenario = Scenario::start_with_nodes(3, 0).await;
+    let mut scenario = Scenario::start_with_kept_voters(3, 0).await;
     scenario.append_batches(4).await;
     scenario.stop_nodes(&[0]).await;
     scenario.run_sql(&format!("ALTER TABLE {TABLE} SET (retention = '1s')")).await;
