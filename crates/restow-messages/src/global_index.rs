@@ -56,7 +56,9 @@ impl Request for RelayStaleOutline {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RequestedRows {
     /// Those of a version that the node reads after the request has arrived (promise P3), if it has this schema.
-    Current { schema_version: TableVersion },
+    ///
+    /// With `accepts_increments`, the reply sets its newest rows apart, since the query also asks other nodes.
+    Current { schema_version: TableVersion, accepts_increments: bool },
     /// Those of a version that the query has already.
     Exactly(ReadView),
 }
@@ -84,17 +86,27 @@ pub struct ScanPartitions {
     pub accepts_indexes: bool,
 }
 
+/// Some of a reply's row ids. The rest of the payload is the complete result for the other ids.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Increment {
+    pub row_ids: RowIdSet,
+    pub payload_length: usize,
+}
+
 /// What a reply covers: every row that is in one of `cells` and in `view`, except `uncovered_row_ids` (invariant I12).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PartitionCoverage {
     pub cells: Vec<KeyCell>,
     pub view: ReadView,
+    /// The payload ends with their results, in this order, which is that of their versions.
+    pub increments: Vec<Increment>,
     /// Whole containers, of which the reply has no row. They include the request's `skipped_row_ids`.
     pub uncovered_row_ids: RowIdSet,
     pub statistics: ScanStatistics,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "the large variant is the usual one")]
 pub enum PartitionOutcome {
     Scanned(PartitionCoverage),
     /// The result exceeds [`MAX_PARTITION_RESULT_BYTES`], or takes too long for one thread.

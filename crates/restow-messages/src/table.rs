@@ -68,6 +68,24 @@ impl Request for ReadTableReplica {
     }
 }
 
+/// Tells the leader of the table's log that the voter `successor` answers the caller's version reads much sooner.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReportSlowLeader {
+    pub table: TableId,
+    pub successor: NodeId,
+}
+
+impl Request for ReportSlowLeader {
+    const METHOD: &'static str = "table.report_slow_leader";
+    /// It submits no commit.
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
 /// Like [`ReadTable`], to any node. It answers from a read that it starts after the request has arrived.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RelayTableRead {

@@ -20,6 +20,8 @@ pub struct ScanSummary {
     pub hedged_request_count: u64,
     /// The partitions of a global index that were read in place of the containers.
     pub partitions_scanned: u64,
+    /// The replies of partitions whose newest rows were dropped, because another reply had an earlier version.
+    pub trimmed_reply_count: u64,
     pub containers_scanned: u64,
     pub containers_pruned: u64,
     /// Whether the scan has proved large, and the nodes merge its groups.
@@ -39,6 +41,7 @@ impl AddAssign for ScanSummary {
         self.fallback_request_count += other.fallback_request_count;
         self.hedged_request_count += other.hedged_request_count;
         self.partitions_scanned += other.partitions_scanned;
+        self.trimmed_reply_count += other.trimmed_reply_count;
         self.containers_scanned += other.containers_scanned;
         self.containers_pruned += other.containers_pruned;
         self.is_exchanged |= other.is_exchanged;

@@ -53,7 +53,10 @@ pub use schema::{
     Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit, get_nanoseconds_per_unit,
 };
 pub use statistics::{ColumnStatistics, Statistics};
-pub use test_hooks::{DISK_FAULT_VARIABLE, DiskFault, InjectedBug, check_test_hooks};
+pub use test_hooks::{
+    DISK_FAULT_VARIABLE, DiskFault, InjectedBug, NO_DIRECT_READS_VARIABLE, are_direct_reads_disabled,
+    check_test_hooks,
+};
 pub use time_zone::{normalize_zone_name, parse_time_zone};
 pub use value::{Value, get_f32_order_key, get_f64_order_key, get_prefix_order_key};
 pub use voter_log::VoterLog;

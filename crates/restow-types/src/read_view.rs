@@ -15,3 +15,11 @@ pub struct ReadView {
     pub row_ids: RowIdSet,
     pub deletions: Option<DeletionView>,
 }
+
+impl ReadView {
+    /// Returns whether the views can differ only in their row ids: a row that both name is visible in both or in neither.
+    pub fn has_same_history(&self, other: &Self) -> bool {
+        let Self { lineage, version: _, row_ids: _, deletions } = self;
+        *lineage == other.lineage && *deletions == other.deletions
+    }
+}

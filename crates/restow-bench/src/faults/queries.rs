@@ -169,6 +169,7 @@ impl Worker {
             let uses_both_paths = summary.partitions_scanned > 0 && summary.containers_scanned > 0;
             self.load.add_coverage("answers from partitions and containers", uses_both_paths.into());
             self.load.add_coverage("answers from exchanges", (summary.exchange_task_count > 0).into());
+            self.load.add_coverage("replies trimmed to an earlier version", summary.trimmed_reply_count);
             self.load.add_coverage("hedged pages", summary.hedged_request_count);
             Ok(Reply::Answered { version: get_version(&result)?, answer, row_id_checksum: row_ids.checksum })
         };

@@ -9,6 +9,7 @@ mod routes;
 mod sample;
 mod scan;
 mod space;
+mod trimming;
 mod unversioned_table;
 mod verification;
 

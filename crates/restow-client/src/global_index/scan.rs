@@ -1,6 +1,6 @@
 //! Runs a scan on the partitions of a global index.
 //!
-//! The first reply fixes the query's rows, unless its caller has. Every reply must cover exactly the cells that were
+//! The least version of the first replies fixes the query's rows, unless its caller has. Every reply must cover exactly the cells that were
 //! asked for and those rows, except the same containers, which the caller then reads itself (invariant I12). Nothing is
 //! returned until all have arrived, so after any failure the query can start again, on other copies or on the
 //! containers, with no duplicate and no gap.
@@ -22,6 +22,7 @@ use restow_scan::{CompiledScan, ResultMerger, ScanSummary};
 use restow_types::{Error, ErrorKind, NodeId, Partition, ReadView, Result, RowIdSet, TableVersion};
 
 use super::routes::TableRoutes;
+use super::trimming::trim_reply;
 use crate::Client;
 
 /// Several times the usual duration of a request, most of which is its version read.
@@ -219,19 +220,24 @@ impl IndexScan<'_> {
     ) -> Result<(Vec<Reply<'a>>, RowIdSet), Interruption> {
         let mut replies: Vec<Reply> = Vec::new();
         let mut skipped_row_ids = RowIdSet::default();
+        let mut view = view.cloned();
         while !pending.is_empty() {
-            let mut groups = self.group_by_node(&pending);
-            let rows = match view.or(replies.first().map(|reply| &reply.coverage.view)) {
+            let groups = self.group_by_node(&pending);
+            let rows = match &view {
                 Some(view) => RequestedRows::Exactly(view.clone()),
-                None => {
-                    groups.truncate(1);
-                    RequestedRows::Current { schema_version: routes.schema_version }
-                }
+                None => RequestedRows::Current {
+                    schema_version: routes.schema_version,
+                    accepts_increments: groups.len() > 1,
+                },
             };
             let accepts_unbuilt_copies = gap != CoverageGap::Excluded;
             let selection = Selection { rows, skipped_row_ids: &skipped_row_ids, accepts_unbuilt_copies };
             let calls = groups.iter().map(|(node, group)| self.read_group(routes, *node, group, &selection));
-            for reply in try_join_all(Vec::from_iter(calls)).await? {
+            let mut new_replies = try_join_all(Vec::from_iter(calls)).await?;
+            if view.is_none() {
+                view = self.trim_to_least_version(&mut new_replies);
+            }
+            for reply in new_replies {
                 pending
                     .retain(|partition| !reply.partitions.iter().any(|covered| covered.id == partition.id));
                 replies.push(reply);
@@ -258,6 +264,21 @@ impl IndexScan<'_> {
             }
         }
         Ok((replies, skipped_row_ids))
+    }
+
+    /// Each of `replies` has a current version, so the least one is current too (promise P3). Returns its view, and
+    /// removes the replies that cannot be reduced to it.
+    fn trim_to_least_version(&self, replies: &mut Vec<Reply<'_>>) -> Option<ReadView> {
+        let view = replies.iter().map(|reply| &reply.coverage.view).min_by_key(|view| view.version)?.clone();
+        replies.retain_mut(|Reply { coverage, payload, .. }| {
+            let has_same_rows = coverage.view.row_ids == view.row_ids;
+            let is_usable = coverage.view == view || trim_reply(coverage, payload, &view);
+            if is_usable && !has_same_rows {
+                self.summary.lock().trimmed_reply_count += 1;
+            }
+            is_usable
+        });
+        Some(view)
     }
 
     /// A partition joins a request to any of its nodes before it starts a new one.

@@ -117,6 +117,7 @@ impl IndexFollower {
             }
             Ok(())
         };
+        self.versions.record_waiting_query();
         run_while_ok(self.read_current_state(), check_connectivity).await?
     }
 
@@ -139,6 +140,10 @@ impl IndexFollower {
         {
             self.fill_wakeup.notify_one();
         }
+    }
+
+    pub fn record_queue_delay(&self, delay: Duration) {
+        self.versions.record_queue_delay(delay);
     }
 
     pub(super) fn is_queried(&self) -> bool {

@@ -5,6 +5,7 @@ mod cache_limit;
 mod container_scan;
 mod deleted_rows;
 pub(crate) mod exchange_resources;
+mod increments;
 mod late_rows;
 mod partition_pages;
 mod partition_scan;

@@ -12,6 +12,7 @@ use restow_protocol::messages::global_index::{
 use restow_protocol::{Authenticated, Caller};
 use restow_types::{Error, ErrorKind, InjectedBug, ReadView, Result, RowIdSet};
 
+use super::increments::list_increment_row_ids;
 use super::late_rows::LateRowFilter;
 use super::partition_pages::ScannedRows;
 use super::{MAX_PROGRAM_COUNT, QueryService, check_limit};
@@ -62,6 +63,10 @@ impl QueryService {
     ) -> Result<(PartitionOutcome, Bytes)> {
         let arrival_time = Instant::now();
         follower.record_query_arrival();
+        let accepts_increments =
+            matches!(request.rows, RequestedRows::Current { accepts_increments: true, .. });
+        let known_version =
+            accepts_increments.then(|| Some(follower.get_state()?.snapshot.version)).flatten();
         let Some((view, state)) = resolve_rows(follower, &request).await? else {
             return Ok((PartitionOutcome::Outdated, Bytes::new()));
         };
@@ -96,9 +101,20 @@ impl QueryService {
             result => result?,
         };
         let queue_time = Instant::now();
-        let scan =
-            self.run_partition_scan(caller, request, copies.clone(), row_ids, deleted_rows, arrival_time);
-        let ScannedRows { payload, statistics, service_time } = match scan.await {
+        let increment_row_ids =
+            known_version.map_or(Vec::new(), |version| list_increment_row_ids(&state.snapshot, version));
+        let scan_rows = |request, row_ids| {
+            self.run_partition_scan(
+                caller,
+                request,
+                copies.clone(),
+                row_ids,
+                deleted_rows.clone(),
+                arrival_time,
+            )
+        };
+        let scan = self.scan_with_increments(caller, request, row_ids, increment_row_ids, scan_rows);
+        let (ScannedRows { payload, statistics, service_time }, increments) = match scan.await {
             Ok(Some(rows)) => rows,
             Ok(None) => return Ok((PartitionOutcome::TooLarge, Bytes::new())),
             Err(error) if error.kind == ErrorKind::Corruption => {
@@ -108,12 +124,20 @@ impl QueryService {
             Err(error) => return Err(error),
         };
         *busy_time += service_time;
-        record_stage("queue", queue_time.elapsed().saturating_sub(service_time));
+        let queue_delay = queue_time.elapsed().saturating_sub(service_time);
+        follower.record_queue_delay(queue_delay);
+        record_stage("queue", queue_delay);
         record_stage("scan", service_time);
         copies.iter().for_each(|(copy, _)| follower.flush_tail_if_due(copy));
         let cells = copies.iter().map(|(copy, _)| copy.store.cell.clone()).collect();
         Ok((
-            PartitionOutcome::Scanned(PartitionCoverage { cells, view, uncovered_row_ids, statistics }),
+            PartitionOutcome::Scanned(PartitionCoverage {
+                cells,
+                view,
+                increments,
+                uncovered_row_ids,
+                statistics,
+            }),
             payload,
         ))
     }
@@ -180,7 +204,7 @@ async fn resolve_rows(
     let view = match &request.rows {
         RequestedRows::Exactly(view) if view.lineage != request.lineage => return Ok(None),
         RequestedRows::Exactly(view) => view,
-        RequestedRows::Current { schema_version } => {
+        RequestedRows::Current { schema_version, .. } => {
             let state = follower.read_state_for_query().await?.filter(has_lineage);
             let state = state.filter(|state| state.outline.summary.schema_version == *schema_version);
             return Ok(state.map(|it| (it.outline.summary.to_read_view(), it)));

@@ -14,6 +14,7 @@ mod retention;
 mod segment_file;
 mod segment_store;
 mod segment_tasks;
+mod slow_leader;
 mod stream_policy;
 mod streams;
 pub(crate) mod version_relay;
@@ -97,6 +98,7 @@ impl TableLogService {
         router.register(self, Self::read_table);
         router.register(self, Self::read_table_replica);
         router.register(self, Self::relay_table_read);
+        router.register(self, Self::report_slow_leader);
         router.register(self, Self::read_table_header);
         router.register(self, Self::read_container_entry);
         router.register(self, Self::read_table_cut);
@@ -150,6 +152,7 @@ impl TableLogService {
             log: log.clone(),
             store,
             stream_loads: Default::default(),
+            slow_leader_reports: Default::default(),
         });
         self.logs.write().insert(table.id, Arc::clone(&replica));
         tokio::spawn(recovery::complete_recoveries(Arc::clone(&replica)));

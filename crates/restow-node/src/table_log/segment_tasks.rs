@@ -30,6 +30,7 @@ pub(super) struct SegmentedLog {
     pub log: Arc<TableLog>,
     pub store: Arc<SegmentStore>,
     pub stream_loads: super::streams::ReportedLoads,
+    pub slow_leader_reports: super::slow_leader::SlowLeaderReports,
 }
 
 impl SegmentedLog {

@@ -148,6 +148,9 @@ impl TableLogService {
             return Ok(None);
         }
         let handle = self.node.versions.get_handle_with_hint(request.table, &request.log_replicas);
+        if caller.node.is_none() {
+            handle.record_waiting_query();
+        }
         let snapshot = handle.read_snapshot_unless_dropped(Instant::now() + CALL_TIMEOUT).await?;
         Ok(snapshot.map(|snapshot| RelayedUpdate {
             update: caller.create_table_update(&snapshot, request.known_version),

@@ -4,3 +4,4 @@ mod keys;
 mod many_segments;
 mod sorted_runs;
 mod store;
+mod trimming_model;

@@ -2,12 +2,16 @@
 //!
 //! `snapshot_read` has the read of a version, which `shared_reads` lets many callers share. It goes to the log's voters
 //! (`quorum_read`) or, if the table has many readers, through `relays`, which are the nodes of its `relay_tree`.
+//! A node with few queries skips its relays (`direct_reads`).
 
+mod call_history;
+mod direct_reads;
 mod hedged_calls;
 mod quorum_read;
 mod relay_tree;
 mod relays;
 mod shared_reads;
+mod slow_leader;
 mod snapshot_read;
 
 use std::sync::Arc;
@@ -18,6 +22,8 @@ use parking_lot::Mutex;
 use restow_types::table::{ContainerEntry, TableSnapshot};
 use restow_types::{ContainerId, Error, GroupId, NodeId, Result, TableVersion};
 
+use self::call_history::Preference;
+use self::direct_reads::DirectReads;
 use self::quorum_read::QuorumReader;
 use self::relays::Relays;
 pub(crate) use self::shared_reads::ScanCount;
@@ -58,6 +64,9 @@ struct TreeMember {
     id: NodeId,
     read_local_replica: LocalReplica,
     read_interval: Mutex<Duration>,
+    /// The smoothed time that the node's scans wait for a core.
+    queue_delay: Mutex<Duration>,
+    direct_reads: DirectReads,
 }
 
 impl TableHandle {
@@ -72,11 +81,14 @@ impl TableHandle {
         id: NodeId,
         read_local_replica: LocalReplica,
     ) -> Arc<Self> {
-        Self::create(
-            pool,
-            location,
-            Some(TreeMember { id, read_local_replica, read_interval: Mutex::default() }),
-        )
+        let member = TreeMember {
+            id,
+            read_local_replica,
+            read_interval: Mutex::default(),
+            queue_delay: Mutex::default(),
+            direct_reads: DirectReads::default(),
+        };
+        Self::create(pool, location, Some(member))
     }
 
     fn create(
@@ -84,10 +96,11 @@ impl TableHandle {
         location: TableLocation,
         tree_member: Option<TreeMember>,
     ) -> Arc<Self> {
+        let preference = if tree_member.is_some() { Preference::LowLatency } else { Preference::Sticky };
         Arc::new(Self {
             pool,
-            quorum: QuorumReader::new(&location.replicas, tree_member.is_some()),
-            relays: Relays::new(tree_member.is_some()),
+            quorum: QuorumReader::new(&location.replicas, preference),
+            relays: Relays::new(preference),
             location,
             cached_snapshot: Mutex::default(),
             unchanged_read_count: AtomicU32::new(0),

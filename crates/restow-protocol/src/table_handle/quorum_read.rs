@@ -1,27 +1,31 @@
 //! Reads a table's version from a majority of its log's voters, in one round trip. [`VoterLog`] has the rule.
 
 use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
 
 use futures::future::Either;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use restow_types::{NodeId, Result, TableId, TableVersion, VoterLog};
 
-use super::hedged_calls::{CallHistory, CallPlan};
+use super::call_history::{CallHistory, Preference};
+use super::hedged_calls::CallPlan;
+use super::slow_leader::SlowLeaderDetector;
 use crate::ConnectionPool;
-use crate::messages::table::{ReadTableReplica, ReplicaRead, TableUpdate};
+use crate::messages::table::{ReadTableReplica, ReplicaRead, ReportSlowLeader, TableUpdate};
 
 /// The leader's own read begins after this many hedge delays. It also replaces a leader that has failed.
 const FALLBACK_DELAY_FACTOR: u32 = 4;
+/// From this many voters on, a node asks one more than it needs, so that no single follower delays its read.
+const MIN_SPARE_VOTER_COUNT: usize = 5;
 
 /// A voter whose response needs no call of its own: the reader itself, or the node that runs its scan.
 pub(super) type Witness<F> = Option<(NodeId, F)>;
 
 pub(super) struct QuorumReader {
     membership: Mutex<Membership>,
-    history: CallHistory,
-    /// See [`CallHistory::sort_nodes`].
-    rotates: bool,
+    history: Arc<CallHistory>,
 }
 
 /// As last reported. No answer depends on it.
@@ -30,11 +34,20 @@ struct Membership {
     /// Each reader has another order, which spreads the reads.
     voters: Vec<NodeId>,
     leader: Option<NodeId>,
+    slow_leader: SlowLeaderDetector,
+}
+
+impl Membership {
+    fn set_leader(&mut self, leader: NodeId) {
+        if self.leader.replace(leader) != Some(leader) {
+            self.slow_leader = SlowLeaderDetector::default();
+        }
+    }
 }
 
 impl QuorumReader {
-    pub fn new(voters: &[NodeId], rotates: bool) -> Self {
-        let reader = Self { membership: Mutex::default(), history: CallHistory::default(), rotates };
+    pub fn new(voters: &[NodeId], preference: Preference) -> Self {
+        let reader = Self { membership: Mutex::default(), history: CallHistory::new(preference) };
         reader.update_voters(voters);
         reader
     }
@@ -42,18 +55,26 @@ impl QuorumReader {
     /// Returns the changes since `known_version`. It polls `fallback` if the voters prove no version, or are late.
     pub async fn read_update(
         &self,
-        pool: &ConnectionPool,
+        pool: &Arc<ConnectionPool>,
         table: TableId,
         known_version: TableVersion,
-        mut witness: Witness<impl Future<Output = Option<ReplicaRead>>>,
+        mut witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
         fallback: impl Future<Output = Result<Option<TableUpdate>>>,
     ) -> Result<Option<TableUpdate>> {
-        let plan = self.plan_calls(pool, witness.as_ref().map(|(node, _)| *node));
+        let witness_node = witness.as_ref().map(|(node, _)| *node);
+        if let Some((leader, successor)) = self.find_slow_leader(pool, witness_node) {
+            let pool = pool.clone();
+            tokio::spawn(async move { pool.call(leader, &ReportSlowLeader { table, successor }).await });
+        }
+        let plan = self.plan_calls(pool, witness_node);
         let fallback_delay = plan.hedge_delay * FALLBACK_DELAY_FACTOR;
-        let request = &ReadTableReplica { table, known_version: Some(known_version) };
         let call_node = |node| match witness.take_if(|(witness_node, _)| *witness_node == node) {
             Some((_, response)) => Either::Left(response),
-            None => Either::Right(async move { pool.call(node, request).await.ok().flatten() }),
+            None => {
+                let pool = pool.clone();
+                let request = ReadTableReplica { table, known_version: Some(known_version) };
+                Either::Right(async move { pool.call(node, &request).await.ok().flatten() })
+            }
         };
         let mut responses: Vec<ReplicaRead> = Vec::new();
         let decide = |node, response: ReplicaRead| {
@@ -72,7 +93,7 @@ impl QuorumReader {
         };
         let update = tokio::select! {
             biased;
-            update = self.history.call_nodes(pool, plan, call_node, decide) => update,
+            update = plan.call_nodes(pool, &self.history, call_node, decide) => update,
             result = late_fallback => return result,
         };
         match update {
@@ -90,28 +111,51 @@ impl QuorumReader {
         let leader = leader.filter(|leader| Some(*leader) != witness && !pool.is_suspected(*leader));
         let mut first_nodes =
             Vec::from_iter(nodes.extract_if(.., |it| [witness, leader].contains(&Some(*it))));
-        self.history.sort_nodes(pool, &mut nodes, self.rotates);
+        self.history.sort_nodes(pool, &mut nodes);
         first_nodes.append(&mut nodes);
-        let spare_count = usize::from(leader.is_some_and(|leader| self.history.is_penalized(leader)));
+        let has_spare = self.asks_spare_voter(first_nodes.len())
+            || leader.is_some_and(|leader| self.history.is_penalized(leader));
         CallPlan {
-            first_count: first_nodes.len() / 2 + 1 + spare_count,
+            first_count: first_nodes.len() / 2 + 1 + usize::from(has_spare),
             hedge_count: first_nodes.len(),
             hedge_delay: self.history.get_hedge_delay(),
             nodes: first_nodes,
         }
     }
 
+    fn asks_spare_voter(&self, voter_count: usize) -> bool {
+        self.history.preference == Preference::LowLatency && voter_count >= MIN_SPARE_VOTER_COUNT
+    }
+
+    /// Returns the leader and the fastest follower, once the leader has been much slower for a while.
+    fn find_slow_leader(&self, pool: &ConnectionPool, own_id: Option<NodeId>) -> Option<(NodeId, NodeId)> {
+        let membership = &mut *self.membership.lock();
+        let leader = membership.leader.filter(|_| self.asks_spare_voter(membership.voters.len()))?;
+        // A follower that rejects reads does so quickly.
+        let followers = membership.voters.iter().copied().filter(|node| {
+            *node != leader
+                && Some(*node) != own_id
+                && !self.history.is_penalized(*node)
+                && !pool.is_suspected(*node)
+        });
+        let (follower_latency, follower) =
+            followers.filter_map(|node| Some((self.history.estimate_latency(node)?, node))).min()?;
+        let leader_latency = self.history.estimate_latency(leader)?;
+        let is_slow = membership.slow_leader.record_read(leader_latency, follower_latency, Instant::now());
+        is_slow.then_some((leader, follower))
+    }
+
     fn record_log(&self, node: NodeId, log: &VoterLog) {
         self.update_voters(&log.voters);
         if log.is_leader {
-            self.membership.lock().leader = Some(node);
+            self.membership.lock().set_leader(node);
         }
     }
 
     /// A reader that knows none of the current voters learns them from `leader`.
     pub fn record_leader(&self, leader: NodeId) {
         let mut membership = self.membership.lock();
-        membership.leader = Some(leader);
+        membership.set_leader(leader);
         if !membership.voters.contains(&leader) {
             membership.voters = vec![leader];
         }

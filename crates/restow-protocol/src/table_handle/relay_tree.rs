@@ -16,11 +16,13 @@ const MAX_ROOT_COUNT: usize = 8;
 const MAX_FAN_OUT: usize = 20;
 /// From this many nodes on, voters relay for no other node.
 const MIN_SEPARATED_NODE_COUNT: usize = 12;
-/// A relay or the log's leader gets one call in this time, from all its readers together. At 0.3 ms a call, which
-/// virtual machines behind a tunnel take, that is less than half a core.
-const CALL_INTERVAL: Duration = Duration::from_micros(667);
+/// A relay or the log's leader gets one call in this time, from all the readers of the level below it. At 0.3 ms a call,
+/// which virtual machines behind a tunnel take, that is three quarters of a core.
+const CALL_INTERVAL: Duration = Duration::from_micros(400);
 /// A shorter wait is not worth a call.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(2);
+/// A direct read makes up to four calls, which a node with more queries than this does better to share.
+const MIN_DIRECT_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(super) struct RelayTree {
     table: TableId,
@@ -34,6 +36,8 @@ pub(super) struct TreePosition {
     pub relays: Vec<NodeId>,
     /// The mean time between the starts of two reads that several callers share.
     pub read_interval: Duration,
+    /// The node may ask the voters itself while its queries' reads are this far apart on average.
+    pub direct_interval: Duration,
 }
 
 /// The finalizer of SplitMix64, which is a bijection. Each table has other roots.
@@ -77,7 +81,8 @@ impl RelayTree {
         let relay_count = relays.len().max(1);
         relays.rotate_left(index % relay_count);
         let read_interval = (CALL_INTERVAL * level.len() as u32 / relay_count as u32).max(MIN_READ_INTERVAL);
-        TreePosition { relays, read_interval }
+        let direct_interval = MIN_DIRECT_INTERVAL.max(CALL_INTERVAL * node_count as u32);
+        TreePosition { relays, read_interval, direct_interval }
     }
 }
 
@@ -102,7 +107,7 @@ mod tests {
             let mut call_rates: HashMap<Option<NodeId>, f64> = HashMap::new();
             let mut root_count = 0;
             for node in tree.get_nodes() {
-                let TreePosition { relays, read_interval } = tree.find_position(*node);
+                let TreePosition { relays, read_interval, .. } = tree.find_position(*node);
                 *call_rates.entry(relays.first().copied()).or_default() += 1.0 / read_interval.as_secs_f64();
                 root_count += usize::from(relays.is_empty());
                 let path =
@@ -115,7 +120,10 @@ mod tests {
                 );
             }
             assert_eq!(root_count, expected_root_count);
-            assert!(call_rates.values().all(|rate| *rate < 1800.0), "{node_count}: {call_rates:?}");
+            assert!(
+                call_rates.values().all(|rate| *rate < 1.2 / CALL_INTERVAL.as_secs_f64()),
+                "{node_count}: {call_rates:?}"
+            );
         }
     }
 

@@ -3,24 +3,26 @@
 //! A slow relay usually means a busy leader, so the reader turns to other relays. If all readers turned to the leader
 //! instead, they would keep it too busy to answer; see journal/scaling.md.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use restow_types::NodeId;
 
-use super::hedged_calls::{CallHistory, CallPlan};
+use super::call_history::{CallHistory, Preference};
+use super::hedged_calls::CallPlan;
 use crate::ConnectionPool;
 use crate::messages::table::{RelayTableRead, RelayedUpdate};
 
 const SNAPSHOT_HEDGE_DELAY: Duration = Duration::from_secs(3);
-/// A node's reads take turns among this many relays, and one read asks at most as many.
+/// A node spreads its reads over this many relays.
+const MAX_CANDIDATE_COUNT: usize = 12;
+/// One read asks at most this many.
 const MAX_ASKED_COUNT: usize = 4;
 
 pub(super) struct Relays {
     state: Mutex<RelayState>,
-    history: CallHistory,
-    /// See [`CallHistory::sort_nodes`].
-    rotates: bool,
+    history: Arc<CallHistory>,
 }
 
 #[derive(Default)]
@@ -32,8 +34,8 @@ struct RelayState {
 }
 
 impl Relays {
-    pub fn new(rotates: bool) -> Self {
-        Self { state: Mutex::default(), history: CallHistory::default(), rotates }
+    pub fn new(preference: Preference) -> Self {
+        Self { state: Mutex::default(), history: CallHistory::new(preference) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,26 +62,39 @@ impl Relays {
     }
 
     pub fn list_reachable_nodes(&self, pool: &ConnectionPool) -> Vec<NodeId> {
+        let count = match self.history.preference {
+            Preference::Sticky => MAX_ASKED_COUNT,
+            Preference::LowLatency => MAX_CANDIDATE_COUNT,
+        };
         let state = self.state.lock();
-        state.nodes.iter().copied().filter(|node| !pool.is_suspected(*node)).take(MAX_ASKED_COUNT).collect()
+        state.nodes.iter().copied().filter(|node| !pool.is_suspected(*node)).take(count).collect()
     }
 
     /// Returns the first response, or `None` once every attempt has failed.
     pub async fn read_update(
         &self,
-        pool: &ConnectionPool,
-        request: &RelayTableRead,
+        pool: &Arc<ConnectionPool>,
+        request: RelayTableRead,
     ) -> Option<Option<RelayedUpdate>> {
         let mut nodes = self.list_reachable_nodes(pool);
-        self.history.sort_nodes(pool, &mut nodes, self.rotates);
+        match self.history.preference {
+            Preference::Sticky => self.history.sort_nodes(pool, &mut nodes),
+            Preference::LowLatency => self.history.spread_nodes(pool, &mut nodes),
+        }
+        nodes.truncate(MAX_ASKED_COUNT);
         let hedge_delay =
             request.known_version.map_or(SNAPSHOT_HEDGE_DELAY, |_| self.history.get_hedge_delay());
         let plan = CallPlan { nodes, first_count: 1, hedge_count: 1, hedge_delay };
-        let call_node = |node| async move { pool.call(node, request).await.ok() };
+        let request = Arc::new(request);
+        let call_node = |node| {
+            let pool = pool.clone();
+            let request = request.clone();
+            async move { pool.call(node, &*request).await.ok() }
+        };
         let decide = |node, response| {
             self.state.lock().last_relay = Some(node);
             Some(response)
         };
-        self.history.call_nodes(pool, plan, call_node, decide).await
+        plan.call_nodes(pool, &self.history, call_node, decide).await
     }
 }

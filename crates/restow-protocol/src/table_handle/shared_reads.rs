@@ -22,6 +22,8 @@ const CLIENT_OVERLAP_INTERVAL: Duration = Duration::from_secs(1);
 const CONTENTION_PERIOD: Duration = Duration::from_millis(100);
 /// After a pause, this many reads of a node need not wait for their interval.
 const BURST_READ_COUNT: u32 = 2;
+/// A node's reads keep their interval until the oldest is this late.
+const OUTAGE_DELAY: Duration = Duration::from_millis(30);
 /// The duration of the lease of [`InjectedBug::ConfirmByLease`].
 const INJECTED_LEASE_PERIOD: Duration = Duration::from_millis(200);
 
@@ -100,15 +102,17 @@ impl Schedule {
                 (self.caller_count < scan_count).then_some(last_start_time + CLIENT_READ_INTERVAL),
                 CLIENT_OVERLAP_INTERVAL,
             ),
-            Pacing::Node { interval } => {
+            Pacing::Node { .. } => {
                 let is_contended = self.contention_time.is_some_and(|time| now < time + CONTENTION_PERIOD);
-                (self.paced_time.filter(|_| is_contended), interval)
+                let is_paced = is_contended || !self.running_reads.is_empty();
+                (self.paced_time.filter(|_| is_paced), Duration::ZERO)
             }
             Pacing::FirstRead { interval } => (None, interval),
         };
         // While no read ends, the intervals grow, so the number of running reads is logarithmic in the outage.
         let overlap_time = (self.running_reads.first()).map(|(_, oldest_time)| {
-            last_start_time + overlap_interval.max((last_start_time - *oldest_time) / 2)
+            let outage_duration = (last_start_time - *oldest_time).saturating_sub(OUTAGE_DELAY);
+            last_start_time + overlap_interval.max(outage_duration * 2 / 3)
         });
         paced_time.max(overlap_time).filter(|time| now < *time)
     }

@@ -1,11 +1,11 @@
 //! Reads a table's current version (promise P3), as a delta of the cached snapshot.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use futures::future::lazy;
 use rand::seq::SliceRandom;
 use restow_types::table::{ContainerEntry, TableSnapshot};
 use restow_types::{Error, ErrorKind, GroupId, NodeId, Result, TableId, TableVersion, VoterLog};
@@ -26,6 +26,11 @@ const RENEWAL_TIMEOUT: Duration = Duration::from_millis(300);
 const FALLBACK_TIMEOUT: Duration = Duration::from_secs(1);
 /// The interval of a node's reads while it has no snapshot, each of which would send a whole one.
 const FIRST_READ_INTERVAL: Duration = Duration::from_secs(1);
+/// A node whose scans wait for a core spaces its reads by half of that wait, up to this. More reads would only take
+/// CPU time from the scans.
+const MAX_LOADED_READ_INTERVAL: Duration = Duration::from_millis(10);
+/// Each scan moves the mean of that wait by this fraction of its difference.
+const QUEUE_DELAY_DIVISOR: u32 = 16;
 /// After this many reads of one version, the next is unlikely enough to differ that a scan starts without it.
 const STABLE_READ_COUNT: u32 = 8;
 /// Clients use this many of the first nodes of the tree, or one in [`CLIENT_RELAY_DIVISOR`] if that is more.
@@ -74,13 +79,13 @@ impl TableHandle {
     pub async fn confirm_snapshot(
         self: &Arc<Self>,
         snapshot: &Arc<TableSnapshot>,
-        witness: Witness<impl Future<Output = Option<VoterLog>>>,
+        witness: Witness<impl Future<Output = Option<VoterLog>> + Send + 'static>,
         deadline: Instant,
     ) -> Result<bool> {
         let current = match witness.filter(|_| self.relays.is_empty()) {
             Some((node, log)) => {
-                let create_update = || TableUpdate::Delta(snapshot.get_delta(snapshot.version));
-                let response = log.map(|log| Some(ReplicaRead { log: log?, update: Some(create_update()) }));
+                let update = Some(TableUpdate::Delta(snapshot.get_delta(snapshot.version)));
+                let response = log.map(|log| Some(ReplicaRead { log: log?, update }));
                 self.read_version(Some(snapshot.clone()), Some((node, response)), deadline).await?
             }
             None => Box::pin(self.read_snapshot_unless_dropped(deadline)).await?,
@@ -91,6 +96,20 @@ impl TableHandle {
     /// Sends the next read to the leader. A relay delays its reads in order to batch them, most of all under load.
     pub fn bypass_relays_once(&self) {
         self.is_next_read_direct.store(true, Ordering::Relaxed);
+    }
+
+    /// Records that a query is about to wait for this node's next read, which may then skip the relays.
+    pub fn record_waiting_query(&self) {
+        self.tree_member.iter().for_each(|member| member.direct_reads.record_waiting_query());
+    }
+
+    /// Records how long one of this node's scans has waited for a core.
+    pub fn record_queue_delay(&self, delay: Duration) {
+        if let Some(member) = &self.tree_member {
+            let mean = &mut *member.queue_delay.lock();
+            *mean = (*mean * (QUEUE_DELAY_DIVISOR - 1) + delay.min(4 * MAX_LOADED_READ_INTERVAL))
+                / QUEUE_DELAY_DIVISOR;
+        }
     }
 
     /// Returns the relay that answered the latest read.
@@ -105,13 +124,16 @@ impl TableHandle {
 
     /// Returns whether this node reaches neither a relay nor a majority of the voters.
     pub fn is_isolated(&self) -> bool {
+        !self.reaches_majority() && self.relays.list_reachable_nodes(&self.pool).is_empty()
+    }
+
+    /// Also returns true while the voters are unknown.
+    fn reaches_majority(&self) -> bool {
         let own_id = self.tree_member.as_ref().map(|member| member.id);
         let voters = self.list_voters();
         let reachable =
             voters.iter().filter(|node| Some(**node) == own_id || !self.pool.is_suspected(**node));
-        !voters.is_empty()
-            && reachable.count() <= voters.len() / 2
-            && self.relays.list_reachable_nodes(&self.pool).is_empty()
+        voters.is_empty() || reachable.count() > voters.len() / 2
     }
 
     /// Returns the current version. Fails with `InvalidInput` if the table has been dropped.
@@ -150,18 +172,22 @@ impl TableHandle {
             Some(_) if self.get_last_read_time().is_none() => {
                 Pacing::FirstRead { interval: FIRST_READ_INTERVAL }
             }
-            Some(member) => Pacing::Node { interval: *member.read_interval.lock() },
+            Some(member) => {
+                let loaded_interval = MAX_LOADED_READ_INTERVAL.min(*member.queue_delay.lock() / 2);
+                Pacing::Node { interval: loaded_interval.max(*member.read_interval.lock()) }
+            }
         }
     }
 
-    async fn send_read(&self, deadline: Instant) -> Result<Option<Arc<TableSnapshot>>> {
+    async fn send_read(self: Arc<Self>, deadline: Instant) -> Result<Option<Arc<TableSnapshot>>> {
         let known = self.get_cached_snapshot();
         let member = self.tree_member.as_ref();
         if let Some(member) = member.filter(|_| self.relays.claim_renewal(TREE_POSITION_PERIOD)) {
             self.update_tree_position(member);
         }
         let witness = member.zip(known.as_ref().map(|it| it.version)).map(|(member, version)| {
-            (member.id, ready(()).map(move |()| (member.read_local_replica)(version)))
+            let handle = self.clone();
+            (member.id, lazy(move |_| (handle.tree_member.as_ref()?.read_local_replica)(version)))
         });
         self.read_version(known, witness, deadline).await
     }
@@ -170,6 +196,7 @@ impl TableHandle {
         let position =
             self.pool.create_relay_tree(self.location.id, &self.list_voters()).find_position(member.id);
         *member.read_interval.lock() = position.read_interval;
+        member.direct_reads.set_interval(position.direct_interval);
         self.relays.replace_nodes(position.relays);
     }
 
@@ -177,7 +204,7 @@ impl TableHandle {
     async fn read_version(
         &self,
         known: Option<Arc<TableSnapshot>>,
-        witness: Witness<impl Future<Output = Option<ReplicaRead>>>,
+        witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
         deadline: Instant,
     ) -> Result<Option<Arc<TableSnapshot>>> {
         let start_time = Instant::now();
@@ -239,17 +266,26 @@ impl TableHandle {
     async fn read_update(
         &self,
         known_version: Option<TableVersion>,
-        witness: Witness<impl Future<Output = Option<ReplicaRead>>>,
+        witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
         deadline: Instant,
     ) -> Result<Option<TableUpdate>> {
         let is_node = self.tree_member.is_some();
         if self.is_next_read_direct.swap(false, Ordering::Relaxed) {
             return Box::pin(self.read_from_leader(known_version, false, deadline)).await;
         }
-        if is_node && let Some(update) = self.read_from_relays(known_version).await {
+        let is_direct = known_version.is_some()
+            && self.tree_member.as_ref().is_some_and(|it| it.direct_reads.claim_read(Instant::now()))
+            && self.reaches_majority();
+        if is_node
+            && !is_direct
+            && let Some(update) = self.read_from_relays(known_version).await
+        {
             return Ok(update);
         }
         let fallback = async {
+            if is_direct && let Some(update) = Box::pin(self.read_from_relays(known_version)).await {
+                return Ok(update);
+            }
             match is_node {
                 true => Box::pin(self.read_from_leader(known_version, false, deadline)).await,
                 false => Box::pin(self.read_as_directed(known_version, deadline)).await,
@@ -302,7 +338,7 @@ impl TableHandle {
         }
         let request =
             RelayTableRead { table: self.location.id, known_version, log_replicas: self.list_voters() };
-        let Some(response) = self.relays.read_update(&self.pool, &request).await? else { return Some(None) };
+        let Some(response) = self.relays.read_update(&self.pool, request).await? else { return Some(None) };
         if !response.voters.is_empty() {
             self.quorum.update_voters(&response.voters);
         }

@@ -24,6 +24,8 @@ pub enum InjectedBug {
     PartitionReadsDeletedRows,
     /// A change commits although another one has committed since it read the table, and no change waits for its turn.
     SkipChangeOrder,
+    /// A reply of partitions names its increments, but includes their rows in the rest of its payload.
+    MisstateIncrements,
 }
 
 impl InjectedBug {

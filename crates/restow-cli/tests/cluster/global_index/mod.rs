@@ -3,6 +3,7 @@
 mod builds;
 mod changes;
 mod command;
+mod confirmation;
 mod coverage;
 mod disk_faults;
 mod failures;

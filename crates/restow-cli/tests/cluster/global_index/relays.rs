@@ -4,8 +4,10 @@ use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use restow_types::NO_DIRECT_READS_VARIABLE;
 
 use super::*;
+use crate::support::BINARY;
 
 const NODE_COUNT: u32 = 18;
 
@@ -29,11 +31,21 @@ async fn append_and_check(fixture: &Fixture, row_count: &mut i64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_query_sees_the_latest_append_while_relays_are_paused_killed_and_emptied() {
-    let mut fixture = Fixture::start_with_fixed_layout(ClusterOptions {
-        node_count: NODE_COUNT as usize,
-        ..ClusterOptions::default()
-    })
-    .await;
+    check_faults_of_relays(vec![(NO_DIRECT_READS_VARIABLE.to_owned(), "1".to_owned())]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_sees_the_latest_append_while_quiet_nodes_skip_their_failing_relays() {
+    check_faults_of_relays(Vec::new()).await;
+}
+
+async fn check_faults_of_relays(environment: Vec<(String, String)>) {
+    let options =
+        ClusterOptions { node_count: NODE_COUNT as usize, no_merge: true, ..ClusterOptions::default() };
+    let mut cluster = ProcessCluster::create(BINARY, options).unwrap();
+    (0..NODE_COUNT as usize).for_each(|index| cluster.extend_command(index, Vec::new(), environment.clone()));
+    cluster.start_nodes().await.unwrap();
+    let mut fixture = Fixture { client: cluster.create_client(), cluster };
     fixture.create_table(4000).await;
     let mut row_count = KEY_COUNT;
     fixture.append_ids(0..row_count).await;

@@ -175,7 +175,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         placement::SetNodeState, placement::PreviewRecovery, placement::ForceRecovery, placement::Resynchronize,
         recovery::ExchangeNodes, recovery::RecoverCluster, recovery::SalvageContainer, placement::ListRetainedContainers);
     check_requests!(Level::Monitor; node::GetMetrics);
-    check_requests!(Level::Node; recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
+    check_requests!(Level::Node; table::ReportSlowLeader, recovery::ReadInventory, recovery::ListPlacements, recovery::MarkNodesLost,
         recovery::ConfirmTable, recovery::ReconcileTable, recovery::ReadContainerState, recovery::ReadIdArchive,
         recovery::FetchCorruptBlock, recovery::AbandonFile,
         recovery::FindRecordedAppends, recovery::FindForkBase, recovery::FindLostBlocks, recovery::FollowSeal);

@@ -1,0 +1,145 @@
+//! What one reader has learned from its version reads about a set of equivalent nodes. It affects latency only.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use restow_types::NodeId;
+
+use crate::ConnectionPool;
+
+/// A call is hedged after this many times the mean duration of a read.
+const HEDGE_DELAY_FACTOR: u32 = 3;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Each read moves the mean duration by this fraction of its difference, and each call its node's latency.
+const MEAN_DIVISOR: u32 = 8;
+const LATENCY_DIVISOR: u32 = 16;
+/// A latency counts half at this age, so that a node that was avoided is tried again.
+const LATENCY_HALF_VALUE_AGE: Duration = Duration::from_secs(2);
+/// A node that was late or has failed is the last choice for this long.
+const PENALTY_PERIOD: Duration = Duration::from_millis(200);
+
+/// How a reader chooses the nodes that it asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Preference {
+    /// A client stays with one node until that is late, and so needs few connections.
+    Sticky,
+    /// A node asks those that have answered soonest, and that owe it no response.
+    LowLatency,
+}
+
+pub(super) struct CallHistory {
+    pub preference: Preference,
+    state: Mutex<HistoryState>,
+}
+
+#[derive(Default)]
+struct HistoryState {
+    nodes: HashMap<NodeId, NodeHistory>,
+    mean_duration: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct NodeHistory {
+    penalty_end: Option<Instant>,
+    /// The smoothed duration of its calls, and the end of the latest.
+    latency: Option<(Duration, Instant)>,
+    running_count: u32,
+}
+
+impl NodeHistory {
+    fn decay_latency(&self, now: Instant) -> Option<Duration> {
+        let (latency, time) = self.latency?;
+        Some(latency.div_f64(1.0 + (now - time).div_duration_f64(LATENCY_HALF_VALUE_AGE)))
+    }
+
+    /// A stalled node accumulates running calls, long before its latency shows the stall.
+    fn estimate_cost(&self, now: Instant, default_latency: Duration) -> Duration {
+        self.decay_latency(now).unwrap_or(default_latency) * (1 + self.running_count)
+    }
+}
+
+impl CallHistory {
+    pub fn new(preference: Preference) -> Arc<Self> {
+        Arc::new(Self { preference, state: Mutex::default() })
+    }
+
+    pub fn get_hedge_delay(&self) -> Duration {
+        (self.state.lock().mean_duration * HEDGE_DELAY_FACTOR).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+    }
+
+    pub fn is_penalized(&self, node: NodeId) -> bool {
+        self.state.lock().nodes.get(&node).is_some_and(|it| it.penalty_end > Some(Instant::now()))
+    }
+
+    pub fn estimate_latency(&self, node: NodeId) -> Option<Duration> {
+        Some(self.state.lock().nodes.get(&node)?.latency?.0)
+    }
+
+    /// Puts the preferred nodes first, and the late and the suspected ones last.
+    pub fn sort_nodes(&self, pool: &ConnectionPool, nodes: &mut [NodeId]) {
+        let state = self.state.lock();
+        let now = Instant::now();
+        nodes.sort_by_cached_key(|node| {
+            let history = state.nodes.get(node).copied().unwrap_or_default();
+            let (penalty_end, cost) = match self.preference {
+                Preference::Sticky => (history.penalty_end, Duration::ZERO),
+                Preference::LowLatency => (
+                    history.penalty_end.filter(|time| now < *time),
+                    history.estimate_cost(now, state.mean_duration),
+                ),
+            };
+            (pool.is_suspected(*node), penalty_end, cost)
+        });
+    }
+
+    /// Like [`Self::sort_nodes`], but the first is the better of two random ones. All readers may prefer the same node,
+    /// which then gets at most twice its share of their calls.
+    pub fn spread_nodes(&self, pool: &ConnectionPool, nodes: &mut [NodeId]) {
+        nodes.shuffle(&mut rand::rng());
+        if nodes.len() > 1 {
+            self.sort_nodes(pool, &mut nodes[..2]);
+            self.sort_nodes(pool, &mut nodes[1..]);
+        }
+    }
+
+    pub fn add_penalty(&self, node: NodeId) {
+        self.state.lock().nodes.entry(node).or_default().penalty_end = Some(Instant::now() + PENALTY_PERIOD);
+    }
+
+    /// Counts a call to `node` as running until the guard is dropped.
+    pub fn start_call(self: &Arc<Self>, node: NodeId) -> CallGuard {
+        self.state.lock().nodes.entry(node).or_default().running_count += 1;
+        CallGuard { history: self.clone(), node, start_time: Instant::now() }
+    }
+
+    /// One stall of all nodes must not postpone the hedges of many later reads.
+    pub fn record_read(&self, duration: Duration) {
+        let duration = duration.min(self.get_hedge_delay());
+        let mean = &mut self.state.lock().mean_duration;
+        *mean = (*mean * (MEAN_DIVISOR - 1) + duration) / MEAN_DIVISOR;
+    }
+}
+
+pub(super) struct CallGuard {
+    history: Arc<CallHistory>,
+    node: NodeId,
+    start_time: Instant,
+}
+
+impl Drop for CallGuard {
+    fn drop(&mut self) {
+        let now = Instant::now();
+        let mut state = self.history.state.lock();
+        // The first call also connects, so it is no better an estimate than the mean.
+        let default_latency = state.mean_duration;
+        let node = state.nodes.entry(self.node).or_default();
+        node.running_count -= 1;
+        let latency = node.decay_latency(now).unwrap_or(default_latency);
+        let sum = latency * (LATENCY_DIVISOR - 1) + (now - self.start_time);
+        node.latency = Some((sum / LATENCY_DIVISOR, now));
+    }
+}
