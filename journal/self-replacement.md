@@ -17,7 +17,7 @@
 
 The hash covers the lineage, the schema version, each non-empty container's row count and the number of expired containers. The last is needed
 because a rejection must be final: the directory then discards the new table, and a delayed copy of the drop must not succeed. Without it, rows that
-were appended and then expired would restore the earlier hash. **Deletions must enter this hash when they are built.**
+were appended and then expired would restore the earlier hash. It also covers the position of the latest [deletion](deletions.md).
 
 Two attempts with one id used to share a staged table. The second could then publish the first's rows under its own, later hash. So the hash is
 now part of the staged table's creation id; of two such attempts, the later finds its source replaced.

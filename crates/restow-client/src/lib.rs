@@ -3,6 +3,7 @@
 mod administration;
 mod append;
 mod catalog;
+mod change;
 mod client;
 mod client_group;
 mod forced_recovery;
@@ -38,6 +39,7 @@ pub use reorganize::{
     OutputDirectory, ReorganizeOptions, ReorganizeReport, get_container_path,
 };
 pub use restow_advisor::{LayoutMap, MapCell, convert_bounds, convert_key_interval, get_coordinate_scale};
+pub use restow_format::DeletedRows;
 pub use restow_format::quad_tree::BoundingBox;
 pub use restow_protocol::RemoteBlockStore;
 pub use restow_protocol::messages::recovery::{GroupLoss, RecoveryReport, RecoveryScope};
@@ -50,11 +52,13 @@ pub use restow_sql::{
 pub use restow_types::container::SourceRange;
 pub use restow_types::directory::NodeState;
 pub use restow_types::table::{
-    ContainerEntry, GlobalIndexChange, PublishedVersion, SchemaChange, TableCut, TableOptions, TableSnapshot,
+    CHANGE_SOURCE, ContainerEntry, GlobalIndexChange, PublishedVersion, SchemaChange, TableCut, TableOptions,
+    TableSnapshot,
 };
 pub use restow_types::{Error, ErrorCode, ErrorKind, Result};
 pub use scan::{
-    EXCHANGE_POLICY_VARIABLE, ExchangePolicy, OverflowPolicy, ScanOptions, ScanStream, ScanSummary, TableView,
+    EXCHANGE_POLICY_VARIABLE, ExchangePolicy, OverflowPolicy, ScanOptions, ScanStream, ScanSummary,
+    TableView, count_live_rows,
 };
 pub use statement_commit::StatementCommit;
 pub use status::{DiskSummary, NodeReport, NodeSummary};

@@ -8,11 +8,12 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use async_trait::async_trait;
 use futures::StreamExt;
+use parking_lot::Mutex;
 use restow_sandbox::Program;
 use restow_scan::ScanPlan;
 use restow_sql::{
     BatchStream, Database, ExchangeJob, ExchangeOptions, PendingChange, RunningScan, SqlOptions, SqlResult,
-    StatementDescription, TableReader, TableWriter,
+    StatementDescription, TableEditor, TableReader, TableWriter,
 };
 use restow_types::directory::ViewDefinition;
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
@@ -20,10 +21,29 @@ use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVers
 use crate::global_index::{IndexUse, UnversionedTable};
 use crate::scan::{PredictedTable, PreparedScan};
 use crate::statement_commit::compute_digest;
-use crate::{Client, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView, Transaction};
+use crate::{
+    Client, PinnedVersions, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView,
+    Transaction,
+};
 
-/// The cell is set once a scan of the statement has proved too large for a global index.
-struct ClusterDatabase(Client, Arc<OnceLock<IndexUse>>, Arc<StatementCommit>);
+struct ClusterDatabase {
+    client: Client,
+    /// Set once a scan of the statement has proved too large for a global index.
+    index_use: Arc<OnceLock<IndexUse>>,
+    commit: Arc<StatementCommit>,
+    /// The versions that the current attempt of a change reads. It runs several queries.
+    change_versions: Mutex<Option<Arc<PinnedVersions>>>,
+}
+
+impl ClusterDatabase {
+    fn new(client: Client, commit: Arc<StatementCommit>) -> Self {
+        Self { client, index_use: Arc::default(), commit, change_versions: Mutex::default() }
+    }
+
+    fn get_pinned_versions(&self) -> Option<Arc<PinnedVersions>> {
+        self.change_versions.lock().clone().or_else(|| self.client.pinned_versions.clone())
+    }
+}
 
 struct ClusterTable {
     client: Client,
@@ -46,7 +66,7 @@ impl Client {
         result.map_err(|error| commit.add_retry_hint(error, "sql_with_commit and the id "))
     }
 
-    /// Like [`Self::sql`], with an id. For 24 hours, a retry of an `INSERT` or a `CREATE TABLE ... AS` with the same id
+    /// Like [`Self::sql`], with an id. For 24 hours, a retry of a statement that commits rows with the same id
     /// changes nothing and succeeds. Another statement with that id on the same table is an error.
     pub async fn sql_with_commit(
         &self,
@@ -55,14 +75,14 @@ impl Client {
         commit: &Arc<StatementCommit>,
     ) -> Result<SqlResult> {
         let (client, _permit) = self.admit_query().await?;
-        let database = ClusterDatabase(client, Arc::default(), commit.clone());
+        let database = ClusterDatabase::new(client, commit.clone());
         self.delegate_future(restow_sql::run_statement(Box::new(database), statement, options)).await
     }
 
     /// Parses a statement and plans a `SELECT`, without running either.
     pub async fn describe_sql(&self, statement: &str, options: &SqlOptions) -> Result<StatementDescription> {
         restow_sql::describe_statement(
-            Box::new(ClusterDatabase(self.clone(), Arc::default(), StatementCommit::new(None))),
+            Box::new(ClusterDatabase::new(self.clone(), StatementCommit::new(None))),
             statement,
             options,
         )
@@ -73,71 +93,72 @@ impl Client {
 #[async_trait]
 impl Database for ClusterDatabase {
     fn get_deadline(&self) -> Option<Instant> {
-        self.0.get_deadline()
+        self.client.get_deadline()
     }
 
     async fn open_table(&self, name: &str, at_version: Option<TableVersion>) -> Result<Box<dyn TableReader>> {
-        let view = match (&self.0.pinned_versions, at_version) {
-            (Some(versions), None) => Box::pin(versions.get_table_view(&self.0, name)).await?,
-            _ => self.0.get_table_view(name, at_version).await?,
+        let view = match (self.get_pinned_versions(), at_version) {
+            (Some(versions), None) => Box::pin(versions.get_table_view(&self.client, name)).await?,
+            _ => self.client.get_table_view(name, at_version).await?,
         };
-        self.2.record_read(name, view.get_snapshot());
-        let index_use = self.1.get().copied().unwrap_or_default();
-        Ok(Box::new(ClusterTable { client: self.0.clone(), view, index_use }))
+        self.commit.record_read(name, view.get_snapshot());
+        let index_use = self.index_use.get().copied().unwrap_or_default();
+        Ok(Box::new(ClusterTable { client: self.client.clone(), view, index_use }))
     }
 
     async fn open_unversioned_table(&self, name: &str) -> Option<Box<dyn TableReader>> {
-        if self.0.pinned_versions.is_some() {
+        if self.get_pinned_versions().is_some() {
             return None;
         }
-        match UnversionedTable::open(&self.0, name, &self.1).await {
+        match UnversionedTable::open(&self.client, name, &self.index_use).await {
             Some(table) => Some(Box::new(table)),
-            None => Some(Box::new(PredictedTable::open(&self.0, name)?)),
+            None => Some(Box::new(PredictedTable::open(&self.client, name)?)),
         }
     }
 
     fn get_exchange_options(&self) -> Option<ExchangeOptions> {
-        self.0.get_exchange_options()
+        // The nodes plan a statement again from its text, and could not derive the queries of a change.
+        self.client.get_exchange_options().filter(|_| !self.commit.is_change())
     }
 
     async fn run_exchange(&self, job: ExchangeJob) -> Result<BatchStream> {
-        self.0.run_exchange(job).await
+        self.client.run_exchange(job).await
     }
 
     async fn has_table(&self, name: &str) -> Result<bool> {
-        Ok(self.0.find_table_snapshot(name).await?.is_some())
+        Ok(self.client.find_table_snapshot(name).await?.is_some())
     }
 
     async fn list_tables(&self) -> Result<Vec<String>> {
-        let mut names = self.0.list_tables().await?;
-        self.0.transaction.iter().for_each(|transaction| transaction.update_table_list(&mut names));
+        let mut names = self.client.list_tables().await?;
+        self.client.transaction.iter().for_each(|transaction| transaction.update_table_list(&mut names));
         Ok(names)
     }
 
     async fn find_view(&self, name: &str) -> Result<Option<ViewDefinition>> {
-        self.0.find_view(name).await
+        self.client.find_view(name).await
     }
 
     async fn list_views(&self) -> Result<Vec<String>> {
-        self.0.list_views().await
+        self.client.list_views().await
     }
 
     async fn create_view(&self, view: ViewDefinition, replaces: bool) -> Result<()> {
-        self.2.begin()?;
-        self.0.create_view(view, replaces).await
+        self.commit.begin()?;
+        self.client.create_view(view, replaces).await
     }
 
     async fn drop_view(&self, name: &str) -> Result<()> {
-        self.2.begin()?;
-        self.0.drop_view(name).await
+        self.commit.begin()?;
+        self.client.drop_view(name).await
     }
 
     fn get_pending_change(&self) -> Option<PendingChange> {
-        self.0.transaction.as_ref()?.get_pending_change()
+        self.client.transaction.as_ref()?.get_pending_change()
     }
 
     fn read_pending_rows(&self) -> Result<RecordBatch> {
-        self.0
+        self.client
             .transaction
             .as_ref()
             .ok_or_else(|| Error::internal("the statement has no transaction"))?
@@ -149,8 +170,12 @@ impl Database for ClusterDatabase {
         name: &str,
         statement: &str,
         statement_with_sources: &str,
+        is_change: bool,
     ) -> Result<Option<(TableVersion, u64)>> {
-        let Self(client, _, commit) = self;
+        let Self { client, commit, .. } = self;
+        if is_change {
+            commit.mark_change();
+        }
         let digest = compute_digest(&statement);
         if commit.statement_digest.set(digest).is_err() {
             return Err(Error::invalid_input(
@@ -164,7 +189,7 @@ impl Database for ClusterDatabase {
         let earlier = match client.find_earlier_append(name, commit).await {
             Err(error) if error.kind == ErrorKind::InvalidInput && statement_with_sources != statement => {
                 let digest = compute_digest(&statement_with_sources);
-                let earlier = client.find_named_append(name, &commit.options, Some(digest)).await?;
+                let earlier = client.find_named_append(name, commit.get_options(), Some(digest)).await?;
                 Some(earlier.filter(|(_, receipt)| receipt.is_some()).ok_or(error)?)
             }
             result => result?,
@@ -181,41 +206,50 @@ impl Database for ClusterDatabase {
         options: TableOptions,
         if_not_exists: bool,
     ) -> Result<TableVersion> {
-        if let Some(transaction) = &self.0.transaction {
+        if let Some(transaction) = &self.client.transaction {
             return transaction
                 .create_table(name, schema, options, if_not_exists)
                 .await
                 .map(|()| TableVersion::default());
         }
-        self.2.begin()?;
+        self.commit.begin()?;
         let snapshot = if if_not_exists {
-            self.0.create_table_if_missing(name, schema, options).await?
+            self.client.create_table_if_missing(name, schema, options).await?
         } else {
-            self.0.create_table(name, schema, options).await?
+            self.client.create_table(name, schema, options).await?
         };
         Ok(snapshot.version)
     }
 
     async fn open_writer(&self, name: &str) -> Result<Box<dyn TableWriter>> {
         // Of the statements with a writer, only `INSERT` has a digest, and uses its id.
-        let snapshot = match self.2.get_statement_digest() {
-            Some(_) if let Some(transaction) = &self.0.transaction => {
+        let snapshot = match self.commit.get_statement_digest() {
+            Some(_) if let Some(transaction) = &self.client.transaction => {
                 return transaction.open_writer(name).await;
             }
-            Some(_) => self.0.get_append_table(name, &self.2).await?,
-            None => self.0.get_table_snapshot(name).await?,
+            Some(_) => self.client.get_append_table(name, &self.commit).await?,
+            None => self.client.get_table_snapshot(name).await?,
         };
         Ok(Box::new(ClusterTableWriter {
-            client: self.0.clone(),
+            client: self.client.clone(),
             name: name.to_owned(),
             snapshot,
-            commit: self.2.clone(),
+            commit: self.commit.clone(),
         }))
     }
 
+    async fn open_editor(&self, name: &str) -> Result<Box<dyn TableEditor>> {
+        self.client.transaction.as_deref().map_or(Ok(()), Transaction::check_unchanged)?;
+        let change = self.client.open_change(name, &self.commit).await?;
+        let versions = self.client.pinned_versions.clone().unwrap_or_default();
+        versions.pin_changed_table(name, &change.snapshot)?;
+        *self.change_versions.lock() = Some(versions);
+        Ok(Box::new(change))
+    }
+
     async fn rename_table(&self, name: &str, new_name: &str) -> Result<()> {
-        self.2.begin()?;
-        self.0.rename_table(name, new_name).await
+        self.commit.begin()?;
+        self.client.rename_table(name, new_name).await
     }
 
     async fn create_table_with_rows(
@@ -226,21 +260,23 @@ impl Database for ClusterDatabase {
         options: TableOptions,
         replaces: bool,
     ) -> Result<(TableVersion, u64)> {
-        self.0.transaction.as_deref().map_or(Ok(()), Transaction::check_unchanged)?;
-        let receipt =
-            self.0.create_table_with_commit(name, schema, batches, options, replaces, &self.2).await?;
+        self.client.transaction.as_deref().map_or(Ok(()), Transaction::check_unchanged)?;
+        let receipt = self
+            .client
+            .create_table_with_commit(name, schema, batches, options, replaces, &self.commit)
+            .await?;
         Ok((receipt.version, receipt.row_count))
     }
 
     async fn drop_table(&self, name: &str, if_exists: bool) -> Result<()> {
-        if let Some(transaction) = &self.0.transaction {
+        if let Some(transaction) = &self.client.transaction {
             return transaction.drop_table(name, if_exists).await;
         }
-        self.2.begin()?;
+        self.commit.begin()?;
         if if_exists {
-            self.0.drop_table_if_exists(name).await.map(drop)
+            self.client.drop_table_if_exists(name).await.map(drop)
         } else {
-            self.0.drop_table(name).await
+            self.client.drop_table(name).await
         }
     }
 }

@@ -6,6 +6,7 @@ use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use restow_types::container::SourceRange;
+use restow_types::table::CHANGE_SOURCE;
 use restow_types::{ContentHash, Error, ErrorKind, Result, TableId, serialize};
 
 use crate::{
@@ -24,7 +25,11 @@ pub struct StatementCommit {
     /// The given or random id, without the table that it names.
     base_id: String,
     pub(crate) options: AppendOptions,
-    pub(crate) source: Option<SourceRange>,
+    /// Replaces `options` once the commit is known to be a change.
+    change_options: OnceLock<AppendOptions>,
+    source: Option<SourceRange>,
+    /// The columns of the key that an append merges on, if any.
+    pub(crate) merge_on: Vec<String>,
     /// False for a random id, which no earlier commit has.
     pub(crate) may_be_retry: bool,
     /// Identifies the contents in place of the rows, which a query need not repeat.
@@ -57,10 +62,34 @@ impl StatementCommit {
     /// unless they start at the stored end, or the table has none. The source's name is the routing key.
     pub fn for_source(source: SourceRange, id: Option<String>) -> Result<Arc<Self>> {
         source.validate()?;
+        if source.is_change() {
+            return Err(Error::invalid_input(format!(
+                "source {:?} is reserved; use another name",
+                source.source
+            )));
+        }
         let may_be_retry = id.is_some();
         let id = id.unwrap_or_else(|| AppendOptions::default().id);
         let options = AppendOptions { id, routing_key: Some(source.source.clone()) };
         Ok(Arc::new(Self { source: Some(source), ..Self::create(options, may_be_retry, "") }))
+    }
+
+    /// An append that replaces the rows whose columns `merge_on` equal those of one of its rows. Of its own rows with one
+    /// key, it keeps the last. It needs [`Right::Editor`](crate::Right), and has no routing key.
+    pub fn for_merge(merge_on: Vec<String>, id: Option<String>) -> Result<Arc<Self>> {
+        if merge_on.is_empty() {
+            return Err(Error::invalid_input("merge_on is empty; list the columns of the key, or omit it"));
+        }
+        let may_be_retry = id.is_some();
+        let options = id.map(AppendOptions::with_id).unwrap_or_default();
+        let commit = Self { merge_on, ..Self::create(options, may_be_retry, "") };
+        commit.mark_change();
+        Ok(Arc::new(commit))
+    }
+
+    /// Returns a commit with the same id, for a statement of a transaction that may be cancelled by itself.
+    pub fn copy_id(&self) -> Arc<Self> {
+        Self::for_append(AppendOptions { id: self.get_id(), ..self.options.clone() }, self.may_be_retry)
     }
 
     /// Like [`Self::for_append`], but an append under the same id does not pass for this replacement of a table.
@@ -72,7 +101,9 @@ impl StatementCommit {
         let (base_id, stated_table) = parse_table_id(&options.id).unzip();
         let base_id = base_id.unwrap_or(&options.id).to_owned();
         Self {
+            change_options: OnceLock::new(),
             source: None,
+            merge_on: Vec::new(),
             options: AppendOptions { id: format!("{base_id}{id_suffix}"), ..options },
             base_id,
             may_be_retry: may_be_retry || stated_table.is_some(),
@@ -97,7 +128,21 @@ impl StatementCommit {
 
     /// Returns the id under which the table records the commit, and the routing key.
     pub fn get_options(&self) -> &AppendOptions {
-        &self.options
+        self.change_options.get().unwrap_or(&self.options)
+    }
+
+    /// Routes the commit to the table's changes.
+    pub(crate) fn mark_change(&self) {
+        let routing_key = Some(CHANGE_SOURCE.to_owned());
+        self.change_options.get_or_init(|| AppendOptions { id: self.options.id.clone(), routing_key });
+    }
+
+    pub(crate) fn is_change(&self) -> bool {
+        self.change_options.get().is_some()
+    }
+
+    pub(crate) fn get_source(&self) -> Option<SourceRange> {
+        if self.is_change() { Some(SourceRange::for_change(0)) } else { self.source.clone() }
     }
 
     /// Keeps the statement from committing, and returns true, unless its commit has begun. Whoever ends a statement
@@ -135,8 +180,17 @@ impl StatementCommit {
         self.begin().inspect_err(|_| *self.submitted_table.lock() = None)
     }
 
-    /// After a certain failure the id does not name the table, whose drop would leave a retry without an outcome.
     pub async fn commit_upload(&self, mut upload: Upload) -> Result<Receipt> {
+        if let Some(keys) = upload.merge_keys.take() {
+            return Box::pin(upload.commit_merge(&keys, self)).await;
+        }
+        let result = self.submit_upload(&mut upload).await;
+        upload.end_change_turn().await;
+        result
+    }
+
+    /// After a certain failure the id does not name the table, whose drop would leave a retry without an outcome.
+    pub(crate) async fn submit_upload(&self, upload: &mut Upload) -> Result<Receipt> {
         self.begin_on_table(upload.get_table_id())?;
         let result = upload.commit(Vec::new()).await;
         if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutcomeUnknown) {

@@ -1,7 +1,8 @@
 //! Transactions of several statements, as far as they can be atomic.
 //!
 //! A [`Transaction`] defers the changes of one table, which one commit can express: new rows, a new or replacing table
-//! with its rows, or a drop. [`PinnedVersions`] makes several queries read one version of each table.
+//! with its rows, a drop, or one statement that changes rows.
+//! [`PinnedVersions`] makes several queries read one version of each table.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use restow_types::{Error, Result, TableSchema, TableVersion};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::{Client, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView};
+use crate::{Client, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView, Upload};
 
 /// Past this size, rows are uploaded as they come, and the transaction can no longer read them.
 const MAX_BUFFERED_BYTES: usize = 4 << 20;
@@ -35,6 +36,21 @@ impl PinnedVersions {
         }
         let view = client.get_table_view(name, None).await?;
         Ok(self.0.lock().entry(key).or_insert(view).clone())
+    }
+
+    /// A change must read the current version, so it fails if an earlier query has read other rows or columns.
+    pub(crate) fn pin_changed_table(&self, name: &str, snapshot: &Arc<TableSnapshot>) -> Result<()> {
+        let mut views = self.0.lock();
+        let view = views.entry(name.to_ascii_lowercase()).or_insert_with(|| snapshot.clone().into());
+        let pinned = view.get_snapshot();
+        if !Arc::ptr_eq(pinned, snapshot)
+            && (pinned.id, pinned.compute_contents_hash()) != (snapshot.id, snapshot.compute_contents_hash())
+        {
+            return Err(Error::conflict(format!(
+                "conflict: table {name:?} has changed since the transaction first read it; run the transaction again"
+            )));
+        }
+        Ok(())
     }
 }
 
@@ -59,8 +75,14 @@ struct Change {
 #[derive(Clone)]
 enum Action {
     Append(Arc<TableSnapshot>),
-    Create { schema: Arc<TableSchema>, options: TableOptions, replaces: bool },
+    Create {
+        schema: Arc<TableSchema>,
+        options: TableOptions,
+        replaces: bool,
+    },
     Drop,
+    /// `DELETE`, `UPDATE` or `MERGE`. Its upload keeps the table's turn, and no other statement can follow it.
+    ChangeRows(Arc<TableSchema>, Arc<Mutex<Option<Upload>>>),
 }
 
 struct RunningUpload {
@@ -75,8 +97,8 @@ struct DeferredWriter {
 }
 
 impl Client {
-    /// Returns a clone whose `INSERT`, `DROP TABLE` and `CREATE TABLE` with columns only add to `transaction`, and whose
-    /// queries see those changes. Any other statement commits as usual, so check [`Transaction::check_unchanged`] first.
+    /// Returns a clone whose `INSERT`, `DELETE`, `UPDATE`, `MERGE`, `DROP TABLE` and `CREATE TABLE` with columns only add
+    /// to `transaction`, and whose queries see those changes or fail. Any other statement commits as usual, so check [`Transaction::check_unchanged`] first.
     pub fn with_transaction(
         &self,
         transaction: Option<Arc<Transaction>>,
@@ -97,7 +119,7 @@ impl Change {
     fn get_schema(&self) -> Result<&Arc<TableSchema>> {
         match &self.action {
             Action::Append(snapshot) => Ok(&snapshot.schema),
-            Action::Create { schema, .. } => Ok(schema),
+            Action::Create { schema, .. } | Action::ChangeRows(schema, _) => Ok(schema),
             Action::Drop => Err(create_missing_table_error(&self.table)),
         }
     }
@@ -109,7 +131,7 @@ impl Change {
     fn create_atomicity_error(&self) -> Error {
         Error::invalid_input(format!(
             "this statement cannot be atomic with the transaction's change of table {:?}; commit that first. A \
-             transaction can drop, create and insert into one table",
+             transaction can drop, create and insert into one table, or have one DELETE, UPDATE or MERGE",
             self.table
         ))
     }
@@ -137,7 +159,12 @@ impl Transaction {
             )));
         }
         match &*self.change.lock() {
-            Some(change) if !change.table.eq_ignore_ascii_case(table) => Err(change.create_atomicity_error()),
+            Some(change)
+                if !change.table.eq_ignore_ascii_case(table)
+                    || matches!(change.action, Action::ChangeRows(..)) =>
+            {
+                Err(change.create_atomicity_error())
+            }
             change => Ok(change.as_ref().map(|change| change.action.clone())),
         }
     }
@@ -162,7 +189,7 @@ impl Transaction {
 
     pub(crate) async fn drop_table(&self, table: &str, if_exists: bool) -> Result<()> {
         let is_stored = match self.find_action(table, Right::Admin)? {
-            Some(Action::Append(_)) => true,
+            Some(Action::Append(_) | Action::ChangeRows(..)) => true,
             Some(Action::Create { replaces, .. }) => replaces,
             // A table that cannot be read can still be dropped.
             None if self.client.list_tables().await?.iter().any(|name| name.eq_ignore_ascii_case(table)) => {
@@ -186,6 +213,12 @@ impl Transaction {
 
     pub(crate) async fn open_writer(self: &Arc<Self>, table: &str) -> Result<Box<dyn TableWriter>> {
         Ok(Box::new(DeferredWriter { transaction: self.clone(), schema: self.open_table(table).await? }))
+    }
+
+    /// The statement has passed [`Self::check_unchanged`].
+    pub(crate) fn defer_change(&self, table: &str, schema: Arc<TableSchema>, upload: Upload) {
+        *self.change.lock() =
+            Some(Change::new(table, Action::ChangeRows(schema, Arc::new(Some(upload).into()))));
     }
 
     fn use_change<T>(&self, function: impl FnOnce(&mut Change) -> Result<T>) -> Result<T> {
@@ -257,7 +290,7 @@ impl Transaction {
                         )
                         .await?
                 }
-                Action::Drop => return Err(create_missing_table_error(&table)),
+                Action::Drop | Action::ChangeRows(..) => return Err(create_missing_table_error(&table)),
             };
             Ok(())
         });
@@ -283,6 +316,11 @@ impl Transaction {
             self.change.lock().as_ref().map(|it| (it.table.clone(), it.action.clone(), has_rows(it)));
         match change {
             None | Some((_, Action::Append(_), false)) => Ok(()),
+            Some((_, Action::ChangeRows(_, upload), _)) => {
+                let upload =
+                    upload.lock().take().ok_or_else(|| Error::internal("the transaction has ended"))?;
+                self.commit.commit_upload(upload).await.map(drop)
+            }
             Some((table, Action::Drop, _)) => {
                 self.commit.begin()?;
                 self.client.drop_table_if_exists(&table).await.map(drop)
@@ -309,6 +347,10 @@ impl Transaction {
 
     pub(crate) fn read_pending_rows(&self) -> Result<RecordBatch> {
         self.use_change(|change| match change.upload {
+            _ if matches!(change.action, Action::ChangeRows(..)) => Err(Error::invalid_input(format!(
+                "reading table {:?} is not supported after the transaction's DELETE, UPDATE or MERGE; commit first",
+                change.table
+            ))),
             None => change.concatenate_rows(),
             Some(_) => Err(Error::invalid_input(format!(
                 "reading table {:?} is not supported once the transaction has added over {MAX_BUFFERED_BYTES} bytes to \

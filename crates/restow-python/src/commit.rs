@@ -28,6 +28,11 @@ impl Commit {
         Ok(Self(StatementCommit::for_source(range, id.filter(|id| !id.is_empty()))?, Arc::default()))
     }
 
+    #[staticmethod]
+    fn for_merge(id: Option<String>, merge_on: Vec<String>) -> CallResult<Self> {
+        Ok(Self(StatementCommit::for_merge(merge_on, id.filter(|id| !id.is_empty()))?, Arc::default()))
+    }
+
     /// Returns the id without the table that it names.
     fn get_base_id(&self) -> &str {
         &self.0.get_options().id

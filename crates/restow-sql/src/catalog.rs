@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use restow_types::table::{SchemaChange, TableOptions};
 use restow_types::{Column, Error, ErrorCode, ErrorKind, Result, TableSchema};
 
+use super::change::{change_rows, create_count_batch, find_changed_table};
 use super::expansion::format_data_type;
 use super::expansion::views::{drop_view, read_columns, read_view_statement};
 use super::insert::insert_rows;
@@ -37,6 +38,9 @@ pub(crate) async fn execute_statement(
 ) -> Result<RecordBatch> {
     let database = &context.database;
     if context.options.at_version.is_none() && repeats_earlier_commit(&mut statement, context).await? {
+        if find_changed_table(&statement)?.is_some() {
+            return create_count_batch(context);
+        }
         return Ok(RecordBatch::new_empty(Arc::new(Schema::empty())));
     }
     match &statement {
@@ -69,6 +73,9 @@ pub(crate) async fn execute_statement(
             ));
         }
         Statement::Insert(insert) => Box::pin(insert_rows(insert, context)).await?,
+        Statement::Delete(_) | Statement::Update(_) | Statement::Merge(_) => {
+            return Box::pin(change_rows(&statement, context)).await;
+        }
         Statement::CreateTable(create) => Box::pin(create_table(create, context)).await?,
         Statement::AlterTable(alter) => alter_table(alter, context).await?,
         Statement::Drop { object_type: ObjectType::View, if_exists, names, cascade: false, .. } => {
@@ -87,8 +94,8 @@ pub(crate) async fn execute_statement(
             let beginning: String = statement.to_string().chars().take(MAX_QUOTED_CHARACTERS).collect();
             return Err(Error::invalid_input(format!(
                 "the statement {beginning:?} is not supported; the statements are SELECT, EXPLAIN [ANALYZE], \
-                 INSERT, CREATE TABLE, ALTER TABLE, DROP TABLE, CREATE VIEW, DROP VIEW, SHOW TABLES, \
-                 SHOW CREATE and DESCRIBE; load files with `restow append`, \
+                 INSERT, DELETE, UPDATE, MERGE, CREATE TABLE, ALTER TABLE, DROP TABLE, CREATE VIEW, DROP VIEW, \
+                 SHOW TABLES, SHOW CREATE and DESCRIBE; load files with `restow append`, \
                  and write files with --output"
             )));
         }
@@ -97,7 +104,10 @@ pub(crate) async fn execute_statement(
 }
 
 async fn repeats_earlier_commit(statement: &mut Statement, context: &QueryContext) -> Result<bool> {
+    let changed_table = find_changed_table(statement)?;
+    let is_change = changed_table.is_some();
     let name = match &*statement {
+        _ if let Some(name) = changed_table => name,
         Statement::Insert(Insert { table: TableObject::TableName(name), .. }) => name,
         Statement::CreateTable(create) if create.query.is_some() || create.or_replace => &create.name,
         _ => return Ok(false),
@@ -105,7 +115,7 @@ async fn repeats_earlier_commit(statement: &mut Statement, context: &QueryContex
     let name = get_table_name(name)?.to_owned();
     let texts = format_without_target(statement, &name);
     let [identity, source_identity] = texts.map(|text| format_statement_identity(statement, text, context));
-    let commit = context.database.find_earlier_commit(&name, &identity, &source_identity).await?;
+    let commit = context.database.find_earlier_commit(&name, &identity, &source_identity, is_change).await?;
     Ok(commit.inspect(|(version, row_count)| context.record_insertion(*version, *row_count)).is_some())
 }
 

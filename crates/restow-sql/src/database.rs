@@ -9,6 +9,7 @@ use arrow::datatypes::Schema;
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use restow_format::RowIdBitmap;
 use restow_sandbox::Program;
 use restow_scan::{ScanPlan, ScanSummary};
 use restow_types::directory::{ViewDefinition, create_missing_view_error};
@@ -78,11 +79,13 @@ pub trait Database: Send + Sync {
     /// Precedes a statement that commits rows to the table. If it is a retry of one that has committed, returns that
     /// table version and the number of rows. `statement` has the values of its parameters.
     /// `statement_with_sources` is the first attempt's `statement` if the table has got the name of a source since.
+    /// `is_change` is true for a statement that can delete rows.
     async fn find_earlier_commit(
         &self,
         _name: &str,
         _statement: &str,
         _statement_with_sources: &str,
+        _is_change: bool,
     ) -> Result<Option<(TableVersion, u64)>> {
         Ok(None)
     }
@@ -97,6 +100,12 @@ pub trait Database: Send + Sync {
 
     /// Opens the table's current version for a change that is planned against its schema.
     async fn open_writer(&self, name: &str) -> Result<Box<dyn TableWriter>>;
+
+    /// Waits for the table's earlier changes. Until the next call, each table is then opened at one version, and this one
+    /// at the editor's.
+    async fn open_editor(&self, _name: &str) -> Result<Box<dyn TableEditor>> {
+        Err(Error::internal("the database cannot change rows"))
+    }
 
     async fn rename_table(&self, name: &str, new_name: &str) -> Result<()>;
 
@@ -129,6 +138,25 @@ pub trait TableWriter: Send + Sync {
 
     /// Appends all of `batches` or nothing, and returns the table version and the number of rows.
     async fn append_rows(&self, batches: BatchStream) -> Result<(TableVersion, u64)>;
+}
+
+/// One commit that deletes rows of a table and adds others.
+#[async_trait]
+pub trait TableEditor: Send {
+    fn get_schema(&self) -> &TableSchema;
+
+    /// Precedes the commit, exactly once.
+    async fn add_rows(&mut self, batches: BoxStream<'_, Result<RecordBatch>>) -> Result<()>;
+
+    /// Returns the table version and `row_count`, or those of an earlier commit with the statement's id. Fails with
+    /// `Conflict` if another change has committed since the editor was opened.
+    async fn commit(
+        self: Box<Self>,
+        deleted_rows: RowIdBitmap,
+        row_count: u64,
+    ) -> Result<(TableVersion, u64)>;
+
+    async fn abort(self: Box<Self>);
 }
 
 /// One version of one table.

@@ -6,6 +6,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::sql::sqlparser::ast::{Expr, Insert, Query, SetExpr, Statement, Value};
 use restow_types::Result;
 
+use crate::change::infer_change_types;
 use crate::direct::TemplateQuery;
 use crate::expansion::{expand_statement, may_need_expansion};
 use crate::insert::{list_targets, recognize_insert};
@@ -86,6 +87,14 @@ async fn infer_types(
         Statement::Insert(insert) => {
             infer_inserted_types(insert, context, types).await?;
             insert.source.as_deref()
+        }
+        Statement::Delete(_) | Statement::Update(_) | Statement::Merge(_) => {
+            for (name, data_type) in infer_change_types(&statement, context).await? {
+                if let Some(slot @ None) = types.get_mut(parse_placeholder_number(&name)? - 1) {
+                    *slot = data_type;
+                }
+            }
+            None
         }
         _ => None,
     };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::datatypes::Schema;
 use datafusion::sql::sqlparser::ast::{Insert, ObjectName, Query, TableObject};
 use futures::{StreamExt, TryStreamExt, future};
@@ -12,7 +12,7 @@ use crate::general::cast_values;
 use crate::insert_values::assign_column_types;
 use crate::parse::{get_single_identifier, get_table_name};
 use crate::query::QueryContext;
-use crate::{SqlResult, prepare_stored_query};
+use crate::{SessionZone, SqlResult, prepare_stored_query};
 
 pub(crate) async fn insert_rows(insert: &Insert, context: &Arc<QueryContext>) -> Result<()> {
     let (name, source) = recognize_insert(insert).ok_or_else(|| {
@@ -32,24 +32,35 @@ pub(crate) async fn insert_rows(insert: &Insert, context: &Arc<QueryContext>) ->
         )));
     }
     let (source_schema, batches) = plan.execute_for_columns(&targets)?;
-    let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow))));
     let zone = context.options.get_time_zone().cloned();
     let convert_batch = move |batch: RecordBatch| {
-        let convert_column = |column: &Column| {
-            let data_type = column.column_type.to_arrow();
-            match targets.iter().position(|target| target.id == column.id) {
-                Some(index) => cast_values(batch.column(index), &data_type, zone.as_ref())
-                    .map_err(|error| error.with_context(format_args!("column {:?}", column.name))),
-                None => Ok(new_null_array(&data_type, batch.num_rows())),
-            }
-        };
-        Ok(RecordBatch::try_new(schema.clone(), columns.iter().map(convert_column).collect::<Result<_>>()?)?)
+        convert_values(batch.columns(), batch.num_rows(), &targets, &columns, zone.as_ref())
     };
     let rows = SqlResult::new(source_schema, batches, context.clone());
     let rows = rows.and_then(move |batch| future::ready(convert_batch(batch)));
     let (version, row_count) = table.append_rows(rows.boxed()).await?;
     context.record_insertion(version, row_count);
     Ok(())
+}
+
+/// Returns rows with all of `columns`. `values` has an array for each of `targets`, and the other columns are null.
+pub(crate) fn convert_values(
+    values: &[ArrayRef],
+    row_count: usize,
+    targets: &[Column],
+    columns: &[Column],
+    zone: Option<&SessionZone>,
+) -> Result<RecordBatch> {
+    let convert_column = |column: &Column| {
+        let data_type = column.column_type.to_arrow();
+        match targets.iter().position(|target| target.id == column.id) {
+            Some(index) => cast_values(&values[index], &data_type, zone)
+                .map_err(|error| error.with_context(format_args!("column {:?}", column.name))),
+            None => Ok(new_null_array(&data_type, row_count)),
+        }
+    };
+    let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow))));
+    Ok(RecordBatch::try_new(schema, columns.iter().map(convert_column).collect::<Result<_>>()?)?)
 }
 
 /// Returns the table and the query, unless the statement has any other clause.

@@ -5,6 +5,7 @@
 
 mod bounded_dialect;
 mod catalog;
+mod change;
 mod constant;
 mod database;
 mod description;
@@ -51,8 +52,10 @@ use futures::{StreamExt, TryStreamExt, future, stream};
 use restow_scheduler::leave_caller_thread;
 use restow_types::{Error, ErrorKind, Result};
 
+pub use self::change::MAX_CHANGE_ATTEMPT_COUNT;
 pub use self::database::{
-    BatchStream, Database, PendingChange, RunningScan, TableReader, TableWriter, run_until_deadline,
+    BatchStream, Database, PendingChange, RunningScan, TableEditor, TableReader, TableWriter,
+    run_until_deadline,
 };
 pub use self::description::{StatementDescription, describe_statement};
 use self::direct::{DirectPlan, Literal, SimpleSelect, TemplateQuery};

@@ -74,7 +74,7 @@ impl SqlResult {
         }
     }
 
-    /// Returns the number of rows that an `INSERT` has added, or 0 for another statement.
+    /// Returns the number of rows that the statement has inserted, updated or deleted.
     pub fn get_inserted_row_count(&self) -> u64 {
         self.query.get_inserted_row_count()
     }

@@ -54,7 +54,7 @@ pub enum ErrorCode {
     },
     /// A user, a timeout or a disconnection has stopped the statement.
     Cancelled,
-    /// The node cannot list the deleted rows of a version, since a container has expired or the table is dropped.
+    /// A container has expired, or the table is dropped, since the version whose deleted rows were read or written.
     DeletionsExpired,
 }
 

@@ -86,6 +86,11 @@ impl ContainerId {
     pub fn get_first_row_id(self) -> i64 {
         i64::from(self.0) << ROW_OFFSET_BITS
     }
+
+    /// Returns every `_row_id` that the container can have.
+    pub fn get_row_ids(self) -> std::ops::Range<u64> {
+        self.get_first_row_id() as u64..self.get_first_row_id() as u64 + MAX_CONTAINER_ROWS
+    }
 }
 
 impl ColumnId {

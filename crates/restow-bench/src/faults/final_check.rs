@@ -30,6 +30,9 @@ async fn check_table(worker: &Worker) -> Result<()> {
     if worker.load.has_changing_streams {
         retry_until_recovery(|| super::streams::check_message_table(worker)).await?;
     }
+    if worker.load.has_changing_rows {
+        retry_until_recovery(|| worker.read_accounts(0..i64::MAX, Default::default())).await?;
+    }
     for output in OUTPUTS {
         let query =
             Query { filter: Filter::All, output, at_version: None, no_pushdown: false, no_index: false };

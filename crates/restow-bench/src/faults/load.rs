@@ -15,7 +15,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{
-    Options, appends, catalog, global_indexes, index_coverage, queries, races, reorganizations, streams,
+    Options, appends, catalog, changes, global_indexes, index_coverage, queries, races, reorganizations,
+    streams,
 };
 
 /// Longer than any single fault lasts.
@@ -28,7 +29,8 @@ const WRITE_STREAM_COUNT: u32 = 2;
 /// Enough that a whole-table scan takes many pages.
 const INITIAL_APPEND_ROW_COUNTS: [u64; 2] = [150_000; 2];
 /// Each client of these roles must make progress in a healthy cluster, and so must each that reorganizes.
-const MONITORED_ROLES: [&str; 4] = ["append", "query", "partition-query", "version"];
+const MONITORED_ROLES: [&str; 6] =
+    ["account-query", "append", "change", "query", "partition-query", "version"];
 const WORKER_STOP_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Load {
@@ -40,6 +42,7 @@ pub(super) struct Load {
     pub unresolved_batches: Mutex<BTreeMap<u64, u64>>,
     pub acknowledged_append_count: AtomicU64,
     pub has_changing_streams: bool,
+    pub has_changing_rows: bool,
     pub acknowledged_offsets: Mutex<streams::AcknowledgedOffsets>,
     /// The greatest table version in any reply.
     pub known_version: AtomicU64,
@@ -75,6 +78,7 @@ impl Load {
             unresolved_batches: Mutex::default(),
             acknowledged_append_count: AtomicU64::new(0),
             has_changing_streams: options.changing_streams,
+            has_changing_rows: options.changing_rows,
             acknowledged_offsets: Mutex::default(),
             known_version: AtomicU64::new(0),
             progress_times: Mutex::default(),
@@ -98,6 +102,9 @@ impl Load {
         worker.client.create_table(&load.table, schema, table_options).await?;
         if options.changing_streams {
             streams::create_message_table(&worker).await?;
+        }
+        if options.changing_rows {
+            changes::create_accounts(&worker, table_options.write_streams).await?;
         }
         for row_count in INITIAL_APPEND_ROW_COUNTS {
             worker.append_batch(load.allocate_id(), row_count, Duration::MAX).await?;
@@ -162,6 +169,12 @@ impl Load {
             for (index, worker) in create_workers("consumer", streams::CONSUMER_COUNT).enumerate() {
                 workers.spawn(streams::run_consumer(worker, index));
             }
+        }
+        if self.has_changing_rows {
+            create_workers("change", 3).for_each(|worker| _ = workers.spawn(changes::run_changes(worker)));
+            create_workers("account-query", 2)
+                .for_each(|worker| _ = workers.spawn(changes::run_reads(worker)));
+            workers.spawn(changes::run_maintenance(self.create_worker("account-maintenance")));
         }
         // Enough that the table log's leader refers readers to relays.
         create_workers("version", 40)

@@ -2,6 +2,7 @@
 
 mod appends;
 mod catalog;
+mod changes;
 mod final_check;
 mod global_indexes;
 mod index_coverage;
@@ -70,6 +71,9 @@ pub struct Options {
     /// Split and merge the write streams, in place of two fixed ones, and run consumers that store source offsets
     #[arg(long)]
     pub changing_streams: bool,
+    /// Also delete, update and merge the rows of a second table
+    #[arg(long)]
+    pub changing_rows: bool,
     /// A client that has no success for this long is a violation. It counts from the recovery of the nodes or,
     /// with --cluster, at any time
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]

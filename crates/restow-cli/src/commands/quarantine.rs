@@ -75,6 +75,7 @@ fn export_container(
         schema,
         container: key.container,
         manifest,
+        deleted_rows: Default::default(),
     };
     exported.write_file(&ContainerFile::open_read_only(&path)?, &output_path)?;
     Ok(Some(ExportedFile { table: table_name, row_count, path: output_path }))

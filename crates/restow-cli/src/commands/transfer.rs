@@ -1,8 +1,9 @@
 //! `restow export` and `restow import`.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use restow_client::{AppendOptions, ExportedContainer, ImportOutcome, get_container_path};
+use restow_client::{AppendOptions, ExportedContainer, ImportOutcome, count_live_rows, get_container_path};
 use restow_types::{ContainerId, Result};
 
 use super::append::retry::{FileOutcome, TableTarget, append_new_files, check_retry_table};
@@ -54,20 +55,21 @@ async fn export_containers(arguments: &ExportArguments, report: &mut Report) -> 
     let table = client.get_table_snapshot(&arguments.table).await?;
     report.set_base_version(table.version);
     let _output = client.open_export_directory(&table, &arguments.directory).await?;
-    let filled_entries = table.containers.iter().filter(|entry| entry.publication.statistics.row_count > 0);
+    let deleted_rows = client.load_deleted_rows(&table.clone().into()).await?;
+    let row_counts = BTreeMap::from_iter(count_live_rows(&table, &deleted_rows));
+    let filled_entries = row_counts.iter().filter(|(_, row_count)| **row_count > 0);
     let containers = match arguments.container {
         Some(id) => vec![ContainerId(id)],
-        None => filled_entries.map(|entry| entry.definition.id).collect(),
+        None => filled_entries.map(|(id, _)| *id).collect(),
     };
     let progress = Progress::start_bar("exporting", "containers", Some(containers.len() as u64));
     for container in progress.wrap_iter(containers.into_iter()) {
         let path = get_container_path(&arguments.directory, container);
         let result = client.export_container(&table, container, path.clone()).await;
-        let entry = table.get_container(container).filter(|_| result.is_ok());
         report.add_item(Item {
             name: path.display().to_string(),
             id: container.to_string(),
-            row_count: entry.map_or(0, |entry| entry.publication.statistics.row_count),
+            row_count: row_counts.get(&container).copied().filter(|_| result.is_ok()).unwrap_or(0),
             bytes_written: *result.as_ref().unwrap_or(&0),
             outcome: result.map(|_| table.version),
         });

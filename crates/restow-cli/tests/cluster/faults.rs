@@ -43,6 +43,17 @@ async fn history_is_clean_while_streams_split_and_merge_and_consumers_are_killed
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_while_rows_are_deleted_updated_and_merged() {
+    let report = run_faults(parse_options("--seed 3 --duration 20s --changing-rows")).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert_eq!(report.verdict.unchecked_answer_count, 0, "{report}");
+    for path in ["changes of rows", "reads of changed rows from global indexes"] {
+        assert!(report.summary.coverage[path] > 0, "{report}");
+    }
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_is_clean_and_appends_succeed_while_containers_lose_their_majority() {
     let options = parse_options("--seed 1 --duration 20s --single-faults --faults lose-majority");
     let report = run_faults(options).await.unwrap();
@@ -162,4 +173,18 @@ async fn checker_detects_a_partition_that_reads_past_the_version() {
         &[WrongAnswer],
     )
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checker_detects_a_partition_that_reads_deleted_rows() {
+    let arguments = "--faults reset-connections --changing-rows";
+    assert_bug_is_detected(InjectedBug::PartitionReadsDeletedRows, arguments, &[ReturnedRow, DuplicateKey])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checker_detects_changes_that_commit_out_of_order() {
+    let arguments = "--faults reset-connections --changing-rows";
+    assert_bug_is_detected(InjectedBug::SkipChangeOrder, arguments, &[DuplicateKey, LostUpdate, ReturnedRow])
+        .await;
 }

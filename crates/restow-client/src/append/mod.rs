@@ -15,7 +15,7 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
 use futures::{Stream, StreamExt, TryStreamExt};
@@ -33,6 +33,7 @@ pub use self::renamed_tables::{
 };
 use self::segments::{Segment, SegmentBuilder};
 pub use self::table_creation::TableCreation;
+use crate::change::MergeKeys;
 use crate::{Client, Receipt, StatementCommit, TableOptions, TableSnapshot, Upload};
 
 /// Each thread holds one segment, so the limit bounds the memory of an append.
@@ -155,11 +156,18 @@ impl Client {
         &self,
         table: &str,
         snapshot: &Arc<TableSnapshot>,
-        batches: BoxStream<'_, Result<RecordBatch>>,
+        mut batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
     ) -> Result<Upload> {
+        let mut merge_keys = None;
+        if !commit.merge_on.is_empty() {
+            let read_input = MergeKeys::read_input(&snapshot.schema, &commit.merge_on, batches);
+            let (keys, rows) = self.run_until_deadline(read_input).await?;
+            merge_keys = Some(Box::new(keys));
+            batches = futures::stream::iter(rows).map(Ok).boxed();
+        }
         let backlog_entry = self.shared.backlogs.add_append(snapshot.id, Instant::now())?;
-        let options = &commit.options;
+        let options = commit.get_options();
         let input = AppendInput {
             client: self,
             table,
@@ -177,7 +185,7 @@ impl Client {
             let start = Instant::now();
             let routing_key = options.get_routing_key();
             let upload = self
-                .open_described_append(snapshot, &options.id, routing_key, commit.source.clone(), min_size)
+                .open_described_append(snapshot, &options.id, routing_key, commit.get_source(), min_size)
                 .await;
             backlog_entry.record_wait(start.elapsed(), Instant::now());
             upload
@@ -196,6 +204,7 @@ impl Client {
             }
         };
         upload.backlog_entry = Some(backlog_entry);
+        upload.merge_keys = merge_keys;
         while let Some(segment_blocks) = segment {
             for block in segment_blocks {
                 upload.write_block(block, Vec::new()).await?;
@@ -242,7 +251,12 @@ impl Client {
     }
 }
 
-fn read_on_thread(
+/// Returns the columns of `batch` as a table with `schema` stores them.
+pub(crate) fn convert_columns(schema: &TableSchema, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    convert_batch(schema, &map_columns(schema, batch.schema_ref())?, batch)
+}
+
+pub(crate) fn read_on_thread(
     mut batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
 ) -> impl Stream<Item = Result<RecordBatch>> + Send {
     let (sender, receiver) = tokio::sync::mpsc::channel(2);

@@ -69,7 +69,7 @@ impl Client {
         match self.find_stated_table(name, table).await? {
             StatedTable::Dropped => return Err(create_dropped_retry_error(name)),
             StatedTable::Renamed(snapshot) => {
-                if self.find_append(&snapshot, &commit.options, None).await?.is_some() {
+                if self.find_append(&snapshot, commit.get_options(), None).await?.is_some() {
                     return Ok(Some(snapshot));
                 }
             }
@@ -91,12 +91,12 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<Option<(Arc<TableSnapshot>, Option<Receipt>)>> {
         let digest = commit.get_statement_digest();
-        let named = self.find_named_append(name, &commit.options, digest).await?;
+        let named = self.find_named_append(name, commit.get_options(), digest).await?;
         // In this order, a rename between the two lookups hides no commit.
         if named.as_ref().is_none_or(|(_, receipt)| receipt.is_none())
             && let Some(table) = commit.stated_table
             && let StatedTable::Renamed(snapshot) = self.find_stated_table(name, table).await?
-            && let Some(receipt) = self.find_append(&snapshot, &commit.options, digest).await?
+            && let Some(receipt) = self.find_append(&snapshot, commit.get_options(), digest).await?
         {
             return Ok(Some((snapshot, Some(receipt))));
         }

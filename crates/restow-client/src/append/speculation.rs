@@ -47,7 +47,7 @@ impl Client {
         };
         let confirm = async {
             let current = self.get_table_snapshot(table).await;
-            if !current.as_ref().is_ok_and(|current| is_same_target(&cached, current, &commit.options)) {
+            if !current.as_ref().is_ok_and(|current| is_same_target(&cached, current, commit.get_options())) {
                 return Err(current);
             }
             let _ = is_confirmed.set(());

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use restow_format::DeletedRows;
 use restow_protocol::messages::streams::SourceOffsets;
 use restow_protocol::messages::table::TableUpdate;
 use restow_protocol::{read_checksummed_file, write_checksummed_file};
@@ -12,7 +13,7 @@ use restow_types::table::RestoredContainer;
 use restow_types::{ContainerId, ContentHash, Error, ErrorKind, Record, Result, TableSchema, TableVersion};
 use serde::{Deserialize, Serialize};
 
-use crate::{Client, ContainerEntry, TableOptions, TableSnapshot};
+use crate::{Client, ContainerEntry, TableOptions, TableSnapshot, count_live_rows};
 
 pub(super) const BACKUP_FILE_NAME: &str = "backup.json";
 pub(super) const CONCURRENT_CONTAINER_COUNT: usize = 4;
@@ -31,6 +32,9 @@ pub(super) struct Backup {
     /// Version 2 lacks it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub source_offsets: BTreeMap<String, u64>,
+    /// The rows of the containers that their files list as deleted.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub deleted_row_count: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,6 +43,11 @@ pub(super) struct BackupContainer {
     /// A container without rows has no file.
     pub row_count: u64,
     pub manifest_hash: String,
+}
+
+/// The checksum of an earlier backup covers only the fields that it has.
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// What a backup or a restore has copied.
@@ -93,6 +102,8 @@ impl Client {
             .await;
         let output = self.open_backup_directory(directory).await?;
 
+        let deleted_rows = self.load_deleted_rows(&snapshot.clone().into()).await?;
+        let row_count = count_live_rows(&snapshot, &deleted_rows).map(|(_, count)| count).sum();
         let mut entries: Vec<_> = snapshot.containers.iter().cloned().collect();
         entries.retain(|entry| entry.publication.statistics.row_count > 0);
         // Only this version has the rows of an open container, so those are copied before it can expire.
@@ -101,7 +112,7 @@ impl Client {
             .map(|id| describe_container(snapshot.get_container(ContainerId(id)), &snapshot.options))
             .collect();
         let mut exports = stream::iter(entries)
-            .map(|entry| self.back_up_container(snapshot.clone(), entry, directory))
+            .map(|entry| self.back_up_container(snapshot.clone(), entry, &deleted_rows, directory))
             .buffer_unordered(CONCURRENT_CONTAINER_COUNT);
         let mut byte_count = 0;
         while let Some((container, manifest_hash, file_bytes)) = exports.try_next().await? {
@@ -117,12 +128,13 @@ impl Client {
             options: snapshot.options,
             containers,
             source_offsets,
+            deleted_row_count: snapshot.get_row_count() - row_count,
         };
         let backup_path = directory.join(BACKUP_FILE_NAME);
         let finish_backup =
             move || write_checksummed_file(&backup_path, &backup).inspect(|()| output.remove_backup_marker());
         super::run_blocking(finish_backup).await?;
-        Ok(BackupSummary { version: snapshot.version, row_count: snapshot.get_row_count(), byte_count })
+        Ok(BackupSummary { version: snapshot.version, row_count, byte_count })
     }
 
     /// A sealed container has the same rows in every version, so if its version expires, a later one is copied.
@@ -130,12 +142,16 @@ impl Client {
         &self,
         mut snapshot: Arc<TableSnapshot>,
         entry: Arc<ContainerEntry>,
+        deleted_rows: &DeletedRows,
         directory: &Path,
     ) -> Result<(ContainerId, ContentHash, u64)> {
         let id = entry.definition.id;
         let mut publication = entry.publication.clone();
         loop {
-            let error = match self.export_container(&snapshot, id, get_container_path(directory, id)).await {
+            let error = match self
+                .export_with_deletions(&snapshot, id, deleted_rows, get_container_path(directory, id))
+                .await
+            {
                 Ok(byte_count) => return Ok((id, publication.manifest_hash, byte_count)),
                 Err(error) if error.kind == ErrorKind::VersionExpired => error,
                 Err(error) => return Err(error.with_context(format_args!("container {id}"))),

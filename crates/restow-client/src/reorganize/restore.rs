@@ -3,7 +3,7 @@
 //!
 //! Each container is imported into the container with its id, so its rows get their old `_row_id`s. The copy of
 //! the layout then proves that: a node commits it only if the file and the container hold the same values under
-//! the same row ids (invariant I5).
+//! the same row ids (invariant I5). One change then deletes the rows that the files list as deleted.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
+use restow_format::{BlockStreamWriter, DeletedRows, RowIdBitmap, StoredColumn, StreamOptions};
 use restow_protocol::messages::directory::PublishTable;
 use restow_protocol::messages::table::RestoreTable;
 use restow_rewrite::{BlockSink, ContainerView, RewriteOptions, read_rows_by_id};
 use restow_types::directory::create_duplicate_name_error;
-use restow_types::table::RestoreStep;
+use restow_types::table::{CHANGE_SOURCE, RestoreStep, RestoredContainer};
 use restow_types::{
     ContainerId, ContainerVersion, Error, ErrorKind, Result, TableId, TableSchema, TableVersion,
 };
@@ -25,6 +25,7 @@ use super::backup::{Backup, BackupSummary, CONCURRENT_CONTAINER_COUNT, get_conta
 use super::container::upload_blocks;
 use super::run_blocking;
 use super::transfer::ExportedFile;
+use crate::change::{ChangeTurn, RowChange};
 use crate::staged_table::mark_unsubmitted;
 use crate::{Client, ContainerSnapshot, SchemaChange, StatementCommit, TableOptions, TableSnapshot};
 
@@ -53,7 +54,8 @@ impl Client {
             .await
             .map_err(mark_unsubmitted)?;
         let publish = async {
-            let byte_count = self.fill_table(table, &backup, directory).await.map_err(mark_unsubmitted)?;
+            let byte_count =
+                self.fill_table(name, table, &backup, directory).await.map_err(mark_unsubmitted)?;
             let request_id = self.create_request_id().await?;
             self.call_directory(&PublishTable {
                 table,
@@ -81,7 +83,8 @@ impl Client {
         };
         match self.finish_restore(table).await {
             Ok(version) => {
-                let row_count = backup.containers.iter().map(|container| container.row_count).sum();
+                let stored_count: u64 = backup.containers.iter().map(|container| container.row_count).sum();
+                let row_count = stored_count.saturating_sub(backup.deleted_row_count);
                 Ok(BackupSummary { version, row_count, byte_count })
             }
             // The table may be complete, and other clients may have appended to it since.
@@ -102,7 +105,7 @@ impl Client {
     }
 
     /// Returns the size of the backup's blocks.
-    async fn fill_table(&self, table: TableId, backup: &Backup, directory: &Path) -> Result<u64> {
+    async fn fill_table(&self, name: &str, table: TableId, backup: &Backup, directory: &Path) -> Result<u64> {
         let handle = self.get_table_handle(table)?;
         // This waits for the log's first leader.
         self.refresh_table_snapshot(table).await?;
@@ -123,6 +126,12 @@ impl Client {
                 last_containers.values().filter(|it| it.row_count >= backup.options.container_rows);
             definitions.extend(full_containers.map(|it| it.definition));
         }
+        if backup.deleted_row_count > 0 {
+            // Its stream's last container may be sealed by its rows, and no seal of a restore adds a successor.
+            let takes_changes = backup.options.create_stream_filter(CHANGE_SOURCE);
+            let stream = (0..backup.options.get_initial_stream_count()).find(|stream| takes_changes(*stream));
+            definitions.extend(stream.map(|stream| RestoredContainer { stream, is_expired: false }));
+        }
         let offsets = RestoreStep::SetSourceOffsets(backup.source_offsets.clone());
         let offsets = Some(offsets).filter(|_| !backup.source_offsets.is_empty());
         for step in [RestoreStep::AddContainers(definitions)].into_iter().chain(offsets) {
@@ -132,22 +141,38 @@ impl Client {
 
         let ids = (0..backup.containers.len() as u32).map(ContainerId);
         let ids: Vec<_> = ids.filter(|id| backup.containers[id.0 as usize].row_count > 0).collect();
-        let byte_counts: Vec<u64> = stream::iter(ids)
+        let files: Vec<(u64, RowIdBitmap)> = stream::iter(ids)
             .map(|id| self.restore_container(&snapshot, backup, id, get_container_path(directory, id)))
             .buffer_unordered(CONCURRENT_CONTAINER_COUNT)
             .try_collect()
             .await?;
-        Ok(byte_counts.into_iter().sum())
+        let byte_count = files.iter().map(|(byte_count, _)| byte_count).sum();
+        let deleted_rows = files.into_iter().fold(RowIdBitmap::new(), |all, (_, row_ids)| all | row_ids);
+        let row_count = deleted_rows.len();
+        if row_count != backup.deleted_row_count {
+            return Err(Error::corruption(format!(
+                "the files list {row_count} deleted rows, and the backup {}, so some belong to another backup",
+                backup.deleted_row_count
+            )));
+        }
+        if row_count > 0 {
+            let turn = ChangeTurn::claim(self, table).await?;
+            let snapshot = self.refresh_table_snapshot(table).await?;
+            let mut change = RowChange::new(self, name, snapshot, &StatementCommit::new(None), turn);
+            change.upload_rows(stream::empty().boxed()).await?;
+            change.commit_change(deleted_rows, row_count).await?;
+        }
+        Ok(byte_count)
     }
 
-    /// Returns the size of the file's blocks.
+    /// Returns the size of the file's blocks, and its deleted rows.
     async fn restore_container(
         &self,
         snapshot: &Arc<TableSnapshot>,
         backup: &Backup,
         id: ContainerId,
         path: PathBuf,
-    ) -> Result<u64> {
+    ) -> Result<(u64, RowIdBitmap)> {
         let expected = &backup.containers[id.0 as usize];
         let name = path.display().to_string();
         let restore = async {
@@ -176,7 +201,8 @@ impl Client {
                     Err(error)
                         if error.kind == ErrorKind::Conflict && attempt_count < MAX_LAYOUT_ATTEMPTS => {}
                     result => {
-                        return result.map(|_| manifest.blocks.iter().map(|it| it.fingerprint.length).sum());
+                        let byte_count = manifest.blocks.iter().map(|it| it.fingerprint.length).sum();
+                        return result.map(|_| (byte_count, exported.deleted_rows.clone()));
                     }
                 }
             }
@@ -198,7 +224,9 @@ impl Client {
             let mut send_blocks = |blocks: Vec<_>| {
                 blocks.into_iter().try_for_each(|block| sink.write_block(block, Vec::new()).map(drop))
             };
-            for batch in read_rows_by_id(&source.get_view(), &RewriteOptions::default())? {
+            for batch in
+                read_rows_by_id(&source.get_view(), id, DeletedRows::default(), &RewriteOptions::default())?
+            {
                 send_blocks(writer.write_batch(batch?.columns())?)?;
             }
             send_blocks(writer.flush_blocks()?)

@@ -6,8 +6,10 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use restow_format::{BlockStore, ContainerFile};
-
+use bytes::Bytes;
+use restow_format::{
+    BlockStore, ContainerFile, DeletedRows, RowIdBitmap, decode_deletion_block, encode_deletion_blocks,
+};
 use restow_rewrite::{
     ContainerView, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
 };
@@ -25,7 +27,7 @@ use crate::{
 /// Tells the checkpoint of an exported file from a replica's.
 const EXPORT_MAGIC: &[u8] = b"restow export ";
 /// Follows `EXPORT_MAGIC`, and ends with a line feed.
-const EXPORT_VERSION: &str = "2";
+const EXPORT_VERSION: &str = "3";
 
 /// The checkpoint of an exported container file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +37,9 @@ pub struct ExportedContainer {
     pub schema: Arc<TableSchema>,
     pub container: ContainerId,
     pub manifest: Arc<Manifest>,
+    /// The ids of the rows of `manifest` that are no part of the table version. Their blocks follow the other fields.
+    #[serde(skip)]
+    pub deleted_rows: RowIdBitmap,
 }
 
 #[derive(Clone, Debug)]
@@ -51,14 +56,19 @@ impl ExportedContainer {
         let Some(rest) = checkpoint.strip_prefix(EXPORT_MAGIC) else { return Ok(None) };
         let mut parts = rest.splitn(2, |byte| *byte == b'\n');
         let version = String::from_utf8_lossy(parts.next().unwrap_or_default());
-        // Version 2 only adds kinds of blocks.
-        if version != EXPORT_VERSION && version != "1" {
+        // Version 2 only adds kinds of blocks, and version 3 the deleted rows.
+        if !["1", "2", EXPORT_VERSION].contains(&&*version) {
             return Err(Error::invalid_input(format!(
                 "the export has format version {version:.8}, and this program reads up to version {EXPORT_VERSION}; \
                  use the release that wrote it"
             )));
         }
-        let exported: Self = deserialize(parts.next().unwrap_or_default())?;
+        let bytes = parts.next().unwrap_or_default();
+        let (mut exported, deletion_blocks): (Self, Vec<Bytes>) =
+            if version == EXPORT_VERSION { deserialize(bytes)? } else { (deserialize(bytes)?, Vec::new()) };
+        for block in deletion_blocks {
+            exported.deleted_rows |= decode_deletion_block(&block)?;
+        }
         exported.schema.validate()?;
         Ok(Some(exported))
     }
@@ -76,9 +86,10 @@ impl ExportedContainer {
             let block_source = store.open_block(block)?;
             file.write_block(block.id, &read_block(block_source.as_ref(), &block.fingerprint)?.bytes)?;
         }
-        file.write_checkpoint(
-            [EXPORT_MAGIC, EXPORT_VERSION.as_bytes(), b"\n", &serialize(self)].concat().into(),
-        )?;
+        let deletion_blocks =
+            encode_deletion_blocks(self.deleted_rows.clone())?.into_iter().map(|block| block.bytes);
+        let contents = serialize(&(self, Vec::from_iter(deletion_blocks)));
+        file.write_checkpoint([EXPORT_MAGIC, EXPORT_VERSION.as_bytes(), b"\n", &contents].concat().into())?;
         partial_path.persist(path).map_err(|error| describe_failure(error.error))?;
         let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
         std::fs::File::open(directory.unwrap_or(Path::new(".")))
@@ -131,6 +142,17 @@ impl Client {
         container: ContainerId,
         path: PathBuf,
     ) -> Result<u64> {
+        let deleted_rows = self.load_deleted_rows(&table.clone().into()).await?;
+        self.export_with_deletions(table, container, &deleted_rows, path).await
+    }
+
+    pub(super) async fn export_with_deletions(
+        &self,
+        table: &Arc<TableSnapshot>,
+        container: ContainerId,
+        deleted_rows: &DeletedRows,
+        path: PathBuf,
+    ) -> Result<u64> {
         let entry = table.get_container(container).ok_or_else(|| {
             Error::invalid_input(format!(
                 "the table has no container {container}; `restow inspect` lists them"
@@ -143,6 +165,7 @@ impl Client {
             schema: table.schema.clone(),
             container,
             manifest: source.manifest.clone(),
+            deleted_rows: deleted_rows.list_rows(container.get_row_ids()),
         };
         let write_file = move || exported.write_file(source.get_view().store, &path);
         self.run_until_deadline(run_blocking(write_file)).await
@@ -157,7 +180,13 @@ impl Client {
     ) -> Result<ImportOutcome> {
         let read_file = move || {
             let source = ExportedFile::open_verified(&path)?;
-            let rows = read_rows_by_id(&source.get_view(), &RewriteOptions::default())?;
+            let ExportedContainer { container, deleted_rows, .. } = &source.exported;
+            let rows = read_rows_by_id(
+                &source.get_view(),
+                *container,
+                deleted_rows.into(),
+                &RewriteOptions::default(),
+            )?;
             Ok((has_layout(&source.get_view())?, source, rows))
         };
         let (has_layout, source, rows) = self.run_until_deadline(run_blocking(read_file)).await?;
@@ -176,6 +205,9 @@ impl Client {
         append: Receipt,
         mut source: ExportedFile,
     ) -> Result<Receipt> {
+        if !source.exported.deleted_rows.is_empty() {
+            return Err(Error::invalid_input("the blocks of the file have deleted rows"));
+        }
         let table = self.get_table_snapshot(table).await?;
         if !table.schema.columns.starts_with(&source.exported.schema.columns) {
             return Err(Error::invalid_input("the table's columns are not in the order of the file's"));

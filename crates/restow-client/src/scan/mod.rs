@@ -36,7 +36,7 @@ use tokio::sync::Semaphore;
 pub use exchange::{EXCHANGE_POLICY_VARIABLE, ExchangePolicy};
 pub(crate) use predicted_table::PredictedTable;
 pub use restow_scan::ScanSummary;
-pub use table_view::TableView;
+pub use table_view::{TableView, count_live_rows};
 pub(crate) use throttle::{Admission, Throttle};
 
 use crate::Client;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use restow_protocol::messages::query::{ManifestReference, ScanTask};
-use restow_scan::{ScanCursor, Stripe};
+use restow_scan::{DeletedRows, ScanCursor, Stripe};
 use restow_types::table::DeletionView;
 use restow_types::{ContainerId, ReadView, Result, TableSchema, TableVersion};
 
@@ -28,6 +28,23 @@ impl Client {
         let deletions = snapshot.get_earlier_deletion_view(&cut);
         Ok(TableView { snapshot, cut: Some(Arc::new(cut)), deletions, witness_slot: None })
     }
+}
+
+/// Iterates over the containers of `snapshot`, each with the number of its rows that are not among `deleted_rows`.
+pub fn count_live_rows(
+    snapshot: &TableSnapshot,
+    deleted_rows: &DeletedRows,
+) -> impl Iterator<Item = (ContainerId, u64)> {
+    snapshot.containers.iter().map(|entry| {
+        let id = entry.definition.id;
+        let offsets = entry.publication.get_next_offset();
+        (
+            id,
+            offsets
+                - deleted_rows
+                    .count_rows(id.get_first_row_id() as u64..id.get_first_row_id() as u64 + offsets),
+        )
+    })
 }
 
 impl From<Arc<TableSnapshot>> for TableView {

@@ -5,6 +5,7 @@
 
 mod attempt;
 mod backlog;
+mod change;
 mod seal_watch;
 mod spool;
 mod stream_queue;
@@ -32,6 +33,7 @@ use self::seal_watch::SealWatch;
 use self::spool::{Spool, SpooledBytes};
 pub(crate) use self::stream_queue::StreamQueues;
 use self::stream_queue::StreamTurn;
+use crate::change::{ChangeTurn, MergeKeys};
 use crate::{Client, TableSnapshot};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(1), Duration::from_millis(200));
@@ -50,7 +52,7 @@ pub struct Receipt {
     pub version: TableVersion,
     pub container: ContainerId,
     pub container_version: ContainerVersion,
-    /// The rows appended or rewritten.
+    /// The rows appended, changed or rewritten.
     pub row_count: u64,
     /// The bytes that this call uploaded, repeated uploads included.
     pub bytes_written: u64,
@@ -130,8 +132,11 @@ pub struct Upload {
     commit_id: CommitId,
     /// See [`CommitAppend::statement_digest`].
     pub(crate) statement_digest: Option<u128>,
-    /// A change sets it before its commit.
-    pub(crate) change: Option<ChangeCommit>,
+    /// A change sets both before its commit.
+    change: Option<ChangeCommit>,
+    change_turn: Option<ChangeTurn>,
+    /// Present for an append that merges, until its commit.
+    pub(crate) merge_keys: Option<Box<MergeKeys>>,
     purpose: UploadPurpose,
     description: String,
     phase: Phase,
@@ -230,6 +235,8 @@ impl Upload {
             commit_id,
             statement_digest: None,
             change: None,
+            change_turn: None,
+            merge_keys: None,
             purpose,
             description,
             phase: Phase::Writing,
@@ -356,6 +363,10 @@ impl Upload {
             _ if self.may_be_submitted && error.is_rejection(ErrorCode::TableDropped) => error
                 .with_context("the commit was submitted, and its id has ended with its table")
                 .with_kind(ErrorKind::OutcomeUnknown),
+            // It was found before the id was checked.
+            _ if self.may_be_submitted && error.code == Some(ErrorCode::DeletionsExpired) => {
+                error.with_kind(ErrorKind::OutcomeUnknown)
+            }
             // These follow from the committed state, which has no commit with this id and these contents.
             ErrorKind::Conflict | ErrorKind::InvalidInput => error,
             _ if self.may_be_submitted && has_timed_out => {

@@ -130,12 +130,16 @@ impl DeletedRows {
             .expect("pages are in order")
     }
 
-    /// Counts the deleted ids of the pages that overlap `row_ids`. That is exact for whole containers.
+    /// Counts the deleted ones of `row_ids`.
     pub fn count_rows(&self, row_ids: Range<u64>) -> u64 {
-        self.iter_pages(row_ids)
-            .flat_map(|(_, page)| &page.words)
-            .map(|word| u64::from(word.count_ones()))
-            .sum()
+        let count_page = |(number, page): (u64, &Page)| {
+            let page_ids = number * PAGE_ROWS..(number + 1) * PAGE_ROWS;
+            match row_ids.start.max(page_ids.start)..row_ids.end.min(page_ids.end) {
+                part if part == page_ids => page.words.iter().map(|word| u64::from(word.count_ones())).sum(),
+                part => self.list_rows(part).len(),
+            }
+        };
+        self.iter_pages(row_ids.clone()).map(count_page).sum()
     }
 
     #[inline]
@@ -244,6 +248,7 @@ mod tests {
             assert_eq!(rows.mark_live_range(range.start, row_ids.len()), live_rows);
             let deleted_count = row_ids.len() - live_rows.count_set_bits();
             assert_eq!(rows.list_rows(range.clone()).len(), deleted_count as u64);
+            assert_eq!(rows.count_rows(range.clone()), deleted_count as u64);
             assert!(rows.may_overlap(range) || deleted_count == 0);
             assert!(!rows.may_overlap(1 << 40..4 << 40));
         }

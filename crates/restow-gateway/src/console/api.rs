@@ -138,7 +138,7 @@ async fn describe_load(client: &Client, table: &str) -> Result<Value> {
     }))
 }
 
-/// Reads only the table's log, whatever the number of containers.
+/// Reads only the table's log and its deletions, whatever the number of containers.
 async fn describe_table(client: &Client, table: &str) -> Result<Value> {
     let snapshot = client.get_table_snapshot(table).await?;
     let columns = snapshot.schema.columns.iter().map(|column| {
@@ -151,10 +151,13 @@ async fn describe_table(client: &Client, table: &str) -> Result<Value> {
             "is_zoned": matches!(column.column_type.to_arrow(), DataType::Timestamp(_, Some(_))),
         })
     });
-    let containers = snapshot.containers.iter().map(|entry| {
+    let deleted_rows = client.load_deleted_rows(&snapshot.clone().into()).await?;
+    let row_counts =
+        Vec::from_iter(restow_client::count_live_rows(&snapshot, &deleted_rows).map(|(_, count)| count));
+    let containers = snapshot.containers.iter().zip(&row_counts).map(|(entry, row_count)| {
         json!({
             "id": entry.definition.id,
-            "row_count": entry.publication.statistics.row_count,
+            "row_count": row_count,
             "is_sealed": entry.publication.is_sealed,
             "replicas": Vec::from_iter(entry.replicas.iter().map(|node| client.get_pool().get_node_name(*node))),
         })
@@ -162,7 +165,7 @@ async fn describe_table(client: &Client, table: &str) -> Result<Value> {
     Ok(json!({
         "id": snapshot.id.to_string(),
         "version": snapshot.version,
-        "row_count": snapshot.get_row_count(),
+        "row_count": row_counts.iter().sum::<u64>(),
         "columns": Vec::from_iter(columns),
         "containers": Vec::from_iter(containers),
     }))

@@ -377,8 +377,11 @@ impl Session<'_> {
             changes.check_unchanged()?;
         }
         // The transaction's own commit has the key of deferred rows.
-        let commit =
-            if tag == "INSERT" { StatementCommit::new(None) } else { self.transaction.create_commit() };
+        let commit = match tag {
+            "INSERT" => StatementCommit::new(None),
+            _ if COUNTED_TAGS.contains(&tag) => changes.get_commit().copy_id(),
+            _ => self.transaction.create_commit(),
+        };
         let query = self.register_query(text, commit).await?;
         let client = self.transaction.attach_client(self.caller.get_writer());
         let options = self.create_options(&query, parameters);

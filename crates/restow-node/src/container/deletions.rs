@@ -8,7 +8,9 @@ use restow_format::{EncodedBlock, decode_deletion_block, list_last_row_ids};
 use restow_protocol::messages::change::ReadDeletions;
 use restow_state::container::{ContainerCommand, DeletionBlock};
 use restow_state::table::TableSnapshot;
-use restow_types::{BlockId, ContainerId, ContainerVersion, Error, ErrorKind, Result, RowIdSet, serialize};
+use restow_types::{
+    BlockId, ContainerId, ContainerVersion, Error, ErrorCode, ErrorKind, Result, RowIdSet, serialize,
+};
 
 use super::archives::{decode_archive, encode_archive};
 use super::leadership::{Leadership, get_call_deadline};
@@ -99,7 +101,7 @@ impl ContainerReplica {
             return Err(Error::conflict(format!(
                 "conflict: the table has no row with _row_id {row_id}, or it has expired since the statement read it; \
                  run the statement again"
-            )));
+            )).with_code(ErrorCode::DeletionsExpired));
         }
         Ok(DeletionBlock {
             id,

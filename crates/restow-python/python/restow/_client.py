@@ -54,12 +54,12 @@ class Client:
         id: str | None = None,
         timeout: float | None = None,
     ) -> QueryResult:
-        """Starts one statement. `INSERT`, `CREATE`, `ALTER` and `DROP` have committed when it returns.
+        """Starts one statement. One that changes anything has committed when it returns.
 
         `parameters` has the values of the placeholders `?`, or `$1`, `$2` and so on. `IN (?)` takes a list.
         `programs` maps function names to Python functions, to .wasm or .wat files, or to their contents as
         bytes. `no_pushdown` filters in this process, and `no_index` turns off all pruning. `timeout` includes
-        reading the rows. A retry of an `INSERT` or a `CREATE TABLE ... AS` with the same `id` adds no rows.
+        reading the rows. A retry with the same `id` changes no rows again.
         """
         check_unsigned("at_version", at_version)
         values = () if parameters is None else convert_parameters(parameters)
@@ -100,6 +100,7 @@ class Client:
         routing_key: str | None = None,
         source: str | None = None,
         offsets: tuple[int, int] | None = None,
+        merge_on: str | Sequence[str] | None = None,
         create: bool = False,
         container_rows: int | None = None,
         write_streams: int | None = None,
@@ -115,8 +116,10 @@ class Client:
 
         `offsets` is the range (start, end) of `source` that `data` holds, without the end. It commits with
         the rows, and raises `ConflictError` unless it starts at the end that `get_offsets` returns.
+
+        With `merge_on`, each row replaces the stored and the earlier rows with equal values in those columns.
         """
-        commit = create_append_commit(id, routing_key, source, offsets)
+        commit = create_append_commit(id, routing_key, source, offsets, merge_on)
         creation = (create, container_rows, write_streams)
         return self._append(table, data, id, routing_key or source, commit, creation, text_options, timeout)
 
@@ -384,8 +387,16 @@ def call_after_last(items: Iterator[object], callback: Callable[[], None]) -> It
 
 
 def create_append_commit(
-    id: str | None, routing_key: str | None, source: str | None, offsets: Sequence[int] | None
+    id: str | None,
+    routing_key: str | None,
+    source: str | None,
+    offsets: Sequence[int] | None,
+    merge_on: str | Sequence[str] | None,
 ) -> _native.Commit:
+    if merge_on is not None:
+        if (routing_key, source, offsets) != (None, None, None):
+            raise InvalidInputError("merge_on selects the stream; omit routing_key, source and offsets")
+        return _native.Commit.for_merge(id, [merge_on] if isinstance(merge_on, str) else list(merge_on))
     if source is None and offsets is None:
         return _native.Commit(id, routing_key)
     if source is None or offsets is None:

@@ -1,9 +1,11 @@
 //! Sort keys for a recluster: by columns, or along a Hilbert curve.
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use arrow::row::{RowConverter, Rows, SortField};
-use restow_types::{ColumnId, Result};
+use restow_format::DeletedRows;
+use restow_types::{ColumnId, ContainerId, Result};
 
 use super::RewriteOptions;
 use super::input::{InputRows, get_array, truncate_values};
@@ -35,9 +37,11 @@ pub(super) fn write_sorted_rows(
     sorter.finish()?.try_for_each(|rows| output.write_rows(rows?.get_columns()))
 }
 
-/// Returns every row of a container in the order of appending, with the columns of the table.
+/// Returns the rows of `container` that are not deleted, in the order of appending, with the columns of the table.
 pub fn read_rows_by_id(
     view: &ContainerView,
+    container: ContainerId,
+    deleted_rows: DeletedRows,
     options: &RewriteOptions,
 ) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send + use<>> {
     let blocks: Vec<_> = view.manifest.iter_data_blocks().map(|(block, _)| block.clone()).collect();
@@ -45,9 +49,15 @@ pub fn read_rows_by_id(
     let mut sorter = Sorter::new(&input.arrow_schema, options);
     push_by_columns(&input, &[], &mut sorter)?;
     let schema = view.schema.to_arrow();
-    Ok(sorter
-        .finish()?
-        .map(move |rows| Ok(RecordBatch::try_new(schema.clone(), rows?.get_columns()[1..].to_vec())?)))
+    Ok(sorter.finish()?.map(move |rows| {
+        let rows = rows?;
+        let (offsets, columns) =
+            rows.get_columns().split_first().expect("the first column has the row offsets");
+        let offsets = offsets.as_primitive::<Int64Type>().values();
+        let row_ids = Vec::from_iter(offsets.iter().map(|offset| container.get_first_row_id() + offset));
+        let is_live = BooleanArray::from(deleted_rows.mark_live_rows(&row_ids).into_buffer());
+        Ok(filter_record_batch(&RecordBatch::try_new(schema.clone(), columns.to_vec())?, &is_live)?)
+    }))
 }
 
 fn push_by_columns(input: &InputRows, columns: &[ColumnId], sorter: &mut Sorter) -> Result<()> {

@@ -300,7 +300,7 @@ impl Visitor for ShapeChecker {
                 SetExpr::Select(_) | SetExpr::Query(_) | SetExpr::Table(_) => {}
                 _ => {
                     return ControlFlow::Break(
-                        "a query cannot change rows; add rows with `restow append`".into(),
+                        "a query cannot change rows; move WITH into a subquery of the INSERT, DELETE, UPDATE or MERGE".into(),
                     );
                 }
             }

@@ -1,5 +1,6 @@
 mod aging;
 mod archives;
+mod changes;
 mod container;
 mod directory;
 mod early_seals;

@@ -27,20 +27,20 @@ const POSITION: LogPosition = LogPosition { term: TERM, index: 1 };
 
 /// An append of one row. Two with the same id are attempts of one.
 #[derive(Clone, Debug)]
-struct Request {
-    key: &'static str,
-    id: u32,
-    offsets: Option<Range<u64>>,
+pub(crate) struct Request {
+    pub key: &'static str,
+    pub id: u32,
+    pub offsets: Option<Range<u64>>,
 }
 
 impl Request {
-    fn get_commit_id(&self) -> CommitId {
+    pub fn get_commit_id(&self) -> CommitId {
         CommitId::for_append(self.key, &self.id.to_string())
     }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-enum Phase {
+pub(crate) enum Phase {
     Unsent,
     Checked { container: usize, version: ContainerVersion, source_end: Option<u64> },
     Committed { container: usize },
@@ -49,17 +49,17 @@ enum Phase {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct State {
-    table: TableState,
+pub(crate) struct State {
+    pub table: TableState,
     /// What a forced recovery of the table log returns to.
-    old_table: TableState,
-    containers: Vec<ContainerState>,
-    phases: Vec<Phase>,
+    pub old_table: TableState,
+    pub containers: Vec<ContainerState>,
+    pub phases: Vec<Phase>,
     event_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq)]
-enum Action {
+pub(crate) enum Action {
     /// The client's snapshot can be of any age.
     CheckId {
         request: usize,
@@ -75,18 +75,18 @@ enum Action {
 
 /// A rule that the model leaves out, to show that the check needs it.
 #[derive(Clone, Copy, PartialEq)]
-enum Rule {
+pub(crate) enum Rule {
     RejectPendingContainers,
     RouteBySource,
     CutAtRepeatedOffsets,
     OutdateChecksInRecovery,
 }
 
-struct StreamModel {
-    requests: Vec<Request>,
-    max_event_count: usize,
-    has_recoveries: bool,
-    omitted_rule: Option<Rule>,
+pub(crate) struct StreamModel {
+    pub requests: Vec<Request>,
+    pub max_event_count: usize,
+    pub has_recoveries: bool,
+    pub omitted_rule: Option<Rule>,
 }
 
 impl State {
@@ -120,7 +120,7 @@ impl State {
     }
 
     /// In the order of their row ids.
-    fn list_published_appends(&self) -> Vec<AppendRecord> {
+    pub fn list_published_appends(&self) -> Vec<AppendRecord> {
         let mut appends = Vec::new();
         for entry in &self.table.get_snapshot().containers {
             let records = self.containers[entry.definition.id.0 as usize].iter_append_records(None);

@@ -9,6 +9,8 @@ mod recorder;
 mod rows;
 mod summary;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 pub use check::{Verdict, Violation, ViolationKind, check_history};
@@ -99,6 +101,18 @@ pub enum Request {
         base_version: u64,
         partitions: Vec<u64>,
     },
+    /// Changes the table of accounts. Each retry has the same `id`.
+    Change {
+        id: u64,
+        change: RowChange,
+    },
+    /// Reads the rows of that table with `keys`.
+    ReadAccounts {
+        keys: Range<i64>,
+        at_version: Option<u64>,
+    },
+    /// Reorganizes or purges that table.
+    MaintainAccounts,
     /// Makes every replica check its blocks. `expects_corruption` follows a fault that flipped bytes.
     Verify {
         expects_corruption: bool,
@@ -135,6 +149,33 @@ pub enum RacingStatement {
     Rebuild {
         name: usize,
         value: u64,
+    },
+}
+
+/// The table has the columns `key` and `value`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RowChange {
+    /// A plain append of keys that no earlier or concurrent request has, with the value 0.
+    Append {
+        keys: Range<i64>,
+    },
+    Delete {
+        keys: Range<i64>,
+    },
+    /// An `UPDATE` that adds 1 to the values.
+    Increment {
+        keys: Range<i64>,
+    },
+    /// A `MERGE` that adds `value` to the rows that exist, and inserts it for the other keys.
+    Merge {
+        keys: Range<i64>,
+        value: i64,
+    },
+    /// An append that merges on `key`.
+    Replace {
+        keys: Range<i64>,
+        value: i64,
     },
 }
 
@@ -185,6 +226,16 @@ pub enum Reply {
     Selected {
         values: Vec<u64>,
     },
+    /// The versions of these two are those of the table of accounts.
+    Changed {
+        version: u64,
+        row_count: u64,
+    },
+    /// The keys and values, sorted.
+    AccountsRead {
+        version: u64,
+        rows: Vec<(i64, i64)>,
+    },
     PartitionsCommitted {
         version: u64,
     },
@@ -220,6 +271,7 @@ impl Reply {
             | Self::VersionRead { version }
             | Self::PartitionsCommitted { version }
             | Self::Verified { version, .. } => Some(*version),
+            Self::Changed { .. } | Self::AccountsRead { .. } => None,
             Self::Listed { .. } | Self::Selected { .. } | Self::PartitionsRejected { .. } | Self::Done => {
                 None
             }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use indicatif::ProgressBar;
 use restow_client::{
-    AppendOptions, Client, Receipt, StatementCommit, TableCreation, TableOptions, TableSnapshot, Upload,
+    AppendOptions, CHANGE_SOURCE, Client, Receipt, StatementCommit, TableCreation, TableOptions,
+    TableSnapshot, Upload,
 };
 use restow_input::InputFile;
 use restow_types::{ErrorKind, Result, TableSchema};
@@ -35,6 +36,9 @@ pub struct Arguments {
     /// Selects the write stream [default: each file's id]
     #[arg(long, value_name = "KEY")]
     routing_key: Option<String>,
+    /// Replace the rows whose values in these columns equal those of a new row
+    #[arg(long, value_name = "COLUMN,...", value_delimiter = ',', conflicts_with = "routing_key")]
+    merge_on: Vec<String>,
     /// Create the table from the first file's schema if it is missing
     #[arg(long)]
     create: bool,
@@ -98,7 +102,8 @@ async fn append_files(arguments: &Arc<Arguments>, report: &mut Report) -> Result
                 let file = appender.clone().upload_file(index, options, input).await?;
                 appender.commit_file(file, &mut early_uploads).await
             };
-            let routing_key = arguments.routing_key.clone();
+            let change_key = (!arguments.merge_on.is_empty()).then(|| CHANGE_SOURCE.to_owned());
+            let routing_key = change_key.or_else(|| arguments.routing_key.clone());
             let target = TableTarget {
                 client: &client,
                 name: &arguments.table,
@@ -210,7 +215,10 @@ impl FileAppender {
         }
         let batches = input
             .inspect(move |batch| progress.inc(batch.as_ref().map_or(0, |batch| batch.num_rows() as u64)));
-        let commit = StatementCommit::for_append(options, true);
+        let commit = match arguments.merge_on.is_empty() {
+            true => StatementCommit::for_append(options, true),
+            false => StatementCommit::for_merge(arguments.merge_on.clone(), Some(options.id))?,
+        };
         let upload = client.upload_parsed_rows(&arguments.table, &table, batches, &commit).await?;
         Ok(UploadedFile { index, upload, commit })
     }

@@ -6,7 +6,7 @@ mod layout;
 use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_client::{Client, ContainerEntry, ExportedContainer, TableSnapshot};
+use restow_client::{Client, ContainerEntry, ExportedContainer, TableSnapshot, count_live_rows};
 use restow_format::ContainerFile;
 use restow_node::container::read_container_state;
 use restow_types::{ContainerId, ContainerVersion, Error, Result};
@@ -42,6 +42,8 @@ struct ContainerSummary {
     id: ContainerId,
     version: ContainerVersion,
     row_count: u64,
+    /// The deleted rows that its blocks still hold.
+    deleted_row_count: u64,
     is_sealed: bool,
     replicas: Vec<String>,
     #[serde(flatten)]
@@ -62,12 +64,14 @@ async fn inspect_table(client: &Client, arguments: &Arguments) -> Result<()> {
     if snapshot.containers.iter().any(|entry| entry.needs_placement()) {
         snapshot = client.wait_for_placement(snapshot.id).await?;
     }
-    let entries = snapshot.containers.iter();
-    let containers = stream::iter(entries).map(|entry| describe_container(client, &snapshot, entry));
+    let deleted_rows = client.load_deleted_rows(&snapshot.clone().into()).await?;
+    let entries = snapshot.containers.iter().zip(count_live_rows(&snapshot, &deleted_rows));
+    let containers = stream::iter(entries)
+        .map(|(entry, (_, row_count))| describe_container(client, &snapshot, entry, row_count));
     let containers: Vec<_> = containers.buffered(CONCURRENT_CONTAINER_COUNT).try_collect().await?;
     let global_indexes = global_indexes::describe_indexes(client, &snapshot).await;
     let version = snapshot.version;
-    let row_count = snapshot.get_row_count();
+    let row_count: u64 = containers.iter().map(|container| container.row_count).sum();
     let columns = &snapshot.schema.columns;
     if arguments.json {
         let columns = columns
@@ -97,6 +101,7 @@ async fn describe_container(
     client: &Client,
     snapshot: &TableSnapshot,
     entry: &ContainerEntry,
+    row_count: u64,
 ) -> Result<ContainerSummary> {
     let id = entry.definition.id;
     let publication = &entry.publication;
@@ -104,7 +109,8 @@ async fn describe_container(
     Ok(ContainerSummary {
         id,
         version: publication.version,
-        row_count: publication.statistics.row_count,
+        row_count,
+        deleted_row_count: manifest.row_count.saturating_sub(row_count),
         is_sealed: publication.is_sealed,
         replicas: entry.replicas.iter().map(|node| client.get_pool().get_node_name(*node)).collect(),
         layout: Layout::new(&manifest, Some(&snapshot.schema)),
@@ -114,8 +120,10 @@ async fn describe_container(
 /// Describes an exported file, or a replica's last checkpoint, which can be behind the node's Raft log.
 fn inspect_file(path: &Path, arguments: &Arguments) -> Result<()> {
     let file = ContainerFile::open_read_only(path)?;
+    let mut deleted_row_count = 0;
     let (id, manifest, is_sealed, schema) = match ExportedContainer::read(&file)? {
-        Some(ExportedContainer { container, manifest, table_options, schema, .. }) => {
+        Some(ExportedContainer { container, manifest, table_options, schema, deleted_rows, .. }) => {
+            deleted_row_count = deleted_rows.len();
             let is_sealed = manifest.row_count >= table_options.get_min_container_rows();
             (container, manifest, is_sealed, Some(schema))
         }
@@ -135,9 +143,17 @@ fn inspect_file(path: &Path, arguments: &Arguments) -> Result<()> {
         }
     };
     let version = manifest.version;
-    let row_count = manifest.row_count;
+    let row_count = manifest.row_count.saturating_sub(deleted_row_count);
     let layout = Layout::new(&manifest, schema.as_deref());
-    let containers = [ContainerSummary { id, version, row_count, is_sealed, replicas: Vec::new(), layout }];
+    let containers = [ContainerSummary {
+        id,
+        version,
+        row_count,
+        deleted_row_count,
+        is_sealed,
+        replicas: Vec::new(),
+        layout,
+    }];
     if arguments.json {
         return print_json(&json!({ "version": version, "row_count": row_count, "containers": containers }));
     }

@@ -37,13 +37,13 @@ const TIMEOUT_REPORT_DELAY: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A SELECT, EXPLAIN [ANALYZE], CREATE TABLE, ALTER TABLE, DROP TABLE, SHOW TABLES or DESCRIBE statement
+    /// A SELECT, EXPLAIN [ANALYZE], INSERT, DELETE, UPDATE, MERGE, CREATE, ALTER, DROP, SHOW or DESCRIBE statement
     /// [default: a prompt on a terminal, and otherwise stdin]
     #[arg(allow_hyphen_values = true)]
     query: Option<String>,
     #[command(flatten)]
     client: ClientOptions,
-    /// Makes a retry of INSERT or CREATE TABLE ... AS safe [default: random]
+    /// Makes a retry of INSERT, DELETE, UPDATE, MERGE or CREATE TABLE ... AS safe [default: random]
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     id: Option<String>,
     /// The format of the result [default: by the extension of --output, or else table]

@@ -2,6 +2,7 @@
 
 mod backup;
 mod columns;
+mod deletions;
 mod retention;
 
 use restow_testkit::ProcessCluster;

@@ -99,7 +99,7 @@ async fn a_later_backup_or_export_is_rejected() {
     assert_failure(&output, 2, "format version 4, and this program reads up to version 3");
 
     let file = ContainerFile::create(&fixture.get_path("later.restow"), Default::default()).unwrap();
-    file.write_checkpoint("restow export 3\n".into()).unwrap();
+    file.write_checkpoint("restow export 4\n".into()).unwrap();
     let output = run_restow(&cluster, &["import", "t", &fixture.get_argument("later.restow")]).await;
-    assert_failure(&output, 2, "format version 3, and this program reads up to version 2");
+    assert_failure(&output, 2, "format version 4, and this program reads up to version 3");
 }

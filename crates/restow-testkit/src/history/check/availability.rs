@@ -18,7 +18,10 @@ pub(super) fn check_availability(entries: &[Entry], operations: &[Operation], ve
         let may_fail = operation.has_short_timeout
             || matches!(
                 operation.request,
-                Request::Verify { .. } | Request::Organize | Request::ChangePartitions
+                Request::Verify { .. }
+                    | Request::Organize
+                    | Request::ChangePartitions
+                    | Request::MaintainAccounts
             );
         if may_fail || !periods.iter().any(|it| it.start <= operation.start_us && operation.end_us < it.end) {
             continue;

@@ -5,6 +5,7 @@
 mod answers;
 mod availability;
 mod catalog;
+mod changes;
 mod commits;
 mod partitions;
 mod races;
@@ -39,6 +40,12 @@ pub enum ViolationKind {
     WrongCatalog,
     /// No serial order of concurrent statements on tables explains their replies.
     NoSerialOrder,
+    /// A key has two rows, as after two concurrent merges.
+    DuplicateKey,
+    /// A read has a row that was deleted.
+    ReturnedRow,
+    /// A row or a row count is not what the changes give in the order of their versions.
+    LostUpdate,
     /// An error kind that the request may not get.
     UnexpectedError,
     /// A request failed or timed out while at most one node had a fault.
@@ -107,6 +114,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     partitions::check_partition_changes(&operations, &mut verdict);
     catalog::check_listings(&operations, &mut verdict);
     races::check_races(&operations, &mut verdict);
+    changes::check_changes(&operations, &mut verdict);
     availability::check_availability(entries, &operations, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.time_us);
     verdict
@@ -118,6 +126,11 @@ fn check_error(operation: &Operation, operations: &[Operation], retention_us: u6
     let is_append = matches!(request, Request::Append { .. } | Request::ReuseId { .. });
     let is_reorganization = matches!(request, Request::Reorganize(_) | Request::Organize);
     let is_permitted = match error.kind {
+        ErrorKind::OutcomeUnknown | ErrorKind::Conflict
+            if matches!(request, Request::Change { .. } | Request::MaintainAccounts) =>
+        {
+            true
+        }
         ErrorKind::Unavailable | ErrorKind::Overloaded => true,
         ErrorKind::OutcomeUnknown => {
             is_append

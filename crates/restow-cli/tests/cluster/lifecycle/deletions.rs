@@ -1,0 +1,105 @@
+//! A deleted row does not return when containers expire or tables are replaced, and no deletion names a later row.
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use restow_client::{ErrorKind, ScanOptions, SqlOptions, TableOptions, TableView};
+use restow_format::{RowIdBitmap, encode_deletion_blocks};
+use restow_protocol::messages::container::{
+    AppendPurpose, OpenUpload, OpenUploadResponse, UploadPurpose, WriteBlock,
+};
+use restow_scan::{ScanOutput, ScanPlan};
+use restow_types::container::{CommitId, SourceRange};
+use restow_types::table::CHANGE_SOURCE;
+use restow_types::{BlockId, ColumnId, ContainerId, Error, GroupId};
+
+use super::run_sql;
+use crate::support::{start_cluster, wait_until};
+use crate::values::{TABLE, append_batches, create_table, get_schema};
+
+#[tokio::test]
+async fn a_holder_outlasts_the_rows_that_it_deletes_and_running_queries_keep_their_deletions() {
+    let cluster = start_cluster().await;
+    let client = cluster.create_client();
+    let options = TableOptions { write_streams: 2, container_rows: 20, ..TableOptions::default() };
+    client.create_table(TABLE, get_schema(), options).await.unwrap();
+    let idle_key = ["0", "1"][usize::from(options.create_stream_filter(CHANGE_SOURCE)(0))];
+    let append_options =
+        restow_client::AppendOptions { id: "idle".into(), routing_key: Some(idle_key.into()) };
+    client
+        .append_reader(TABLE, [Ok(crate::values::create_batch(0..10))].into_iter(), &append_options)
+        .await
+        .unwrap();
+    // It seals the holder, while the container of the deleted rows stays open.
+    let merge = "MERGE INTO events USING generate_series(5, 29) n ON value = n WHEN MATCHED THEN DELETE \
+                 WHEN NOT MATCHED THEN INSERT VALUES (n)";
+    assert_eq!(run_sql(&cluster, merge, &[]).await, "25");
+    let view = TableView::from(client.get_table_snapshot(TABLE).await.unwrap());
+    run_sql(&cluster, "ALTER TABLE events SET (retention = '1s')", &[]).await;
+    wait_until("both containers expire", async || {
+        let counts = "SELECT count(*), count(*) FILTER (WHERE value BETWEEN 5 AND 9) FROM events";
+        let counts = run_sql(&cluster, counts, &[]).await;
+        assert!(counts.ends_with(",0"), "deleted rows have returned: {counts}");
+        counts == "0,0"
+    })
+    .await;
+
+    let output = ScanOutput::Rows { projection: vec![ColumnId(1)], top_k: None };
+    let plan = ScanPlan { columns: get_schema().columns, filter: None, output, use_pruning: true };
+    let batches = client.scan(&view, plan, Vec::new(), ScanOptions::default()).unwrap();
+    let batches: Vec<_> = futures::TryStreamExt::try_collect(batches).await.unwrap();
+    let mut values =
+        Vec::from_iter(batches.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values()));
+    values.sort();
+    assert!(values.into_iter().copied().eq((0..5).chain(10..30)));
+}
+
+#[tokio::test]
+async fn a_deletion_changes_the_hash_that_a_replacement_compares() {
+    let cluster = start_cluster().await;
+    let client = cluster.create_client();
+    create_table(&client, 1000).await;
+    append_batches(&client, 0..10).await;
+    let mut hashes = std::collections::HashSet::new();
+    for value in 0..3 {
+        assert!(hashes.insert(client.get_table_snapshot(TABLE).await.unwrap().compute_contents_hash()));
+        client
+            .sql(&format!("DELETE FROM events WHERE value = {value}"), &SqlOptions::default())
+            .await
+            .unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_block_needs_a_change_and_names_only_published_rows() {
+    let cluster = start_cluster().await;
+    let client = cluster.create_client();
+    create_table(&client, 1000).await;
+    append_batches(&client, 0..10).await;
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let key = snapshot.get_container_key(ContainerId(0));
+    let write_deletion = async |source, row_id| {
+        let purpose =
+            UploadPurpose::Append(AppendPurpose { column_count: 1, source, ..AppendPurpose::default() });
+        let commit_id = CommitId::for_append(CHANGE_SOURCE, "id");
+        let request =
+            OpenUpload { key, request_id: rand::random(), commit_id, purpose, description: String::new() };
+        let pool = client.get_pool();
+        let replicas = &snapshot.containers[0].replicas;
+        let call = pool.call_leader(GroupId::Container(key), replicas, &request, client.get_call_deadline());
+        let (OpenUploadResponse::Opened(upload), leader) = call.await.unwrap() else {
+            panic!("the upload is not open")
+        };
+        let block = BlockId { upload, index: 0 };
+        let request = WriteBlock { key, block, preceding_row_count: 0, covered_blocks: Vec::new() };
+        let bytes = encode_deletion_blocks(RowIdBitmap::from_iter([row_id])).unwrap().remove(0).bytes;
+        pool.call_with_payload(leader, &request, bytes)
+            .await
+            .map(drop)
+            .map_err(|error| Error::from(error).kind)
+    };
+    let change = || Some(SourceRange::for_change(0));
+    assert_eq!(write_deletion(change(), 9).await, Ok(()));
+    assert_eq!(write_deletion(change(), 10).await, Err(ErrorKind::Conflict));
+    assert_eq!(write_deletion(change(), 1 << 40).await, Err(ErrorKind::Conflict));
+    assert_eq!(write_deletion(None, 9).await, Err(ErrorKind::InvalidInput));
+}
