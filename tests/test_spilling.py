@@ -26,9 +26,11 @@ def events(cluster):
     return rows
 
 
-@pytest.fixture(autouse=True)
-def keep_queries_in_the_gateway(cluster, monkeypatch):
-    monkeypatch.setenv("RESTOW_EXCHANGES", "never")
+@pytest.fixture(autouse=True, params=["auto", "never"])
+def exchange_policy(request, cluster, monkeypatch):
+    """With `never` the gateway runs every operator, as it does after a failed exchange."""
+    monkeypatch.setenv("RESTOW_EXCHANGES", request.param)
+    return request.param
 
 
 def start_limited_gateway(cluster, query_limit):
@@ -54,11 +56,15 @@ def count_open_files(gateway, directory):
     return file_count
 
 
-def test_a_pushed_down_grouping_stops_at_the_spill_limit(cluster, numbers):
-    query = "SELECT count(*), max(n) FROM (SELECT lpad(n::TEXT, {}, 'x'), max(n) n FROM numbers GROUP BY 1)"
+def test_a_pushed_down_grouping_stops_at_the_spill_limit(cluster, numbers, exchange_policy):
+    groups = "SELECT lpad(n::TEXT, {}, 'x'), max(n) n FROM numbers GROUP BY 1"
+    query = f"SELECT count(*), max(n) FROM ({groups})"
     with start_limited_gateway(cluster, "16MiB") as gateway:
         token = get_root_token(cluster)
-        error = str(run_query(gateway, token, query.format(160)))
+        if exchange_policy == "auto":
+            # The nodes reduce these groups, so only a query that returns them makes the gateway hold them.
+            assert run_query(gateway, token, query.format(160)) == 1
+        error = str(run_query(gateway, token, (groups if exchange_policy == "auto" else query).format(160)))
         assert "cannot spill the groups" in error and f"limit of {128 << 20} bytes" in error
         assert run_query(gateway, token, query.format(10)) == 1
 
@@ -97,6 +103,18 @@ def test_a_window_with_an_outer_sort_spills(cluster, events):
     expected = np.empty(ROW_COUNT, np.int64)
     expected[order] = events["a"].to_numpy()[order].cumsum()
     assert read_rows(cluster, "128MiB", query)["total"].cast(pa.int64()).equals(pa.chunked_array([expected]))
+
+
+def test_a_partition_that_is_too_large_to_hold_follows_small_ones(cluster, numbers):
+    query = (
+        "SELECT sum(previous * (n % 7)), sum(position) FROM (SELECT n, lag(n) OVER w AS previous,"
+        " row_number() OVER w AS position FROM numbers"
+        " WINDOW w AS (PARTITION BY least(n - n % 10, 50000) ORDER BY n))"
+    )
+    rows = np.arange(1_000_000)
+    positions = np.where(rows < 50_000, rows % 10, rows - 50_000)
+    expected = [((rows - 1) * (rows % 7))[positions > 0].sum(), (positions + 1).sum()]
+    assert [column[0].as_py() for column in read_rows(cluster, "32MiB", query).columns] == expected
 
 
 @pytest.mark.xfail(strict=True, reason="a function reserves too much memory beside a top-k of its results")
@@ -152,16 +170,13 @@ def test_a_top_k_of_a_join_does_not_spill_its_input(cluster, numbers):
 
 
 @pytest.mark.parametrize(
-    "source",
-    [
-        "spilled_events r LEFT JOIN spilled_events l",
-        pytest.param(
-            "spilled_events l RIGHT JOIN spilled_events r",
-            marks=pytest.mark.xfail(strict=True, raises=Error, reason="no limit enters a right join"),
-        ),
-    ],
+    "source", ["spilled_events r LEFT JOIN spilled_events l", "spilled_events l RIGHT JOIN spilled_events r"]
 )
-def test_a_top_k_limits_the_outer_input_of_a_join(cluster, events, source):
+def test_a_top_k_limits_the_outer_input_of_a_join(request, cluster, events, exchange_policy, source):
+    if exchange_policy == "never" and "RIGHT" in source:
+        request.applymarker(
+            pytest.mark.xfail(strict=True, raises=Error, reason="no limit enters a right join")
+        )
     query = f"SELECT r.*, l.a AS x, l.b AS y, l.c AS z FROM {source} ON l.id = r.id ORDER BY r.id LIMIT 10"
     assert read_rows(cluster, "16MiB", query)["id"].to_pylist() == list(range(10))
 

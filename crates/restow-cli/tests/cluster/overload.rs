@@ -8,7 +8,9 @@ use arrow::datatypes::Int64Type;
 use bytes::Bytes;
 use futures::future::select_all;
 use futures::{FutureExt, TryStreamExt};
-use restow_client::{Client, ClusterFile, ErrorKind, Result, ScanOptions, ScanSummary, SqlOptions};
+use restow_client::{
+    AppendOptions, Client, ClusterFile, ErrorKind, Result, ScanOptions, ScanSummary, SqlOptions, TableOptions,
+};
 use restow_protocol::messages::query::{ManifestReference, ScanPage, ScanTask};
 use restow_protocol::page_payload::decode_batches;
 use restow_sandbox::{Program, convert_to_binary};
@@ -18,7 +20,7 @@ use restow_types::{ColumnId, DiskFault};
 use tokio::task::JoinSet;
 
 use crate::support::{assert_failure, run_restow, send_http_request, start_cluster_with, wait_until};
-use crate::values::{TABLE, append_batches, append_values, create_table, get_schema};
+use crate::values::{TABLE, append_batches, append_values, create_batch, create_table, get_schema};
 
 const MEMORY_LIMIT_BYTES: u64 = 256 << 20;
 
@@ -91,7 +93,11 @@ async fn scan_even_values_with(
 }
 
 async fn create_first_page_request(client: &Client) -> ScanPage {
-    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    create_page_request(client, TABLE).await
+}
+
+async fn create_page_request(client: &Client, table: &str) -> ScanPage {
+    let snapshot = client.get_table_snapshot(table).await.unwrap();
     let entry = &snapshot.containers[0];
     let version = entry.publication.version;
     let hash = Some(entry.publication.manifest_hash);
@@ -138,8 +144,17 @@ async fn assert_memory_is_within_the_limit(client: &Client) {
 async fn filters_whose_clients_stop_reading_hold_bounded_memory_while_appends_continue() {
     const ROW_COUNT: i64 = 1_000_000;
     let (cluster, client) = start_with_rows(1, ROW_COUNT).await;
-    let request = create_first_page_request(&client).await;
+    // A page of consecutive values would be packed to a seventh of its size.
+    let random_values =
+        create_batch((0..ROW_COUNT).map(|value| value.wrapping_mul(0x1e37_79b9_7f4a_7c15) ^ value >> 3));
+    client.create_table("random_values", get_schema(), TableOptions::default()).await.unwrap();
+    let options = AppendOptions { id: "random_values".into(), routing_key: None };
+    client.append_reader("random_values", std::iter::once(Ok(random_values)), &options).await.unwrap();
+    let request = create_page_request(&client, "random_values").await;
     let node = cluster.get_nodes()[0].id;
+    let (response, payload) =
+        client.get_pool().call_with_payload(node, &request, Bytes::new()).await.unwrap();
+    assert!(payload.len() as u64 >= response.statistics.rows_matched.max(1) * 8);
     let cluster_file = ClusterFile::read(&cluster.get_cluster_file()).unwrap();
     // Nothing reads the sockets of a single-threaded runtime once `block_on` has returned.
     let stop_clients = move || {
