@@ -161,6 +161,11 @@ impl CompiledScan {
         matches!(self.output.kind, OutputKind::Rows)
     }
 
+    /// Returns whether reading the newest containers first is cheaper.
+    pub fn prefers_later_rows(&self) -> bool {
+        matches!(&self.output.kind, OutputKind::Aggregates(it) if it.prefers_later_rows())
+    }
+
     pub fn is_filter_infallible(&self) -> bool {
         self.residual.iter().all(|conjunct| conjunct.stage == Stage::Infallible)
     }

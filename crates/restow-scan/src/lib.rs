@@ -36,7 +36,7 @@ mod zone;
 mod zone_pruning;
 
 pub use aggregate::{
-    Accumulator, PartialGroups, PartitionMerger, StreamSchema, aggregate_frames, sort_by_bucket,
+    Accumulator, GroupTable, PartialGroups, PartitionMerger, StreamSchema, aggregate_frames, sort_by_bucket,
 };
 pub use cache::ScanCache;
 pub use compiled::CompiledScan;

@@ -237,7 +237,7 @@ pub(crate) fn filter_keys<T: Copy>(
         }
         let is_list = ranges.len() <= values.len() && ranges.iter().all(|range| range.start() == range.end());
         if !is_list {
-            return Bitmask::from_values(values, |value| contains_key(ranges, get_key(value)));
+            return search_ranges(values, get_key, ranges);
         }
         let filter = MemberFilter::new(ranges.iter().map(|range| *range.start() as u64));
         let mut mask = Bitmask::from_values(values, |value| filter.may_contain(get_key(value) as u64));
@@ -251,6 +251,42 @@ pub(crate) fn filter_keys<T: Copy>(
         set_matching_bits(&mut mask.words, values, move |value| {
             get_key(value).wrapping_sub(start) as u64 <= span
         });
+    }
+    mask
+}
+
+/// Runs the binary searches of many values in lockstep, so that their loads overlap and no branch depends on one.
+fn search_ranges<T: Copy>(
+    values: &[T],
+    get_key: impl Fn(T) -> i64 + Copy,
+    ranges: &[RangeInclusive<i64>],
+) -> Bitmask {
+    let mut mask = Bitmask::new_unset(values.len());
+    for (word, values) in mask.words.iter_mut().zip(values.chunks(64)) {
+        let mut keys = [get_key(values[0]); 64];
+        keys.iter_mut().zip(values).for_each(|(key, value)| *key = get_key(*value));
+        let (min, max) =
+            keys.iter().fold((i64::MAX, i64::MIN), |(min, max), key| (min.min(*key), max.max(*key)));
+        let ranges = &ranges[ranges.partition_point(|range| *range.end() < min)..];
+        let ranges = &ranges[..ranges.partition_point(|range| *range.start() <= max)];
+        if ranges.is_empty() {
+            continue;
+        }
+        // For each key, the last range that starts at or below it, or else the first.
+        let mut positions = [0; 64];
+        let mut length = ranges.len();
+        while length > 1 {
+            let half = length / 2;
+            for (position, key) in positions.iter_mut().zip(&keys) {
+                let middle = *position + half;
+                *position = std::hint::select_unpredictable(ranges[middle].start() <= key, middle, *position);
+            }
+            length -= half;
+        }
+        for (bit, (position, key)) in positions.iter().zip(&keys).take(values.len()).enumerate() {
+            let range = &ranges[*position];
+            *word |= u64::from((range.start() <= key) & (key <= range.end())) << bit;
+        }
     }
     mask
 }
@@ -283,6 +319,18 @@ fn tabulate_ranges<T: Copy>(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn searches_in_lockstep_equal_single_ones() {
+        let values = Vec::from_iter((0..1000).map(|row: i64| row * row % (7 + row) * 3 - 40));
+        for range_count in [0, 1, 2, 3, 50, 700] {
+            let ranges = Vec::from_iter((0..range_count).map(|index| index * 4..=index * 4 + index % 3));
+            let mask = search_ranges(&values, |value| value, &ranges);
+            assert!(
+                values.iter().enumerate().all(|(row, key)| mask.get_bit(row) == contains_key(&ranges, *key))
+            );
+        }
+    }
 
     #[test]
     fn both_flag_packers_invert_bit_expansion() {

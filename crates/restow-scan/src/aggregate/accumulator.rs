@@ -9,8 +9,8 @@ use arrow::datatypes::Int64Type;
 use restow_format::{build_array, find_min_max};
 use restow_types::{ColumnType, Error, Result};
 
+use super::extreme_bytes::ExtremeBytes;
 use super::few_groups::{count_values, find_extreme_keys};
-use super::interner::build_byte_array;
 use super::keys::{
     build_array_from_keys, get_bytes_accessor, has_variable_width, visit_keys, visit_valid_rows, visit_values,
 };
@@ -38,10 +38,7 @@ enum States {
     Moments(Vec<GroupMoments>),
     /// The greatest key, or [`NO_KEY`]. For `min`, the bits of each key are inverted, which reverses their order.
     ExtremeKeys(Vec<i128>),
-    ExtremeBytes {
-        values: Vec<Option<Vec<u8>>>,
-        byte_count: usize,
-    },
+    ExtremeBytes(ExtremeBytes),
 }
 
 impl Accumulator {
@@ -59,7 +56,7 @@ impl Accumulator {
                 (ColumnType::Float64, States::Moments(Vec::new()))
             }
             AggregateFunction::Min | AggregateFunction::Max if has_variable_width(input_type) => {
-                (input_type.clone(), States::ExtremeBytes { values: Vec::new(), byte_count: 0 })
+                (input_type.clone(), States::ExtremeBytes(ExtremeBytes::default()))
             }
             AggregateFunction::Min | AggregateFunction::Max => {
                 (input_type.clone(), States::ExtremeKeys(Vec::new()))
@@ -147,17 +144,9 @@ impl Accumulator {
                     None => visit_keys(values, |row, key| add_key(indices[row], key))?,
                 }
             }
-            (States::ExtremeBytes { values: extremes, byte_count }, _) => {
+            (States::ExtremeBytes(extremes), _) => {
                 let get_bytes = get_bytes_accessor(values);
-                visit_valid_rows(values, |row| {
-                    let bytes = get_bytes(row);
-                    let extreme = &mut extremes[get_group(row)];
-                    if extreme.as_deref().is_none_or(|extreme| bytes.cmp(extreme) == better) {
-                        let extreme = extreme.get_or_insert_default();
-                        *byte_count = *byte_count + bytes.len() - extreme.len();
-                        bytes.clone_into(extreme);
-                    }
-                });
+                visit_valid_rows(values, |row| extremes.add_value(get_group(row), get_bytes(row), better));
             }
         }
         Ok(())
@@ -180,7 +169,7 @@ impl Accumulator {
             States::IntegerSums(sums) => merge_states(sums, states, group_indices)?,
             States::FloatSums(sums) => merge_states(sums, states, group_indices)?,
             States::Moments(moments) => merge_states(moments, states, group_indices)?,
-            States::ExtremeKeys(_) | States::ExtremeBytes { .. } => {
+            States::ExtremeKeys(_) | States::ExtremeBytes(_) => {
                 self.update(states, group_indices, group_count)?
             }
         }
@@ -202,17 +191,7 @@ impl Accumulator {
                     removed.as_slice().iter().map(|key| (*key != NO_KEY).then_some(key ^ inversion));
                 build_array_from_keys(&self.result_type, removed)
             }
-            States::ExtremeBytes { values, byte_count } => {
-                let nulls = values[..group_count].iter().map(Option::is_some).collect();
-                let mut offsets = vec![0];
-                let mut bytes = Vec::new();
-                for value in values.drain(..group_count) {
-                    bytes.extend_from_slice(&value.unwrap_or_default());
-                    offsets.push(bytes.len());
-                }
-                *byte_count -= bytes.len();
-                build_byte_array(&self.result_type, &offsets, bytes, Some(nulls))
-            }
+            States::ExtremeBytes(extremes) => extremes.take_values(group_count, &self.result_type),
         }
     }
 
@@ -271,7 +250,7 @@ impl Accumulator {
             States::FloatSums(sums) => size_of_val(&sums[..]),
             States::Moments(moments) => size_of_val(&moments[..]),
             States::ExtremeKeys(keys) => size_of_val(&keys[..]),
-            States::ExtremeBytes { values, byte_count } => size_of_val(&values[..]) + byte_count,
+            States::ExtremeBytes(extremes) => extremes.get_memory_size(),
         }
     }
 
@@ -285,7 +264,7 @@ impl Accumulator {
             States::FloatSums(sums) => extend_states(sums, group_count),
             States::Moments(moments) => extend_states(moments, group_count),
             States::ExtremeKeys(keys) => keys.resize(keys.len().max(group_count), NO_KEY),
-            States::ExtremeBytes { values, .. } => extend_states(values, group_count),
+            States::ExtremeBytes(extremes) => extremes.reserve_groups(group_count),
         }
     }
 }

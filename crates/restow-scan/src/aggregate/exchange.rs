@@ -4,6 +4,7 @@
 //! Each `count(DISTINCT x)` has a stream of the pairs of a group and a value, so that even one group is divided.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -29,6 +30,8 @@ pub struct PartialGroups {
     streams: Vec<StreamSchema>,
     limit: Option<GroupLimit>,
     result_schema: SchemaRef,
+    /// For each stream, the groups of the latest merger. The next one reserves as many, which spares it growing in steps.
+    latest_group_counts: Vec<AtomicUsize>,
 }
 
 /// Merges the rows of some partitions of every stream.
@@ -57,6 +60,7 @@ impl PartialGroups {
         let streams = [create_stream_schema(&groups.key_types, &state_types)].into_iter().chain(pair_streams);
         Ok(Some(Self {
             streams: streams.collect(),
+            latest_group_counts: (0..=distinct_pairs.len()).map(|_| AtomicUsize::new(0)).collect(),
             groups,
             distinct_pairs,
             limit: aggregation.limit.clone(),
@@ -83,10 +87,11 @@ impl PartialGroups {
 
     pub fn create_merger(&self) -> Result<PartitionMerger<'_>> {
         let schemas = [&self.groups].into_iter().chain(self.distinct_pairs.iter().map(|(_, pairs)| pairs));
-        Ok(PartitionMerger {
-            plan: self,
-            tables: schemas.map(GroupSchema::create_table).collect::<Result<_>>()?,
-        })
+        let create_table = |(schema, group_count): (&GroupSchema, &AtomicUsize)| {
+            schema.create_reserved_table(group_count.load(Ordering::Relaxed))
+        };
+        let tables = schemas.zip(&self.latest_group_counts).map(create_table).collect::<Result<_>>()?;
+        Ok(PartitionMerger { plan: self, tables })
     }
 
     pub fn has_limit(&self) -> bool {
@@ -116,6 +121,9 @@ impl PartitionMerger<'_> {
     }
 
     fn count_pairs(mut self) -> Result<MergeTable> {
+        for (table, group_count) in self.tables.iter().zip(&self.plan.latest_group_counts) {
+            group_count.store(table.groups.get_group_count(), Ordering::Relaxed);
+        }
         let mut groups = self.tables.remove(0);
         for (pairs, (index, _)) in self.tables.into_iter().zip(&self.plan.distinct_pairs) {
             groups.merge_states(&self.plan.groups.count_pairs(pairs, *index)?)?;

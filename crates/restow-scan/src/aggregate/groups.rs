@@ -3,11 +3,13 @@
 //! The keys of a row are packed into a few 64-bit words, in which a string is the index of its interned value.
 //! One hash lookup of those words then finds the group, whatever the number of keys.
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
-use arrow::compute::take;
+use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{filter, take};
 use restow_format::DictionaryChunk;
 use restow_types::{ColumnType, Error, Result};
 
+use super::dense_index::{DenseIndex, NO_GROUP};
 use super::few_groups::visit_null_rows;
 use super::group_cache::GroupCache;
 use super::hash_index::{Entries, HashIndex, KeyHasher, SLOT_HASHER};
@@ -21,7 +23,7 @@ const SAMPLED_ROW_COUNT: usize = 64;
 /// Creating the cache costs about as much as it saves on this many rows.
 const MIN_CACHED_ROW_COUNT: usize = 256;
 
-pub(crate) struct GroupTable {
+pub struct GroupTable {
     keys: Vec<Key>,
     /// The number of words of a row.
     width: usize,
@@ -31,6 +33,8 @@ pub(crate) struct GroupTable {
     cache: Option<GroupCache>,
     /// The rows to add before `cache` is created. `None` if that has happened, or if rows have several words.
     rows_until_cache: Option<usize>,
+    /// For a single integer key, until its values prove far apart.
+    dense_index: Option<DenseIndex>,
 }
 
 struct Key {
@@ -150,6 +154,11 @@ impl GroupTable {
             words: Vec::new(),
             cache: None,
             rows_until_cache,
+            dense_index: if let [key_type] = key_types {
+                DenseIndex::for_type(&key_type.to_arrow())
+            } else {
+                None
+            },
         }
     }
 
@@ -225,8 +234,40 @@ impl GroupTable {
             [Key { values: KeyValues::Variable(interner), .. }] => {
                 return Ok(Some(std::mem::take(&mut interner.row_indices)));
             }
+            [Key { values: KeyValues::Fixed { pending: Some(array), .. }, .. }]
+                if self.dense_index.is_some() =>
+            {
+                let array = array.clone();
+                return self.assign_dense_groups(array).map(Some);
+            }
             _ => {}
         }
+        self.assign_hashed_groups(row_count).map(Some)
+    }
+
+    /// Hashes only the rows that the dense index lacks.
+    fn assign_dense_groups(&mut self, mut array: ArrayRef) -> Result<Vec<usize>> {
+        let known_index = self.dense_index.as_ref().filter(|index| index.get_group_count() > 0);
+        let known_groups = known_index.map(|index| index.find_groups(&array));
+        if let Some(groups) = &known_groups {
+            let is_new = BooleanBuffer::collect_bool(groups.len(), |row| groups[row] == NO_GROUP);
+            if is_new.count_set_bits() == 0 {
+                return Ok(groups.iter().map(|group| *group as usize).collect());
+            }
+            array = filter(&array, &BooleanArray::new(is_new, None))?;
+        }
+        self.add_key_values(0, &array);
+        let new_groups = self.assign_hashed_groups(array.len())?;
+        let group_count = self.get_group_count();
+        self.dense_index.take_if(|index| !index.add_groups(&array, &new_groups, group_count));
+        let Some(groups) = known_groups else { return Ok(new_groups) };
+        let mut new_groups = new_groups.into_iter();
+        let fill_group =
+            |group| if group == NO_GROUP { new_groups.next().unwrap_or(0) } else { group as usize };
+        Ok(groups.into_iter().map(fill_group).collect())
+    }
+
+    fn assign_hashed_groups(&mut self, row_count: usize) -> Result<Vec<usize>> {
         let mut rows = vec![0; row_count * self.width];
         for Key { field, values, .. } in &mut self.keys {
             match values {
@@ -240,12 +281,12 @@ impl GroupTable {
                 }
             }
         }
-        Ok(Some(match self.width {
+        Ok(match self.width {
             1 => self.intern_words(rows),
             2 => self.intern_rows::<2>(rows),
             3 => self.intern_rows::<3>(rows),
             _ => self.intern_rows::<0>(rows),
-        }))
+        })
     }
 
     fn intern_words(&mut self, rows: Vec<u64>) -> Vec<usize> {
@@ -294,6 +335,11 @@ impl GroupTable {
     pub fn find_groups(&self, keys: &[ArrayRef]) -> Result<Vec<u32>> {
         if let [Key { values: KeyValues::Variable(interner), .. }] = &self.keys[..] {
             return Ok(interner.find_values(&keys[0]).into_iter().map(|index| index as u32).collect());
+        }
+        if let Some(index) =
+            self.dense_index.as_ref().filter(|it| it.get_group_count() == self.get_group_count())
+        {
+            return Ok(index.find_groups(&keys[0]));
         }
         let width = self.width;
         let mut rows = vec![0; keys[0].len() * width];

@@ -49,7 +49,7 @@ pub(super) struct GroupSchema {
 }
 
 pub(super) struct MergeTable {
-    groups: GroupTable,
+    pub groups: GroupTable,
     pub accumulators: Vec<Accumulator>,
 }
 
@@ -151,6 +151,12 @@ impl GroupSchema {
         })
     }
 
+    pub fn create_reserved_table(&self, group_count: usize) -> Result<MergeTable> {
+        let mut table = self.create_table()?;
+        table.groups.reserve_groups(group_count.min(MAX_RESERVED_GROUP_COUNT));
+        Ok(table)
+    }
+
     pub fn expand_page(&self, page: Columns) -> Result<Columns> {
         match (page.split_last(), self.key_types.last()) {
             (Some((lists, keys)), Some(value_type)) if self.has_lists => {
@@ -193,9 +199,7 @@ impl GroupSchema {
     }
 
     fn merge_pieces(&self, pieces: Vec<Columns>) -> Result<MergeTable> {
-        let mut table = self.create_table()?;
-        let row_count: usize = pieces.iter().map(|columns| columns[0].len()).sum();
-        table.groups.reserve_groups(row_count.min(MAX_RESERVED_GROUP_COUNT));
+        let mut table = self.create_reserved_table(pieces.iter().map(|columns| columns[0].len()).sum())?;
         pieces.into_iter().try_for_each(|columns| table.merge_states(&columns))?;
         Ok(table)
     }

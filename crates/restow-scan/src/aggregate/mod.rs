@@ -1,9 +1,11 @@
 //! Exact aggregates, with and without groups.
 
 mod accumulator;
+mod dense_index;
 mod dense_set;
 mod distinct;
 mod exchange;
+mod extreme_bytes;
 mod few_groups;
 mod first_rows;
 mod float_split;
@@ -28,9 +30,9 @@ use arrow::array::{ArrayRef, Int64Array, NullArray};
 use distinct::DistinctValues;
 pub use distinct::sort_by_bucket;
 pub use exchange::{PartialGroups, PartitionMerger, StreamSchema};
-use first_rows::FirstRowFilter;
+use first_rows::{DeferredRows, FirstRowFilter};
 pub use frames::aggregate_frames;
-pub(crate) use groups::GroupTable;
+pub use groups::GroupTable;
 use keys::has_variable_width;
 use memoized_key::{MemoizedKey, find_memoized_slot};
 pub(crate) use merge::{AggregateMerger, MAX_BUFFERED_BYTES};
@@ -143,6 +145,13 @@ impl Aggregation {
         self.keys.is_empty() && self.aggregates.iter().all(is_given)
     }
 
+    /// Returns whether an aggregate takes the row with the greatest value of a column, which is usually a recent row.
+    pub fn prefers_later_rows(&self) -> bool {
+        let create_filter =
+            |(function, argument): &(_, Option<Node>)| FirstRowFilter::new(*function, argument.as_ref()?);
+        self.aggregates.iter().filter_map(create_filter).any(|filter| filter.is_descending())
+    }
+
     pub fn list_key_types(&self) -> Vec<ColumnType> {
         self.keys.iter().map(|key| key.column_type.clone()).collect()
     }
@@ -219,6 +228,8 @@ pub(crate) struct Aggregator {
     states: Vec<PartialState>,
     /// Rows are aggregated in batches, which amortizes the cost per call and per group.
     pending_rows: RowBuilder,
+    /// The states that have a [`FirstRowFilter`] lack these rows.
+    deferred_rows: DeferredRows,
     /// That of the plan, unless the page may be larger than that allows.
     page_work_limit: u64,
 }
@@ -246,7 +257,14 @@ impl Aggregator {
             .map(create_state)
             .collect::<Result<_>>()?;
         let memoized_keys = aggregation.keys.iter().map(|key| MemoizedKey::new(key, columns)).collect();
-        Ok(Self { groups, memoized_keys, states, pending_rows, page_work_limit: aggregation.work_limit })
+        Ok(Self {
+            groups,
+            memoized_keys,
+            states,
+            pending_rows,
+            deferred_rows: DeferredRows::default(),
+            page_work_limit: aggregation.work_limit,
+        })
     }
 
     pub fn get_group_count(&self) -> usize {
@@ -350,8 +368,12 @@ impl Aggregator {
             }
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }
+        let earlier_group_count = self.groups.get_group_count();
         let group_indices = self.groups.assign_groups(rows.row_count)?;
         let group_count = self.groups.get_group_count();
+        let is_deferred =
+            self.states.iter().any(|state| matches!(state, PartialState::Accumulator(_, Some(_))))
+                && DeferredRows::is_worthwhile(rows.row_count, earlier_group_count, group_count);
         let mut byte_count = self.groups.get_memory_size();
         for (state, (_, argument)) in self.states.iter_mut().zip(&aggregation.aggregates) {
             let evaluate_argument = || match argument {
@@ -363,9 +385,18 @@ impl Aggregator {
                 PartialState::Accumulator(accumulator, Some(filter)) if let Some(argument) = argument => {
                     let indices = group_indices.as_deref();
                     let work_limit = aggregation.work_limit;
-                    let (values, indices) =
-                        filter.evaluate_candidates(argument, &rows, indices, group_count, work_limit)?;
-                    accumulator.update(&values, Some(&indices), group_count)?
+                    if is_deferred {
+                        filter.update_least_keys(argument, &rows, indices, group_count, work_limit)?;
+                    } else {
+                        filter.add_candidates(
+                            argument,
+                            &rows,
+                            indices,
+                            group_count,
+                            work_limit,
+                            accumulator,
+                        )?;
+                    }
                 }
                 PartialState::Accumulator(accumulator, _) => {
                     accumulator.update(&evaluate_argument()?, group_indices.as_deref(), group_count)?
@@ -379,12 +410,45 @@ impl Aggregator {
             byte_count += state.get_memory_size();
             check_page_size(byte_count, self.page_work_limit)?;
         }
+        if let Some(indices) = group_indices.filter(|_| is_deferred) {
+            self.deferred_rows.add_batch(rows, indices);
+        }
+        if self.deferred_rows.is_full(group_count) {
+            self.aggregate_deferred_rows(aggregation)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn aggregate_deferred_rows(&mut self, aggregation: &Aggregation) -> Result<()> {
+        let batches = std::mem::take(&mut self.deferred_rows).batches;
+        let group_count = self.groups.get_group_count();
+        let mut byte_count = 0;
+        for (state, (_, argument)) in self.states.iter_mut().zip(&aggregation.aggregates) {
+            if let (PartialState::Accumulator(accumulator, Some(filter)), Some(argument)) = (state, argument)
+            {
+                for (rows, indices) in &batches {
+                    let work_limit = aggregation.work_limit;
+                    filter.add_candidates(
+                        argument,
+                        rows,
+                        Some(indices),
+                        group_count,
+                        work_limit,
+                        accumulator,
+                    )?;
+                }
+                byte_count += accumulator.get_memory_size();
+                check_page_size(byte_count, self.page_work_limit)?;
+            }
+        }
         Ok(())
     }
 
     /// Returns the keys, then the states.
     pub fn into_columns(mut self, aggregation: &Aggregation) -> Result<Vec<ArrayRef>> {
         self.aggregate_pending_rows(aggregation)?;
+        self.aggregate_deferred_rows(aggregation)?;
         let group_count = self.groups.get_group_count();
         let budget = WorkBudget::new(self.page_work_limit);
         let mut columns = self.groups.into_key_arrays(&budget)?;

@@ -4,14 +4,15 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, BooleanBufferBuilder, Datum, StringArray,
-    UInt32Array, new_null_array,
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, BooleanBufferBuilder, Datum, PrimitiveArray,
+    StringArray, UInt32Array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, comparison, numeric};
 use arrow::compute::{CastOptions, cast, cast_with_options, filter, interleave, nullif, take};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type};
 use arrow::error::ArrowError;
+use restow_format::collect_mapped;
 use restow_sandbox::Argument;
 use restow_types::{ContentHash, Error, Result};
 
@@ -383,7 +384,8 @@ pub(super) fn evaluate_like(
 }
 
 fn map_values<T: ArrowPrimitiveType>(input: &ArrayRef, map: impl Fn(T::Native) -> T::Native) -> ArrayRef {
-    Arc::new(input.as_primitive::<T>().unary::<_, T>(map))
+    let input = input.as_primitive::<T>();
+    Arc::new(PrimitiveArray::<T>::new(collect_mapped(input.values(), map).into(), input.nulls().cloned()))
 }
 
 fn apply_function(function: NumericFunction, input: &ArrayRef) -> Result<ArrayRef, ArrowError> {

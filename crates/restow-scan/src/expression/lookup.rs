@@ -63,6 +63,9 @@ impl LookupTable {
 
     pub(super) fn take_values(&self, indices: &UInt32Array, budget: &WorkBudget) -> Result<ArrayRef> {
         budget.charge_work((indices.len() * self.max_value_bytes) as u64)?;
-        Ok(take(&self.values, indices, None)?)
+        // Without the null, `take` has no validity bits to gather.
+        let null_index = self.values.len() - 1;
+        let has_miss = indices.values().contains(&(null_index as u32));
+        Ok(take(&self.values.slice(0, null_index + usize::from(has_miss)), indices, None)?)
     }
 }

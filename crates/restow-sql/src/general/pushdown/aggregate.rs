@@ -50,6 +50,9 @@ impl RowDecoder {
         let converter = RowConverter::new(self.0.clone())?;
         let valid_rows = converter.from_binary(filter(rows, &is_valid)?.as_binary::<i32>().clone());
         let values = converter.convert_rows(&valid_rows)?.swap_remove(self.0.len() - 1);
+        if rows.null_count() == 0 {
+            return Ok(values);
+        }
         let mut indices = 0u32..;
         let indices = is_valid.values().iter().map(|is_valid| is_valid.then(|| indices.next())?);
         Ok(take(&values, &indices.collect::<arrow::array::UInt32Array>(), None)?)
