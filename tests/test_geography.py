@@ -196,3 +196,53 @@ def test_a_null_coordinate_makes_the_result_null(cluster, call):
         for mode in ACCESS_MODES:
             query = f"SELECT id FROM {table} WHERE {condition} ORDER BY id"
             assert cluster.fetch_column(query, *mode) == expected
+
+
+FENCES = [
+    "POLYGON((10 40, 30 40, 30 50, 20 45, 10 50, 10 40))",
+    "POLYGON((15 35, 25 35, 25 55, 15 55, 15 35), (18 40, 22 40, 20 45, 18 40))",
+    "POLYGON((170 -10, 190 -10, 190 10, 170 10, 170 -10))",
+    "POLYGON((-180 0, -170 0, -170 20, -180 20, -180 0))",
+    "POLYGON((-180 80, 180 80, 180 90, -180 90, -180 80))",
+    "POLYGON((10 40, 30 40, 30 50, 20 45, 10 50, 10 40))",
+]
+
+
+@pytest.fixture(scope="module")
+def fences_table(cluster):
+    cluster.append_rows("fences", pa.table({"fence_id": range(len(FENCES) + 1), "wkt": [*FENCES, None]}))
+
+
+@pytest.mark.parametrize("coordinates", ["lon, lat", "lon::REAL, lat::REAL"])
+def test_a_column_of_polygons_equals_each_constant(
+    client, exchange_client, points_table, fences_table, coordinates
+):
+    def read_rows(query, connection=client):
+        return connection.sql(query).to_arrow().to_pylist()
+
+    constants = " UNION ALL ".join(
+        f"SELECT {index} AS fence_id, id FROM points WHERE within_polygon({coordinates}, '{wkt}')"
+        for index, wkt in enumerate(FENCES)
+    )
+    expected = read_rows(f"SELECT * FROM ({constants}) ORDER BY 1, 2")
+    assert {row["fence_id"] for row in expected} == set(range(len(FENCES)))
+    call = f"within_polygon({coordinates}, wkt)"
+    for source in [
+        f"points JOIN fences ON {call}",
+        f"fences, points WHERE {call}",
+        f"points LEFT JOIN fences ON {call} WHERE fence_id IS NOT NULL",
+        f"(SELECT fence_id, id, {call} AS is_inside FROM points, fences) WHERE is_inside IS TRUE",
+    ]:
+        for connection in [client, exchange_client]:
+            assert read_rows(f"SELECT fence_id, id FROM {source} ORDER BY 1, 2", connection) == expected, (
+                source
+            )
+    query = f"SELECT id FROM points WHERE EXISTS (SELECT 1 FROM fences WHERE {call}) ORDER BY id"
+    assert [row["id"] for row in read_rows(query)] == sorted({row["id"] for row in expected})
+    query = "SELECT within_polygon(20, 42, wkt) AS is_inside FROM fences ORDER BY fence_id"
+    assert [row["is_inside"] for row in read_rows(query)] == [True, False, False, False, False, True, None]
+
+
+def test_an_invalid_polygon_in_a_column_is_an_error(cluster, points_table, fences_table):
+    query = "SELECT count(*) FROM points JOIN fences ON within_polygon(lon, lat, left(wkt, 20))"
+    assert "expected text" in cluster.get_rejection(query)

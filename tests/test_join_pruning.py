@@ -65,3 +65,27 @@ def test_the_outer_keys_of_a_lateral_join_prune(client, engine, tables):
         " ORDER BY id DESC LIMIT 1) latest WHERE n < 50 ORDER BY n"
     )
     assert run_query(client, engine, tables, query) < ROW_COUNT / 4
+
+
+def test_a_table_of_polygons_prunes(client, tables):
+    triangles = [f"POLYGON(({west} 0, {west + 1} 0, {west} 1, {west} 0))" for west in (10, 70, 150)]
+    client.append("pruned_fences", pa.table({"n": range(3), "wkt": triangles}), create=True)
+    ids = np.arange(ROW_COUNT)
+    client.append("pruned_points", pa.table({"lon": ids // 10 / 600, "lat": ids % 10 / 9.7}), create=True)
+    result = client.sql(
+        "SELECT n, count(*) FROM pruned_points JOIN pruned_fences ON within_polygon(lon, lat, wkt) GROUP BY n"
+        " ORDER BY n"
+    )
+    expected = sum(step / 600 + row / 9.7 <= 1 for step in range(601) for row in range(10))
+    assert result.to_arrow()[1].to_pylist() == [expected] * 3
+    assert result.stats.rows_scanned < ROW_COUNT / 4
+
+
+@pytest.mark.parametrize("keys", ["n >= 0", "n <> 100"])
+@pytest.mark.parametrize("test", ["IN", "NOT IN"])
+def test_consecutive_keys_and_keys_with_a_gap_select_exactly(client, engine, tables, test, keys):
+    query = (
+        f"SELECT count(*), sum(id) FROM pruned_readings WHERE key {test}"
+        f" (SELECT n FROM pruned_ranges WHERE {keys})"
+    )
+    assert run_query(client, engine, tables, query) < ROW_COUNT / 4 or test == "NOT IN"

@@ -1,5 +1,6 @@
 """Window functions that are computed on whole partitions at once, against the independent engine."""
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from comparison import assert_same_values
@@ -48,8 +49,42 @@ def test_ranks(client, oracle, layouts, window):
     check_query(client, oracle, layouts, "rank() OVER w, dense_rank() OVER w", window)
 
 
-def test_a_partition_that_is_too_large_to_hold_follows_small_ones(client, engine, table_name):
-    """The last partition has 13 MB, and at most 8 MiB are held."""
+@pytest.mark.parametrize(
+    "bounds",
+    [
+        "{} PRECEDING AND CURRENT ROW",
+        "{0} PRECEDING AND {0} FOLLOWING",
+        "UNBOUNDED PRECEDING AND {} PRECEDING",
+        "{} FOLLOWING AND UNBOUNDED FOLLOWING",
+    ],
+)
+@pytest.mark.parametrize("direction", ["NULLS LAST", "DESC NULLS LAST", "DESC NULLS FIRST"])
+def test_ranges_of_values(client, engine, range_rows, direction, bounds):
+    engine.register("range_rows", range_rows)
+    for key, offset in [("n", "7"), ("ts", "INTERVAL '90 minutes'"), ("ts", "INTERVAL '1 day'")]:
+        query = (
+            "SELECT id, count(*) OVER w, sum(id) OVER w, min(id) OVER w, avg(n) OVER w FROM range_rows"
+            f" WINDOW w AS (PARTITION BY key ORDER BY {key} {direction}"
+            f" RANGE BETWEEN {bounds.format(offset)}) ORDER BY id"
+        )
+        assert_same_values(client.sql(query).to_arrow(), engine.sql(query).to_arrow_table(), query)
+
+
+@pytest.fixture(scope="module")
+def range_rows(client):
+    ids = np.arange(3000)
+    values = ids * 7919 % 401 - 200
+    mask = ids % 23 == 0
+    times = pa.array((values * 900 + 10**9).astype("datetime64[s]").astype("datetime64[us]"), mask=mask)
+    rows = pa.table(
+        {"id": ids, "key": ids % 11, "n": pa.array(values.astype(np.int32), mask=mask), "ts": times}
+    )
+    client.append("range_rows", rows, create=True)
+    return rows
+
+
+def test_a_large_partition_follows_small_ones(client, engine, table_name):
+    """The last partition has 13 MB, and only 8 MiB are held without a reservation."""
     rows = pa.table({"id": range(600_000), "key": [min(index // 10, 5000) for index in range(600_000)]})
     client.append(table_name, rows, create=True)
     engine.register(table_name, rows)

@@ -19,6 +19,7 @@ use restow_scan::{EARTH_RADIUS_M, Point, PreparedRegion, Region};
 
 use super::functions::{WIDEN_REAL, call_function, widen_real};
 use super::polygon::parse_polygon;
+use super::polygon_columns::create_polygon_test;
 use super::wrap_error;
 
 const FUNCTIONS: [(&str, &[&str]); 3] = [
@@ -47,11 +48,11 @@ struct RegionTest {
 }
 
 /// `west > east` wraps around the antimeridian.
-struct Bounds {
-    west: f64,
-    south: f64,
-    east: f64,
-    north: f64,
+pub(super) struct Bounds {
+    pub west: f64,
+    pub south: f64,
+    pub east: f64,
+    pub north: f64,
 }
 
 pub(super) fn create_geography_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
@@ -145,10 +146,17 @@ pub(super) fn expand_geography_call(
         }
         _ => {
             let value = evaluate(&call.args[2]);
-            let text = value
-                .as_ref()
-                .and_then(|value| value.try_as_str()?)
-                .ok_or("it is not a constant string".to_owned());
+            if value.is_none() && call.args[2].get_type(schema)?.is_string() {
+                return Ok(Some(create_polygon_test(
+                    lon,
+                    lat,
+                    &call.args[2],
+                    are_real,
+                    function.is_condition,
+                )));
+            }
+            let text =
+                value.as_ref().and_then(|value| value.try_as_str()?).ok_or("it is not a string".to_owned());
             let rings = text
                 .and_then(parse_polygon)
                 .map_err(|cause| plan_datafusion_err!("{name}: wkt is invalid: {cause}"))?;
@@ -170,7 +178,7 @@ pub(super) fn expand_geography_call(
 }
 
 impl Bounds {
-    fn for_region(region: &Region) -> Self {
+    pub fn for_region(region: &Region) -> Self {
         let bounds = match region {
             Region::Circle { center, radius_m } => {
                 let angle = radius_m / EARTH_RADIUS_M + MARGIN_DEGREES.to_radians();

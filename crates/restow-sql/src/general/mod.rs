@@ -11,6 +11,7 @@ mod accumulators;
 mod aggregates;
 mod arg_extreme;
 mod arithmetic;
+mod asof_join;
 mod bounded;
 mod calls;
 mod common_type;
@@ -58,6 +59,7 @@ mod placeholders;
 mod plan_text;
 mod planner_hooks;
 mod polygon;
+mod polygon_columns;
 mod predicate;
 mod probe_slices;
 mod programs;
@@ -83,6 +85,7 @@ mod subqueries;
 mod syntax;
 mod text_operands;
 mod time_ranges;
+mod time_shifts;
 mod volatility;
 mod zoned_frames;
 
@@ -117,7 +120,7 @@ pub use self::predicate::parse_predicate;
 pub(crate) use self::reusable::ReusablePlan;
 use self::session::{Catalog, SESSION};
 use self::stages::{DistributablePlan, SubplanLog};
-pub use self::stages::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
+pub use self::stages::{StageOperators, WorkerLimits, WorkerPlan, hash_keys};
 use self::subplans::SubplanRunner;
 use super::expansion::views::{Relation, ViewInliner, open_relation};
 use super::query::{QueryContext, QueryTable};
@@ -333,7 +336,7 @@ fn finish_with_order(
     let plan = programs::defer_program_calls(plan)?;
     let plan = null_safe_joins::extract_null_safe_keys(plan)?;
     let plan = guards::guard_fallible_operands(plan)?;
-    let plan = order_rows(plan)?;
+    let plan = time_shifts::replace_time_shifts(order_rows(plan)?)?;
     bounded::bound_expressions(zoned_frames::replace_zoned_frames(floats::apply_float_order(plan)?)?)
 }
 

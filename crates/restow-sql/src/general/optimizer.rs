@@ -19,6 +19,7 @@ use super::join_inference::push_without_fallible_inference;
 use super::join_row_order::{keep_left_inputs, keep_right_join_inputs, keep_written_order};
 use super::null_safe_joins::move_keys_to_filter;
 use super::ordinal::ORDINAL;
+use super::polygon_columns::PreparePolygonsBelowJoins;
 use super::programs::{contains_program_call, split_filter};
 use super::session::SESSION;
 use super::volatility::{has_random_predicate, separate_volatile_conjuncts};
@@ -101,7 +102,10 @@ pub(super) fn create_optimizer_rules() -> Vec<Rule> {
     };
     let prepare_rule = |rule: Rule| {
         let preparation = DEPENDENT_RULES.contains(&rule.name()).then(|| Arc::new(ClearDependencies) as Rule);
-        preparation.into_iter().chain([rule])
+        // That rule then drops the texts of the polygons from the inputs of the joins.
+        let polygons =
+            (rule.name() == "optimize_projections").then(|| Arc::new(PreparePolygonsBelowJoins) as Rule);
+        polygons.into_iter().chain(preparation).chain([rule])
     };
     Optimizer::new().rules.into_iter().filter_map(adapt_rule).flat_map(prepare_rule).collect()
 }

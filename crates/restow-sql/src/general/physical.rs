@@ -30,6 +30,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::asof_join::replace_asof_join;
 use super::bounded::bound_batches;
 use super::ordinal::ORDINAL;
 use super::ordinal_sorts::merge_ordinal_sort;
@@ -64,6 +65,7 @@ pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Sen
         Arc::new(JoinSelection::new()),
         Arc::new(CombinePartialFinalAggregate::new()),
         Arc::new(NodeRule { name: "parallelize_operator", rewrite_node: parallelize_operator }),
+        Arc::new(NodeRule { name: "replace_asof_join", rewrite_node: replace_asof_join }),
         Arc::new(NodeRule { name: "add_required_sorts", rewrite_node: add_required_sorts }),
         Arc::new(LimitPushdown::new()),
         Arc::new(NodeRule { name: "merge_ordinal_sort", rewrite_node: merge_ordinal_sort }),

@@ -18,7 +18,7 @@ use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
 
-pub(super) use self::batches::{bound_batches, coalesce_batches, measure_widest_row};
+pub(super) use self::batches::{bound_batches, coalesce_batches, get_output_bytes, measure_widest_row};
 pub(super) use self::constant_lists::bound_list_search;
 use self::functions::bound_function;
 pub(super) use self::functions::{bound_superlinear_function, expose_struct_fields};

@@ -13,7 +13,7 @@ use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::{
     AsOfJoin, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort,
 };
-use restow_scan::Expression;
+use restow_scan::{ComparisonOperator, Expression};
 use restow_types::{ColumnType, Value};
 
 use super::{SubplanRunner, is_repeatable};
@@ -25,6 +25,8 @@ use crate::general::pushdown::{RowSource, push_node};
 
 /// Each page of the scan carries the keys, and a node sorts or hashes them for each page.
 pub(in crate::general) const MAX_SMALL_ROW_COUNT: usize = 100_000;
+/// Fewer keys stay a list, which the advisor takes for a lookup.
+const MIN_RANGE_KEY_COUNT: usize = 128;
 /// A lookup copies its value to a whole batch at once.
 const MAX_LOOKUP_ROW_BYTES: usize = 4096;
 
@@ -231,9 +233,24 @@ fn remove_duplicates(keys: &[ValueList]) -> Vec<ValueList> {
 
 /// Returns `inputs IN keys`. With several keys, the list of each one prunes, and a lookup tests their combination.
 fn test_keys(inputs: Vec<Expression>, keys: &[ValueList]) -> Expression {
-    let test_key = |(input, key): (&Expression, &ValueList)| Expression::InList {
-        input: input.clone().into(),
-        values: remove_duplicates(std::slice::from_ref(key)).swap_remove(0).values,
+    let test_key = |(input, key): (&Expression, &ValueList)| {
+        let ValueList { column_type, values } = remove_duplicates(std::slice::from_ref(key)).swap_remove(0);
+        match &values[..] {
+            // The ids of a whole table are often consecutive. A range costs no page a setup, and no row a search.
+            [first @ Some(Value::Int(min)), .., last @ Some(Value::Int(max))]
+                if values.len() >= MIN_RANGE_KEY_COUNT && max.abs_diff(*min) < values.len() as u64 =>
+            {
+                let compare_with = |(operator, value): (_, &Option<Value>)| {
+                    let bound =
+                        Expression::Literal { value: value.clone(), column_type: column_type.clone() };
+                    Expression::Compare { operator, left: input.clone().into(), right: bound.into() }
+                };
+                let bounds =
+                    [(ComparisonOperator::GreaterOrEqual, first), (ComparisonOperator::LessOrEqual, last)];
+                Expression::And(bounds.map(compare_with).into())
+            }
+            _ => Expression::InList { input: input.clone().into(), values },
+        }
     };
     let mut tests: Vec<_> = inputs.iter().zip(keys).map(test_key).collect();
     if keys.len() == 1 {

@@ -12,6 +12,7 @@ mod row_sizes;
 mod sorts;
 mod streams;
 mod unnest;
+mod window_frames;
 mod windows;
 
 use std::collections::HashMap;
@@ -21,7 +22,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::execution::memory_pool::MemoryLimit;
+use datafusion::execution::memory_pool::{MemoryLimit, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -58,6 +59,8 @@ const BATCH_SHARE_DIVISOR: usize = 8;
 /// A join and a sort concatenate their short output batches up to this share of a batch's limit.
 const OUTPUT_SHARE_DIVISOR: usize = 8;
 const MAX_BATCH_BYTES: usize = 64 << 20;
+/// Rows that an operator holds are concatenated, and nothing interrupts the work on them.
+const MAX_HELD_BYTES: usize = 256 << 20;
 
 /// Runs `operator` with bounded batches, and takes its position in the plan and in `EXPLAIN`.
 #[derive(Debug)]
@@ -102,6 +105,25 @@ fn get_limit_bytes(context: &TaskContext) -> usize {
         MemoryLimit::Finite(limit_bytes) => limit_bytes,
         _ => usize::MAX,
     }
+}
+
+/// Returns the size up to which an operator with one partition fills its batches.
+pub(in crate::general) fn get_output_bytes(context: &TaskContext) -> usize {
+    MAX_BATCH_BYTES.min(get_limit_bytes(context) / BATCH_SHARE_DIVISOR) / OUTPUT_SHARE_DIVISOR
+}
+
+/// Resizes `reservation` for rows that could also take a slower path, unless the whole query would then have over one
+/// part in `share_divisor` of its memory.
+fn try_hold_bytes(
+    reservation: &MemoryReservation,
+    byte_count: usize,
+    context: &TaskContext,
+    share_divisor: usize,
+) -> bool {
+    let other_bytes = context.memory_pool().reserved().saturating_sub(reservation.size());
+    byte_count <= MAX_HELD_BYTES
+        && other_bytes + byte_count <= get_limit_bytes(context) / share_divisor
+        && reservation.try_resize(byte_count).is_ok()
 }
 
 /// Returns the index in [`CLASS_BATCH_ROWS`] of the longest batch of such rows that fits in `batch_bytes`.

@@ -32,6 +32,7 @@ use super::row_sizes::{group_rows, measure_rows, measure_widest_row};
 use super::streams::{StreamExec, create_stream, limit_rows};
 use super::{
     BATCH_SHARE_DIVISOR, BoundedExec, CLASS_BATCH_ROWS, create_class_context, get_limit_bytes, select_class,
+    try_hold_bytes,
 };
 
 /// Each of eight partitions can merge 16 runs, and holds four batches of each. That is half of the query's memory.
@@ -43,6 +44,8 @@ const WIDTH_TOLERANCE_FACTOR: usize = 4;
 /// A sort whose input is within this share of the query's memory, and this size, needs no runs and no merge.
 const PACKED_SHARE_DIVISOR: usize = 16;
 const MAX_PACKED_BYTES: usize = 64 << 20;
+/// A larger one needs none either while the whole query is within this share.
+const IDLE_SHARE_DIVISOR: usize = 3;
 /// Such a sort holds this many bytes of keys and indices for each row.
 const PACKED_ROW_BYTES: usize = 20;
 
@@ -178,10 +181,12 @@ impl Sorter {
                 select_class(measure_widest_row(&batch), self.get_batch_bytes() * WIDTH_TOLERANCE_FACTOR)
                     == 0;
             batches.push(batch);
-            if !is_narrow
-                || reservation.size() + byte_count > max_bytes
-                || reservation.try_grow(byte_count).is_err()
-            {
+            let byte_count = reservation.size() + byte_count;
+            let try_hold_rows = || match byte_count <= max_bytes {
+                true => reservation.try_resize(byte_count).is_ok(),
+                false => try_hold_bytes(&reservation, byte_count, &self.context, IDLE_SHARE_DIVISOR),
+            };
+            if !is_narrow || !try_hold_rows() {
                 drop(reservation);
                 let rows = create_stream(self.schema.clone(), stream::iter(batches).map(Ok).chain(input));
                 return self.sort_in_runs(rows).await;

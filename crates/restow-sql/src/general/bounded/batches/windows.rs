@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, Scalar, UInt32Array, UInt64Array};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{concat_batches, is_null, not, nullif, partition, prep_null_mask_filter, take};
+use arrow::compute::{
+    concat_batches, is_null, not, nullif, partition, prep_null_mask_filter, take, take_record_batch,
+};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
-use datafusion::logical_expr::{WindowFrame, WindowFrameBound, WindowFrameUnits};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
@@ -27,9 +29,15 @@ use restow_scan::{AggregateFunction, aggregate_frames};
 use restow_types::ColumnType;
 
 use super::streams::create_stream;
-use super::{BATCH_ROWS, Plan, measure_batch};
+use super::window_frames::Frame;
+use super::{BATCH_ROWS, Plan, measure_batch, try_hold_bytes};
 use crate::general::wrap_error;
 use crate::scan::parse_aggregate_function;
+
+/// A large partition is held only while the whole query is within this share of its memory.
+const HELD_SHARE_DIVISOR: usize = 2;
+/// The frames, the results and the copies of a partition take about this many times its size.
+const HELD_OVERHEAD_FACTOR: usize = 2;
 
 type Evaluator = Arc<dyn PhysicalExpr>;
 
@@ -46,10 +54,12 @@ enum Function {
     },
     /// `first_value` and `last_value`.
     FrameEdge {
+        frame: Frame,
         value: Evaluator,
         is_last: bool,
     },
     Aggregate {
+        frame: Frame,
         function: AggregateFunction,
         value: Evaluator,
         filter: Option<Evaluator>,
@@ -69,6 +79,7 @@ struct Reader {
     input: SendableRecordBatchStream,
     pending: Vec<RecordBatch>,
     pending_bytes: usize,
+    reservation: MemoryReservation,
 }
 
 fn evaluate_column(evaluator: &Evaluator, rows: &RecordBatch) -> Result<ArrayRef> {
@@ -85,35 +96,19 @@ fn find_runs<'a>(keys: impl Iterator<Item = &'a Evaluator>, rows: &RecordBatch) 
     })
 }
 
-/// Returns the distance of a bound of a `ROWS` frame from the current row. Other frames may only end at its peers.
-fn find_distance(frame: &WindowFrame, bound: &WindowFrameBound) -> Option<i64> {
-    let (offset, sign) = match bound {
-        WindowFrameBound::CurrentRow => return Some(0),
-        WindowFrameBound::Preceding(offset) => (offset, -1),
-        WindowFrameBound::Following(offset) => (offset, 1),
-    };
-    match offset {
-        _ if offset.is_null() => Some(sign * i64::from(u32::MAX)),
-        ScalarValue::UInt64(Some(count)) if frame.units == WindowFrameUnits::Rows => {
-            Some(sign * (*count).min(u32::MAX.into()) as i64)
-        }
-        _ => None,
-    }
-}
-
 impl Function {
     fn from_expression(expr: &Arc<dyn WindowExpr>, input_schema: &SchemaRef) -> Option<Self> {
         let result_type = expr.field().ok()?.data_type().clone();
-        let frame = expr.get_window_frame();
-        let has_simple_frame =
-            [&frame.start_bound, &frame.end_bound].into_iter().all(|it| find_distance(frame, it).is_some());
+        let key_type = if let [key] = expr.order_by() { key.expr.data_type(input_schema).ok() } else { None };
+        let frame = Frame::new(expr.get_window_frame(), key_type.as_ref());
         let convert_aggregate = |call: &AggregateFunctionExpr, filter: Option<&Evaluator>| {
             let function = parse_aggregate_function(call.fun().name())?;
             let [value] = &call.expressions()[..] else { return None };
             let data_type = value.data_type(input_schema).ok()?;
             let is_stored = ColumnType::from_arrow(&data_type).is_some_and(|it| it.to_arrow() == data_type);
             let is_supported = data_type.is_primitive() && is_stored || function == AggregateFunction::Count;
-            (is_supported && has_simple_frame && !call.is_distinct()).then(|| Self::Aggregate {
+            frame.filter(|_| is_supported && !call.is_distinct()).map(|frame| Self::Aggregate {
+                frame,
                 function,
                 value: value.clone(),
                 filter: filter.cloned(),
@@ -159,42 +154,32 @@ impl Function {
                     default,
                 })
             }
-            name @ ("first_value" | "last_value") if has_simple_frame && result_type.is_primitive() => {
-                Some(Self::FrameEdge { value: value?.clone(), is_last: name == "last_value" })
+            name @ ("first_value" | "last_value") if result_type.is_primitive() => {
+                Some(Self::FrameEdge { frame: frame?, value: value?.clone(), is_last: name == "last_value" })
             }
             _ => None,
         }
     }
 
     /// `rows` are whole partitions.
-    fn evaluate(&self, expr: &dyn WindowExpr, rows: &RecordBatch) -> Result<ArrayRef> {
-        let partitions = find_runs(expr.partition_by().iter(), rows)?;
+    fn evaluate(
+        &self,
+        expr: &dyn WindowExpr,
+        rows: &RecordBatch,
+        partitions: &[Range<usize>],
+    ) -> Result<ArrayRef> {
         let find_peers =
             || find_runs(expr.partition_by().iter().chain(expr.order_by().iter().map(|key| &key.expr)), rows);
         // Each row, with its partition.
         let positions = partitions.iter().flat_map(|range| range.clone().map(move |row| (row, range)));
-        let list_frames = || -> Result<Vec<Range<u32>>> {
-            let frame = expr.get_window_frame();
-            let [start, end] =
-                [&frame.start_bound, &frame.end_bound].map(|it| find_distance(frame, it).unwrap_or(0));
-            let create_frame = |current: &Range<usize>, partition: &Range<usize>| {
-                let clamp_row = |row: i64| row.clamp(partition.start as i64, partition.end as i64) as u32;
-                let first = clamp_row(current.start as i64 + start);
-                first..clamp_row(current.end as i64 + end).max(first)
-            };
-            if frame.units == WindowFrameUnits::Rows {
-                return Ok(positions
-                    .clone()
-                    .map(|(row, partition)| create_frame(&(row..row + 1), partition))
-                    .collect());
+        let list_frames = |frame: &Frame| {
+            if !frame.has_peers {
+                return frame.list_frames(partitions, (0..rows.num_rows()).map(|row| row..row + 1), None);
             }
-            let peers = find_peers()?;
-            let row_peers = peers.iter().flat_map(|range| std::iter::repeat_n(range, range.len()));
-            Ok(positions
-                .clone()
-                .zip(row_peers)
-                .map(|((_, partition), peers)| create_frame(peers, partition))
-                .collect())
+            let key = expr.order_by().first().filter(|_| frame.reads_key());
+            let values = key.map(|key| evaluate_column(&key.expr, rows)).transpose()?;
+            let key = values.as_deref().zip(key.map(|key| key.options.descending));
+            frame.list_frames(partitions, find_peers()?.into_iter(), key)
         };
         Ok(match self {
             Self::RowNumber => Arc::new(UInt64Array::from(Vec::from_iter(
@@ -227,12 +212,12 @@ impl Function {
                     zip(&is_null(&indices)?, &Scalar::new(default.to_array()?), &shifted)?
                 }
             }
-            Self::FrameEdge { value, is_last } => {
+            Self::FrameEdge { frame, value, is_last } => {
                 let find_source = |frame: Range<u32>| if *is_last { frame.last() } else { frame.min() };
-                let indices: UInt32Array = list_frames()?.into_iter().map(find_source).collect();
+                let indices: UInt32Array = list_frames(frame)?.into_iter().map(find_source).collect();
                 take(&evaluate_column(value, rows)?, &indices, None)?
             }
-            Self::Aggregate { function, value, filter } => {
+            Self::Aggregate { frame, function, value, filter } => {
                 let mut values = evaluate_column(value, rows)?;
                 if *function == AggregateFunction::Count {
                     let ones = BooleanArray::from(vec![true; values.len()]).into_parts().0;
@@ -244,7 +229,7 @@ impl Function {
                     let mask = if mask.null_count() > 0 { prep_null_mask_filter(mask) } else { mask.clone() };
                     values = nullif(&values, &not(&mask)?)?;
                 }
-                aggregate_frames(*function, &values, &list_frames()?).map_err(wrap_error)?
+                aggregate_frames(*function, &values, &list_frames(frame)?).map_err(wrap_error)?
             }
         })
     }
@@ -253,13 +238,14 @@ impl Function {
 impl WindowFunctions {
     /// Returns `None` unless `operator` is a window, all of whose functions are supported.
     pub fn new(operator: &Plan) -> Option<Self> {
-        let (exprs, partition_keys) = match operator.downcast_ref::<BoundedWindowAggExec>() {
+        let exprs = match operator.downcast_ref::<BoundedWindowAggExec>() {
             Some(window) if window.input_order_mode != InputOrderMode::Sorted => return None,
-            Some(window) => (window.window_expr(), window.partition_keys()),
-            None => {
-                operator.downcast_ref::<WindowAggExec>().map(|it| (it.window_expr(), it.partition_keys()))?
-            }
+            Some(window) => window.window_expr(),
+            None => operator.downcast_ref::<WindowAggExec>()?.window_expr(),
         };
+        // The operator's own `partition_keys` are empty in a session with one target partition.
+        let partition_keys =
+            exprs.iter().map(|expr| expr.partition_by()).min_by_key(|keys| keys.len())?.to_vec();
         let input_schema = operator.children()[0].schema();
         let convert_expression = |expr: &Arc<dyn WindowExpr>| {
             let keys = expr.partition_by().iter().chain(expr.order_by().iter().map(|key| &key.expr));
@@ -274,31 +260,54 @@ impl WindowFunctions {
         Some(Self { functions, partition_keys, schema: operator.schema() })
     }
 
-    fn evaluate(&self, batches: &[RecordBatch]) -> Result<SendableRecordBatchStream> {
-        let mut slices = Vec::new();
-        if let Some(first) = batches.first() {
-            let rows = concat_batches(first.schema_ref(), batches)?;
-            let results =
-                self.functions.iter().map(|(function, expr)| function.evaluate(expr.as_ref(), &rows));
-            let columns = rows.columns().iter().cloned().map(Ok).chain(results).collect::<Result<_>>()?;
-            let output = RecordBatch::try_new(self.schema.clone(), columns)?;
-            let row_count = output.num_rows();
-            // A slice would be charged for the buffers of the whole output, so a long one is copied in parts.
-            for start in (0..row_count).step_by(2 * BATCH_ROWS) {
-                let indices =
-                    UInt32Array::from_iter_values(start as u32..row_count.min(start + 2 * BATCH_ROWS) as u32);
-                slices.push(match indices.len() == row_count {
-                    true => Ok(output.clone()),
-                    false => Ok(arrow::compute::take_record_batch(&output, &indices)?),
-                });
+    fn evaluate(
+        &self,
+        batches: Vec<RecordBatch>,
+        reservation: MemoryReservation,
+    ) -> Result<SendableRecordBatchStream> {
+        let Some(schema) = batches.first().map(RecordBatch::schema) else {
+            return Ok(create_stream(self.schema.clone(), stream::empty()));
+        };
+        let rows = concat_batches(&schema, &batches)?;
+        drop(batches);
+        let mut columns = rows.columns().to_vec();
+        let mut partitions = (None, Vec::new());
+        for (function, expr) in &self.functions {
+            if partitions.0 != Some(expr.partition_by()) {
+                partitions = (Some(expr.partition_by()), find_runs(expr.partition_by().iter(), &rows)?);
             }
+            columns.push(function.evaluate(expr.as_ref(), &rows, &partitions.1)?);
         }
-        Ok(create_stream(self.schema.clone(), stream::iter(slices)))
+        let output = RecordBatch::try_new(self.schema.clone(), columns)?;
+        let row_count = output.num_rows();
+        // A slice would be charged for the buffers of the whole output, so a long one is copied in parts.
+        let copy_rows = move |start: usize| {
+            let _held = &reservation;
+            if row_count <= 2 * BATCH_ROWS {
+                return Ok(output.clone());
+            }
+            let indices =
+                UInt32Array::from_iter_values(start as u32..row_count.min(start + 2 * BATCH_ROWS) as u32);
+            Ok(take_record_batch(&output, &indices)?)
+        };
+        Ok(create_stream(
+            self.schema.clone(),
+            stream::iter((0..row_count).step_by(2 * BATCH_ROWS)).map(copy_rows),
+        ))
     }
 
     /// Returns the first row of the last partition that starts in `rows`. `previous` is the batch before them.
     fn find_last_start(&self, previous: Option<&RecordBatch>, rows: &RecordBatch) -> Result<Option<usize>> {
-        let last_start = find_runs(self.partition_keys.iter(), rows)?.last().map_or(0, |range| range.start);
+        let mut last_start = 0;
+        // Partitions are mostly short, and then one starts among the last rows.
+        for row_count in [rows.num_rows().min(BATCH_ROWS / 16), rows.num_rows()] {
+            let offset = rows.num_rows() - row_count;
+            if let [_, .., last] = &find_runs(self.partition_keys.iter(), &rows.slice(offset, row_count))?[..]
+            {
+                last_start = offset + last.start;
+                break;
+            }
+        }
         let Some(previous) = previous.filter(|_| last_start == 0) else {
             return Ok(Some(last_start).filter(|start| *start > 0));
         };
@@ -309,7 +318,8 @@ impl WindowFunctions {
         Ok((find_runs(self.partition_keys.iter(), &seam)?.len() > 1).then_some(0))
     }
 
-    /// `execute_operator` runs DataFusion's operator on the rest of `input`, once a partition exceeds `max_bytes`.
+    /// `execute_operator` runs DataFusion's operator on the rest of `input`, once a partition exceeds `max_bytes` and
+    /// the free memory.
     pub fn execute(
         self,
         input: SendableRecordBatchStream,
@@ -324,15 +334,20 @@ impl WindowFunctions {
         + 'static,
     ) -> SendableRecordBatchStream {
         let schema = self.schema.clone();
+        let reservation = MemoryConsumer::new("a window").register(context.memory_pool());
         let shared = Arc::new((self, execute_operator, context));
         let read_partitions = move |reader: Option<Reader>| {
             let shared = shared.clone();
             async move {
                 let (functions, execute_operator, context) = &*shared;
                 let Some(mut reader) = reader else { return Result::<_>::Ok(None) };
-                while reader.pending_bytes <= max_bytes {
+                let try_hold_rows = |reader: &Reader| {
+                    let byte_count = reader.pending_bytes * HELD_OVERHEAD_FACTOR;
+                    try_hold_bytes(&reader.reservation, byte_count, context, HELD_SHARE_DIVISOR)
+                };
+                while reader.pending_bytes <= max_bytes || try_hold_rows(&reader) {
                     let Some(rows) = reader.input.try_next().await? else {
-                        return Ok(Some((functions.evaluate(&reader.pending)?, None)));
+                        return Ok(Some((functions.evaluate(reader.pending, reader.reservation)?, None)));
                     };
                     if rows.num_rows() == 0 {
                         continue;
@@ -342,7 +357,10 @@ impl WindowFunctions {
                         reader.pending_bytes = measure_batch(&rest);
                         let mut whole = std::mem::replace(&mut reader.pending, vec![rest]);
                         whole.push(rows.slice(0, start));
-                        return Ok(Some((functions.evaluate(&whole)?, Some(reader))));
+                        return Ok(Some((
+                            functions.evaluate(whole, reader.reservation.take())?,
+                            Some(reader),
+                        )));
                     }
                     reader.pending_bytes += measure_batch(&rows).max(rows.num_rows() * size_of::<u64>());
                     reader.pending.push(rows);
@@ -352,7 +370,7 @@ impl WindowFunctions {
                 Ok(Some((execute_operator(rest, context.clone())?, None)))
             }
         };
-        let reader = Reader { input, pending: Vec::new(), pending_bytes: 0 };
+        let reader = Reader { input, pending: Vec::new(), pending_bytes: 0, reservation };
         create_stream(schema, stream::try_unfold(Some(reader), read_partitions).try_flatten())
     }
 }

@@ -24,8 +24,10 @@ enum Side {
 }
 
 /// Returns whether the join returns no row of `side` for lack of a match, or for only one of its matches.
-fn can_broadcast(join: &Join, side: Side) -> bool {
+/// `None` is an ASOF join.
+fn can_broadcast(join: Option<&Join>, side: Side) -> bool {
     use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi};
+    let Some(join) = join else { return side == Side::Right };
     let join_type = if side == Side::Right { join.join_type } else { join.join_type.swap() };
     matches!(join_type, Inner | Left | LeftSemi | LeftAnti | LeftMark)
 }
@@ -33,7 +35,7 @@ fn can_broadcast(join: &Join, side: Side) -> bool {
 impl Splitter {
     fn choose_broadcast_side(
         &self,
-        join: &Join,
+        join: Option<&Join>,
         left: &Fragment,
         right: &Fragment,
         has_keys: bool,
@@ -46,7 +48,11 @@ impl Splitter {
                 }
                 false => small.table_row_count <= MAX_SLICE_BROADCAST_ROWS.min(large.table_row_count / 2),
             };
-        let max_row_count = if join.on.is_empty() { MAX_NESTED_LOOP_ROWS } else { MAX_BROADCAST_ROWS };
+        let max_row_count = if join.is_some_and(|join| join.on.is_empty()) {
+            MAX_NESTED_LOOP_ROWS
+        } else {
+            MAX_BROADCAST_ROWS
+        };
         let candidates = [(Side::Right, right, left), (Side::Left, left, right)].into_iter().filter(
             |(side, small, large)| {
                 can_broadcast(join, *side)
@@ -78,9 +84,8 @@ impl Splitter {
                 && left_key.get_type(left_schema).ok() == right_key.get_type(right_schema).ok()
         };
         let (left_keys, right_keys): (Vec<_>, Vec<_>) = pairs.iter().filter(can_partition).cloned().unzip();
-        let broadcast_side =
-            join.and_then(|join| self.choose_broadcast_side(join, &left, &right, !left_keys.is_empty()));
-        if join.is_none() && !is_order_needed && !left_keys.is_empty() {
+        let broadcast_side = self.choose_broadcast_side(join, &left, &right, !left_keys.is_empty());
+        if join.is_none() && !is_order_needed {
             left = left.remove_order()?;
         }
         match broadcast_side {
@@ -110,7 +115,7 @@ impl Splitter {
         let (mut base, other) =
             if broadcast_side == Some(Side::Left) { (right, left) } else { (left, right) };
         // The padded rows of an outer join have null keys in every run.
-        if broadcast_side.is_none() && join.is_some_and(|join| !can_broadcast(join, Side::Right)) {
+        if broadcast_side.is_none() && !can_broadcast(join, Side::Right) {
             base.partition_columns.clear();
         }
         base.inputs.extend(other.inputs);

@@ -17,6 +17,7 @@ use super::leaf::Leaf;
 use super::order_column::{create_order_name, encode_order};
 use crate::exchange::ExchangeOptions;
 use crate::general::null_safe_joins::extract_null_safe_keys;
+use crate::general::polygon_columns::is_polygon_step;
 use crate::general::provider::ScanProvider;
 use crate::general::row_order::{list_columns, needs_input_order};
 
@@ -71,6 +72,7 @@ fn has_expression(node: &LogicalPlan, predicate: impl Fn(&Expr) -> bool) -> Resu
 /// A task may run twice, and has no rows but those of its inputs.
 fn needs_client(expr: &Expr) -> bool {
     expr.is_volatile_node()
+        || is_polygon_step(expr)
         || matches!(
             expr,
             Expr::ScalarSubquery(_)
