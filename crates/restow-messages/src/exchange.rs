@@ -51,6 +51,8 @@ pub struct RunExchangeTask {
     pub inputs: Vec<TaskInput>,
     /// That of the output.
     pub partition_count: u32,
+    /// How much longer the client waits. Only the tasks of a query's first round have it, and can be rejected.
+    pub timeout: Option<Duration>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,6 +76,8 @@ pub enum TaskOutcome {
     Finished(TaskReport),
     /// The task could not read an input from this node.
     InputLost(NodeId, Error),
+    /// The node's other exchanges would make the query late.
+    Rejected(Error),
 }
 
 impl Request for RunExchangeTask {

@@ -1,6 +1,7 @@
 //! The cost of a scan of a table, as its client sees it.
 
 use std::ops::AddAssign;
+use std::time::Duration;
 
 use crate::ScanStatistics;
 
@@ -29,6 +30,13 @@ pub struct ScanSummary {
     /// The tasks that nodes ran for an exchange, and the bytes that those tasks passed on.
     pub exchange_task_count: u64,
     pub exchanged_bytes: u64,
+    /// The stages of the exchanges that have started, and those of them that have ended.
+    pub stage_count: u64,
+    pub finished_stage_count: u64,
+    /// Those of the median and of the last task that read containers for an exchange.
+    pub scan_task_durations: [Duration; 2],
+    /// From the start of an exchange until the client has its result.
+    pub exchange_duration: Duration,
 }
 
 impl AddAssign for ScanSummary {
@@ -47,5 +55,9 @@ impl AddAssign for ScanSummary {
         self.is_exchanged |= other.is_exchanged;
         self.exchange_task_count += other.exchange_task_count;
         self.exchanged_bytes += other.exchanged_bytes;
+        self.stage_count += other.stage_count;
+        self.finished_stage_count += other.finished_stage_count;
+        self.scan_task_durations = self.scan_task_durations.max(other.scan_task_durations);
+        self.exchange_duration += other.exchange_duration;
     }
 }

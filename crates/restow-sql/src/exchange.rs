@@ -24,9 +24,10 @@ impl ExchangeOptions {
     /// Returns whether the client runs a query itself after its exchange has failed with `error`.
     ///
     /// Nodes have less memory than the client may have, and evaluate rows that a `LIMIT` would spare the client. So
-    /// only the client's own run decides whether a query fails. A forced exchange hides no other failure.
+    /// only the client's own run decides whether a query fails. A forced exchange hides no other failure. A query
+    /// that the nodes have rejected would cost them more in the client.
     pub fn falls_back(is_forced: bool, error: &Error) -> bool {
-        !is_forced || error.kind == ErrorKind::InvalidInput
+        !is_forced && error.kind != ErrorKind::Overloaded || error.kind == ErrorKind::InvalidInput
     }
 }
 

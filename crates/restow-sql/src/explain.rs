@@ -47,9 +47,14 @@ pub(crate) fn describe_scan(scan: &Scan) -> Vec<String> {
         ));
         if statistics.exchange_task_count > 0 {
             lines.push(format!(
-                "merged on the nodes: tasks={} exchanged_bytes={}",
-                statistics.exchange_task_count, statistics.exchanged_bytes
+                "merged on the nodes: tasks={} exchanged_bytes={} time={:.1?}",
+                statistics.exchange_task_count, statistics.exchanged_bytes, statistics.exchange_duration
             ));
+        }
+        if let [median, last] = statistics.scan_task_durations
+            && !last.is_zero()
+        {
+            lines.push(format!("median_scan_task={median:.1?} last_scan_task={last:.1?}"));
         }
         if statistics.partitions_scanned > 0 {
             lines.push(format!("global index: partitions_scanned={}", statistics.partitions_scanned));

@@ -67,7 +67,7 @@ use self::expansion::views::{self, Relation, open_relation};
 use self::general::GeneralPlan;
 pub use self::general::{
     MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, StageOperators, WorkerLimits, WorkerPlan, cast_values,
-    compute_partitions, install_scan_functions, measure_batch, parse_predicate,
+    hash_keys, install_scan_functions, measure_batch, parse_predicate,
 };
 pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;

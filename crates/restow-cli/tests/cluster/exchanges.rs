@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
+use futures::future::join_all;
 use restow_client::{Client, ClusterFile, ExchangePolicy, Permissions, Right, ScanSummary, SqlOptions};
 use restow_protocol::messages::exchange::{
     ExchangeId, ReadExchangeOutput, RunExchangeTask, TaskId, TaskWork, UpdateExchangeLease,
@@ -13,7 +14,7 @@ use restow_protocol::messages::exchange::{
 use restow_protocol::messages::node::{GetNodeStatus, NodeStatus};
 use restow_scan::{Aggregate, AggregateFunction, ScanOutput, ScanPlan};
 use restow_testkit::{ClusterOptions, ProcessCluster};
-use restow_types::{Error, ErrorKind, serialize};
+use restow_types::{DiskFault, Error, ErrorKind, serialize};
 
 use crate::support::{start_cluster_with, wait_until};
 use crate::values::{TABLE, append_values, create_table};
@@ -115,6 +116,38 @@ async fn a_query_stops_on_every_node_when_it_is_cancelled_or_its_client_dies() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_task_of_a_node_whose_disk_hangs_also_runs_on_others() {
+    let options = ClusterOptions { node_count: 4, enable_disk_faults: true, ..Default::default() };
+    let (cluster, client) = start_loaded_cluster(options).await;
+    cluster.set_disk_fault(0, Some(DiskFault::HungRead)).unwrap();
+    let (batches, summary) = run_query(&client, WINDOW_QUERY).await;
+    assert_eq!(read_first_row(&batches), WINDOW_RESULT);
+    assert!(summary.stage_count > 1 && summary.finished_stage_count == summary.stage_count, "{summary:?}");
+    assert!(summary.hedged_request_count > 0 && summary.bytes_received < 10_000, "{summary:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_others_would_make_late_is_rejected() {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    let (cluster, client) = start_loaded_cluster(ClusterOptions::default()).await;
+    // Nodes learn from it how long an exchange takes.
+    assert!(tokio::time::timeout(TIMEOUT, run_query(&client, ENDLESS_QUERY)).await.is_err());
+    wait_until("no node has an exchange", async || count_working_nodes(&cluster, &client).await == 0).await;
+    let timed_client = client.with_timeout(TIMEOUT);
+    let is_rejected = async || {
+        let run_statement =
+            async { timed_client.sql(ENDLESS_QUERY, &SqlOptions::default()).await?.collect_batches().await };
+        let error = run_statement.await.unwrap_err();
+        error.kind == ErrorKind::Overloaded && error.message.contains("other large queries")
+    };
+    tokio::select! {
+        _ = join_all((0..8).map(|_| run_query(&client, ENDLESS_QUERY))) => panic!("the queries have ended"),
+        () = wait_until("a query with a timeout is rejected", is_rejected) => {}
+    }
+    assert_eq!(read_first_row(&run_query(&client, WINDOW_QUERY).await.0), WINDOW_RESULT);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn outputs_that_exceed_the_memory_of_the_nodes_spill() {
     let options = ClusterOptions { memory_limit_bytes: Some(256 << 20), ..Default::default() };
     let (_cluster, client) = start_loaded_cluster(options).await;
@@ -150,7 +183,15 @@ async fn a_token_reaches_only_its_own_tables_and_exchanges() {
     let (exchange, task) = (ExchangeId(1), TaskId(1));
     let table = root.get_table_snapshot(TABLE).await.unwrap().id;
     let work = TaskWork::Containers(Vec::new());
-    let run_task = RunExchangeTask { exchange, task, table, work, inputs: Vec::new(), partition_count: 1 };
+    let run_task = RunExchangeTask {
+        exchange,
+        task,
+        table,
+        work,
+        inputs: Vec::new(),
+        partition_count: 1,
+        timeout: None,
+    };
     let node = cluster.get_nodes()[0].id;
     let run_as = async |client: &Client| {
         let result = client.get_pool().call_with_payload(node, &run_task, definition.clone().into()).await;

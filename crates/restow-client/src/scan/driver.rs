@@ -333,8 +333,11 @@ impl ScanDriver {
             node_count: nodes.len().max(1),
             request_count: LONG_SCAN_PARALLELISM,
         };
-        let result = admission.check_work(&work, deadline.saturating_duration_since(Instant::now()));
-        result.inspect_err(|_| client.shared.scan_resources.last_rejection.record_rejection())
+        let last_rejection = &client.shared.scan_resources.last_rejection;
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        admission
+            .check_work(&work, timeout, last_rejection.is_recent())
+            .inspect_err(|_| last_rejection.record_rejection())
     }
 
     /// Returns false if the exchange has failed. The pages then continue where they were.

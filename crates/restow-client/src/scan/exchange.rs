@@ -60,6 +60,7 @@ impl Client {
         JobOptions {
             pool: self.get_pool().clone(),
             is_forced: self.exchange_policy == ExchangePolicy::Always,
+            deadline: self.get_deadline(),
             summary,
         }
     }
@@ -133,7 +134,10 @@ impl PageReader {
         let is_forced = options.is_forced;
         match client.run_until_deadline(Job::run_aggregation(options, scan)).await {
             Ok(batches) => {
-                summary.lock().scan = scan_summary.lock().scan;
+                let ScanSummary { scan, scan_task_durations, .. } = *scan_summary.lock();
+                let mut summary = summary.lock();
+                summary.scan = scan;
+                summary.scan_task_durations = scan_task_durations;
                 Ok(Some(batches))
             }
             Err(error) if ExchangeOptions::falls_back(is_forced, &error) => {

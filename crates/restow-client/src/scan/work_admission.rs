@@ -11,6 +11,8 @@ use restow_types::{Error, Result};
 
 /// The rest allows for the estimate's error.
 const MAX_TIMEOUT_FRACTION: f64 = 0.5;
+/// In an overload, more arrivals will follow and the lowest of many estimates are admitted. Fewer scans still use all cores.
+const OVERLOAD_TIMEOUT_FRACTION: f64 = 0.125;
 /// A scan is never rejected for its own cost, or for that of one competitor.
 const MIN_SHARING_SCAN_COUNT: f64 = 3.0;
 
@@ -35,7 +37,7 @@ impl LastRejection {
 #[derive(Default)]
 pub(super) struct WorkAdmission {
     loads: Vec<LongScanLoad>,
-    has_idle_node: bool,
+    idle_node_count: usize,
 }
 
 pub(super) struct ScanWork {
@@ -46,15 +48,17 @@ pub(super) struct ScanWork {
 
 impl WorkAdmission {
     pub fn record_load(&mut self, load: Option<LongScanLoad>) {
-        self.has_idle_node |= load.is_none();
+        self.idle_node_count += usize::from(load.is_none());
         self.loads.extend(load);
     }
 
     pub fn is_contended(&self) -> bool {
-        !self.has_idle_node && !self.loads.is_empty()
+        self.loads.len() > self.idle_node_count
     }
 
-    pub fn check_work(&self, work: &ScanWork, timeout: Duration) -> Result<()> {
+    /// `is_overloaded` tells whether this client has just had a scan rejected.
+    pub fn check_work(&self, work: &ScanWork, timeout: Duration, is_overloaded: bool) -> Result<()> {
+        let max_fraction = if is_overloaded { OVERLOAD_TIMEOUT_FRACTION } else { MAX_TIMEOUT_FRACTION };
         let pages_per_node = (work.request_count as f64 / work.node_count as f64).max(1.0);
         let compute_mean = |get_value: &dyn Fn(&LongScanLoad) -> f64| {
             self.loads.iter().map(get_value).sum::<f64>() / self.loads.len() as f64
@@ -64,7 +68,7 @@ impl WorkAdmission {
         });
         let core_count = compute_mean(&|load| f64::from(load.core_count)) * work.node_count as f64;
         let seconds = work.cpu_time.as_secs_f64() * scan_count / core_count;
-        if scan_count >= MIN_SHARING_SCAN_COUNT && seconds > timeout.as_secs_f64() * MAX_TIMEOUT_FRACTION {
+        if scan_count >= MIN_SHARING_SCAN_COUNT && seconds > timeout.as_secs_f64() * max_fraction {
             return Err(Error::overloaded(format!(
                 "beside {:.0} other long scans the query would take about {seconds:.1} s, and {timeout:.1?} of its timeout \
                  remain; retry later, or raise the timeout",
@@ -86,7 +90,7 @@ mod tests {
             admission.record_load(Some(LongScanLoad { core_count: 2.0, flow_count, connection_page_count }));
             let work =
                 ScanWork { cpu_time: Duration::from_secs(cpu_seconds), node_count: 4, request_count: 16 };
-            admission.check_work(&work, Duration::from_secs(10)).is_ok()
+            admission.check_work(&work, Duration::from_secs(10), false).is_ok()
         };
         assert!(is_admitted(8, 5, 0));
         assert!(!is_admitted(8, 6, 0));

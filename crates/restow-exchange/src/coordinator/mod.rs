@@ -3,8 +3,10 @@
 mod assignment;
 mod leases;
 mod scheduler;
+mod stragglers;
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
@@ -53,6 +55,8 @@ pub struct JobOptions {
     pub pool: Arc<ConnectionPool>,
     /// Gives every partition a slice of its own, however small, so that tests exchange rows between all nodes.
     pub is_forced: bool,
+    /// That of the query. Nodes reject a job that they cannot finish by then.
+    pub deadline: Option<Instant>,
     /// Receives the tasks, the retries and the bytes of the whole job.
     pub summary: Arc<Mutex<ScanSummary>>,
 }

@@ -1,4 +1,4 @@
-//! Runs the stages of a job in turn, and runs again what a failed node has lost.
+//! Runs the stages of a job in turn, and runs again what a failed node has lost or a slow one has not finished.
 //!
 //! The work of a stage is a fixed list of units, and each unit is in at most one task that counts. A stage starts only when
 //! the tasks of each of its inputs tile that input's units. Any such tiling gives a partition the same rows, or partial
@@ -7,10 +7,11 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use restow_protocol::messages::exchange::{
     ExchangeId, RunExchangeTask, TaskId, TaskInput, TaskOutcome, TaskReport, TaskWork,
@@ -21,6 +22,7 @@ use restow_types::{Error, ErrorKind, NodeId, Result, TableId};
 use super::Job;
 use super::assignment::{assign_containers, assign_slices, compute_slice_bytes, create_slices};
 use super::leases::Leases;
+use super::stragglers::compute_backup_delay;
 use crate::output::{Chunk, ChunkStore, OutputSpace};
 use crate::output_reader::{ReceivedChunks, read_partitions};
 use crate::stripes::{compute_part_rows, split_task};
@@ -47,6 +49,25 @@ struct FinishedTask {
     partition_bytes: Vec<u64>,
 }
 
+/// A task that has been sent to a node.
+struct Attempt {
+    id: TaskId,
+    node: NodeId,
+    /// Those of its units.
+    indices: Vec<usize>,
+    report: Option<TaskReport>,
+}
+
+/// Either the original counts or all the backups do, which have the same units.
+struct RunningTask {
+    original: Attempt,
+    weight: u64,
+    /// `None` until the original proves slow.
+    backups: Option<Vec<Attempt>>,
+}
+
+type TaskCall = BoxFuture<'static, (TaskId, NodeId, Result<TaskOutcome>)>;
+
 #[derive(Default)]
 struct StageState {
     /// Empty until the stage first runs, because slices follow the sizes of its inputs.
@@ -63,6 +84,10 @@ pub(super) struct Scheduler {
     /// The nodes that have not failed, in a random order.
     nodes: Vec<NodeId>,
     failed_nodes: HashSet<NodeId>,
+    /// Backups have overtaken their tasks, so they get only the units that no other node can run.
+    slow_nodes: HashSet<NodeId>,
+    /// The query's deadline, until its first tasks have been sent.
+    admission_deadline: Option<Instant>,
     partition_count: u32,
     task_count: u32,
     leases: Leases,
@@ -70,7 +95,17 @@ pub(super) struct Scheduler {
     failure: Option<Error>,
 }
 
+impl RunningTask {
+    fn find_attempt(&mut self, id: TaskId) -> Option<&mut Attempt> {
+        std::iter::once(&mut self.original).chain(self.backups.iter_mut().flatten()).find(|it| it.id == id)
+    }
+}
+
 impl StageState {
+    fn get_units(&self) -> &[Unit] {
+        self.units.as_deref().unwrap_or_default()
+    }
+
     fn is_complete(&self) -> bool {
         self.units.as_ref().is_some_and(|units| units.iter().all(|unit| unit.task.is_some()))
     }
@@ -106,6 +141,8 @@ impl Scheduler {
             partition_count: job.choose_partition_count(nodes.len()),
             nodes,
             failed_nodes: suspects.into_iter().collect(),
+            slow_nodes: HashSet::new(),
+            admission_deadline: job.options.deadline,
             task_count: 0,
             leases: Leases::default(),
             failure: None,
@@ -115,12 +152,17 @@ impl Scheduler {
 
     /// Returns the chunks of the last stage.
     pub async fn run_stages(mut self, space: Arc<OutputSpace>) -> Result<Vec<Chunk>> {
+        let start_time = Instant::now();
         let mut failed_round_count = 0;
+        self.job.options.summary.lock().stage_count = self.states.len() as u64;
         loop {
+            let finished_count = self.states.iter().filter(|state| state.is_complete()).count();
+            self.job.options.summary.lock().finished_stage_count = finished_count as u64;
             match self.find_runnable_stage(self.states.len() - 1) {
                 Some(index) => self.run_stage(index).await?,
                 None => {
                     if let Some(chunks) = self.fetch_result(space.clone()).await? {
+                        self.job.options.summary.lock().exchange_duration += start_time.elapsed();
                         return Ok(chunks);
                     }
                 }
@@ -129,7 +171,8 @@ impl Scheduler {
                 failed_round_count += 1;
                 self.job.options.summary.lock().retry_count += 1;
                 if failed_round_count >= MAX_FAILED_ROUNDS {
-                    return Err(error);
+                    // `Overloaded` would mean that the job was not admitted.
+                    return Err(error.with_kind(ErrorKind::Unavailable));
                 }
             }
         }
@@ -172,42 +215,54 @@ impl Scheduler {
         slices.map(|(range, weight)| Unit { work: Work::Slice(range), weight, task: None }).collect()
     }
 
-    /// Returns the indices of the units that each node is to run.
-    fn assign_units(&self, units: &mut [Unit]) -> Result<BTreeMap<NodeId, Vec<usize>>> {
-        let mut indices = Vec::new();
-        let mut weights = Vec::new();
+    /// Returns those of the units at `indices` that each node is to run. None goes to one of `busy_nodes`.
+    fn assign_units(
+        &self,
+        units: &[Unit],
+        indices: &[usize],
+        busy_nodes: &HashSet<NodeId>,
+    ) -> Result<BTreeMap<NodeId, Vec<usize>>> {
+        let list_candidates = |nodes: &[NodeId]| {
+            let nodes =
+                nodes.iter().filter(|node| !self.failed_nodes.contains(node) && !busy_nodes.contains(node));
+            let (slow, others): (Vec<NodeId>, _) = nodes.partition(|node| self.slow_nodes.contains(node));
+            if others.is_empty() { slow } else { others }
+        };
         let mut stripes = Vec::new();
-        for (index, unit) in units.iter_mut().enumerate().filter(|(_, unit)| unit.task.is_none()) {
-            indices.push(index);
-            weights.push(unit.weight);
-            if let Work::Stripe(task, replicas) = &mut unit.work {
-                replicas.retain(|node| !self.failed_nodes.contains(node));
+        for unit in indices.iter().map(|index| &units[*index]) {
+            if let Work::Stripe(task, replicas) = &unit.work {
+                let replicas = list_candidates(replicas);
                 if replicas.is_empty() {
                     let container = task.manifest.container;
                     return Err(Error::unavailable(format!(
                         "no replica of container {container} can be scanned"
                     )));
                 }
-                stripes.push((unit.weight, &replicas[..]));
+                stripes.push((unit.weight, replicas));
             }
         }
-        if self.nodes.is_empty() {
+        let candidates = list_candidates(&self.nodes);
+        if candidates.is_empty() {
             return Err(Error::unavailable("no node is reachable"));
         }
+        let stripes = Vec::from_iter(stripes.iter().map(|(weight, replicas)| (*weight, &replicas[..])));
         let nodes = match stripes.is_empty() {
-            true => assign_slices(&weights, &self.nodes),
-            false => assign_containers(&stripes, self.nodes.len()),
+            true => {
+                assign_slices(&Vec::from_iter(indices.iter().map(|index| units[*index].weight)), &candidates)
+            }
+            false => assign_containers(&stripes, candidates.len()),
         };
         let mut assignment: BTreeMap<_, Vec<_>> = BTreeMap::new();
         nodes
             .into_iter()
             .zip(indices)
-            .for_each(|(node, index)| assignment.entry(node).or_default().push(index));
+            .for_each(|(node, index)| assignment.entry(node).or_default().push(*index));
         Ok(assignment)
     }
 
-    fn create_request(&mut self, index: usize, units: &[Unit], indices: &[usize]) -> RunExchangeTask {
+    fn create_request(&mut self, index: usize, indices: &[usize]) -> RunExchangeTask {
         let stage = &self.job.stages[index];
+        let units = self.states[index].get_units();
         let mut stripes = Vec::new();
         let mut slices = Vec::new();
         for index in indices {
@@ -228,38 +283,129 @@ impl Scheduler {
             work: if stage.scan.is_some() { TaskWork::Containers(stripes) } else { TaskWork::Slices(slices) },
             inputs: inputs.collect(),
             partition_count: if stage.is_partitioned { self.partition_count } else { 1 },
+            timeout: self.admission_deadline.map(|time| time.saturating_duration_since(Instant::now())),
         }
+    }
+
+    fn start_task(&mut self, index: usize, node: NodeId, indices: Vec<usize>) -> (Attempt, TaskCall) {
+        let request = self.create_request(index, &indices);
+        let pool = self.job.options.pool.clone();
+        let definition = self.job.stages[index].definition.clone();
+        self.leases.add_node(&pool, self.exchange, node);
+        let attempt = Attempt { id: request.task, node, indices, report: None };
+        let call = async move {
+            let result = pool.call_with_payload(node, &request, definition).await;
+            (request.task, node, result.map(|(outcome, _)| outcome).map_err(Error::from))
+        };
+        (attempt, call.boxed())
     }
 
     /// Runs the units of a stage that no task has finished.
     async fn run_stage(&mut self, index: usize) -> Result<()> {
         let start_time = Instant::now();
-        let mut units = self.states[index].units.take().unwrap_or_else(|| self.create_units(index));
-        let mut calls = FuturesUnordered::new();
-        for (node, indices) in self.assign_units(&mut units)? {
-            let request = self.create_request(index, &units, &indices);
-            let pool = self.job.options.pool.clone();
-            let definition = self.job.stages[index].definition.clone();
-            self.leases.add_node(&pool, self.exchange, node);
-            calls.push(async move {
-                let result = pool.call_with_payload(node, &request, definition).await;
-                (node, request.task, indices, result.map(|(outcome, _)| outcome).map_err(Error::from))
-            });
+        if self.states[index].units.is_none() {
+            self.states[index].units = Some(self.create_units(index));
         }
-        self.states[index].units = Some(units);
-        while let Some((node, id, indices, result)) = calls.next().await {
-            match result {
-                Ok(TaskOutcome::Finished(_)) if self.failed_nodes.contains(&node) => {}
-                Ok(TaskOutcome::Finished(report)) => {
-                    self.job.stages[index].statistics.lock().task_durations.push(start_time.elapsed());
-                    self.record_task(index, node, id, &indices, report);
+        let units = self.states[index].get_units();
+        let weights = Vec::from_iter(units.iter().map(|unit| unit.weight));
+        let indices = Vec::from_iter((0..units.len()).filter(|index| units[*index].task.is_none()));
+        let mut calls = FuturesUnordered::new();
+        let mut running = Vec::new();
+        for (node, indices) in self.assign_units(units, &indices, &HashSet::new())? {
+            let weight = indices.iter().map(|index| weights[*index]).sum();
+            let (original, call) = self.start_task(index, node, indices);
+            calls.push(call);
+            running.push(RunningTask { original, weight, backups: None });
+        }
+        self.admission_deadline = None;
+        let mut finished = Vec::new();
+        while !running.is_empty() {
+            let unrepeated = running.iter().enumerate().filter(|(_, task)| task.backups.is_none());
+            let straggler = unrepeated.min_by_key(|(_, task)| task.weight).and_then(|(position, task)| {
+                Some((position, compute_backup_delay(&finished, running.len(), task.weight)?))
+            });
+            let backup_delay = straggler.map_or(Duration::MAX, |(_, delay)| delay);
+            match tokio::time::timeout(backup_delay.saturating_sub(start_time.elapsed()), calls.next()).await
+            {
+                Ok(result) => {
+                    let (id, node, result) = result.expect("a running task has a call");
+                    if let Some(weight) = self.handle_outcome(index, &mut running, id, node, result)? {
+                        finished.push((start_time.elapsed(), weight));
+                    }
                 }
-                Ok(TaskOutcome::InputLost(source, error)) => self.exclude_node(source, error),
-                Err(error) if is_node_failure(&error) => self.exclude_node(node, error),
-                Err(error) => return Err(error),
+                Err(_) if let Some((position, _)) = straggler => {
+                    calls.extend(self.start_backups(index, &mut running, position))
+                }
+                Err(_) => {}
             }
         }
+        let stage = &self.job.stages[index];
+        stage.statistics.lock().task_durations.extend(finished.iter().map(|(duration, _)| duration));
+        if let (Some((.., summary)), Some((last, _))) = (&stage.scan, finished.last()) {
+            summary.lock().scan_task_durations = [finished[finished.len() / 2].0, *last];
+        }
         Ok(())
+    }
+
+    /// Divides the units of the task at `position` between the idle nodes, unless one unit has none.
+    fn start_backups(&mut self, index: usize, running: &mut [RunningTask], position: usize) -> Vec<TaskCall> {
+        let busy_nodes = running.iter().map(|task| task.original.node).collect();
+        let task = &mut running[position];
+        let has_inputs =
+            self.job.stages[index].inputs.iter().all(|input| self.states[input.stage].is_complete());
+        let assignment =
+            self.assign_units(self.states[index].get_units(), &task.original.indices, &busy_nodes);
+        let assignment = assignment.ok().filter(|_| has_inputs).unwrap_or_default();
+        let (backups, calls) =
+            assignment.into_iter().map(|(node, indices)| self.start_task(index, node, indices)).unzip();
+        task.backups = Some(backups);
+        calls
+    }
+
+    /// Removes a task from `running` once it has failed, or once it or all its backups have finished. Returns the weight of
+    /// a finished one.
+    fn handle_outcome(
+        &mut self,
+        index: usize,
+        running: &mut Vec<RunningTask>,
+        id: TaskId,
+        node: NodeId,
+        result: Result<TaskOutcome>,
+    ) -> Result<Option<u64>> {
+        let Some(position) = running.iter_mut().position(|task| task.find_attempt(id).is_some()) else {
+            return Ok(None);
+        };
+        let task = &mut running[position];
+        match result {
+            Ok(TaskOutcome::Finished(report)) => {
+                task.find_attempt(id).expect("it was found").report = Some(report)
+            }
+            Ok(TaskOutcome::InputLost(source, error)) => self.exclude_node(source, error),
+            Ok(TaskOutcome::Rejected(error)) => return Err(error),
+            Err(error) if is_node_failure(&error) => self.exclude_node(node, error),
+            Err(error) => return Err(error),
+        }
+        let is_original = task.original.id == id;
+        if !is_original && task.backups.iter().flatten().any(|backup| backup.report.is_none()) {
+            return Ok(None);
+        }
+        let RunningTask { original, weight, backups } = running.swap_remove(position);
+        if !is_original {
+            self.slow_nodes.insert(original.node);
+            let mut summary = self.job.options.summary.lock();
+            summary.hedged_request_count += 1;
+            summary.retry_count += 1;
+        }
+        let mut is_recorded = false;
+        for Attempt { id, node, indices, report } in
+            if is_original { vec![original] } else { backups.unwrap_or_default() }
+        {
+            if let Some(report) = report.filter(|_| !self.failed_nodes.contains(&node)) {
+                self.record_task(index, node, id, &indices, report);
+                is_recorded = true;
+            }
+        }
+        Ok(is_recorded.then_some(weight))
     }
 
     fn record_task(&mut self, index: usize, node: NodeId, id: TaskId, indices: &[usize], report: TaskReport) {

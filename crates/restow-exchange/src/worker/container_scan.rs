@@ -1,6 +1,7 @@
 //! Scans the containers of a task in this process, in pages that are far larger than those of a client's scan.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -58,18 +59,16 @@ pub(super) async fn divide_containers(
 pub(super) fn scan_containers(
     worker: Arc<Worker>,
     scan: Arc<CompiledScan>,
-    share: ThreadShare,
-    max_group_bytes: usize,
+    mut share: ThreadShare,
+    max_group_bytes: Arc<AtomicU64>,
     statistics: Arc<Mutex<ScanStatistics>>,
 ) -> BatchStream {
+    if scan.prefers_later_rows() {
+        share.reverse();
+    }
     let defaults = PageOptions { use_filter_cache: false, ..PageOptions::default() };
     let options = match scan.has_partial_groups() {
-        true => PageOptions {
-            max_bytes: max_group_bytes as u64,
-            max_group_count: u64::MAX,
-            max_duration: GROUP_PAGE_DURATION,
-            ..defaults
-        },
+        true => PageOptions { max_group_count: u64::MAX, max_duration: GROUP_PAGE_DURATION, ..defaults },
         false => PageOptions { max_duration: ROW_PAGE_DURATION, ..defaults },
     };
     let scan_page =
@@ -79,6 +78,10 @@ pub(super) fn scan_containers(
                     ScanTarget::new(task.manifest.container, manifest, store.as_ref(), deleted_rows)
                         .with_range(task.stripe, task.cursor, task.row_count_limit)
                 }));
+            let mut options = options.clone();
+            if scan.has_partial_groups() {
+                options.max_bytes = max_group_bytes.load(Ordering::Relaxed);
+            }
             let page = scan.scan_page(&targets, &worker.resources.cache, &options)?;
             *statistics.lock() += page.statistics;
             let remaining = share.into_iter().zip(page.cursors);

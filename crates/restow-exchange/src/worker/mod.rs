@@ -1,6 +1,8 @@
 //! A node's side of exchanges: admits tasks, keeps their outputs, and frees both when the client's lease ends.
 
+mod admission;
 mod container_scan;
+mod page_size;
 mod partition_writer;
 mod stage;
 mod task;
@@ -25,15 +27,14 @@ use restow_scheduler::Priority;
 use restow_sql::{SharedMemory, WorkerPlan};
 use restow_types::{Error, Manifest, NodeId, Result, TableId, TokenId};
 use tokio::runtime::{Handle, Runtime};
-use tokio::sync::{OnceCell, Semaphore, watch};
+use tokio::sync::{OnceCell, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
+use self::admission::{TaskQueue, TaskTime};
 use crate::output::{Chunk, Output, OutputSpace};
 use crate::output_reader::OutputSource;
 
-/// Each uses all threads. Further tasks wait in the order of their arrival.
-const MAX_RUNNING_TASKS: usize = 4;
 const MAX_EXCHANGE_COUNT: usize = 4096;
 /// The limit of the outputs of one exchange on one node. A stage adds one, and one more after each failure.
 const MAX_OUTPUT_COUNT: usize = 1024;
@@ -63,7 +64,7 @@ type ExchangeKey = (Option<TokenId>, ExchangeId);
 struct Worker {
     resources: WorkerResources,
     exchanges: Mutex<HashMap<ExchangeKey, Arc<Exchange>>>,
-    task_permits: Semaphore,
+    task_queue: TaskQueue,
     output_space: Arc<OutputSpace>,
     operator_memory: Arc<SharedMemory>,
     spill_budget: Arc<SpillBudget>,
@@ -78,6 +79,7 @@ struct Exchange {
     /// All stages of an exchange belong to one statement.
     plan: OnceCell<WorkerPlan>,
     threads: Arc<WorkerThreads>,
+    task_time: TaskTime,
 }
 
 /// They run below interactive queries. They end with the last exchange, which returns their heaps to the allocator.
@@ -90,7 +92,7 @@ pub fn register_worker(resources: WorkerResources, router: &mut Router) {
     let spill_budget = SpillBudget::for_node(resources.spill_directory.clone());
     let worker = Arc::new(Worker {
         exchanges: Mutex::default(),
-        task_permits: Semaphore::new(MAX_RUNNING_TASKS),
+        task_queue: TaskQueue::new(),
         output_space: OutputSpace::new(resources.memory_bytes / 2, spill_budget.clone()),
         operator_memory: SharedMemory::new(resources.memory_bytes / 2),
         spill_budget,
@@ -143,6 +145,7 @@ impl Worker {
             outputs: Mutex::default(),
             plan: OnceCell::new(),
             threads: self.start_threads()?,
+            task_time: TaskTime::default(),
         });
         exchanges.insert(key, exchange.clone());
         tokio::spawn(self.clone().remove_when_ended(exchange.clone()));
@@ -158,6 +161,7 @@ impl Worker {
             }
         }
         self.exchanges.lock().remove(&exchange.key);
+        self.task_queue.record_exchange(&exchange.task_time);
         // Closing a large spill file takes long.
         tokio::task::spawn_blocking(move || drop(exchange));
     }
@@ -185,6 +189,11 @@ impl Worker {
                 request.partition_count
             )));
         }
+        if let Some(timeout) = request.timeout
+            && let Err(error) = self.task_queue.admit_exchange(self.exchanges.lock().len(), timeout)
+        {
+            return Ok((TaskOutcome::Rejected(error), Bytes::new()));
+        }
         let exchange = self.open_exchange((caller.token_id, request.exchange))?;
         if exchange.outputs.lock().len() >= MAX_OUTPUT_COUNT {
             return Err(Error::invalid_input(format!(
@@ -192,7 +201,7 @@ impl Worker {
             )));
         }
         let run_task = async {
-            let _permit = self.task_permits.acquire().await.map_err(Error::internal)?;
+            let _permit = self.task_queue.acquire_permit(&exchange.task_time).await?;
             let mut tasks = JoinSet::new();
             let task = task::run_task(self.clone(), exchange.clone(), request, definition);
             tasks.spawn_on(task, &exchange.threads.handle);

@@ -4,7 +4,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::{concat_batches, take_record_batch};
 use restow_protocol::messages::exchange::TaskReport;
 use restow_scan::sort_by_bucket;
-use restow_sql::{compute_partitions, measure_batch};
+use restow_sql::{hash_keys, measure_batch};
 use restow_types::Result;
 
 use crate::chunk_codec::encode_chunk;
@@ -57,16 +57,25 @@ impl PartitionWriter {
     }
 
     pub fn add_rows(&mut self, stream_index: usize, rows: &RecordBatch) -> Result<()> {
+        self.add_sampled_rows(stream_index, rows, |_| {})
+    }
+
+    /// Also calls `visit_hashes` with the hashes of the keys of the rows.
+    pub fn add_sampled_rows(
+        &mut self,
+        stream_index: usize,
+        rows: &RecordBatch,
+        mut visit_hashes: impl FnMut(&[u32]),
+    ) -> Result<()> {
         let partition_count = self.report.partition_bytes.len();
         let max_row_count = (MEAN_CHUNK_ROWS * partition_count).max(MAX_CHUNK_ROWS);
         for start in (0..rows.num_rows()).step_by(max_row_count) {
             let rows = rows.slice(start, max_row_count.min(rows.num_rows() - start));
             let (layout, pending) = &mut self.streams[stream_index];
-            pending.partitions.extend(compute_partitions(
-                &rows,
-                &layout.key_indices,
-                partition_count as u32,
-            )?);
+            let hashes = hash_keys(&rows, &layout.key_indices)?;
+            visit_hashes(&hashes);
+            let select_partition = |hash: &u32| ((u64::from(*hash) * partition_count as u64) >> 32) as u32;
+            pending.partitions.extend(hashes.iter().map(select_partition));
             let rows = rows.project(&Vec::from_iter(0..layout.column_count))?;
             // A row without columns still has to be read.
             pending.byte_count += measure_batch(&rows).max(rows.num_rows());

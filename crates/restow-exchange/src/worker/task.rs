@@ -18,6 +18,7 @@ use restow_types::{Error, Result};
 use tokio::task::JoinSet;
 
 use super::container_scan::{ThreadShare, divide_containers, scan_containers};
+use super::page_size::PageSize;
 use super::partition_writer::PartitionWriter;
 use super::stage::{Source, Stage};
 use super::{Exchange, Worker};
@@ -136,14 +137,10 @@ impl Task {
             WorkItem::Containers(share) => (share, 0..0),
             WorkItem::Slice(slice) => (Vec::new(), slice),
         };
+        let mut page_size = PageSize::new(self.get_buffer_bytes() as u64);
+        let page_bytes = page_size.byte_count.clone();
         let start_scan = |scan: &Arc<_>| {
-            scan_containers(
-                self.worker.clone(),
-                Arc::clone(scan),
-                share,
-                self.get_buffer_bytes(),
-                self.statistics.clone(),
-            )
+            scan_containers(self.worker.clone(), Arc::clone(scan), share, page_bytes, self.statistics.clone())
         };
         let mut inputs: Vec<BatchStream> = Vec::new();
         match &self.stage.source {
@@ -152,8 +149,11 @@ impl Task {
             Source::PartialGroups(scan, groups) => {
                 let mut pages = start_scan(scan);
                 while let Some(page) = pages.try_next().await? {
-                    let streams = groups.split_page(&page)?;
-                    streams.iter().enumerate().try_for_each(|(index, rows)| writer.add_rows(index, rows))?;
+                    for (index, rows) in groups.split_page(&page)?.iter().enumerate() {
+                        writer
+                            .add_sampled_rows(index, rows, |hashes| page_size.record_hashes(index, hashes))?;
+                    }
+                    page_size.finish_page(&page.columns()[..groups.get_streams()[0].key_count])?;
                 }
                 return Ok(());
             }

@@ -20,6 +20,7 @@ use super::provider::ScanProvider;
 use super::pushdown::find_input_column;
 use super::regression::is_regression;
 use super::sorted_aggregate::create_sorted_aggregate;
+use super::stages::is_exact_phase;
 
 const ORDER_INSENSITIVE_AGGREGATES: [&str; 16] = [
     "avg",
@@ -96,7 +97,9 @@ pub(super) fn is_order_sensitive(expr: &Expr) -> bool {
     match expr {
         Expr::Alias(alias) => is_order_sensitive(&alias.expr),
         Expr::AggregateFunction(call) => {
-            !ORDER_INSENSITIVE_AGGREGATES.contains(&call.func.name()) && !is_regression(&call.func)
+            !ORDER_INSENSITIVE_AGGREGATES.contains(&call.func.name())
+                && !is_regression(&call.func)
+                && !is_exact_phase(&call.func)
         }
         _ => true,
     }

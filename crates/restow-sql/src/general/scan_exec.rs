@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll};
 
 use arrow::array::RecordBatch;
@@ -101,10 +102,27 @@ impl ExecutionPlan for ScanExec {
         let finish_batch = move |batch| decode_scan_batch(batch, &decoders, &schema);
         let mut batches = start_scan(&self.provider).map_err(wrap_error)?;
         if let Some(signal) = context.session_config().get_extension::<LargeScanSignal>() {
-            batches = watch_scan(batches, self.get_scan().clone(), move || {
-                signal.0.notify_one();
-                Ok(())
-            });
+            let is_large = Arc::new(AtomicBool::new(false));
+            let report_large_scan = {
+                let (signal, is_large) = (signal.clone(), is_large.clone());
+                move || {
+                    is_large.store(true, Ordering::Relaxed);
+                    signal.proof.notify_one();
+                    Ok(())
+                }
+            };
+            let wait_for_decision = move |batch| {
+                let signal = is_large.load(Ordering::Relaxed).then(|| signal.clone());
+                async move {
+                    if let Some(signal) = signal {
+                        _ = signal.continuation.acquire().await;
+                    }
+                    batch
+                }
+            };
+            batches = watch_scan(batches, self.get_scan().clone(), report_large_scan)
+                .then(wait_for_decision)
+                .boxed();
         }
         let batches = batches.map(move |batch| batch.and_then(&finish_batch).map_err(wrap_error));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

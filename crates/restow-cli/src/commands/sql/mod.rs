@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
 use indicatif::ProgressBar;
-use restow_client::{Client, SqlOptions, SqlResult, SqlStatistics, StatementCommit};
+use restow_client::{Client, ScanSummary, SqlOptions, SqlResult, SqlStatistics, StatementCommit};
 use restow_types::{Error, Result, TableVersion};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -209,7 +209,11 @@ async fn send_batches(
 async fn read_batch(result: &mut SqlResult, bar: &ProgressBar) -> Result<Option<RecordBatch>> {
     loop {
         let batch = tokio::time::timeout(PROGRESS_INTERVAL, result.try_next()).await;
-        bar.set_position(result.get_statistics().rows_scanned);
+        let ScanSummary { scan, stage_count, finished_stage_count, .. } = result.get_scan_summary();
+        bar.set_position(scan.rows_scanned);
+        if stage_count > 0 {
+            bar.set_message(format!("finished {finished_stage_count} of {stage_count} stages, scanned"));
+        }
         if let Ok(batch) = batch {
             return batch;
         }

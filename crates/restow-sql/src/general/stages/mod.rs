@@ -25,14 +25,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_scan::{ScanOutput, ScanSummary};
 use restow_types::{Error, Result};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore};
 
 pub(super) use self::leaf::LeafExec;
 use self::leaf::LeafStreams;
 pub(super) use self::order_column::is_order_column;
+pub(super) use self::partial_aggregates::is_exact_phase;
 pub(super) use self::recording::SubplanLog;
 use self::split::{SplitPlan, split_plan};
-pub use self::worker::{StageOperators, WorkerLimits, WorkerPlan, compute_partitions};
+pub use self::worker::{StageOperators, WorkerLimits, WorkerPlan, hash_keys};
 use super::plan_text::{describe_operators, describe_stage_operators};
 use super::provider::ScanProvider;
 use super::session::{SESSION, create_task_context};
@@ -60,9 +61,14 @@ struct Stage {
     statistics: Arc<Mutex<StageStatistics>>,
 }
 
-/// Notified by a scan of the client's plan once it proves large.
-#[derive(Default)]
-pub(super) struct LargeScanSignal(pub Notify);
+/// Connects the scans of the client's plan to the decision on where the query runs.
+pub(super) struct LargeScanSignal {
+    /// Notified by a scan once it proves large.
+    pub proof: Notify,
+    /// It has no permits, and is closed once the query stays in the client. Until then a large scan waits, since the plan's
+    /// tasks would delay the decision.
+    pub continuation: Semaphore,
+}
 
 /// A plan that moves to the nodes if it proves large before it has returned a row.
 pub(super) struct DistributablePlan {
@@ -201,10 +207,12 @@ impl DistributablePlan {
         let memory = self.query.limits.get_memory();
         let run_count = self.query.count_runs();
         let mut local_batches = None;
+        let signal = Arc::new(LargeScanSignal { proof: Notify::new(), continuation: Semaphore::new(0) });
         if !self.is_known_large() {
-            let signal = Arc::new(LargeScanSignal::default());
             let mut batches = execute_in_context(&root, create_task_context(memory.clone(), signal.clone()))?;
-            if let Either::Right((first, _)) = select(Box::pin(signal.0.notified()), batches.next()).await {
+            if let Either::Right((first, _)) = select(Box::pin(signal.proof.notified()), batches.next()).await
+            {
+                signal.continuation.close();
                 return Ok(match first {
                     Some(first) => stream::iter([first]).chain(batches).boxed(),
                     None => stream::empty().boxed(),
@@ -213,7 +221,10 @@ impl DistributablePlan {
             local_batches = Some(batches);
         }
         let result = match self.create_stages() {
-            Ok(None) => return local_batches.map_or_else(|| super::execute_plan(&root, memory), Ok),
+            Ok(None) => {
+                signal.continuation.close();
+                return local_batches.map_or_else(|| super::execute_plan(&root, memory), Ok);
+            }
             Ok(Some((split, statement))) => {
                 drop(local_batches);
                 self.query.discard_scanned_rows(run_count);

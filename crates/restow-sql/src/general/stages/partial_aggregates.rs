@@ -68,6 +68,10 @@ pub(super) fn divide_call(call: &Call, schema: &DFSchema) -> Option<(Expr, Arc<A
     Some((Expr::AggregateFunction(partial), merge))
 }
 
+pub(in crate::general) fn is_exact_phase(function: &AggregateUDF) -> bool {
+    function.inner().is::<ExactPhase>()
+}
+
 impl ExactPhase {
     fn create_accumulator(&self) -> Result<PhaseAccumulator> {
         let exact = ExactAccumulator::new(self.function, self.input_type.clone())?;

@@ -53,12 +53,8 @@ pub struct StageOperators {
     statement: Arc<str>,
 }
 
-/// Returns the partition of each row. Keys that are equal under invariant I7 have the same one, on every node.
-pub fn compute_partitions(
-    rows: &RecordBatch,
-    key_indices: &[usize],
-    partition_count: u32,
-) -> Result<Vec<u32>> {
+/// Keys that are equal under invariant I7 have the same hash, on every node. Without keys it is 0.
+pub fn hash_keys(rows: &RecordBatch, key_indices: &[usize]) -> Result<Vec<u32>> {
     if key_indices.is_empty() {
         return Ok(vec![0; rows.num_rows()]);
     }
@@ -68,7 +64,7 @@ pub fn compute_partitions(
     create_hashes(&keys, &RandomState::with_seed(PARTITION_SEED), &mut hashes).map_err(Error::internal)?;
     // The hashes of consecutive integers are not independent enough in any one range of bits.
     let mix_bits = |hash: u64| (hash ^ hash >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    Ok(hashes.into_iter().map(|hash| ((mix_bits(hash) * u64::from(partition_count)) >> 32) as u32).collect())
+    Ok(hashes.into_iter().map(|hash| mix_bits(hash) as u32).collect())
 }
 
 impl WorkerLimits {
