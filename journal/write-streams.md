@@ -48,8 +48,9 @@ Its first run found a duplicate that fixed streams had too. A container commits 
 successor; the table log is recovered by force, loses the seal and adopts the first commit; the retry commits. A recovery now outdates every id check
 when it reads a container.
 
-It also showed that a lost seal can leave a gap before a source's first acknowledged batch, if two consumers begin the source at different offsets. No
-row is repeated or lost, and cutting there could cut acknowledged rows, so that stays.
+It also showed that a lost seal can leave a gap before a source's first acknowledged batch, if two consumers begin the source at different offsets. Cutting
+at every gap could cut acknowledged rows, since a lost container leaves one too. So an append records whether it began its source, which proves that no
+earlier container had published any of it, and a recovery cuts there. The model now lets consumers begin anywhere.
 
 ## Source offsets
 

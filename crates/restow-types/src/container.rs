@@ -150,6 +150,8 @@ impl SourceRange {
 pub struct SourceAppend {
     pub version: ContainerVersion,
     pub range: SourceRange,
+    /// Whether the table had no offsets of the source, so that the range could start anywhere.
+    pub begins_source: bool,
 }
 
 /// Why a commit had no effect.

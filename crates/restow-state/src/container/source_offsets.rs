@@ -36,7 +36,11 @@ impl ContainerState {
             return Err(Rejection::OffsetMismatch { range, stored_end });
         }
         let receipt = self.apply_commit(term, commit)?;
-        self.source_appends.push(SourceAppend { version: receipt.version, range });
+        self.source_appends.push(SourceAppend {
+            version: receipt.version,
+            range,
+            begins_source: stored_end.is_none(),
+        });
         Ok(receipt)
     }
 

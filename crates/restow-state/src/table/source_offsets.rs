@@ -11,18 +11,28 @@ use crate::container::{MAX_SOURCE_COUNT, SourceAppend};
 
 /// For each source, its offsets in its latest container. A recovery keeps those of every container that it adopts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct SourceOffsets(BTreeMap<String, BTreeMap<ContainerId, Range<u64>>>);
+pub(super) struct SourceOffsets(BTreeMap<String, BTreeMap<ContainerId, ContainerOffsets>>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct ContainerOffsets {
+    offsets: Range<u64>,
+    /// See [`SourceAppend::begins_source`].
+    begins_source: bool,
+}
 
 impl SourceOffsets {
     /// Returns each source to where `container` began it, so that the rows that it has lost are read again.
     pub fn withdraw_container(&mut self, container: ContainerId) {
-        for offsets in self.0.values_mut().filter_map(|ranges| ranges.get_mut(&container)) {
-            offsets.end = offsets.start;
+        for record in self.0.values_mut().filter_map(|ranges| ranges.get_mut(&container)) {
+            record.offsets.end = record.offsets.start;
         }
     }
 
     pub fn restore_ends(&mut self, ends: BTreeMap<String, u64>) {
-        self.0.extend(ends.into_iter().map(|(source, end)| (source, [(ContainerId(0), end..end)].into())));
+        for (source, end) in ends {
+            let record = ContainerOffsets { offsets: end..end, begins_source: false };
+            self.0.insert(source, [(ContainerId(0), record)].into());
+        }
     }
 }
 
@@ -48,8 +58,8 @@ impl TableState {
         Ok(end)
     }
 
-    /// Returns the version of the first of `appends` to `container` whose offsets a later container holds too. A lost
-    /// entry had sealed the container before that version.
+    /// Returns the version of the first of `appends` to `container` whose offsets a later container holds too, or
+    /// whose source a later container has begun. A lost entry had sealed the container before that version.
     pub fn find_repeated_offsets<'a>(
         &self,
         container: ContainerId,
@@ -57,15 +67,17 @@ impl TableState {
     ) -> Option<ContainerVersion> {
         let is_repeated = |SourceAppend { range, .. }: &&SourceAppend| {
             let mut ranges = self.source_offsets.0.get(&range.source).into_iter().flatten();
-            ranges.any(|(id, offsets)| *id > container && offsets.start < range.offsets.end)
+            ranges
+                .any(|(id, it)| *id > container && (it.begins_source || it.offsets.start < range.offsets.end))
         };
         appends.find(is_repeated).map(|append| append.version)
     }
 
     pub(super) fn record_source_appends(&mut self, container: ContainerId, appends: Vec<SourceAppend>) {
-        for SourceAppend { range, .. } in appends {
+        for SourceAppend { range, begins_source, .. } in appends {
             let ranges = self.source_offsets.0.entry(range.source).or_default();
-            let offsets = ranges.entry(container).or_insert(range.offsets.clone());
+            let first_record = ContainerOffsets { offsets: range.offsets.clone(), begins_source };
+            let offsets = &mut ranges.entry(container).or_insert(first_record).offsets;
             offsets.end = offsets.end.max(range.offsets.end);
             while ranges.len() > 1 && self.recovery.is_none() {
                 ranges.pop_first();
@@ -74,6 +86,6 @@ impl TableState {
     }
 
     pub(super) fn find_source_end(&self, source: &str) -> Option<u64> {
-        Some(self.source_offsets.0.get(source)?.last_key_value()?.1.end)
+        Some(self.source_offsets.0.get(source)?.last_key_value()?.1.offsets.end)
     }
 }

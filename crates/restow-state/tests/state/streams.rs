@@ -148,10 +148,6 @@ impl StreamModel {
         if state.table.get_append_ids().find_recent_append(self.requests[request].get_commit_id()).is_some() {
             return Some(Phase::Acknowledged);
         }
-        // All consumers of a source begin at the same offset.
-        if source_end.is_none() && offsets.as_ref().is_some_and(|it| it.start != FIRST_OFFSET) {
-            return None;
-        }
         let version = entry.publication.version;
         (!state.containers[container].is_sealed()).then_some(Phase::Checked {
             container,
@@ -382,6 +378,17 @@ fn no_order_of_splits_merges_seals_and_recoveries_repeats_or_loses_an_append() {
 #[test]
 fn no_order_of_them_lets_two_consumers_store_an_offset_twice() {
     assert_eq!(find_violation(create_model(true, 3, None)), None);
+}
+
+#[test]
+fn no_order_of_them_leaves_a_gap_when_two_consumers_begin_at_different_offsets() {
+    let find_gap = |omitted_rule| {
+        let mut model = create_model(true, 3, omitted_rule);
+        model.requests[1].offsets = Some(2 * FIRST_OFFSET..2 * FIRST_OFFSET + 1);
+        find_violation(model)
+    };
+    assert_eq!(find_gap(None), None);
+    assert_eq!(find_gap(Some(Rule::CutAtRepeatedOffsets)), Some("a source has a gap or a repeat"));
 }
 
 #[test]
