@@ -40,8 +40,8 @@ Found by reading: a cut-off pair can fill the container and answer "sealed" with
 waited for a successor and asked nobody, so it now asks during that wait too.
 
 A fault run under load later stalled one stream for 16 s. Its container was moving from nodes 5, 6 and 1 to 5, 6 and 2 when the disks of 5 and 2 hung.
-The table log probed the old three, of which two worked, while a commit needed a majority of the new three too. That cause is read from the logs; no
-test reproduces the timing. Each probe now returns the replica's voter sets, and every one of them needs a usable majority.
+The table log probed the old three, of which two worked, while a commit needed a majority of the new three too. That cause is read from the logs. A
+test now makes the table log list other nodes than the voters, which is the state of such a move. Each probe now returns the replica's voter sets, and every one of them needs a usable majority.
 
 ## The last replica
 

@@ -3,6 +3,8 @@
 
 use restow_client::{ErrorKind, ReorganizationRequest};
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
+use restow_protocol::messages::table::SetReplicas;
+use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
 use restow_rewrite::{Plan, Reorganization, RewriteOptions, plan_reorganization};
 use restow_testkit::faults::{DiskSwitch, Endpoint, FaultCluster};
 use restow_types::{DiskFault, IndexDefinition};
@@ -99,6 +101,25 @@ async fn appends_continue_with_two_disks_hung() {
     let mut cluster = FaultCluster::start(BINARY.as_ref(), get_cluster_options(), &[]).await.unwrap();
     let (client, _, [_, first, second]) = create_table(&mut cluster.processes).await;
     for index in [first, second] {
+        cluster.set_disk_switch(index, DiskSwitch::HungSync, true).unwrap();
+    }
+    assert_appends_continue(&cluster.processes, &client).await;
+}
+
+/// The table's log learns the replicas of a move only after the container's voters have changed.
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_continue_with_two_disks_hung_of_which_the_table_log_lists_one() {
+    let mut cluster = FaultCluster::start(BINARY.as_ref(), get_cluster_options(), &[]).await.unwrap();
+    let (client, key, voters @ [leader, kept, added]) = create_table(&mut cluster.processes).await;
+    let removed = (0..5).find(|index| !voters.contains(index)).unwrap();
+    let config = ClusterConfig::read(&cluster.processes.get_directory().join("nodes.json")).unwrap();
+    let nodes = Vec::from_iter(config.cluster.nodes.iter().map(|node| node.id));
+    let pool = ConnectionPool::new(Credentials::for_node(&config, nodes[0]), &config.cluster.nodes);
+    let replicas = [leader, kept, removed].map(|index| nodes[index]).into();
+    let request =
+        SetReplicas { table: key.table, container: key.container, replicas, placement_version: 1 << 20 };
+    pool.call_leader(GroupId::Table(key.table), &nodes, &request, client.get_call_deadline()).await.unwrap();
+    for index in [kept, added] {
         cluster.set_disk_switch(index, DiskSwitch::HungSync, true).unwrap();
     }
     assert_appends_continue(&cluster.processes, &client).await;
