@@ -5,10 +5,12 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::RecordBatch;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
+use restow_protocol::messages::append_stages::AppendTrace;
 use restow_types::container::SourceRange;
 use restow_types::table::CHANGE_SOURCE;
 use restow_types::{ContentHash, Error, ErrorKind, Result, TableId, serialize};
 
+use crate::append::CommitTime;
 use crate::{
     AppendOptions, Client, Receipt, TableSnapshot, Upload, format_table_id, needs_retry_hint, parse_table_id,
 };
@@ -43,6 +45,7 @@ pub struct StatementCommit {
     pub(crate) stated_table: Option<TableId>,
     /// The table that this run has submitted its commit to, unless that has certainly failed.
     submitted_table: Mutex<Option<TableId>>,
+    trace: OnceLock<AppendTrace>,
 }
 
 impl StatementCommit {
@@ -113,6 +116,7 @@ impl StatementCommit {
             decision: OnceLock::new(),
             stated_table,
             submitted_table: Mutex::new(None),
+            trace: OnceLock::new(),
         }
     }
 
@@ -196,7 +200,13 @@ impl StatementCommit {
         if result.as_ref().is_err_and(|error| error.kind != ErrorKind::OutcomeUnknown) {
             *self.submitted_table.lock() = None;
         }
+        self.trace.get_or_init(|| std::mem::take(&mut upload.timer.trace));
         result
+    }
+
+    /// Returns where the time of the append went, once its commit has ended.
+    pub fn get_trace(&self) -> Option<&AppendTrace> {
+        self.trace.get()
     }
 
     pub(crate) fn record_read(&self, name: &str, snapshot: &Arc<TableSnapshot>) {
@@ -223,7 +233,7 @@ impl Client {
         batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
     ) -> Result<Upload> {
-        let mut upload = self.upload_rows(table, snapshot, batches, commit).await?;
+        let mut upload = self.upload_rows(table, snapshot, batches, commit, CommitTime::Later).await?;
         upload.statement_digest = commit.get_statement_digest();
         Ok(upload)
     }

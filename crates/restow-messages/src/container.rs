@@ -2,6 +2,7 @@
 //!
 //! A commit is [`OpenUpload`], any number of [`WriteBlock`], then [`CommitUpload`], all on the container's
 //! leader. An upload ends with that leader's term; the client then uploads again under the same commit id.
+//! An append of one small block does all three in one [`CommitAppend`].
 //! Only the token that opened an upload can use it, so its purpose is authorized once, when it opens.
 
 use std::collections::BTreeSet;
@@ -11,12 +12,15 @@ use restow_types::container::{CommitId, CommitReceipt, CommitSummary, SourceRang
 use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, NodeId, TableVersion, UploadId};
 use serde::{Deserialize, Serialize};
 
+use crate::append_stages::AppendStage;
 use crate::{Access, Channel, Request, Right};
 
 /// How often a client sends [`RenewUpload`].
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 pub const MAX_UPLOAD_BLOCK_COUNT: u32 = 1 << 17;
 pub const MAX_DESCRIPTION_BYTES: usize = 1024;
+/// The limit of [`AppendUpload::SingleBlock`].
+pub const MAX_SINGLE_BLOCK_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenUpload {
@@ -195,7 +199,7 @@ impl Request for CommitUpload {
 /// Like [`CommitUpload`], for an append to a table that the caller has found by its name.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct CommitAppend {
-    pub upload: CommitUpload,
+    pub upload: AppendUpload,
     /// From the snapshot that the name led to. The commit fails if the table has another.
     pub name_version: TableVersion,
     /// Tells a retry from a reuse of the id, in place of the digest of the rows.
@@ -212,14 +216,43 @@ pub struct ChangeCommit {
     pub row_count: u64,
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub enum AppendUpload {
+    Staged(CommitUpload),
+    /// The call opens the upload, and stages its payload as the only block.
+    SingleBlock(OpenUpload),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum CommitAppendResponse {
+    Committed {
+        commit: PublishedCommit,
+        stages: Vec<(AppendStage, Duration)>,
+    },
+    /// Append to the successor.
+    Sealed,
+    /// A single block would have to wait for its admission. Open an upload.
+    NotAdmitted,
+}
+
 impl Request for CommitAppend {
     const METHOD: &'static str = "container.commit_append";
     const LABEL: &'static str = CommitUpload::METHOD;
     const IS_READ_ONLY: bool = false;
-    type Response = CommitUploadResponse;
+    type Response = CommitAppendResponse;
+
+    fn get_channel(&self) -> Channel {
+        match self.upload {
+            AppendUpload::Staged(_) => Self::CHANNEL,
+            AppendUpload::SingleBlock(_) => Channel::Append,
+        }
+    }
 
     fn get_required_access(&self) -> Access<'_> {
-        self.upload.get_required_access()
+        match &self.upload {
+            AppendUpload::Staged(upload) => upload.get_required_access(),
+            AppendUpload::SingleBlock(opening) => opening.get_required_access(),
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! The requests that nodes serve, one file per service.
 
+pub mod append_stages;
 pub mod change;
 pub mod container;
 pub mod directory;

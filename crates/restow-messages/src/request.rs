@@ -31,7 +31,7 @@ pub enum Channel {
     Scan,
     /// The first page of a client's only scan. A node may give the connection a thread of its own.
     SingleScan,
-    /// The blocks of appends, between nodes.
+    /// The blocks of appends between nodes, and a client's appends of one small block.
     Append,
     Bulk,
 }

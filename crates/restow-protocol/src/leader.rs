@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use restow_types::{Error, ErrorCode, ErrorKind, GroupId, NodeId, Result};
 use tokio::sync::Notify;
 
-use crate::{Attempt, CallError, ConnectionPool, FailoverPolicy, Hedge, NodeOrder, Request};
+use crate::{Attempt, CallError, Channel, ConnectionPool, FailoverPolicy, Hedge, NodeOrder, Request};
 
 /// After this long without a response, another replica is asked too. A follower redirects, which is cheap, and
 /// starts an election if its leader is gone.
@@ -76,6 +76,21 @@ impl ConnectionPool {
         Err(error)
     }
 
+    /// Returns the last known leader, or else `default`, unless that node is suspected.
+    pub fn find_likely_leader(&self, group: GroupId, default: Option<NodeId>) -> Option<NodeId> {
+        let hint = self.leader_hints.read().get(&group).copied();
+        hint.or(default).filter(|node| !self.is_suspected(*node))
+    }
+
+    pub fn record_leader(&self, group: GroupId, node: NodeId) {
+        self.leader_hints.write().insert(group, node);
+    }
+
+    /// Lets a caller tell a request that it has abandoned before sending it from one that may have arrived.
+    pub async fn wait_for_connection(&self, node: NodeId, channel: Channel) -> Result<(), CallError> {
+        self.connect(node, channel).await.map(drop)
+    }
+
     pub(crate) async fn retry_on_replicas<R: Request>(
         &self,
         group: GroupId,
@@ -122,7 +137,7 @@ impl ConnectionPool {
         };
         let (response, node) = self.run_with_failover(policy, list_candidates, run_attempt).await?;
         if cached_leader != Some(node) {
-            self.leader_hints.write().insert(group, node);
+            self.record_leader(group, node);
         }
         Ok((response, node))
     }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::{Duration, Instant, SystemTime};
 
+use restow_protocol::messages::append_stages::AppendTrace;
 use restow_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,7 @@ impl AppendPlan {
 pub(super) struct AppendOutcome {
     pub send_time: Instant,
     pub append: Sample,
+    pub trace: AppendTrace,
     pub lookup: Result<Sample>,
 }
 
@@ -79,10 +81,11 @@ impl Generator {
                     return Ok(None);
                 }
                 let shipment_id = harness.workload.generator.generate_reading(batch.end - 1).shipment_id;
-                let append = harness.append_rows(&*system, batch, send_time).await?;
+                let append = harness.append_rows(&*system, batch.clone(), send_time).await?;
+                let trace = system.take_trace(&get_append_id(&batch));
                 let lookup =
                     harness.run_query(&*system, Query::Lookup { shipment_id }, Instant::now(), query_timeout);
-                Ok(Some(AppendOutcome { send_time, append, lookup: lookup.await }))
+                Ok(Some(AppendOutcome { send_time, append, trace, lookup: lookup.await }))
             }
         });
         Ok(appends.collect_outputs().await?.into_iter().flatten().collect())

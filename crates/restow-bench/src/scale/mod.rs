@@ -4,6 +4,7 @@
 //! second table, so they need no address but the cluster's.
 
 mod agent;
+mod append_stages;
 mod appends;
 mod bare_calls;
 mod check;

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use restow_types::Result;
 use serde::{Deserialize, Serialize};
 
+use super::append_stages::{AppendStageSummary, AppendStages};
 use super::appends::AppendOutcome;
 use super::bare_calls::BareCalls;
 use super::distribution::Distribution;
@@ -43,6 +44,7 @@ pub struct GeneratorTrial {
     start_delays: Distribution,
     operations: BTreeMap<String, Distribution>,
     windows: BTreeMap<u32, Window>,
+    append_stages: AppendStages,
     reorganization: ReorganizationCost,
     first_errors: BTreeMap<String, String>,
     failed_append_count: u64,
@@ -61,6 +63,7 @@ impl GeneratorTrial {
         let mut trial = Self {
             client_cpu_seconds: usage.client_cpu_seconds.unwrap_or(f64::NAN),
             reorganization: outcome.reorganization,
+            append_stages: AppendStages::new(appends),
             failed_append_count,
             cluster_usage,
             ..Self::default()
@@ -81,7 +84,7 @@ impl GeneratorTrial {
         trial
             .operations
             .extend(kinds.into_iter().map(|(kind, distribution)| (kind.to_string(), distribution)));
-        for AppendOutcome { send_time, append, lookup } in appends {
+        for AppendOutcome { send_time, append, lookup, .. } in appends {
             trial.windows.entry(find_window(*send_time)).or_default().appends.add_sample(Some(append));
             trial.operations.entry("append".to_owned()).or_default().add_sample(Some(append));
             trial
@@ -113,6 +116,7 @@ impl GeneratorTrial {
             total.queries.merge(&window.queries);
             total.appends.merge(&window.appends);
         }
+        self.append_stages.merge(other.append_stages);
         self.reorganization += other.reorganization;
         self.first_errors.extend(other.first_errors);
         self.failed_append_count += other.failed_append_count;
@@ -164,6 +168,7 @@ pub struct ClusterTrial {
     pub operations: BTreeMap<String, Summary>,
     /// One entry for each 5 seconds. The last also has the queries that ended after the trial.
     pub timeline: Vec<WindowSummary>,
+    pub append_stages: AppendStageSummary,
     /// The requests of every method on every node, those of appends included, per answered interactive query.
     pub requests_per_query: f64,
     client_cpu_seconds: f64,
@@ -225,6 +230,7 @@ impl ClusterTrial {
             phase,
             operations: total.operations.into_iter().map(|(name, it)| (name, it.summarize())).collect(),
             timeline,
+            append_stages: total.append_stages.summarize(),
             client_cpu_seconds: total.client_cpu_seconds,
             reorganization: total.reorganization,
             first_errors: total.first_errors,
@@ -250,6 +256,7 @@ impl ClusterTrial {
         }
         if let Some(Summary { max_ms, .. }) = self.operations.get("append") {
             write!(formatter, "\n  longest append {max_ms:.0} ms, {} failed", self.failed_append_count)?;
+            write!(formatter, "{}", self.append_stages)?;
         }
         write!(formatter, "\n  each 5 s, rate/p50/p99/append p99[!failed]:")?;
         for WindowSummary { answered_rate, queries, append_p99_ms } in &self.timeline {

@@ -11,8 +11,9 @@ use async_trait::async_trait;
 use futures::future::try_join_all;
 use futures::stream;
 use parking_lot::{Mutex, RwLock};
-use restow_client::{AppendOptions, Client, ClientOptions};
+use restow_client::{AppendOptions, Client, ClientOptions, StatementCommit};
 use restow_protocol::ClusterFile;
+use restow_protocol::messages::append_stages::AppendTrace;
 use restow_types::Result;
 
 use super::Options;
@@ -32,6 +33,8 @@ pub struct ScaleSystem {
     routing: Option<Routing>,
     /// By append id, the table version of each partition.
     versions: Mutex<HashMap<String, Vec<u64>>>,
+    /// By append id, the stages of the partition that ended last.
+    traces: Mutex<HashMap<String, AppendTrace>>,
 }
 
 impl ScaleSystem {
@@ -51,6 +54,7 @@ impl ScaleSystem {
             query_count: AtomicUsize::new(0),
             routing,
             versions: Mutex::default(),
+            traces: Mutex::default(),
         };
         system.replace_clients()?;
         Ok(system)
@@ -75,6 +79,10 @@ impl ScaleSystem {
     /// Returns a new client that does not organize.
     pub fn create_plain_client(&self) -> Client {
         Client::with_options(self.cluster.clone(), ClientOptions::without_organizing())
+    }
+
+    pub fn take_trace(&self, id: &str) -> AppendTrace {
+        self.traces.lock().remove(id).unwrap_or_default()
     }
 
     pub fn take_versions(&self) -> HashMap<String, Vec<u64>> {
@@ -112,7 +120,10 @@ impl System for ScaleSystem {
     /// Returns the greatest of the partitions' versions.
     async fn append_rows(&self, id: &str, rows: RecordBatch) -> Result<u64> {
         let appends = self.divide_batch(id, rows)?.into_iter().map(async |(options, rows)| {
-            let receipt = self.producer.append(&self.options.table, stream::iter([Ok(rows)]), &options).await;
+            let commit = StatementCommit::for_append(options, false);
+            let batches = stream::iter([Ok(rows)]);
+            let receipt = self.producer.append_with_commit(&self.options.table, batches, &commit).await;
+            self.traces.lock().extend(commit.get_trace().map(|trace| (id.to_owned(), trace.clone())));
             receipt.map(|receipt| receipt.version.0)
         });
         let versions = try_join_all(appends).await?;

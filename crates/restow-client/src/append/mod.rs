@@ -11,16 +11,17 @@ mod table_creation;
 mod used_ids;
 
 use std::collections::BTreeMap;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use restow_format::{DataBlockReader, EncodedBlock, StoredColumn};
-use restow_protocol::messages::container::AppendSize;
+use restow_protocol::messages::append_stages::{AppendStage, StageTimer};
+use restow_protocol::messages::container::{AppendSize, MAX_SINGLE_BLOCK_BYTES};
 use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
 use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
 
@@ -43,6 +44,15 @@ static ENCODING_THREAD_COUNT: LazyLock<usize> =
 /// An upload opens once its first segment is encoded, so that it states its size and holds back no other append while it
 /// has nothing to send. With a slower input it opens after this time, to report a rejection early.
 const FIRST_SEGMENT_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// When the caller commits an upload.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CommitTime {
+    /// A single small block is then sent with the commit.
+    Immediate,
+    /// Other work may come first, so the blocks are staged meanwhile.
+    Later,
+}
 
 #[derive(Clone, Debug)]
 pub struct AppendOptions {
@@ -127,7 +137,7 @@ impl Client {
     ) -> Result<Receipt> {
         let upload = if commit.stated_table.is_some() {
             let snapshot = self.get_append_table(table, commit).await?;
-            self.upload_rows(table, &snapshot, batches.boxed(), commit).await?
+            self.upload_rows(table, &snapshot, batches.boxed(), commit, CommitTime::Immediate).await?
         } else {
             self.upload_to_current_version(table, batches.boxed(), commit).await?
         };
@@ -158,7 +168,9 @@ impl Client {
         snapshot: &Arc<TableSnapshot>,
         mut batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
+        commit_time: CommitTime,
     ) -> Result<Upload> {
+        let mut timer = StageTimer::default();
         let mut merge_keys = None;
         if !commit.merge_on.is_empty() {
             let read_input = MergeKeys::read_input(&snapshot.schema, &commit.merge_on, batches);
@@ -180,14 +192,12 @@ impl Client {
             mapping: None,
             builder: SegmentBuilder::default(),
         };
-        let mut blocks = input.encode_blocks();
-        let open_upload = async |min_size| {
-            let start = Instant::now();
-            let routing_key = options.get_routing_key();
-            let upload = self
-                .open_described_append(snapshot, &options.id, routing_key, commit.get_source(), min_size)
-                .await;
-            backlog_entry.record_wait(start.elapsed(), Instant::now());
+        let mut blocks = input.encode_blocks().peekable();
+        let create_upload = |min_size| {
+            let source = commit.get_source();
+            let mut upload =
+                self.create_append(snapshot, &options.id, options.get_routing_key(), source, min_size);
+            upload.backlog_entry = Some(backlog_entry);
             upload
         };
         let (mut upload, mut segment) = {
@@ -195,16 +205,21 @@ impl Client {
             match tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, &mut first_segment).await {
                 Ok(segment) => {
                     let segment = segment?;
-                    (
-                        open_upload(Some(measure_blocks(segment.as_deref().unwrap_or_default())?)).await?,
-                        segment,
-                    )
+                    (create_upload(Some(measure_blocks(segment.as_deref().unwrap_or_default())?)), segment)
                 }
-                Err(_) => futures::try_join!(open_upload(None), first_segment)?,
+                Err(_) => futures::try_join!(create_upload(None).open(), first_segment)?,
             }
         };
-        upload.backlog_entry = Some(backlog_entry);
+        timer.finish_stage(AppendStage::Encoding);
+        upload.timer = timer;
         upload.merge_keys = merge_keys;
+        let needs_one_call = commit_time == CommitTime::Immediate
+            && !commit.is_change()
+            && matches!(segment.as_deref(), Some([block]) if block.bytes.len() <= MAX_SINGLE_BLOCK_BYTES)
+            && matches!(Pin::new(&mut blocks).peek().now_or_never(), Some(None));
+        if !needs_one_call && !upload.has_opened() {
+            upload = upload.open().await?;
+        }
         while let Some(segment_blocks) = segment {
             for block in segment_blocks {
                 upload.write_block(block, Vec::new()).await?;
@@ -236,7 +251,10 @@ impl Client {
         let Some(snapshot) = snapshot else {
             return self.append_with_commit(table, read_on_thread(batches), commit).await;
         };
-        commit.commit_upload(self.upload_parsed_rows(table, snapshot, batches, commit).await?).await
+        let batches = read_on_thread(batches).boxed();
+        commit
+            .commit_upload(self.upload_rows(table, snapshot, batches, commit, CommitTime::Immediate).await?)
+            .await
     }
 
     /// The first half of [`Self::append_parsed_rows`]. [`StatementCommit::commit_upload`] is the second.
@@ -247,7 +265,7 @@ impl Client {
         batches: impl Iterator<Item = Result<RecordBatch>> + Send + 'static,
         commit: &StatementCommit,
     ) -> Result<Upload> {
-        self.upload_rows(table, snapshot, read_on_thread(batches).boxed(), commit).await
+        self.upload_rows(table, snapshot, read_on_thread(batches).boxed(), commit, CommitTime::Later).await
     }
 }
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use restow_types::Result;
 use tokio::sync::SetOnce;
 
-use super::AppendOptions;
+use super::{AppendOptions, CommitTime};
 use crate::{Client, StatementCommit, TableSnapshot, Upload};
 
 /// The input is kept until the read returns, and is not encoded past this size meanwhile.
@@ -24,10 +24,13 @@ impl Client {
         let handle = self.shared.tables_by_name.read().get(&table.to_ascii_lowercase()).cloned();
         handle.iter().for_each(|(handle, _)| handle.bypass_relays_once());
         let Some(cached) = handle.and_then(|(handle, _)| handle.get_cached_snapshot()) else {
-            return self.upload_rows(table, &self.get_table_snapshot(table).await?, batches, commit).await;
+            let snapshot = self.get_table_snapshot(table).await?;
+            return self.upload_rows(table, &snapshot, batches, commit, CommitTime::Immediate).await;
         };
         let mut batches = batches.fuse();
         let is_confirmed = SetOnce::new();
+        // Such an upload chooses its container when it commits.
+        let is_unopened = SetOnce::new();
         // The items read so far, and their size.
         let consumed = Mutex::new((Vec::new(), 0));
         let record_batch = async |batch: Result<RecordBatch>| {
@@ -47,36 +50,43 @@ impl Client {
         };
         let confirm = async {
             let current = self.get_table_snapshot(table).await;
-            if !current.as_ref().is_ok_and(|current| is_same_target(&cached, current, commit.get_options())) {
+            let is_valid = |current: &TableSnapshot| {
+                have_same_blocks(&cached, current)
+                    && (is_unopened.initialized() || have_same_route(&cached, current, commit.get_options()))
+            };
+            if !current.as_deref().is_ok_and(is_valid) {
                 return Err(current);
             }
             let _ = is_confirmed.set(());
             consumed.lock().0.clear();
             Ok(())
         };
-        let upload = self.upload_rows(table, &cached, batches.by_ref().then(&record_batch).boxed(), commit);
+        let input = batches.by_ref().then(&record_batch).boxed();
+        let upload =
+            self.upload_rows(table, &cached, input, commit, CommitTime::Immediate).inspect(|upload| {
+                if upload.as_ref().is_ok_and(|upload| !upload.has_opened()) {
+                    let _ = is_unopened.set(());
+                }
+            });
         match futures::future::try_join(confirm, upload.map(Ok)).await {
             Ok(((), upload)) => upload,
             Err(current) => {
                 let replayed = stream::iter(consumed.into_inner().0).chain(batches).boxed();
-                self.upload_rows(table, &current?, replayed, commit).await
+                self.upload_rows(table, &current?, replayed, commit, CommitTime::Immediate).await
             }
         }
     }
 }
 
-/// Returns whether the append would write the same blocks to the same nodes under both snapshots.
-fn is_same_target(cached: &TableSnapshot, current: &TableSnapshot, options: &AppendOptions) -> bool {
+/// Returns whether an append would encode the same blocks for the same table under both snapshots.
+fn have_same_blocks(cached: &TableSnapshot, current: &TableSnapshot) -> bool {
+    (cached.id, cached.lineage, cached.name_version, &cached.schema, &cached.layout)
+        == (current.id, current.lineage, current.name_version, &current.schema, &current.layout)
+}
+
+fn have_same_route(cached: &TableSnapshot, current: &TableSnapshot, options: &AppendOptions) -> bool {
     let [cached_route, current_route] = [cached, current].map(|snapshot| {
         snapshot.route_append(options.get_routing_key()).map(|entry| (entry.definition.id, &entry.replicas))
     });
-    (cached.id, cached.lineage, cached.name_version, &cached.schema, &cached.layout, cached_route)
-        == (
-            current.id,
-            current.lineage,
-            current.name_version,
-            &current.schema,
-            &current.layout,
-            current_route,
-        )
+    cached_route == current_route
 }

@@ -11,7 +11,7 @@ use restow_protocol::ConnectionPool;
 use restow_protocol::messages::container::{
     AbortUpload, GetLeaderTerm, RENEWAL_INTERVAL, RenewUpload, WriteBlock,
 };
-use restow_types::{BlockId, ContainerKey, Error, NodeId, Result, UploadId};
+use restow_types::{BlockId, ContainerKey, Error, GroupId, NodeId, Result, UploadId};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -105,32 +105,6 @@ impl Attempt {
         }
     }
 
-    /// Completes once another of `replicas` leads in a later term, in which this attempt cannot commit.
-    ///
-    /// The transport gives up on an unresponsive leader only after 2 seconds, and never on one that is cut off from
-    /// its peers alone.
-    pub fn wait_for_new_leader(&self, replicas: &[NodeId]) -> impl Future<Output = Error> + use<> {
-        let key = self.key;
-        let term = self.upload.term;
-        let create_check = |&node: &NodeId| {
-            let pool = self.pool.clone();
-            async move {
-                loop {
-                    tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
-                    if pool.call(node, &GetLeaderTerm { key }).await.is_ok_and(|new_term| new_term > term) {
-                        return Error::unavailable(format!("{key} has a new leader; retry"));
-                    }
-                }
-            }
-        };
-        let mut checks: FuturesUnordered<_> =
-            replicas.iter().filter(|node| **node != self.leader).map(create_check).collect();
-        async move {
-            let Some(error) = checks.next().await else { return std::future::pending().await };
-            error
-        }
-    }
-
     /// Stops renewing an upload that the leader has ended.
     pub fn finish(self) {
         self.renewal_task.abort();
@@ -139,5 +113,36 @@ impl Attempt {
     pub async fn abort(self) {
         drop((self.writes, self.renewal_guard));
         let _ = tokio::time::timeout(ABORT_TIMEOUT, self.renewal_task).await;
+    }
+}
+
+/// Completes once another of `replicas` than `leader` leads in a later term than `term`, which ends that term's uploads.
+///
+/// The transport gives up on an unresponsive leader only after 2 seconds, and never on one that is cut off from
+/// its peers alone.
+pub(super) fn wait_for_other_leader(
+    pool: &Arc<ConnectionPool>,
+    key: ContainerKey,
+    leader: NodeId,
+    term: u64,
+    replicas: &[NodeId],
+) -> impl Future<Output = Error> + use<> {
+    let create_check = |&node: &NodeId| {
+        let pool = pool.clone();
+        async move {
+            loop {
+                tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
+                if pool.call(node, &GetLeaderTerm { key }).await.is_ok_and(|new_term| new_term > term) {
+                    pool.record_leader(GroupId::Container(key), node);
+                    return Error::unavailable(format!("{key} has a new leader; retry"));
+                }
+            }
+        }
+    };
+    let mut checks: FuturesUnordered<_> =
+        replicas.iter().filter(|node| **node != leader).map(create_check).collect();
+    async move {
+        let Some(error) = checks.next().await else { return std::future::pending().await };
+        error
     }
 }

@@ -7,6 +7,7 @@ mod attempt;
 mod backlog;
 mod change;
 mod seal_watch;
+mod single_call;
 mod spool;
 mod stream_queue;
 
@@ -15,19 +16,21 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use restow_format::{BlockKind, DataBlockReader, EncodedBlock};
+use restow_protocol::messages::append_stages::{AppendStage, StageTimer};
 use restow_protocol::messages::container::{
-    AppendPurpose, AppendSize, ChangeCommit, CommitAppend, CommitUpload, CommitUploadResponse, DeferSeal,
-    MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit, UploadPurpose,
+    AppendPurpose, AppendSize, AppendUpload, ChangeCommit, CommitAppend, CommitAppendResponse, CommitUpload,
+    CommitUploadResponse, DeferSeal, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit,
+    UploadPurpose,
 };
 use restow_protocol::{Backoff, CallError};
 use restow_types::container::{CommitId, Rejection, SourceRange};
 use restow_types::table::hash_routing_key;
 use restow_types::{
-    BlockId, ContainerId, ContainerVersion, Error, ErrorCode, ErrorKind, GroupId, Result, TableId,
-    TableVersion, UploadId,
+    BlockId, ContainerId, ContainerKey, ContainerVersion, Error, ErrorCode, ErrorKind, GroupId, Result,
+    TableId, TableVersion, UploadId,
 };
 
-use self::attempt::Attempt;
+use self::attempt::{Attempt, wait_for_other_leader};
 pub(crate) use self::backlog::{BacklogEntry, Backlogs};
 use self::seal_watch::SealWatch;
 use self::spool::{Spool, SpooledBytes};
@@ -107,8 +110,14 @@ struct PendingBlock {
 }
 
 enum Step<'a> {
+    /// Commits an upload that has not opened, or leaves it so.
+    SingleCall,
+    /// Like `SendBlocks`, after the client's earlier appends to the stream.
+    Open,
     SendBlocks,
-    Commit { removed_blocks: &'a [BlockId] },
+    Commit {
+        removed_blocks: &'a [BlockId],
+    },
 }
 
 /// What the caller may still do with an upload.
@@ -145,6 +154,10 @@ pub struct Upload {
     /// Of the blocks of an append.
     appended_size: AppendSize,
     pub(crate) backlog_entry: Option<BacklogEntry>,
+    pub(crate) timer: StageTimer,
+    /// Until then, `write_block` only keeps its block.
+    has_opened: bool,
+    single_call_count: u32,
     attempt: Option<Attempt>,
     /// The first attempt's id, which the block ids given to the caller contain.
     original_upload: Option<UploadId>,
@@ -166,23 +179,24 @@ impl Client {
         id: &str,
         routing_key: &str,
     ) -> Result<Upload> {
-        self.open_described_append(snapshot, id, routing_key, None, None).await
+        self.create_append(snapshot, id, routing_key, None, None).open().await
     }
 
-    pub(crate) async fn open_described_append(
+    /// The caller either opens the upload, or writes one block of at most `MAX_SINGLE_BLOCK_BYTES` and commits it.
+    pub(crate) fn create_append(
         &self,
         snapshot: &Arc<TableSnapshot>,
         id: &str,
         routing_key: &str,
         source: Option<SourceRange>,
         min_size: Option<AppendSize>,
-    ) -> Result<Upload> {
+    ) -> Upload {
         let column_count = snapshot.schema.columns.len();
         let key_hash = hash_routing_key(routing_key);
         let purpose = UploadPurpose::Append(AppendPurpose { column_count, key_hash, min_size, source });
         let target = Target::Stream(routing_key.to_owned());
         let commit_id = CommitId::for_append(routing_key, id);
-        Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
+        Upload::new(self, snapshot, target, commit_id, purpose, format!("append {id}"))
     }
 
     /// Opens an append to a container of a table that is being restored. A seal makes it fail with `Conflict`.
@@ -196,7 +210,7 @@ impl Client {
         let purpose = UploadPurpose::Append(AppendPurpose { column_count, ..AppendPurpose::default() });
         let target = Target::Container(container);
         let commit_id = CommitId::for_append("", id);
-        Upload::open(self, snapshot, target, commit_id, purpose, format!("append {id}")).await
+        Upload::new(self, snapshot, target, commit_id, purpose, format!("append {id}")).open().await
     }
 
     /// Reserves the blocks and opens a reorganization. Fails with `Conflict`, before any work, if another
@@ -212,22 +226,22 @@ impl Client {
         let purpose = UploadPurpose::Reorganization { request_digest, base_version, reserved_blocks };
         let target = Target::Container(container);
         let commit_id = CommitId::for_reorganization(&id);
-        let upload = Upload::open(self, snapshot, target, commit_id, purpose, description).await?;
+        let upload = Upload::new(self, snapshot, target, commit_id, purpose, description).open().await?;
         Ok(upload.get_receipt().map_or_else(|| OpenOutcome::Opened(Box::new(upload)), OpenOutcome::Committed))
     }
 }
 
 impl Upload {
-    async fn open(
+    fn new(
         client: &Client,
         snapshot: &Arc<TableSnapshot>,
         target: Target,
         commit_id: CommitId,
         purpose: UploadPurpose,
         mut description: String,
-    ) -> Result<Self> {
+    ) -> Self {
         description.truncate(description.floor_char_boundary(MAX_DESCRIPTION_BYTES));
-        let mut upload = Self {
+        Self {
             client: client.clone(),
             snapshot: snapshot.clone(),
             name_version: snapshot.name_version,
@@ -244,6 +258,9 @@ impl Upload {
             blocks: Vec::new(),
             appended_size: AppendSize::default(),
             backlog_entry: None,
+            timer: StageTimer::default(),
+            has_opened: false,
+            single_call_count: 0,
             attempt: None,
             original_upload: None,
             sealed_container: None,
@@ -252,11 +269,16 @@ impl Upload {
             may_be_submitted: false,
             published: None,
             bytes_written: Arc::default(),
-        };
-        let turn = client.run_until_deadline(upload.wait_for_stream_turn()).await?;
-        upload.run_step(Step::SendBlocks).await?;
-        turn.iter().for_each(StreamTurn::record_progress);
-        Ok(upload)
+        }
+    }
+
+    pub(crate) async fn open(mut self) -> Result<Self> {
+        self.run_step(Step::Open).await?;
+        Ok(self)
+    }
+
+    pub(crate) fn has_opened(&self) -> bool {
+        self.has_opened
     }
 
     /// Starts sending a block; a later call reports its failure. `covered_blocks` is empty for a data block.
@@ -287,7 +309,9 @@ impl Upload {
         }
         let bytes = self.spool.store_bytes(block.bytes).await?;
         self.blocks.push(PendingBlock { bytes, preceding_row_count, covered_blocks });
-        self.run_step(Step::SendBlocks).await?;
+        if self.has_opened {
+            self.run_step(Step::SendBlocks).await?;
+        }
         self.phase = Phase::Writing;
         Ok(id)
     }
@@ -313,7 +337,17 @@ impl Upload {
             self.check_writing()?;
             self.phase = Phase::Committing { removed_blocks: removed_blocks.clone() };
         }
-        self.run_step(Step::Commit { removed_blocks: &removed_blocks }).await?;
+        if !self.has_opened && self.published.is_none() {
+            self.timer.finish_stage(AppendStage::VersionRead);
+            self.run_step(Step::SingleCall).await?;
+        }
+        if self.published.is_none() {
+            if !self.has_opened {
+                self.run_step(Step::Open).await?;
+            }
+            self.run_step(Step::Commit { removed_blocks: &removed_blocks }).await?;
+            self.timer.finish_stage(AppendStage::Upload);
+        }
         self.get_receipt().ok_or_else(|| Error::internal("the commit ended without a receipt"))
     }
 
@@ -352,7 +386,18 @@ impl Upload {
     /// Runs `step`, with new attempts after transient failures, and gives an error its final kind.
     async fn run_step(&mut self, step: Step<'_>) -> Result<()> {
         let client = self.client.clone();
-        let Err(error) = client.run_until_deadline(self.retry_step(&step)).await else { return Ok(()) };
+        let run_attempts = async {
+            let start_time = Instant::now();
+            let is_opening = matches!(step, Step::Open);
+            let turn = if is_opening { self.wait_for_stream_turn().await? } else { None };
+            self.has_opened |= is_opening;
+            let result = self.retry_step(&step).await;
+            if let Some(entry) = self.backlog_entry.as_ref().filter(|_| is_opening) {
+                entry.record_wait(start_time.elapsed(), Instant::now());
+            }
+            result.inspect(|()| turn.iter().for_each(StreamTurn::record_progress))
+        };
+        let Err(error) = client.run_until_deadline(run_attempts).await else { return Ok(()) };
         let has_timed_out = client.get_deadline().is_some_and(|deadline| Instant::now() >= deadline);
         if !has_timed_out {
             self.abort_attempt().await;
@@ -423,8 +468,10 @@ impl Upload {
     }
 
     async fn try_step(&mut self, step: &Step<'_>, seal_watch: &mut SealWatch) -> Result<()> {
-        if self.needs_seal_deferral() && matches!(step, Step::SendBlocks) {
-            return Ok(());
+        match step {
+            Step::SingleCall => return self.try_single_call(seal_watch).await,
+            Step::Open | Step::SendBlocks if self.needs_seal_deferral() => return Ok(()),
+            _ => {}
         }
         if self.attempt.is_none() && self.published.is_none() {
             self.open_attempt(seal_watch).await?;
@@ -432,8 +479,9 @@ impl Upload {
         let Some(attempt) = &self.attempt else { return Ok(()) };
         let replicas =
             self.snapshot.get_container(attempt.key.container).map_or(&[][..], |entry| &entry.replicas);
-        let new_leader = attempt.wait_for_new_leader(replicas);
         let key = attempt.key;
+        let new_leader =
+            wait_for_other_leader(self.client.get_pool(), key, attempt.leader, attempt.upload.term, replicas);
         tokio::select! {
             biased;
             result = self.continue_attempt(step) => result,
@@ -471,26 +519,21 @@ impl Upload {
         let pool = self.client.get_pool();
         let result = match self.purpose {
             UploadPurpose::Append { .. } => {
-                pool.call(
-                    attempt.leader,
-                    &CommitAppend {
-                        upload: request,
-                        name_version: self.name_version,
-                        statement_digest: self.statement_digest,
-                        change: self.change,
-                    },
-                )
-                .await
+                let request = CommitAppend {
+                    upload: AppendUpload::Staged(request),
+                    name_version: self.name_version,
+                    statement_digest: self.statement_digest,
+                    change: self.change,
+                };
+                pool.call(attempt.leader, &request).await.map(|response| match response {
+                    CommitAppendResponse::Committed { commit, .. } => CommitUploadResponse::Committed(commit),
+                    _ => CommitUploadResponse::Sealed,
+                })
             }
             UploadPurpose::Reorganization { .. } => pool.call(attempt.leader, &request).await,
         };
-        match &result {
-            Err(CallError::ConnectionLost(_)) => {}
-            Err(CallError::Failed(Error {
-                kind: ErrorKind::OutcomeUnknown | ErrorKind::Internal, ..
-            })) => {}
-            _ => self.may_be_submitted = was_submitted_earlier,
-        }
+        self.may_be_submitted = was_submitted_earlier || may_have_committed(&result);
+        self.timer.trace.leader = Some(attempt.leader);
         let response = result?;
         let result = match response {
             CommitUploadResponse::Committed(published) => {
@@ -511,16 +554,7 @@ impl Upload {
         let key = self.snapshot.get_container_key(container);
         let entry = self.snapshot.get_container(container);
         let replicas = &entry.ok_or_else(|| Error::invalid_input(format!("{key} does not exist")))?.replicas;
-        let mut purpose = self.purpose.clone();
-        // A conflicting commit's reservation would not prove that the earlier attempt has failed; only the log does.
-        if self.may_be_submitted
-            && let UploadPurpose::Reorganization { reserved_blocks, .. } = &mut purpose
-        {
-            reserved_blocks.clear();
-        }
-        let description = self.description.clone();
-        let request =
-            OpenUpload { key, request_id: rand::random(), commit_id: self.commit_id, purpose, description };
+        let request = self.create_opening(key);
         let pool = self.client.get_pool();
         let deadline = self.client.get_call_deadline();
         let response = tokio::select! {
@@ -544,20 +578,44 @@ impl Upload {
         Ok(())
     }
 
-    /// Also takes the newest cached snapshot, since the stream may have been sealed during the wait.
-    async fn wait_for_stream_turn(&mut self) -> Result<Option<StreamTurn>> {
-        let Target::Stream(routing_key) = &self.target else { return Ok(None) };
-        let table = self.snapshot.id;
-        let stream = self.snapshot.route_append(routing_key).map_or(0, |it| it.stream);
+    fn create_opening(&self, key: ContainerKey) -> OpenUpload {
+        let mut purpose = self.purpose.clone();
+        // A conflicting commit's reservation would not prove that the earlier attempt has failed; only the log does.
+        if self.may_be_submitted
+            && let UploadPurpose::Reorganization { reserved_blocks, .. } = &mut purpose
+        {
+            reserved_blocks.clear();
+        }
+        let description = self.description.clone();
+        OpenUpload { key, request_id: rand::random(), commit_id: self.commit_id, purpose, description }
+    }
+
+    fn find_stream(&self) -> Option<u32> {
+        let Target::Stream(routing_key) = &self.target else { return None };
+        Some(self.snapshot.route_append(routing_key).map_or(0, |it| it.stream))
+    }
+
+    fn has_queued_appends(&self) -> bool {
         let queues = &self.client.shared.stream_queues;
-        let turn = queues.wait_for_turn(table, stream, || self.client.get_call_deadline()).await?;
-        if let Some(latest) = self.client.get_cached_snapshot(table)
+        self.find_stream().is_some_and(|stream| queues.has_appends(self.snapshot.id, stream))
+    }
+
+    async fn wait_for_stream_turn(&mut self) -> Result<Option<StreamTurn>> {
+        let Some(stream) = self.find_stream() else { return Ok(None) };
+        let queues = &self.client.shared.stream_queues;
+        let turn = queues.wait_for_turn(self.snapshot.id, stream, || self.client.get_call_deadline()).await?;
+        // The stream may have been sealed during the wait.
+        self.adopt_cached_snapshot();
+        Ok(Some(turn))
+    }
+
+    fn adopt_cached_snapshot(&mut self) {
+        if let Some(latest) = self.client.get_cached_snapshot(self.snapshot.id)
             && latest.lineage == self.snapshot.lineage
             && latest.version > self.snapshot.version
         {
             self.snapshot = latest;
         }
-        Ok(Some(turn))
     }
 
     /// Returns the container to upload to, refreshing the snapshot if that container is sealed or unplaced.
@@ -575,6 +633,7 @@ impl Upload {
             is_open.then_some(entry.definition.id)
         };
         if find_open_container(&self.snapshot).is_none() {
+            self.client.get_table_handle(self.snapshot.id)?.bypass_relays_once();
             self.snapshot = self.client.refresh_table_snapshot(self.snapshot.id).await?;
         }
         find_open_container(&self.snapshot)
@@ -593,5 +652,14 @@ impl Upload {
         }
         self.sealed_container = Some(container);
         Rejection::Sealed.into()
+    }
+}
+
+fn may_have_committed<T>(result: &Result<T, CallError>) -> bool {
+    match result {
+        Err(CallError::Failed(error)) => {
+            matches!(error.kind, ErrorKind::OutcomeUnknown | ErrorKind::Internal)
+        }
+        result => matches!(result, Err(CallError::ConnectionLost(_))),
     }
 }

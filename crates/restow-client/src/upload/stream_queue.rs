@@ -61,6 +61,10 @@ impl StreamQueues {
         }
     }
 
+    pub(super) fn has_appends(&self, table: TableId, stream: u32) -> bool {
+        self.0.lock().get(&(table, stream)).is_some_and(|queue| queue.strong_count() > 0)
+    }
+
     fn get_queue(&self, table: TableId, stream: u32) -> Arc<StreamQueue> {
         let mut queues = self.0.lock();
         queues.get(&(table, stream)).and_then(Weak::upgrade).unwrap_or_else(|| {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use restow_protocol::messages::append_stages::{AppendStage, StageTimer};
 use restow_protocol::messages::container::{
-    ChangeCommit, CommitAppend, CommitUpload, CommitUploadResponse, OpenUpload, UploadPurpose,
+    ChangeCommit, CommitUpload, CommitUploadResponse, OpenUpload, PublishedCommit, UploadPurpose,
 };
 use restow_protocol::{Authenticated, Caller, HandlerError};
 use restow_rewrite::{ContainerView, UploadedBlock, verify_reorganization};
@@ -44,32 +45,21 @@ pub(super) async fn handle_commit_upload(
     service: Arc<ContainerService>,
     Authenticated { caller, request }: Authenticated<CommitUpload>,
 ) -> Result<CommitUploadResponse, HandlerError> {
-    commit_and_publish(&service, caller, request, None, None, None).await
+    let commit =
+        commit_and_publish(&service, caller, request, None, None, None, &mut StageTimer::default()).await?;
+    Ok(commit.map_or(CommitUploadResponse::Sealed, CommitUploadResponse::Committed))
 }
 
-pub(super) async fn handle_commit_append(
-    service: Arc<ContainerService>,
-    Authenticated { caller, request }: Authenticated<CommitAppend>,
-) -> Result<CommitUploadResponse, HandlerError> {
-    commit_and_publish(
-        &service,
-        caller,
-        request.upload,
-        Some(request.name_version),
-        request.statement_digest,
-        request.change,
-    )
-    .await
-}
-
-async fn commit_and_publish(
+/// Returns `None` if the container is sealed.
+pub(super) async fn commit_and_publish(
     service: &ContainerService,
     caller: Arc<Caller>,
     request: CommitUpload,
     name_version: Option<TableVersion>,
     statement_digest: Option<u128>,
     change: Option<ChangeCommit>,
-) -> Result<CommitUploadResponse, HandlerError> {
+    timer: &mut StageTimer,
+) -> Result<Option<PublishedCommit>, HandlerError> {
     let leadership = service.get_leadership(request.key).await?;
     leadership.uploads.lock().check_owner(request.upload, &caller)?;
     let receipt = match leadership
@@ -77,11 +67,13 @@ async fn commit_and_publish(
         .await?
     {
         Ok(receipt) => receipt,
-        Err(Rejection::Sealed) => return Ok(CommitUploadResponse::Sealed),
+        Err(Rejection::Sealed) => return Ok(None),
         Err(rejection) => return Err(leadership.confirm_conflict(rejection.into()).await.into()),
     };
+    timer.finish_stage(AppendStage::Commit);
     let commit = leadership.publish_receipt(receipt).await?;
-    Ok(CommitUploadResponse::Committed(commit))
+    timer.finish_stage(AppendStage::Publication);
+    Ok(Some(commit))
 }
 
 impl Leadership {

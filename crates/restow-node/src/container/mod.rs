@@ -28,6 +28,7 @@ mod recovery;
 mod replica;
 mod scrub;
 mod seal_deferral;
+mod single_call;
 mod staging;
 mod state_machine;
 mod transfer;
@@ -119,7 +120,7 @@ impl ContainerService {
         router.register(self, leadership::handle_get_leader_term);
         router.register(self, staging::handle_abort_upload);
         router.register(self, commit::handle_commit_upload);
-        router.register(self, commit::handle_commit_append);
+        router.register_with_payload(self, single_call::handle_commit_append);
         router.register_with_payload(self, transfer::handle_push_block);
         router.register_with_payload(self, transfer::handle_fetch_block);
         router.register_with_payload(self, corrupt_blocks::handle_fetch_corrupt_block);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use restow_format::{BlockKind, BlockOrigin, EncodedBlock, RowDigest, RowHasher, validate_data_block};
 use restow_protocol::messages::container::{
     AbortUpload, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, RenewUpload, TransferClass,
@@ -20,6 +21,7 @@ use super::leadership::Leadership;
 use super::uploads::{AppendedRows, Author, collect_named_blocks};
 use crate::convert_consensus_error;
 use crate::process::disk::WriteKind;
+use crate::process::metrics::metric;
 
 /// The digest of an append is compared across nodes and restarts, so its key is fixed. A client that forges a
 /// collision only gets the first receipt of its own id.
@@ -196,8 +198,8 @@ impl Leadership {
         self.uploads.lock().register_block(request, block.fingerprint)?;
 
         let class = get_transfer_class(&upload.purpose);
-        let push = self.replica.push_block(id, &block, class);
-        let store = self.replica.store_block(id, block.bytes.clone(), class);
+        let push = time_step(class, "replication", self.replica.push_block(id, &block, class));
+        let store = time_step(class, "sync", self.replica.store_block(id, block.bytes.clone(), class));
         let validate = async {
             let Some(schema) = append_schema else { return Ok(None) };
             if upload.purpose.is_change() && block.get_kind()? == BlockKind::Deletions {
@@ -206,27 +208,43 @@ impl Leadership {
             }
             let validated_block = block.clone();
             let validate = move || validate_appended_block(&validated_block, &schema, preceding_row_count);
-            let result = self.replica.shared.workers.run_for_append(validate).await;
+            let result =
+                time_step(class, "validation", self.replica.shared.workers.run_for_append(validate)).await;
             let rows = result.map_err(|error| error.with_context(format_args!("uploaded block {id}")))?;
             let row_positions = preceding_row_count..preceding_row_count + rows.info.statistics.row_count;
-            self.replica.feed_indexes(block.clone(), row_positions).await;
+            time_step(class, "index feed", self.replica.feed_indexes(block.clone(), row_positions)).await;
             Ok(Some(rows))
         };
         let check_id = async {
             let is_first_append_block = class == TransferClass::Append && id.index == 0;
             if is_first_append_block {
-                self.check_append_id(upload.commit_id, upload.purpose.get_source()).await.map(Some)
+                let check = self.check_append_id(upload.commit_id, upload.purpose.get_source());
+                time_step(class, "id check", check).await.map(Some)
             } else {
                 Ok(None)
             }
         };
-        let ((), appended_rows, id_check) = tokio::try_join!(store, validate, check_id)?;
+        let ((), appended_rows, id_check, push_result) =
+            tokio::try_join!(store, validate, check_id, push.map(Ok))?;
         let appended_rows = appended_rows.map(|rows| AppendedRows { id_check, ..rows });
-        if let Err(error) = push.await {
+        if let Err(error) = push_result {
             return Err(self.replica.request_early_seal(error, class).await);
         }
         self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())
     }
+}
+
+async fn time_step<T>(class: TransferClass, name: &str, step: impl Future<Output = T>) -> T {
+    let _timer = (class == TransferClass::Append).then(|| {
+        metric!(
+            HistogramVec,
+            "restow_append_staging_seconds",
+            "Steps of staging an appended block",
+            step = name
+        )
+        .start_timer()
+    });
+    step.await
 }
 
 fn get_transfer_class(purpose: &UploadPurpose) -> TransferClass {

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 
 use futures::future::join_all;
 use restow_client::{ErrorKind, SourceRange, StatementCommit};
+use restow_protocol::messages::append_stages::AppendStage;
 
 use super::*;
 
@@ -101,4 +102,28 @@ async fn offsets_continue_across_seals_failovers_and_a_backup() {
         assert_eq!(append_offsets(client, table, None, 26..99).await.unwrap_err().kind, ErrorKind::Conflict);
         append_offsets(client, table, None, end..99).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_small_append_takes_one_call_also_after_a_seal_and_a_large_one_opens_an_upload() {
+    let table_options = TableOptions { container_rows: 20, ..TableOptions::default() };
+    let fixture = Fixture::start_with(ClusterOptions::default(), table_options).await;
+    let list_stages = async |indexes: Range<i64>| {
+        let commit = StatementCommit::new(None);
+        let batches = stream::iter([Ok(create_batch(indexes))]);
+        fixture.client.append_with_commit(TABLE, batches, &commit).await.unwrap();
+        Vec::from_iter(commit.get_trace().unwrap().stages.iter().map(|(stage, _)| *stage))
+    };
+    let mut end = 0;
+    // On a busy machine, any one append can fall back.
+    for _ in 0..4 {
+        wait_until("an append takes one call", async || {
+            end += 10;
+            let stages = list_stages(end - 10..end).await;
+            stages.contains(&AppendStage::Publication) && !stages.contains(&AppendStage::Upload)
+        })
+        .await;
+    }
+    assert_eq!(list_stages(end..600_000).await, [AppendStage::Encoding, AppendStage::Upload]);
+    fixture.assert_rows(0..600_000).await;
 }
