@@ -15,6 +15,7 @@ use crate::{ContainerId, ContentHash, RowIdSet, Statistics, TableVersion};
 
 /// A node that has missed more publications than this fetches their rows from the containers.
 const MAX_RECENT_APPEND_COUNT: usize = 1024;
+const CHUNK_LENGTH: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AppendedBlock {
@@ -48,24 +49,32 @@ impl PublishedAppend {
 /// Some of a table's latest publications, the oldest first. It is a cache: it is not stored, and no part of a
 /// snapshot's identity.
 #[derive(Clone, Debug, Default)]
-pub struct RecentAppends(VecDeque<Arc<PublishedAppend>>);
+pub struct RecentAppends {
+    /// Each version of a snapshot is a clone of the last, and shares these with it.
+    full_chunks: Arc<VecDeque<Arc<[Arc<PublishedAppend>]>>>,
+    last_chunk: Vec<Arc<PublishedAppend>>,
+}
 
 impl RecentAppends {
     pub fn add_append(&mut self, append: Arc<PublishedAppend>) {
-        if self.0.len() == MAX_RECENT_APPEND_COUNT {
-            self.0.pop_front();
+        self.last_chunk.push(append);
+        if self.last_chunk.len() == CHUNK_LENGTH {
+            let chunks = Arc::make_mut(&mut self.full_chunks);
+            if chunks.len() * CHUNK_LENGTH >= MAX_RECENT_APPEND_COUNT {
+                chunks.pop_front();
+            }
+            chunks.push_back(std::mem::take(&mut self.last_chunk).into());
         }
-        self.0.push_back(append);
     }
 
     /// Returns those that follow `version`, the newest first.
     pub fn iter_after(&self, version: TableVersion) -> impl Iterator<Item = &Arc<PublishedAppend>> {
-        self.0.iter().rev().take_while(move |append| append.version > version)
+        self.iter().take_while(move |append| append.version > version)
     }
 
     /// Returns all, the newest first.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<PublishedAppend>> {
-        self.0.iter().rev()
+        self.full_chunks.iter().flat_map(|chunk| chunk.iter()).chain(&self.last_chunk).rev()
     }
 }
 
