@@ -14,7 +14,7 @@ use restow_types::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-const NULL_KEY: i64 = i64::MIN;
+pub(crate) const NULL_KEY: i64 = i64::MIN;
 
 fn hash_order_key(key: i64) -> i64 {
     xxh3_64(&key.to_le_bytes()) as i64

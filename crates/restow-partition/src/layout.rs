@@ -1,5 +1,6 @@
 //! The columns of an index's rows, and their order within a segment.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -12,6 +13,7 @@ use restow_types::{
 };
 
 use crate::compute_keys;
+use crate::keys::NULL_KEY;
 
 /// A selective query reads about one zone of each segment, so small segments get small zones.
 const ZONE_ROWS: std::ops::RangeInclusive<usize> = 256..=1024;
@@ -73,18 +75,18 @@ impl IndexLayout {
         let columns = self.axes.iter().map(get_column).collect::<Result<Vec<_>>>()?;
         let keys = compute_keys(KeyAxis { is_hashed: false, ..self.axes[0] }, &columns[0])?;
         let row_ids = rows.column(0).as_primitive::<Int64Type>().values();
-        let mut entries = Vec::from_iter((0..keys.len()).map(|row| (keys[row], row_ids[row], row as u32)));
-        entries.sort_unstable_by_key(|(key, row_id, _)| i128::from(*key) << 64 | i128::from(*row_id));
         // Different strings and decimals can share a key.
-        if columns.len() > 1 || columns[0].data_type().primitive_width().is_none_or(|width| width > 8) {
-            let columns =
-                Vec::from_iter(columns.into_iter().map(|values| SortColumn { values, options: None }));
-            let comparator = LexicographicalComparator::try_new(&columns)?;
-            for ties in entries.chunk_by_mut(|left, right| left.0 == right.0) {
-                ties.sort_by(|left, right| comparator.compare(left.2 as usize, right.2 as usize));
-            }
-        }
-        Ok(UInt32Array::from_iter_values(entries.into_iter().map(|(.., row)| row)))
+        let has_other_values =
+            columns.len() > 1 || columns[0].data_type().primitive_width().is_none_or(|width| width > 8);
+        let columns = Vec::from_iter(columns.into_iter().map(|values| SortColumn { values, options: None }));
+        let comparator =
+            has_other_values.then(|| LexicographicalComparator::try_new(&columns)).transpose()?;
+        let compare_rows = |left: usize, right: usize| {
+            (keys[left].cmp(&keys[right]))
+                .then_with(|| comparator.as_ref().map_or(Ordering::Equal, |it| it.compare(left, right)))
+                .then_with(|| row_ids[left].cmp(&row_ids[right]))
+        };
+        Ok(sort_by_key_prefix(&keys, compare_rows).into())
     }
 
     /// Returns the value by which `row` is sorted first, if there is no `order`.
@@ -93,6 +95,54 @@ impl IndexLayout {
     }
 }
 
+/// Returns the positions of `keys` in the order of `compare_rows`, which refines theirs.
+///
+/// One word holds a position and the leading bits of its key, and such words sort several times faster than tuples. The
+/// stable sort finds the runs of a merge's inputs.
+fn sort_by_key_prefix(keys: &[i64], compare_rows: impl Fn(usize, usize) -> Ordering) -> Vec<u32> {
+    let position_bits = usize::BITS - keys.len().leading_zeros();
+    // One below the least key that is not null, which wraps to the greatest.
+    let min_key = keys.iter().map(|key| key.wrapping_sub(1)).min().unwrap_or(NULL_KEY);
+    let get_distance = |key: i64| key.max(min_key).abs_diff(min_key);
+    let max_distance = get_distance(keys.iter().copied().max().unwrap_or(NULL_KEY));
+    let shift = position_bits.saturating_sub(max_distance.leading_zeros());
+    let create_word = |(row, key): (usize, &i64)| get_distance(*key) >> shift << position_bits | row as u64;
+    let mut words = Vec::from_iter(keys.iter().enumerate().map(create_word));
+    words.sort();
+    let get_row = |word: &u64| (word & ((1 << position_bits) - 1)) as usize;
+    for ties in words.chunk_by_mut(|left, right| (left ^ right) >> position_bits == 0) {
+        ties.sort_by(|left, right| compare_rows(get_row(left), get_row(right)));
+    }
+    words.iter().map(|word| get_row(word) as u32).collect()
+}
+
 fn create_missing_column_error(id: ColumnId) -> Error {
     Error::invalid_input(format!("the global index names column id {id}, which it or its table lacks"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::seq::IndexedRandom;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn keys_of_any_range_are_sorted_and_their_ties_follow_the_comparison() {
+        for mut random in (0..300).map(ChaCha8Rng::seed_from_u64) {
+            let centers = [NULL_KEY, NULL_KEY + 1, -7, 1 << 40, i64::MAX, random.random()];
+            let count = random.random_range(1..4);
+            let centers = Vec::from_iter(centers.choose_multiple(&mut random, count).copied());
+            let length = *[0, 1, 2, 64, 1000].choose(&mut random).unwrap();
+            let create_key =
+                |_| centers.choose(&mut random).unwrap().saturating_add(random.random_range(-3..=3));
+            let keys = Vec::from_iter((0..length).map(create_key));
+            let compare_rows =
+                |left: usize, right: usize| keys[left].cmp(&keys[right]).then(right.cmp(&left));
+            let mut expected = Vec::from_iter(0..length);
+            expected.sort_by(|left, right| compare_rows(*left as usize, *right as usize));
+            assert_eq!(sort_by_key_prefix(&keys, compare_rows), expected);
+        }
+    }
 }

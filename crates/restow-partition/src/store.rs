@@ -4,7 +4,7 @@
 //! ids of the segments and of the tail are disjoint, so no row is stored twice.
 
 use std::cmp::Reverse;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -23,8 +23,9 @@ use crate::merge::{
 use crate::tail::{MIN_TAIL_BATCH_BYTES, RowSlice, Tail};
 use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
 
-/// A tail that queries seldom read grows to this size, which spares its rows the smallest merges.
-pub const MAX_TAIL_BYTES: usize = 1 << 20;
+/// A tail that queries seldom read grows to a size in this range, which spares its rows the smallest merges. The
+/// largest flushes straight into a file.
+const FULL_TAIL_BYTES: RangeInclusive<usize> = 1 << 20..=4 << 20;
 /// A query tests this many rows of a tail in the time that it needs for one more segment.
 const SEGMENT_QUERY_COST_ROWS: usize = 4096;
 /// Testing a string takes as long as testing this many numbers.
@@ -150,6 +151,7 @@ pub struct PartitionStore {
     flush_lock: Mutex<()>,
     /// The tests of rows that a flush would have spared the queries since the last one.
     tail_query_cost: AtomicUsize,
+    full_tail_bytes: AtomicUsize,
 }
 
 impl PartitionStore {
@@ -168,6 +170,7 @@ impl PartitionStore {
             contents: Mutex::default(),
             flush_lock: Mutex::default(),
             tail_query_cost: AtomicUsize::new(0),
+            full_tail_bytes: AtomicUsize::new(*FULL_TAIL_BYTES.start()),
         }
     }
 
@@ -296,6 +299,16 @@ impl PartitionStore {
         }
     }
 
+    /// Lets the tail grow toward `byte_count` before its flush.
+    pub fn set_tail_budget(&self, byte_count: usize) {
+        let byte_count = byte_count.clamp(*FULL_TAIL_BYTES.start(), *FULL_TAIL_BYTES.end());
+        self.full_tail_bytes.store(byte_count, Ordering::Relaxed);
+    }
+
+    fn get_full_tail_bytes(&self) -> usize {
+        self.full_tail_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn get_tail_bytes(&self) -> usize {
         self.contents.lock().tail.estimate_bytes()
     }
@@ -304,13 +317,14 @@ impl PartitionStore {
     pub fn get_backlog_bytes(&self) -> usize {
         let contents = self.get_contents();
         let byte_counts = [contents.tail.estimate_bytes(), contents.prepared_bytes];
-        byte_counts.iter().map(|count| count.saturating_sub(MAX_TAIL_BYTES)).sum()
+        byte_counts.iter().map(|count| count.saturating_sub(self.get_full_tail_bytes())).sum()
     }
 
     /// Returns adjacent prepared segments of about `max_bytes` decoded, once they have the size of a full tail in all.
     pub fn choose_prepared_merge(&self, max_bytes: u64) -> Option<Vec<Segment>> {
         let contents = self.get_contents();
-        let segments = contents.segments.iter().filter(|_| contents.prepared_bytes >= MAX_TAIL_BYTES);
+        let segments =
+            contents.segments.iter().filter(|_| contents.prepared_bytes >= self.get_full_tail_bytes());
         let mut total_bytes = 0;
         let run = segments.skip_while(|it| !it.blocks.is_prepared).take_while(|it| {
             let has_room = total_bytes < max_bytes;
@@ -323,7 +337,7 @@ impl PartitionStore {
     pub fn is_flush_due(&self) -> bool {
         let tail = self.get_contents().tail.clone();
         let byte_count = tail.estimate_bytes();
-        byte_count >= MAX_TAIL_BYTES
+        byte_count >= self.get_full_tail_bytes()
             || (byte_count >= MIN_TAIL_BATCH_BYTES
                 && self.tail_query_cost.load(Ordering::Relaxed) >= tail.count_rows() * ROW_FLUSH_COST)
     }

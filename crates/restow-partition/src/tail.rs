@@ -3,8 +3,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::{concat_batches, interleave_record_batch};
+use arrow::array::{Array, MutableArrayData, RecordBatch, make_array};
+use arrow::compute::concat_batches;
 use restow_format::MAX_ZONE_ROWS;
 use restow_types::Result;
 
@@ -52,11 +52,23 @@ impl RowSlice {
 
     /// Copies `slices`, which have the same columns, into one batch. Returns `None` if there are none.
     pub fn join_slices<'a>(slices: impl Iterator<Item = &'a Self> + Clone) -> Result<Option<RecordBatch>> {
-        let batches = Vec::from_iter(slices.clone().map(|slice| &*slice.batch));
-        let positions =
-            slices.enumerate().flat_map(|(index, it)| it.rows.clone().map(move |row| (index, row)));
-        let join_batches = || interleave_record_batch(&batches, &Vec::from_iter(positions));
-        Ok((!batches.is_empty()).then(join_batches).transpose()?)
+        let Some(first) = slices.clone().next() else { return Ok(None) };
+        let row_count = slices.clone().map(Self::count_rows).sum();
+        if row_count == first.rows.len() && row_count == first.batch.num_rows() {
+            return Ok(Some(RecordBatch::clone(&first.batch)));
+        }
+        let join_column = |column: usize| {
+            let arrays = Vec::from_iter(slices.clone().map(|slice| slice.batch.column(column).to_data()));
+            let mut output = MutableArrayData::new(arrays.iter().collect(), false, row_count);
+            for (index, slice) in slices.clone().enumerate() {
+                output.try_extend(index, slice.rows.start, slice.rows.end)?;
+            }
+            let mut array = make_array(output.freeze());
+            array.shrink_to_fit();
+            Ok(array)
+        };
+        let columns = (0..first.batch.num_columns()).map(join_column).collect::<Result<_>>()?;
+        Ok(Some(RecordBatch::try_new(first.batch.schema(), columns)?))
     }
 
     pub fn to_batch(&self) -> RecordBatch {

@@ -22,6 +22,8 @@ use crate::process::metrics::metric;
 pub(super) const SMALL_MERGE_DIVISOR: u64 = 16;
 /// A merge of more than the build memory can take hours. It uses this share of it and no permit, so it delays no build.
 const STREAMING_MERGE_DIVISOR: u64 = 4;
+/// The tails of a node's copies may together hold this share of the memory for new rows before their flush.
+const TAIL_BUDGET_DIVISOR: usize = 2;
 
 impl IndexFollower {
     pub(super) async fn merge_segments(self: &Arc<Self>) -> Infallible {
@@ -40,6 +42,9 @@ impl IndexFollower {
                 let state = state.clone();
                 _ = tokio::task::spawn_blocking(move || delete_unused_directories(&state)).await;
             }
+            let tail_bytes =
+                self.service.new_row_bytes / TAIL_BUDGET_DIVISOR / self.service.count_copies().max(1);
+            state.copies.values().for_each(|copy| copy.store.set_tail_budget(tail_bytes));
             join_all(state.copies.values().map(|copy| self.maintain_copy(copy))).await;
             let max_bytes = self.service.build_bytes as u64;
             // A first build gains more from the cores and the memory than a merge does.

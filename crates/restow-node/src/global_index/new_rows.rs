@@ -147,6 +147,10 @@ impl GlobalIndexService {
         queued_bytes + self.sum_large_tail_bytes()
     }
 
+    pub(super) fn count_copies(&self) -> usize {
+        self.followers.read().values().filter_map(|it| Some(it.get_state()?.copies.len())).sum()
+    }
+
     /// Returns the bytes that wait for a flush, in all tables.
     fn sum_large_tail_bytes(&self) -> usize {
         let states =
