@@ -67,7 +67,7 @@ pub struct BlockPart {
     /// The lineage in which the ids of the indexes and the partitions have their meaning.
     pub lineage: Lineage,
     pub block_hash: ContentHash,
-    /// One for each index. A `_row_id` here is the row's offset in the block.
+    /// An index can have several. A `_row_id` here is the row's offset in the block.
     pub batches: Vec<EncodedPartitionRows>,
 }
 
@@ -86,20 +86,13 @@ pub struct PushRows {
     pub is_bulk: bool,
 }
 
-/// Whether new rows arrive faster than they are written to segments.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Congestion {
-    pub is_receiver_congested: bool,
-    /// The same for any node to which the receiver sends rows.
-    pub is_next_hop_congested: bool,
-}
-
 impl Request for PushRows {
     const METHOD: &'static str = "index.push_rows";
     /// It submits no commit.
     const IS_READ_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Append;
-    type Response = Congestion;
+    /// Those of the receiver, and of the nodes to which it sends rows, that get new rows faster than they write them.
+    type Response = Vec<NodeId>;
 
     fn get_channel(&self) -> Channel {
         if self.is_bulk { Channel::Bulk } else { Self::CHANNEL }

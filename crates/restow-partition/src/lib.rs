@@ -13,6 +13,7 @@ mod merge;
 mod routing;
 mod segment;
 mod segment_writer;
+mod splitter;
 mod store;
 mod tail;
 
@@ -23,5 +24,6 @@ pub use keys::{compute_keys, compute_region, compute_value_key};
 pub use layout::IndexLayout;
 pub use segment::{PartitionFingerprint, Segment, SegmentBlocks};
 pub use segment_writer::{PreparedSegment, SegmentWriter};
-pub use store::{MAX_TAIL_BYTES, PartitionContents, PartitionStore};
+pub use splitter::{BlockSplitter, PartitionBatch};
+pub use store::{PartitionContents, PartitionStore};
 pub use tail::RowSlice;

@@ -4,24 +4,23 @@
 //! go through one node of each of about √N groups, so an append costs its leader √N calls. No answer depends on any of
 //! this: `pushed_rows` keeps a part until a publication names its block, and `fill` fetches what has not arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use arrow::array::UInt32Array;
-use arrow::compute::take_record_batch;
-use restow_format::{DataBlockReader, EncodedBlock};
-use restow_partition::{IndexLayout, RowExtractor, SourceBlock};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use restow_format::EncodedBlock;
+use restow_partition::{BlockSplitter, PartitionBatch};
 use restow_protocol::messages::index_feed::{BlockPart, EncodedPartitionRows};
 use restow_protocol::page_payload::encode_batches;
 use restow_state::table::TableSnapshot;
-use restow_types::{ContainerId, NodeId, Result, RowIdSet, TableId};
-use tokio::sync::oneshot;
+use restow_types::{Error, Lineage, NodeId, Result, TableId, TableVersion};
 use tokio::time::timeout;
 
 use super::GlobalIndexService;
-use super::feed_links::DeliveryGuard;
+use super::feed_links::PendingPartCount;
 use crate::node::CALL_TIMEOUT;
 use crate::process::metrics::metric;
 
@@ -29,22 +28,67 @@ use crate::process::metrics::metric;
 const INDEX_REFRESH_PERIOD: Duration = Duration::from_secs(1);
 /// At this age, a block waits for that read.
 const MAX_INDEX_AGE: Duration = Duration::from_secs(15);
-/// The upload of a block with this many rows waits for its parts to arrive, which take longer than a commit.
-const MIN_AWAITED_ROW_COUNT: u64 = 1 << 15;
-/// An append waits at most this long for the feed, when it opens and for each large block.
-const MAX_FEED_WAIT: Duration = Duration::from_secs(2);
+/// The longest that a block waits for its parts to leave or, if it is large, to arrive.
+const HEAD_START: Duration = Duration::from_millis(50);
+/// The parts of a block with this many rows take longer than a commit.
+const MIN_LARGE_BLOCK_ROW_COUNT: u64 = 1 << 15;
+/// In an overload, an append waits at most this long for its admission, and for that of each large block.
+const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
 /// The rest of a larger append would only evict its own first parts, so `fill` fetches it.
 const MAX_PUSHED_ROW_COUNT: u64 = 1 << 24;
 /// From this row of an append on, its parts become segments before its commit. Tails take the rows before it at once.
 const MIN_BULK_ROW_COUNT: u64 = 1 << 19;
-/// Unless those segments would have fewer rows than this on average.
-const MIN_BULK_SEGMENT_ROW_COUNT: usize = 512;
 /// The parts of a block are taken to have this many times its bytes, until it has been split.
 const SPLIT_GROWTH_FACTOR: usize = 4;
 /// Up to this many nodes get their parts directly.
 const MAX_DIRECT_NODE_COUNT: usize = 16;
 /// So does a part of this size, whose bytes cost more than a call.
 const MIN_DIRECT_PART_BYTES: usize = 32 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BlockSize {
+    Small,
+    /// It has an admission of its own.
+    Large,
+    /// A large block from [`MIN_BULK_ROW_COUNT`] on. It is admitted once most nodes have taken their parts.
+    Bulk,
+}
+
+/// Where the rows of a table go, in one version of its indexes.
+struct FeedRoutes {
+    table: TableId,
+    version: (Lineage, TableVersion),
+    splitter: BlockSplitter,
+    /// Those that have a copy.
+    nodes: Vec<NodeId>,
+}
+
+/// The routes of the tables that this node has lately fed, each with the time of its last use.
+#[derive(Default)]
+pub(super) struct RouteCache(Mutex<HashMap<TableId, (Instant, Arc<FeedRoutes>)>>);
+
+impl RouteCache {
+    fn get_routes(&self, snapshot: &TableSnapshot) -> Result<Arc<FeedRoutes>> {
+        let version = (snapshot.lineage, snapshot.global_indexes.changed_at);
+        if let Some((use_time, routes)) = self.0.lock().get_mut(&snapshot.id)
+            && routes.version == version
+        {
+            *use_time = Instant::now();
+            return Ok(routes.clone());
+        }
+        let splitter = BlockSplitter::new(&snapshot.global_indexes.indexes, &snapshot.schema)?;
+        let nodes = snapshot.global_indexes.list_nodes();
+        let routes = Arc::new(FeedRoutes { table: snapshot.id, version, splitter, nodes });
+        let mut tables = self.0.lock();
+        tables.retain(|_, (use_time, _)| use_time.elapsed() < MAX_INDEX_AGE);
+        tables.insert(snapshot.id, (Instant::now(), routes.clone()));
+        Ok(routes)
+    }
+
+    fn find_routes(&self, table: TableId) -> Option<Arc<FeedRoutes>> {
+        self.0.lock().get(&table).map(|(_, routes)| routes.clone())
+    }
+}
 
 impl GlobalIndexService {
     /// Returns whether the table had a global index at this node's last version read.
@@ -53,11 +97,10 @@ impl GlobalIndexService {
         snapshot.is_some_and(|snapshot| !snapshot.global_indexes.indexes.is_empty())
     }
 
-    /// Delays an append while the indexes have more rows than they can take. It waits for no unresponsive node.
+    /// Delays the admission of an append while the upkeep of the table's indexes is overloaded.
     pub async fn wait_for_feed_capacity(&self, table: TableId) {
-        if !self.links.has_capacity() && self.has_indexes(table) {
-            let _timer = start_feed_timer("backpressure");
-            _ = timeout(MAX_FEED_WAIT, self.links.wait_for_capacity()).await;
+        if let Some(routes) = self.feed_routes.find_routes(table).filter(|_| self.has_indexes(table)) {
+            _ = timeout(MAX_ADMISSION_WAIT, self.links.wait_for_capacity(&routes.nodes)).await;
         }
     }
 
@@ -71,49 +114,72 @@ impl GlobalIndexService {
         if row_positions.start >= MAX_PUSHED_ROW_COUNT {
             return;
         }
-        let is_awaited = row_positions.end - row_positions.start >= MIN_AWAITED_ROW_COUNT;
-        let deadline = Instant::now() + MAX_FEED_WAIT;
-        if is_awaited {
-            self.wait_for_feed_capacity(table).await;
-        }
-        let (delivery, delivered) = oneshot::channel();
+        let size = match row_positions.end - row_positions.start {
+            ..MIN_LARGE_BLOCK_ROW_COUNT => BlockSize::Small,
+            _ if row_positions.end < MIN_BULK_ROW_COUNT => BlockSize::Large,
+            _ => BlockSize::Bulk,
+        };
+        let pending_count = PendingPartCount::default();
+        let mut pending_parts = pending_count.subscribe();
         let service = self.clone();
-        let is_bulk = is_awaited && row_positions.end >= MIN_BULK_ROW_COUNT;
-        tokio::spawn(async move {
-            if let Err(error) = service.push_block(table, block, is_bulk, Arc::new(delivery)).await {
+        let push = tokio::spawn(async move {
+            service.push_block(table, block, size, pending_count).await.unwrap_or_else(|error| {
                 tracing::debug!("cannot push a block of table {table} to its global indexes: {error}");
-            }
+                0
+            })
         });
-        if is_awaited {
-            _ = tokio::time::timeout_at(deadline.into(), delivered).await;
+        if size == BlockSize::Small {
+            // If a publication overtook the split, every node would fetch the rows, and delay the next splits.
+            if self.has_indexes(table) {
+                _ = timeout(HEAD_START, push).await;
+            }
+            return;
         }
+        let wait_for_admission = async {
+            let part_count = push.await.unwrap_or_default();
+            if size == BlockSize::Bulk {
+                _ = pending_parts.wait_for(|count| *count <= part_count / 2).await;
+            }
+        };
+        _ = timeout(MAX_ADMISSION_WAIT, wait_for_admission).await;
+        _ = timeout(HEAD_START, pending_parts.wait_for(|count| *count == 0)).await;
     }
 
+    /// Returns the number of parts, once they are queued.
     async fn push_block(
         &self,
         table: TableId,
         block: EncodedBlock,
-        is_bulk: bool,
-        delivery: DeliveryGuard,
-    ) -> Result<()> {
-        let Some(snapshot) = self.read_indexed_snapshot(table).await? else { return Ok(()) };
-        let charge = self.links.charge_bytes(block.bytes.len() * SPLIT_GROWTH_FACTOR)?;
+        size: BlockSize,
+        pending_count: PendingPartCount,
+    ) -> Result<usize> {
+        let Some(snapshot) = self.read_indexed_snapshot(table).await? else { return Ok(0) };
+        let routes = self.feed_routes.get_routes(&snapshot)?;
+        let (links, workers) = match size {
+            BlockSize::Bulk => (&self.bulk_links, &self.bulk_workers),
+            BlockSize::Small | BlockSize::Large => (&self.links, &self.urgent_workers),
+        };
+        let turn = match size {
+            BlockSize::Small => None,
+            _ => timeout(MAX_ADMISSION_WAIT, links.wait_for_block_turn(&routes.nodes)).await.ok(),
+        };
+        let charge = links.charge_bytes(None, block.bytes.len() * SPLIT_GROWTH_FACTOR);
+        let _charge = charge.ok_or_else(|| Error::overloaded("too many blocks wait for their split"))?;
+        drop(turn);
         let timer = start_feed_timer("split");
-        let parts = self.urgent_workers.run_job(move || split_block(&snapshot, &block)).await?;
-        drop((timer, charge));
+        let parts = workers.run_job(move || routes.split_block(&block)).await?;
+        drop(timer);
         let node_count = parts.len();
-        let row_counts = || parts.iter().flat_map(|it| &it.batches).flat_map(|it| &it.row_counts);
-        let row_count: usize = row_counts().map(|(_, count)| *count as usize).sum();
-        let is_bulk = is_bulk && row_count >= row_counts().count() * MIN_BULK_SEGMENT_ROW_COUNT;
-        let is_direct = is_bulk
+        let is_direct = size == BlockSize::Bulk
             || node_count <= MAX_DIRECT_NODE_COUNT
             || parts.iter().map(BlockPart::sum_bytes).sum::<usize>() >= node_count * MIN_DIRECT_PART_BYTES;
         let group_size = if is_direct { 1 } else { node_count.isqrt() + 1 };
+        let pending_count = (size != BlockSize::Small).then_some(&pending_count);
         let mut parts = parts.into_iter().peekable();
         while parts.peek().is_some() {
-            self.links.send_to_group(parts.by_ref().take(group_size).collect(), is_bulk, Some(&delivery));
+            links.send_to_group(parts.by_ref().take(group_size), pending_count);
         }
-        Ok(())
+        Ok(node_count)
     }
 
     /// Returns a recent snapshot, if it has a global index.
@@ -143,48 +209,27 @@ impl GlobalIndexService {
     }
 }
 
-/// Returns one part for each node that has a copy of a partition, sorted by node.
-fn split_block(snapshot: &TableSnapshot, block: &EncodedBlock) -> Result<Vec<BlockPart>> {
-    let source = SourceBlock { reader: DataBlockReader::from_block(block)?, row_id_base: 0 };
-    let all_rows = RowIdSet::for_container(ContainerId(0), 0..u64::MAX);
-    let mut batches: BTreeMap<NodeId, Vec<EncodedPartitionRows>> = BTreeMap::new();
-    for index in &snapshot.global_indexes.indexes {
-        let layout = IndexLayout::new(&index.definition, &snapshot.schema)?;
-        let cells = Vec::from_iter(index.partitions.iter().map(|partition| partition.cell.clone()));
-        let mut extractor = RowExtractor::new(&layout, &cells);
-        source.iter_zone_groups(0).try_for_each(|zones| extractor.add_zones(&source, zones, &all_rows))?;
-        let (rows, row_counts) = extractor.finish_as_one_batch()?;
-
-        let mut selections: BTreeMap<NodeId, (Vec<_>, Vec<u32>)> = BTreeMap::new();
-        let mut first_row = 0;
-        for (partition, row_count) in index.partitions.iter().zip(row_counts) {
-            for node in &partition.nodes {
-                let (row_counts, positions) = selections.entry(*node).or_default();
-                row_counts.push((partition.id, row_count));
-                positions.extend(first_row..first_row + row_count);
+impl FeedRoutes {
+    /// Returns one part for each node that has a copy of a partition, sorted by node.
+    fn split_block(&self, block: &EncodedBlock) -> Result<Vec<BlockPart>> {
+        let mut batches: BTreeMap<NodeId, Vec<EncodedPartitionRows>> = BTreeMap::new();
+        self.splitter.split_block(block, |PartitionBatch { index, nodes, row_counts, rows }| {
+            let payload = if rows.num_rows() == 0 { Bytes::new() } else { encode_batches(&[rows])? };
+            let batch = EncodedPartitionRows { index, row_counts, payload };
+            for (node, batch) in nodes.iter().zip(std::iter::repeat_n(batch, nodes.len())) {
+                batches.entry(*node).or_default().push(batch);
             }
-            first_row += row_count;
-        }
-        for (node, (row_counts, positions)) in selections {
-            let payload = match positions.is_empty() {
-                true => Default::default(),
-                false => encode_batches(&[take_record_batch(&rows, &UInt32Array::from(positions))?])?,
-            };
-            batches.entry(node).or_default().push(EncodedPartitionRows {
-                index: index.id,
-                row_counts,
-                payload,
-            });
-        }
+            Ok(())
+        })?;
+        let create_part = |(destination, batches)| BlockPart {
+            destination,
+            table: self.table,
+            lineage: self.version.0,
+            block_hash: block.fingerprint.hash,
+            batches,
+        };
+        Ok(batches.into_iter().map(create_part).collect())
     }
-    let create_part = |(destination, batches)| BlockPart {
-        destination,
-        table: snapshot.id,
-        lineage: snapshot.lineage,
-        block_hash: block.fingerprint.hash,
-        batches,
-    };
-    Ok(batches.into_iter().map(create_part).collect())
 }
 
 pub(super) fn start_feed_timer(step: &str) -> prometheus::HistogramTimer {

@@ -1,21 +1,22 @@
-//! The queues of the row feed, and the backpressure that they give. Each node to which this one sends parts has a link,
-//! and a second one for large appends, which would delay the small ones.
+//! The queues of the row feed. Each node to which this one sends parts has a link.
 //!
 //! A link has one call in flight, which carries all that has queued meanwhile. It repeats no call, and drops the parts
 //! for an unresponsive node. A congested node takes its parts as fast as ever, since queries may already wait for
-//! them, and reports its congestion. That delays new appends instead.
+//! them, and reports its congestion to `feed_backlog`.
 
 use std::collections::{HashMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use restow_protocol::ConnectionPool;
-use restow_protocol::messages::index_feed::{BlockPart, Congestion, PushRows};
-use restow_types::{Error, NodeId, Result};
-use tokio::sync::{oneshot, watch};
+use restow_protocol::messages::index_feed::{BlockPart, PushRows};
+use restow_types::NodeId;
+use tokio::sync::watch;
 
 use super::feed::start_feed_timer;
+use super::feed_backlog::FeedBacklog;
 use crate::process::metrics::metric;
 
 /// A call takes no further part once it has this size.
@@ -25,148 +26,142 @@ const CALL_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_SMALL_CALL_BYTES: usize = 64 << 10;
 /// A congested node is asked this often whether it still is.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// A node whose call has taken this long forwards no further parts for its group.
+/// Once a node's call has taken this long, another node forwards the parts of its group, also those of that call.
 const STALL_DURATION: Duration = Duration::from_millis(15);
-/// Appends wait once this share of the limit is unacknowledged.
-const BACKPRESSURE_DIVISOR: usize = 4;
 
-/// Dropped once the first hop has acknowledged every part of a block, or has failed.
-pub(super) type DeliveryGuard = Arc<oneshot::Sender<()>>;
+/// The number of a block's parts that no first hop has acknowledged yet, and that have not been dropped.
+pub(super) type PendingPartCount = watch::Sender<usize>;
 
 pub(super) struct FeedLinks {
     pool: Arc<ConnectionPool>,
     own_id: NodeId,
-    /// Beyond this many unacknowledged bytes, parts are dropped.
-    max_bytes: usize,
-    /// A link is present while its task runs.
-    links: Mutex<HashMap<LinkKey, Link>>,
-    backlog: watch::Sender<Backlog>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct LinkKey {
-    node: NodeId,
+    /// Whether these are the links for large appends, which would delay the small ones.
     is_bulk: bool,
+    /// A link is present while its task runs.
+    links: Mutex<HashMap<NodeId, Link>>,
+    pub backlog: watch::Sender<FeedBacklog>,
+    /// Its holder is the next large block to be admitted.
+    block_queue: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Link {
-    queue: VecDeque<(BlockPart, Charge)>,
-    /// The start of the call in flight.
-    call_time: Option<Instant>,
-    congestion: Congestion,
+    queue: VecDeque<QueuedPart>,
+    is_stalled: bool,
 }
 
-#[derive(Default)]
-struct Backlog {
-    unacknowledged_bytes: usize,
-    congested_link_count: usize,
+struct QueuedPart {
+    part: BlockPart,
+    charge: Charge,
+    /// Set once the part has a second forwarder. If that stalls too, the cause is probably this node.
+    is_rerouted: bool,
 }
 
-/// Counts bytes as unacknowledged until it is dropped.
+/// Counts bytes in the backlog until it is dropped.
 pub(super) struct Charge {
-    backlog: watch::Sender<Backlog>,
+    backlog: watch::Sender<FeedBacklog>,
+    destination: Option<NodeId>,
     byte_count: usize,
-    _delivery: Option<DeliveryGuard>,
+    pending_count: Option<PendingPartCount>,
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.backlog.send_modify(|backlog| backlog.unacknowledged_bytes -= self.byte_count);
+        self.backlog.send_modify(|backlog| backlog.remove_bytes(self.destination, self.byte_count));
+        self.pending_count.iter().for_each(|it| it.send_modify(|count| *count -= 1));
     }
 }
 
 impl FeedLinks {
-    pub fn new(pool: Arc<ConnectionPool>, own_id: NodeId, max_bytes: usize) -> Arc<Self> {
-        Arc::new(Self { pool, own_id, max_bytes, links: Mutex::default(), backlog: watch::Sender::default() })
+    pub fn new(pool: Arc<ConnectionPool>, own_id: NodeId, max_bytes: usize, is_bulk: bool) -> Arc<Self> {
+        let backlog = watch::Sender::new(FeedBacklog::new(max_bytes));
+        Arc::new(Self {
+            pool,
+            own_id,
+            is_bulk,
+            links: Mutex::default(),
+            backlog,
+            block_queue: Default::default(),
+        })
     }
 
-    fn is_below_limit(&self, backlog: &Backlog) -> bool {
-        backlog.congested_link_count == 0
-            && backlog.unacknowledged_bytes < self.max_bytes / BACKPRESSURE_DIVISOR
-    }
-
-    pub fn has_capacity(&self) -> bool {
-        self.is_below_limit(&self.backlog.borrow())
-    }
-
-    pub async fn wait_for_capacity(&self) {
-        _ = self.backlog.subscribe().wait_for(|backlog| self.is_below_limit(backlog)).await;
-    }
-
-    /// Leaves out what those nodes report of others, which could otherwise circulate for ever.
-    pub fn is_next_hop_congested(&self) -> bool {
-        self.links.lock().values().any(|link| link.congestion.is_receiver_congested)
-    }
-
-    /// Fails if the limit has been reached before these bytes.
-    pub fn charge_bytes(&self, byte_count: usize) -> Result<Charge> {
-        let is_charged = self.backlog.send_if_modified(|backlog| {
-            let has_room = backlog.unacknowledged_bytes < self.max_bytes;
-            backlog.unacknowledged_bytes += if has_room { byte_count } else { 0 };
-            has_room
-        });
-        if !is_charged {
-            return Err(Error::overloaded(format!(
-                "{} bytes of new rows are unacknowledged",
-                self.max_bytes
-            )));
+    /// `nodes` have the copies of a table's partitions.
+    pub async fn wait_for_capacity(&self, nodes: &[NodeId]) {
+        if self.backlog.borrow().is_overloaded(nodes) {
+            let _timer = start_feed_timer("backpressure");
+            _ = self.backlog.subscribe().wait_for(|backlog| !backlog.is_overloaded(nodes)).await;
         }
-        Ok(Charge { backlog: self.backlog.clone(), byte_count, _delivery: None })
+    }
+
+    /// The caller charges its block before it drops the guard, so that the same capacity admits no second one.
+    pub async fn wait_for_block_turn(&self, nodes: &[NodeId]) -> tokio::sync::MutexGuard<'_, ()> {
+        let guard = self.block_queue.lock().await;
+        self.wait_for_capacity(nodes).await;
+        guard
+    }
+
+    /// Returns `None` if the backlog has no room for `destination`.
+    pub fn charge_bytes(&self, destination: Option<NodeId>, byte_count: usize) -> Option<Charge> {
+        let is_charged = self.backlog.send_if_modified(|backlog| backlog.add_bytes(destination, byte_count));
+        is_charged.then(|| Charge {
+            backlog: self.backlog.clone(),
+            destination,
+            byte_count,
+            pending_count: None,
+        })
     }
 
     /// Sends `parts` to one of their destinations, which forwards the others.
-    ///
-    /// All senders choose the first that is responsive, so that its calls carry the parts of many appends.
     pub fn send_to_group(
         self: &Arc<Self>,
-        mut parts: Vec<BlockPart>,
-        is_bulk: bool,
-        delivery: Option<&DeliveryGuard>,
+        parts: impl IntoIterator<Item = BlockPart>,
+        pending_count: Option<&PendingPartCount>,
     ) {
-        parts.retain(|part| !self.pool.is_suspected(part.destination));
-        let mut links = self.links.lock();
-        let is_stalled = |node: &NodeId| {
-            links
-                .get(&LinkKey { node: *node, is_bulk })
-                .and_then(|link| link.call_time)
-                .is_some_and(|time| time.elapsed() >= STALL_DURATION)
+        let queue_part = |part: BlockPart| {
+            let mut charge = self.charge_bytes(Some(part.destination), part.sum_bytes())?;
+            pending_count.iter().for_each(|it| it.send_modify(|count| *count += 1));
+            charge.pending_count = pending_count.cloned();
+            Some(QueuedPart { part, charge, is_rerouted: false })
         };
-        let destinations = parts.iter().map(|part| part.destination);
-        let Some(first_hop) = destinations.min_by_key(|node| (*node != self.own_id, is_stalled(node))) else {
+        let parts = parts.into_iter().filter(|part| !self.pool.is_suspected(part.destination));
+        self.queue_parts(parts.filter_map(queue_part).collect());
+    }
+
+    /// All senders choose the first node that is responsive, so that its calls carry the parts of many appends.
+    fn queue_parts(self: &Arc<Self>, parts: Vec<QueuedPart>) {
+        let mut links = self.links.lock();
+        let is_stalled = |node: &NodeId| links.get(node).is_some_and(|link| link.is_stalled);
+        let destinations = parts.iter().map(|it| it.part.destination);
+        let Some(first_hop) = destinations.min_by_key(|node| (*node != self.own_id, is_stalled(node), *node))
+        else {
             return;
         };
-        for part in parts {
-            let Ok(mut charge) = self.charge_bytes(part.sum_bytes()) else { return };
-            charge._delivery = delivery.cloned();
-            let node = if first_hop == self.own_id { part.destination } else { first_hop };
-            let key = LinkKey { node, is_bulk };
-            let link = links.entry(key).or_insert_with(|| {
-                tokio::spawn(self.clone().run_link(key));
+        for queued in parts {
+            let node = if first_hop == self.own_id { queued.part.destination } else { first_hop };
+            let link = links.entry(node).or_insert_with(|| {
+                tokio::spawn(self.clone().run_link(node));
                 Link::default()
             });
-            link.queue.push_back((part, charge));
+            link.queue.push_back(queued);
         }
     }
 
-    async fn run_link(self: Arc<Self>, key: LinkKey) {
+    async fn run_link(self: Arc<Self>, node: NodeId) {
         let mut poll_time = Instant::now();
-        while let Some((parts, charges)) = self.take_parts(key) {
+        while let Some(parts) = self.take_parts(node) {
             let start_time = Instant::now();
-            let byte_count: usize = charges.iter().map(|charge| charge.byte_count).sum();
-            let mut congestion = None;
+            let byte_count: usize = parts.iter().map(|it| it.charge.byte_count).sum();
             if !parts.is_empty() || poll_time <= start_time {
                 metric!(
                     IntCounterVec,
                     "restow_index_feed_bytes_total",
                     "Bytes of new rows sent to other nodes"
                 )
-                .inc_by(if key.node == self.own_id { 0 } else { byte_count as u64 });
-                congestion = Some(self.push_parts(key, parts).await.unwrap_or_default());
+                .inc_by(if node == self.own_id { 0 } else { byte_count as u64 });
+                let congested_nodes = self.push_parts(node, parts).await.unwrap_or_default();
+                self.backlog.send_modify(|backlog| backlog.record_report(node, congested_nodes));
                 poll_time = Instant::now() + CONGESTION_POLL_INTERVAL;
             }
-            self.finish_call(key, congestion);
-            drop(charges);
             if byte_count <= MAX_SMALL_CALL_BYTES {
                 tokio::time::sleep_until((start_time + CALL_INTERVAL).into()).await;
             }
@@ -174,48 +169,61 @@ impl FeedLinks {
     }
 
     /// Returns the parts of the next call, or `None` after removing a link that has nothing to do.
-    fn take_parts(&self, key: LinkKey) -> Option<(Vec<BlockPart>, Vec<Charge>)> {
+    fn take_parts(&self, node: NodeId) -> Option<Vec<QueuedPart>> {
         let mut links = self.links.lock();
-        let link = links.get_mut(&key)?;
-        if link.queue.is_empty() && link.congestion == Congestion::default() {
-            links.remove(&key);
+        let link = links.get_mut(&node)?;
+        if link.queue.is_empty() && !self.backlog.borrow().has_report(node) {
+            links.remove(&node);
             return None;
         }
-        link.call_time = Some(Instant::now());
+        link.is_stalled = false;
         let mut byte_count = 0;
         let take_part = || {
-            let item = link.queue.pop_front_if(|_| byte_count < MAX_CALL_BYTES)?;
-            byte_count += item.1.byte_count;
-            Some(item)
+            let queued = link.queue.pop_front_if(|_| byte_count < MAX_CALL_BYTES)?;
+            byte_count += queued.charge.byte_count;
+            Some(queued)
         };
-        Some(std::iter::from_fn(take_part).unzip())
+        Some(std::iter::from_fn(take_part).collect())
     }
 
-    async fn push_parts(
-        &self,
-        LinkKey { node, is_bulk }: LinkKey,
-        parts: Vec<BlockPart>,
-    ) -> Option<Congestion> {
-        if self.pool.is_suspected(node) {
-            return None;
+    /// Returns the congested nodes that `node` knows of.
+    async fn push_parts(self: &Arc<Self>, node: NodeId, mut parts: Vec<QueuedPart>) -> Option<Vec<NodeId>> {
+        let _timer = start_feed_timer(if self.is_bulk { "bulk push" } else { "push" });
+        let request =
+            PushRows { parts: parts.iter().map(|it| it.part.clone()).collect(), is_bulk: self.is_bulk };
+        let mut call = pin!(async {
+            if self.pool.is_suspected(node) {
+                return None;
+            }
+            tokio::select! {
+                biased;
+                response = self.pool.call(node, &request) => response.ok(),
+                _ = self.pool.wait_until_unresponsive(node, Duration::ZERO) => None,
+            }
+        });
+        let result = tokio::time::timeout(STALL_DURATION, &mut call).await;
+        if !matches!(result, Ok(Some(_))) {
+            self.reroute_parts(node, &mut parts);
         }
-        let _timer = start_feed_timer(if is_bulk { "bulk push" } else { "push" });
-        let request = PushRows { parts, is_bulk };
-        tokio::select! {
-            biased;
-            response = self.pool.call(node, &request) => response.ok(),
-            _ = self.pool.wait_until_unresponsive(node, Duration::ZERO) => None,
+        match result {
+            Ok(response) => response,
+            Err(_) => call.await,
         }
     }
 
-    fn finish_call(&self, key: LinkKey, congestion: Option<Congestion>) {
-        let mut links = self.links.lock();
-        let Some(link) = links.get_mut(&key) else { return };
-        link.call_time = None;
-        if let Some(congestion) = congestion.filter(|it| *it != link.congestion) {
-            link.congestion = congestion;
-            let count = links.values().filter(|link| link.congestion != Congestion::default()).count();
-            self.backlog.send_modify(|backlog| backlog.congested_link_count = count);
+    /// Gives the parts that `node` would forward, of `sent_parts` and of its queue, to another node of their group.
+    fn reroute_parts(self: &Arc<Self>, node: NodeId, sent_parts: &mut Vec<QueuedPart>) {
+        let is_forwarded = |queued: &QueuedPart| queued.part.destination != node && !queued.is_rerouted;
+        let mut parts = Vec::from_iter(sent_parts.extract_if(.., |queued| is_forwarded(queued)));
+        if let Some(link) = self.links.lock().get_mut(&node) {
+            link.is_stalled = true;
+            let (forwarded, others): (VecDeque<_>, _) = link.queue.drain(..).partition(is_forwarded);
+            link.queue = others;
+            parts.extend(forwarded);
         }
+        metric!(IntCounterVec, "restow_index_feed_rerouted_parts_total", "Parts that got a second forwarder")
+            .inc_by(parts.len() as u64);
+        parts.iter_mut().for_each(|queued| queued.is_rerouted = true);
+        self.queue_parts(parts);
     }
 }

@@ -11,6 +11,7 @@ mod disk_health;
 mod extraction;
 mod fan_out;
 mod feed;
+mod feed_backlog;
 mod feed_links;
 mod fill;
 mod follower;
@@ -70,10 +71,14 @@ pub struct GlobalIndexService {
     followers: RwLock<HashMap<TableId, Arc<IndexFollower>>>,
     pub fan_out: FanOutRecords,
     shuffles: shuffle::Shuffles,
+    feed_routes: feed::RouteCache,
     links: Arc<feed_links::FeedLinks>,
+    bulk_links: Arc<feed_links::FeedLinks>,
     staged_parts: Mutex<pushed_rows::StagedParts>,
     /// For the rows that queries wait for.
     urgent_workers: WorkerPool,
+    /// Splits the blocks of large appends, which would delay those.
+    bulk_workers: WorkerPool,
     /// For other nodes' builds, which this node's own must not delay.
     source_workers: WorkerPool,
     build_workers: WorkerPool,
@@ -107,7 +112,9 @@ impl GlobalIndexService {
             build_bytes,
             new_row_bytes: share_bytes as usize,
             pacer: pacing::CallPacer::new(count_nodes_on_host(&node.config, node.id), get_core_count()),
-            links: feed_links::FeedLinks::new(node.pool.clone(), node.id, share_bytes as usize),
+            feed_routes: feed::RouteCache::default(),
+            links: feed_links::FeedLinks::new(node.pool.clone(), node.id, share_bytes as usize / 2, false),
+            bulk_links: feed_links::FeedLinks::new(node.pool.clone(), node.id, share_bytes as usize, true),
             staged_parts: Mutex::default(),
             node,
             containers,
@@ -117,6 +124,7 @@ impl GlobalIndexService {
             fan_out: FanOutRecords::default(),
             shuffles: shuffle::Shuffles::new(build_bytes, thread_count),
             urgent_workers: WorkerPool::new("new rows", Priority::Normal, thread_count),
+            bulk_workers: WorkerPool::new("bulk split", Priority::Low, thread_count),
             source_workers: WorkerPool::new("extraction", Priority::Low, thread_count)
                 .with_thread_setup(restow_format::lower_thread_read_priority),
             build_workers: WorkerPool::new("partition build", Priority::Low, thread_count)

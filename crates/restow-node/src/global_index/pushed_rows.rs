@@ -11,9 +11,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use restow_partition::{PreparedSegment, RowSlice};
-use restow_protocol::messages::index_feed::{BlockPart, Congestion, PushRows};
+use restow_protocol::messages::index_feed::{BlockPart, PushRows};
 use restow_state::table::AppendedBlock;
-use restow_types::{ContainerId, ContentHash, PartitionId, Result, RowIdSet, TableId};
+use restow_types::{ContainerId, ContentHash, NodeId, PartitionId, Result, RowIdSet, TableId};
 
 use super::feed::start_feed_timer;
 use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy};
@@ -26,6 +26,16 @@ const MAX_INLINE_BYTES: usize = 256 << 10;
 /// Published parts wait this long for room in the tails, and are then left to `fill`.
 const MAX_FLUSH_WAIT: Duration = Duration::from_secs(5);
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A node is congested at this share of the unflushed bytes at which it takes no more rows. The busiest nodes must not
+/// reach those before most are congested.
+const CONGESTION_DIVISOR: usize = 4;
+/// The parts of a large append become segments only if those have this many rows on average.
+const MIN_PREPARED_SEGMENT_ROW_COUNT: usize = 512;
+
+fn fills_segments(part: &BlockPart) -> bool {
+    let row_counts = || part.batches.iter().flat_map(|it| &it.row_counts).map(|(_, count)| *count as usize);
+    row_counts().sum::<usize>() >= row_counts().count() * MIN_PREPARED_SEGMENT_ROW_COUNT
+}
 
 struct StagedPart {
     /// Without its payloads once `segments` replace them.
@@ -176,17 +186,20 @@ impl GlobalIndexService {
     pub(super) async fn receive_rows(
         self: Arc<Self>,
         PushRows { parts, is_bulk }: PushRows,
-    ) -> Result<Congestion> {
+    ) -> Result<Vec<NodeId>> {
         let (own_parts, other_parts): (Vec<_>, Vec<_>) =
             parts.into_iter().partition(|part| part.destination == self.node.id);
-        other_parts.into_iter().for_each(|part| self.links.send_to_group(vec![part], false, None));
-        let bulk_parts = if is_bulk { own_parts.clone() } else { Vec::new() };
+        other_parts.into_iter().for_each(|part| self.links.send_to_group([part], None));
+        let bulk_parts = Vec::from_iter(own_parts.iter().filter(|it| is_bulk && fills_segments(it)).cloned());
         own_parts.into_iter().for_each(|part| self.get_follower(part.table).stage_part(part));
         try_join_all(bulk_parts.into_iter().map(|part| self.prepare_part(part))).await?;
+        let mut congested_nodes = self.links.backlog.borrow().list_congested_links();
+        congested_nodes.retain(|node| *node != self.node.id);
         // A node whose disk has failed would never drain.
-        let is_receiver_congested =
-            self.sum_unflushed_bytes() > self.new_row_bytes / 2 && self.check_disk().is_ok();
-        Ok(Congestion { is_receiver_congested, is_next_hop_congested: self.links.is_next_hop_congested() })
+        if self.sum_unflushed_bytes() > self.new_row_bytes / CONGESTION_DIVISOR && self.check_disk().is_ok() {
+            congested_nodes.push(self.node.id);
+        }
+        Ok(congested_nodes)
     }
 
     /// Replaces a staged part by segments, unless it is published first. Queries would otherwise wait at its commit,

@@ -4,6 +4,10 @@ use std::cell::Cell;
 
 use restow_client::Upload;
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
+use restow_protocol::messages::index_feed::PushRows;
+use restow_protocol::messages::node::GetMetrics;
+use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
+use restow_types::{ContainerId, DiskFault, GroupId};
 
 use super::*;
 
@@ -12,6 +16,28 @@ const SUM: &str = "SELECT count(*), sum(id), sum(_row_id % 1000) FROM events WHE
 impl Fixture {
     async fn sum_requests(&self, method: &str) -> u64 {
         self.count_requests(method).await.iter().sum()
+    }
+
+    /// Returns the value of a node's counter, or the count of its histogram. `series` is the name and the label values.
+    pub(super) async fn read_metric(&self, index: usize, series: &str) -> f64 {
+        let metrics = self.client.get_pool().call(self.cluster.get_nodes()[index].id, &GetMetrics).await;
+        metrics.unwrap().get(series).map_or(0.0, |series| series.count)
+    }
+
+    async fn find_container_leader(&self) -> usize {
+        let group = GroupId::Container(self.get_snapshot().await.get_container_key(ContainerId(0)));
+        let mut leader = None;
+        wait_until("the container has a leader", async || {
+            leader = self.cluster.find_leader(group).await;
+            leader.is_some()
+        })
+        .await;
+        leader.unwrap()
+    }
+
+    async fn assert_row_count(&self, expected: i64) {
+        let answer = check_indexed_query(&self.client, SUM).await;
+        assert!(answer.rows[0].starts_with(&format!("{expected}|")), "{answer:?}");
     }
 
     /// Appends until a query sees one append although no node has fetched rows for it. A busy machine can delay any push.
@@ -48,7 +74,11 @@ impl Fixture {
 }
 
 async fn start_with_fed_index(container_rows: u64, next_id: &mut i64) -> Fixture {
-    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    start_with_fed_index_on(ClusterOptions::default(), container_rows, next_id).await
+}
+
+async fn start_with_fed_index_on(options: ClusterOptions, container_rows: u64, next_id: &mut i64) -> Fixture {
+    let fixture = Fixture::start_with_fixed_layout(options).await;
     fixture.create_table(container_rows).await;
     fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
     fixture.wait_for_pushed_append(next_id, KEY_COUNT).await;
@@ -75,7 +105,27 @@ async fn the_nodes_of_a_large_cluster_forward_rows_within_their_groups() {
     fixture
         .create_index([1, 2, 3, 4].map(|first| (first..=NODE_COUNT).step_by(4).map(NodeId).collect()))
         .await;
-    fixture.wait_for_pushed_append(&mut 0, KEY_COUNT).await;
+    let mut next_id = 0;
+    fixture.wait_for_pushed_append(&mut next_id, KEY_COUNT).await;
+    fixture.assert_copies_are_exact().await;
+
+    // The groups have five nodes. The leader sends to its own, and the first node of each other forwards.
+    let leader = fixture.find_container_leader().await;
+    let forwarder = if leader / 5 == 1 { 10 } else { 5 };
+    let read_part_count = async || fixture.read_metric(forwarder + 2, "restow_index_feed_parts_total").await;
+    let end = Cell::new(next_id);
+    wait_until("the part that was sent to a paused forwarder arrives through another", async || {
+        let part_count = read_part_count().await;
+        let rerouted_count = fixture.read_metric(leader, "restow_index_feed_rerouted_parts_total").await;
+        fixture.cluster.pause_node(forwarder).unwrap();
+        fixture.append_ids(end.replace(end.get() + KEY_COUNT)..end.get()).await;
+        fixture.assert_row_count(end.get()).await;
+        let is_rerouted = read_part_count().await > part_count
+            && fixture.read_metric(leader, "restow_index_feed_rerouted_parts_total").await > rerouted_count;
+        fixture.cluster.resume_node(forwarder).unwrap();
+        is_rerouted
+    })
+    .await;
     fixture.assert_copies_are_exact().await;
 }
 
@@ -90,17 +140,13 @@ async fn pushed_rows_count_only_with_the_ids_under_which_they_are_published() {
     let mut last = fixture.stage_rows(902_000..902_500, "last").await;
     aborted.abort().await;
     let mut row_count = next_id;
-    let assert_row_count = async |expected: i64| {
-        let answer = check_indexed_query(&fixture.client, SUM).await;
-        assert!(answer.rows[0].starts_with(&format!("{expected}|")), "{answer:?}");
-    };
-    assert_row_count(row_count).await;
+    fixture.assert_row_count(row_count).await;
     for (upload, added_count) in
         [(&mut last, 500), (&mut first, 1000), (&mut retry, 0), (&mut same_block, 1000)]
     {
         upload.commit(Vec::new()).await.unwrap();
         row_count += added_count;
-        assert_row_count(row_count).await;
+        fixture.assert_row_count(row_count).await;
     }
     fixture.assert_copies_are_exact().await;
 }
@@ -149,5 +195,83 @@ async fn segments_that_are_prepared_before_a_large_commit_get_its_row_ids() {
             GlobalIndexChange::SetNodes { partition: partitions[3].id, nodes: vec![NodeId(4), NodeId(1)] },
         ])
         .await;
+    fixture.assert_copies_are_exact().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_row_counts_once_when_nodes_fail_between_its_push_and_its_commit() {
+    let mut next_id = 0;
+    let mut fixture = start_with_fed_index(1_000_000, &mut next_id).await;
+    let leader = fixture.find_container_leader().await;
+    let other_node = (leader + 1) % 4;
+    // A receiver loses its parts, and then its partition too. A new leader pushes the same block again.
+    for (node, is_wiped) in [(other_node, false), (other_node, true), (leader, false)] {
+        let mut upload = fixture.stage_rows(next_id..next_id + KEY_COUNT, &next_id.to_string()).await;
+        match is_wiped {
+            true => fixture.cluster.wipe_node(node).unwrap(),
+            false => fixture.cluster.kill_node(node),
+        }
+        fixture.cluster.restart_stopped_nodes().await.unwrap();
+        fixture.assert_row_count(next_id).await;
+        upload.commit(Vec::new()).await.unwrap();
+        next_id += KEY_COUNT;
+        fixture.assert_row_count(next_id).await;
+    }
+    // A paused receiver learns of one commit that it has the part of, and one that it may get late or never.
+    let mut upload = fixture.stage_rows(next_id..next_id + KEY_COUNT, "before the pause").await;
+    fixture.cluster.pause_node(other_node).unwrap();
+    upload.commit(Vec::new()).await.unwrap();
+    fixture.append_ids(next_id + KEY_COUNT..next_id + 2 * KEY_COUNT).await;
+    fixture.cluster.resume_node(other_node).unwrap();
+    fixture.assert_row_count(next_id + 2 * KEY_COUNT).await;
+    fixture.assert_copies_are_exact().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn appends_wait_for_no_congested_minority_but_for_a_congested_majority() {
+    const APPEND_ROWS: i64 = 30_000;
+    let memory_limit_bytes = Some(256 << 20);
+    let options = ClusterOptions { enable_disk_faults: true, memory_limit_bytes, ..Default::default() };
+    let fixture = start_with_fed_index_on(options, 1 << 24, &mut 0).await;
+    let config = ClusterConfig::read(&fixture.cluster.get_directory().join("nodes.json")).unwrap();
+    let pool = ConnectionPool::new(Credentials::for_node(&config, NodeId(1)), &config.cluster.nodes);
+    let count_waits = async || {
+        let counts = (0..4).map(|index| fixture.read_metric(index, "restow_index_feed_seconds backpressure"));
+        futures::future::join_all(counts).await.iter().sum::<f64>()
+    };
+    let append_to_partition = async |index: usize| {
+        let rows = create_rows(0..APPEND_ROWS);
+        let mut columns = rows.columns().to_vec();
+        columns[1] = Arc::new(Int64Array::from_value(index as i64 * KEY_COUNT / 4, APPEND_ROWS as usize));
+        append_batch(&fixture.client, RecordBatch::try_new(rows.schema(), columns).unwrap()).await;
+    };
+    let is_congested = async |index: usize| {
+        let node = NodeId(index as u32 + 1);
+        let request = PushRows { parts: Vec::new(), is_bulk: false };
+        pool.call(node, &request).await.is_ok_and(|nodes| nodes.contains(&node))
+    };
+    let hang_writes =
+        |index| fixture.cluster.set_disk_fault(index, Some(DiskFault::HungPartitionWrite)).unwrap();
+    (0..2).for_each(hang_writes);
+    wait_until("appends pass two congested nodes", async || {
+        let are_congested = is_congested(0).await && is_congested(1).await;
+        for index in 0..2 {
+            append_to_partition(index).await;
+        }
+        are_congested
+    })
+    .await;
+    fixture.append_ids(0..1).await;
+    assert_eq!(count_waits().await, 0.0);
+
+    hang_writes(2);
+    wait_until("an append waits for three, and succeeds", async || {
+        for index in 0..3 {
+            append_to_partition(index).await;
+        }
+        count_waits().await > 0.0
+    })
+    .await;
+    (0..3).for_each(|index| fixture.cluster.set_disk_fault(index, None).unwrap());
     fixture.assert_copies_are_exact().await;
 }

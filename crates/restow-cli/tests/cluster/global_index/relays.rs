@@ -68,12 +68,18 @@ async fn check_faults_of_relays(environment: Vec<(String, String)>) {
         fixture.cluster.resume_node(node).unwrap();
         append_and_check(&fixture, &mut row_count).await;
     }
-    fixture.cluster.wipe_node(relays[1]).unwrap();
-    for _ in 0..3 {
+    assert!(
+        fixture.read_metric(10, "restow_index_feed_bytes_total").await > 0.0,
+        "the node forwards no rows"
+    );
+    for node in [10, relays[1]] {
+        fixture.cluster.wipe_node(node).unwrap();
+        for _ in 0..3 {
+            append_and_check(&fixture, &mut row_count).await;
+        }
+        fixture.cluster.restart_stopped_nodes().await.unwrap();
         append_and_check(&fixture, &mut row_count).await;
     }
-    fixture.cluster.restart_stopped_nodes().await.unwrap();
-    append_and_check(&fixture, &mut row_count).await;
     fixture.assert_copies_are_exact().await;
 }
 
