@@ -356,11 +356,15 @@ pub struct FindAppends {
     pub ids: Vec<CommitId>,
     /// Asks for the published end of this source too.
     pub source: Option<String>,
+    /// The `table_version` of an earlier response. If the leader's state is at least that new, has the same name and none
+    /// of the ids, it answers without a read barrier.
+    pub min_version: Option<(Lineage, TableVersion)>,
 }
 
 /// The lookup covers the earlier containers of the routing keys, and this one up to `published_version`.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FoundAppends {
+    pub table_version: (Lineage, TableVersion),
     pub published_version: ContainerVersion,
     pub name_version: TableVersion,
     pub appends: Vec<AppendRecord>,

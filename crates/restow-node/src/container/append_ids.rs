@@ -10,7 +10,9 @@ use restow_protocol::HandlerError;
 use restow_protocol::messages::container::{FindAppend, FindCommitIds, GetLeaderTerm, PublishedCommit};
 use restow_protocol::messages::table::{FindAppends, FindAppendsResponse, FoundAppends, ImportAppends};
 use restow_state::container::{AppendRecord, CommitId, ContainerCommand, IdArchive, SourceRange};
-use restow_types::{ContainerKey, ContainerVersion, Error, ErrorKind, GroupId, Result, TableVersion};
+use restow_types::{
+    ContainerKey, ContainerVersion, Error, ErrorKind, GroupId, Lineage, Result, TableVersion,
+};
 
 use super::ContainerService;
 use super::archives::encode_archive;
@@ -37,6 +39,13 @@ pub(super) struct IdCheck {
     pub source_end: Option<u64>,
 }
 
+/// The state of the table log that answered an id check, which began after `fence_count` fences.
+#[derive(Clone, Copy)]
+pub(super) struct CheckedVersion {
+    fence_count: u64,
+    table_version: (Lineage, TableVersion),
+}
+
 pub(super) async fn handle_find_commit_ids(
     service: Arc<ContainerService>,
     request: FindCommitIds,
@@ -46,7 +55,7 @@ pub(super) async fn handle_find_commit_ids(
     let mut flags = Vec::new();
     for ids in request.ids.chunks(MAX_LOOKUP_ID_COUNT) {
         let FoundAppends { published_version, appends, .. } =
-            match leadership.find_published_appends(ids.to_vec(), None).await {
+            match leadership.find_published_appends(ids.to_vec(), None, None).await {
                 Err(error) if error.kind == ErrorKind::Unavailable => return Ok(None),
                 result => result?,
             };
@@ -95,9 +104,28 @@ pub(super) async fn handle_find_append(
 
 impl Leadership {
     pub async fn check_append_id(&self, id: CommitId, source: Option<&SourceRange>) -> Result<IdCheck> {
+        self.check_id_since(id, source, None).await
+    }
+
+    /// Like [`Self::check_append_id`], but the table log may answer from any state since this term's last check, unless a
+    /// fence has followed that. Finding no id there equals a check that was made at that time, and has been delayed.
+    pub async fn check_staged_id(&self, id: CommitId, source: Option<&SourceRange>) -> Result<IdCheck> {
+        // An end that is out of date could cause a conflict.
+        let last_check = self.last_id_check.lock().filter(|_| source.is_none());
+        self.check_id_since(id, source, last_check).await
+    }
+
+    async fn check_id_since(
+        &self,
+        id: CommitId,
+        source: Option<&SourceRange>,
+        last_check: Option<CheckedVersion>,
+    ) -> Result<IdCheck> {
         let fence_count = self.uploads.lock().get_fence_count();
-        let FoundAppends { published_version, name_version, mut appends, source_end } =
-            self.find_published_appends(vec![id], source).await?;
+        let min_version = last_check.filter(|it| it.fence_count == fence_count).map(|it| it.table_version);
+        let FoundAppends { table_version, published_version, name_version, mut appends, source_end } =
+            self.find_published_appends(vec![id], source, min_version).await?;
+        *self.last_id_check.lock() = Some(CheckedVersion { fence_count, table_version });
         Ok(IdCheck { published_version, name_version, fence_count, append: appends.pop(), source_end })
     }
 
@@ -105,12 +133,13 @@ impl Leadership {
         &self,
         ids: Vec<CommitId>,
         source: Option<&SourceRange>,
+        min_version: Option<(Lineage, TableVersion)>,
     ) -> Result<FoundAppends> {
         let node = &self.replica.shared.node;
         let key = self.replica.key;
         let table = node.get_table(key.table)?;
         let source = source.map(|range| range.source.clone());
-        let request = FindAppends { table: key.table, container: key.container, ids, source };
+        let request = FindAppends { table: key.table, container: key.container, ids, source, min_version };
         let response = self
             .replica
             .shared

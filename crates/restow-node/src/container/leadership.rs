@@ -13,6 +13,7 @@ use restow_types::{ContainerKey, Result, TableSchema, serialize_record};
 use tokio::sync::{Notify, SetOnce};
 
 use super::append_admission::AppendAdmission;
+use super::append_ids::CheckedVersion;
 use super::merge_backlog::MergeBacklog;
 use super::publication::PublishedRange;
 use super::state_machine::ApplyOutcome;
@@ -36,6 +37,7 @@ pub(super) struct Leadership {
     /// Set once the table log reports a seal that the state lacks. This term then acknowledges nothing more.
     pub early_seal: SetOnce<Box<Publication>>,
     pub admission: AppendAdmission,
+    pub last_id_check: Mutex<Option<CheckedVersion>>,
     /// Held from the decision to begin or end a deferral of the seal until its entry is applied.
     pub seal_deferral: tokio::sync::Mutex<()>,
     pub backlog: MergeBacklog,
@@ -62,6 +64,7 @@ impl ContainerReplica {
                 last_publication: tokio::sync::Mutex::new(None),
                 early_seal: SetOnce::new(),
                 admission: AppendAdmission::default(),
+                last_id_check: Mutex::default(),
                 seal_deferral: tokio::sync::Mutex::default(),
                 backlog: MergeBacklog::default(),
                 start_time: Instant::now(),

@@ -218,7 +218,7 @@ impl Leadership {
         let check_id = async {
             let is_first_append_block = class == TransferClass::Append && id.index == 0;
             if is_first_append_block {
-                let check = self.check_append_id(upload.commit_id, upload.purpose.get_source());
+                let check = self.check_staged_id(upload.commit_id, upload.purpose.get_source());
                 time_step(class, "id check", check).await.map(Some)
             } else {
                 Ok(None)

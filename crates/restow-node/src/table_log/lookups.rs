@@ -89,19 +89,39 @@ impl TableLogService {
         self.read_history(request.table, move |history, _, load| history.list_publications(limit, load)).await
     }
 
-    /// It needs no linearizable read: the response says how far this state has followed the container.
+    /// The response says how far this state has followed the container.
     pub(super) async fn find_appends(
         self: Arc<Self>,
-        FindAppends { table, container, ids, source }: FindAppends,
+        request: FindAppends,
     ) -> Result<Option<FindAppendsResponse>, HandlerError> {
+        // A deposed leader could still have an id that a rewind has withdrawn.
+        if request.min_version.is_some()
+            && let Ok(Some(FindAppendsResponse::Checked(found))) = self.read_appends(&request).await
+            && found.appends.is_empty()
+        {
+            return Ok(Some(FindAppendsResponse::Checked(found)));
+        }
+        self.read_appends(&FindAppends { min_version: None, ..request }).await
+    }
+
+    async fn read_appends(&self, request: &FindAppends) -> Result<Option<FindAppendsResponse>, HandlerError> {
+        let &FindAppends { table, container, ref ids, ref source, min_version } = request;
         let replica = match self.get_replica(table) {
             Err(_) if self.is_dropped(table) => return Ok(None),
             result => result?,
         };
         // A deposed leader may lack a rename. The ids of a dropped table still settle an unanswered commit.
-        let read_name = |state: &TableState| (state.get_snapshot().name_version, state.is_dropped());
+        let read_name = |state: &TableState| {
+            let TableSnapshot { lineage, version, name_version, .. } = *state.get_snapshot();
+            ((lineage, version), name_version, state.is_dropped())
+        };
         let is_known_dropped = self.is_dropped(table);
-        let (name_version, is_dropped) = replica.log.read_linearizable(read_name).await?;
+        replica.log.check_leadership()?;
+        let applied @ ((lineage, version), name_version, _) = replica.log.read_applied(read_name);
+        let is_recent =
+            min_version.is_some_and(|it| it.0 == lineage && (name_version..=version).contains(&it.1));
+        let (table_version, name_version, is_dropped) =
+            if is_recent { applied } else { replica.log.read_linearizable(read_name).await? };
         if !is_dropped {
             // The directory discards a staged table without its log.
             if is_known_dropped {
@@ -152,7 +172,7 @@ impl TableLogService {
                 return Ok(Some(FindAppendsResponse::Dropped));
             }
             let appends = appends.into_iter().map(|recorded| recorded.append).collect();
-            let found = FoundAppends { published_version, name_version, appends, source_end };
+            let found = FoundAppends { table_version, published_version, name_version, appends, source_end };
             return Ok(Some(FindAppendsResponse::Checked(found)));
         }
     }

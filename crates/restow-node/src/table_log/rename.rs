@@ -1,7 +1,7 @@
 //! The table log's part in a rename, which orders it with the table's appends.
 //!
-//! An append that checks its id after the new name version has committed learns of the rename. Each open container
-//! publishes or ends the others before the directory moves the name.
+//! An append that checks its id after the new name version has committed learns of the rename, unless a deposed leader
+//! answers. Each open container publishes or ends the others, and makes the next check linearizable, before the directory moves the name.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
