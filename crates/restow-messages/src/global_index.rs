@@ -73,6 +73,8 @@ pub struct ScanPartitions {
     pub rows: RequestedRows,
     /// Whole containers that the client reads elsewhere.
     pub skipped_row_ids: RowIdSet,
+    /// Sealed containers whose bounds the client has found to exclude the filter. A copy may lack them.
+    pub pruned_row_ids: RowIdSet,
     /// Lets a copy that is still being built answer for the containers that it has.
     pub accepts_unbuilt_copies: bool,
     /// As in [`super::query::ScanPage`].

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, GlobalIndexId, KdTreeLayout, Manifest, NodeId, PartitionId, RowIdSet, TableVersion};
+use crate::{
+    ColumnId, GlobalIndexId, KdTreeLayout, Lineage, Manifest, NodeId, PartitionId, RowIdSet, Statistics,
+    TableVersion,
+};
 
 /// One dimension of an index's key space. Each row has one 64-bit key on each axis, nulls and NaN included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -127,12 +130,38 @@ pub struct Partition {
     pub nodes: Vec<NodeId>,
     pub state: PartitionState,
     pub changed_at: TableVersion,
+    /// Read it with [`Self::get_primary_node`].
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub primary_node: Option<NodeId>,
 }
 
 impl Partition {
+    /// Returns the one of `nodes` whose copy also holds the index's [`PrimaryOnlyRows`]. The others are secondary.
+    pub fn get_primary_node(&self) -> NodeId {
+        self.primary_node.unwrap_or(self.nodes[0])
+    }
+
+    /// The primary stays if it can. Otherwise a node that has a copy already replaces it.
+    pub fn set_nodes(&mut self, nodes: Vec<NodeId>) {
+        let mut candidates = [self.get_primary_node()].into_iter().chain(self.nodes.iter().copied());
+        self.primary_node = candidates.find(|node| nodes.contains(node));
+        self.nodes = nodes;
+    }
+
     pub fn is_readable(&self) -> bool {
         !matches!(self.state, PartitionState::Building(_))
     }
+}
+
+/// The old containers that secondary copies leave out, so that more copies of the newer ones fit the space budget.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PrimaryOnlyRows {
+    /// Whole, sealed containers.
+    pub row_ids: RowIdSet,
+    /// Their merged statistics, of the index's columns only.
+    pub statistics: Statistics,
+    /// Within this lineage a sealed container gains no row, so `statistics` stay true.
+    pub lineage: Lineage,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -145,9 +174,11 @@ pub struct GlobalIndex {
     /// Whole, sealed containers that its copies need not hold. No answer depends on it: replies state what they cover.
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
     pub excluded_row_ids: RowIdSet,
-    /// The version that last changed `excluded_row_ids`.
+    /// The version that last changed `excluded_row_ids` or `primary_only_rows`.
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
     pub coverage_changed_at: TableVersion,
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub primary_only_rows: Option<Arc<PrimaryOnlyRows>>,
 }
 
 impl GlobalIndex {
@@ -158,8 +189,23 @@ impl GlobalIndex {
         created_at: TableVersion,
         partitions: Vec<Partition>,
     ) -> Self {
-        let excluded_row_ids = RowIdSet::default();
-        Self { id, definition, created_at, partitions, excluded_row_ids, coverage_changed_at: created_at }
+        Self {
+            id,
+            definition,
+            created_at,
+            partitions,
+            excluded_row_ids: RowIdSet::default(),
+            coverage_changed_at: created_at,
+            primary_only_rows: None,
+        }
+    }
+
+    /// Returns the containers that a primary or a secondary copy need not hold.
+    pub fn list_excluded_rows(&self, is_primary: bool) -> RowIdSet {
+        match self.primary_only_rows.as_ref().filter(|_| !is_primary) {
+            Some(rows) => self.excluded_row_ids.to_union(&rows.row_ids),
+            None => self.excluded_row_ids.clone(),
+        }
     }
 
     /// Returns false until the first build has ended. Until then, queries read the slices that are built.

@@ -39,6 +39,8 @@ pub struct CopyReport {
     pub container_count: u32,
     /// No query has read an older one from it for an hour.
     pub oldest_used_container: Option<ContainerId>,
+    /// For a sample of its recent queries, the oldest container that each can match.
+    pub first_containers: Vec<ContainerId>,
     /// The cores that its queries have used over the last seconds, and over the last minutes.
     pub recent_load: f64,
     pub sustained_load: f64,

@@ -35,7 +35,7 @@ pub use column_statistics_list::ColumnStatisticsList;
 pub use error::{Error, ErrorCode, ErrorKind, Result};
 pub use global_index::{
     GlobalIndex, GlobalIndexDefinition, GlobalIndexes, IndexChangeKind, IndexChangeRecord, KeyAxis, KeyCell,
-    KeyInterval, KeyRegion, Partition, PartitionState, SegmentHeader, SplitPoint,
+    KeyInterval, KeyRegion, Partition, PartitionState, PrimaryOnlyRows, SegmentHeader, SplitPoint,
 };
 pub use global_index_load::{CopyReport, FanOutClass, NodeIndexReport, PartitionSample, PartitionSize};
 pub use ids::{

@@ -52,8 +52,18 @@ pub struct BalancePlan {
     pub oversized_partitions: Vec<PartitionId>,
     /// To be split where that separates the queries from most rows.
     pub hot_partitions: Vec<PartitionId>,
-    /// For each readable index, the bytes of one copy of each of its partitions.
-    pub single_copy_bytes: HashMap<GlobalIndexId, u64>,
+    /// For each readable index.
+    pub demands: HashMap<GlobalIndexId, IndexDemand>,
+}
+
+/// The space that an index needs.
+#[derive(Default)]
+pub struct IndexDemand {
+    pub primary_bytes: u64,
+    /// Those of the secondary copies that failures and the load need, if they left out no container.
+    pub secondary_bytes: u64,
+    /// The partitions whose load needs more than [`MIN_COPY_COUNT`] copies, with that number.
+    pub hot_copy_counts: Vec<(PartitionId, usize)>,
 }
 
 /// What one organizer remembers between its reviews of a table.
@@ -61,6 +71,8 @@ pub struct BalancePlan {
 pub struct Balancer {
     /// Those of the nodes that have one.
     pub racks: HashMap<NodeId, String>,
+    /// The size of a secondary copy relative to its primary, for the indexes in which it is smaller.
+    pub secondary_shares: HashMap<GlobalIndexId, f64>,
     node_excesses: ExcessLoads<NodeId>,
     partition_excesses: ExcessLoads<PartitionId>,
     missed_review_counts: HashMap<NodeId, u32>,
@@ -84,6 +96,8 @@ struct PlannedPartition<'a> {
     /// Also counts the built copies whose nodes missed this review, as those of a hot partition do first.
     donor_count: usize,
     row_count: u64,
+    primary_bytes: u64,
+    /// Those of a secondary copy, which is what adding or removing a copy changes.
     byte_count: u64,
     recent_load: f64,
     sustained_load: f64,
@@ -109,6 +123,11 @@ impl PlannedPartition<'_> {
     /// Without its copy, a lookup by hash reads every container, while bounds limit other queries to a few.
     fn has_costly_fallback(&self) -> bool {
         self.index.definition.axes.iter().all(|axis| axis.is_hashed) && self.idle_time < RECENT_USE_TIME
+    }
+
+    /// Another copy would need a pass over the old containers to replace it.
+    fn is_only_complete_copy(&self, node: NodeId) -> bool {
+        self.index.primary_only_rows.is_some() && self.partition.get_primary_node() == node
     }
 
     fn is_serving(&self) -> bool {
@@ -202,6 +221,8 @@ impl Balancer {
             let has_all_reports =
                 partition.nodes.iter().all(|node| matches!(reports.get(node), Some(Some(_))));
             let reports = || copies.iter().map(|(_, copy)| *copy);
+            let primary_bytes = reports().map(|copy| copy.size.byte_count).max().unwrap_or(0);
+            let secondary_share = self.secondary_shares.get(&index.id).copied().unwrap_or(1.0);
             PlannedPartition {
                 index,
                 partition,
@@ -210,7 +231,8 @@ impl Balancer {
                 rejecting_nodes: rejected_copies.iter().map(|(node, _)| *node).collect(),
                 donor_count,
                 row_count: reports().map(|copy| copy.size.row_count).max().unwrap_or(0),
-                byte_count: reports().map(|copy| copy.size.byte_count).max().unwrap_or(0),
+                primary_bytes,
+                byte_count: (primary_bytes as f64 * secondary_share) as u64,
                 recent_load: reports().map(|copy| copy.recent_load).sum(),
                 sustained_load: reports().map(|copy| copy.sustained_load).sum(),
                 idle_time: reports().map(|copy| copy.idle_time).min().unwrap_or_default(),
@@ -388,21 +410,23 @@ impl Review<'_> {
     }
 
     fn remove_busiest_copy(&mut self, position: usize, min_count: usize) -> bool {
-        let nodes = &self.partitions[position].nodes;
-        if nodes.len() <= min_count {
+        let partition = &self.partitions[position];
+        if partition.nodes.len() <= min_count {
             return false;
         }
         let node = self.find_busiest_node(&Vec::from_iter(
-            nodes.iter().copied().filter(|it| self.is_removable(nodes, *it)),
+            partition.nodes.iter().copied().filter(|it| self.is_removable(partition, *it)),
         ));
         node.inspect(|node| self.change_nodes(position, |nodes| nodes.retain(|other| other != node)))
             .is_some()
     }
 
-    /// Returns false for the only one of several copies that survives the loss of a rack.
-    fn is_removable(&self, nodes: &[NodeId], node: NodeId) -> bool {
+    /// Returns false for the only one of several copies that survives the loss of a rack, or that has the old rows.
+    fn is_removable(&self, partition: &PlannedPartition, node: NodeId) -> bool {
+        let nodes = &partition.nodes;
         let others = Vec::from_iter(nodes.iter().copied().filter(|other| *other != node));
-        others.len() < MIN_COPY_COUNT || !self.is_in_one_rack(&others) || self.is_in_one_rack(nodes)
+        !partition.is_only_complete_copy(node)
+            && (others.len() < MIN_COPY_COUNT || !self.is_in_one_rack(&others) || self.is_in_one_rack(nodes))
     }
 
     fn get_budget(&self, share: f64) -> u64 {
@@ -460,6 +484,7 @@ impl Review<'_> {
                 if !partition.is_serving()
                     || !partition.is_fully_built()
                     || partition.nodes != partition.partition.nodes
+                    || partition.is_only_complete_copy(node)
                     || copy_load < MIN_MOVED_LOAD_SHARE * max_load
                 {
                     continue;
@@ -477,7 +502,7 @@ impl Review<'_> {
                         move_count -= 1;
                         excesses.charge_copy(node, byte_count);
                     }
-                } else if self.is_removable(&partition.nodes, node)
+                } else if self.is_removable(partition, node)
                     && partition
                         .nodes
                         .iter()
@@ -543,7 +568,15 @@ impl Review<'_> {
         }
         self.plan.changes.truncate(MAX_GLOBAL_INDEX_CHANGES);
         for partition in self.partitions.iter().filter(|it| it.partition.is_readable()) {
-            *self.plan.single_copy_bytes.entry(partition.index.id).or_default() += partition.byte_count;
+            // In a pause the limit of a copy's load falls, and the sustained load alone would seem to need more copies.
+            let kept_count = self.count_needed_copies(partition.sustained_load).min(partition.nodes.len());
+            let copy_count = self.count_needed_copies(partition.recent_load).max(kept_count);
+            let demand = self.plan.demands.entry(partition.index.id).or_default();
+            demand.primary_bytes += partition.primary_bytes;
+            demand.secondary_bytes += partition.primary_bytes * copy_count.saturating_sub(1) as u64;
+            demand
+                .hot_copy_counts
+                .extend((copy_count > MIN_COPY_COUNT).then_some((partition.partition.id, copy_count)));
         }
         self.plan
     }
@@ -600,8 +633,10 @@ impl Review<'_> {
     fn account_copies(&mut self, position: usize, is_added: bool) {
         let partition = &self.partitions[position];
         let sign: i8 = if is_added { 1 } else { -1 };
-        let byte_count = i64::from(sign) * partition.byte_count.max(1) as i64;
         for id in &partition.nodes {
+            let is_complete = partition.is_only_complete_copy(*id);
+            let byte_count = if is_complete { partition.primary_bytes } else { partition.byte_count };
+            let byte_count = i64::from(sign) * byte_count.max(1) as i64;
             if let Some(node) = self.nodes.get_mut(id) {
                 node.load += f64::from(sign) * partition.get_copy_load();
                 node.byte_count = node.byte_count.saturating_add_signed(byte_count);

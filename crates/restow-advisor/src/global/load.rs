@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use rand::Rng;
-use restow_types::{CopyReport, KeyRegion};
+use restow_types::{ContainerId, CopyReport, KeyRegion};
 
 use super::{CALL_SECONDS, sample_example};
 
@@ -11,13 +11,19 @@ use super::{CALL_SECONDS, sample_example};
 pub(super) const RECENT_SECONDS: f64 = 2.0;
 const SUSTAINED_SECONDS: f64 = 120.0;
 
+pub struct QueryExample {
+    pub region: KeyRegion,
+    /// The oldest container that the query can match.
+    pub first_container: Option<ContainerId>,
+}
+
 pub struct PartitionLoad {
     recent_load: f64,
     sustained_load: f64,
     query_count: f64,
     /// The time of the last query, or of the creation.
     update_time: Instant,
-    queries: Vec<KeyRegion>,
+    queries: Vec<QueryExample>,
 }
 
 impl PartitionLoad {
@@ -37,9 +43,9 @@ impl PartitionLoad {
         cpu_time: Duration,
         now: Instant,
         random: &mut impl Rng,
-        describe_query: impl FnOnce() -> Option<KeyRegion>,
+        describe_query: impl FnOnce() -> Option<QueryExample>,
     ) {
-        let report = self.create_report(now);
+        let report = self.decay_loads(now);
         let seconds = cpu_time.as_secs_f64() + CALL_SECONDS;
         self.recent_load = report.recent_load + seconds / RECENT_SECONDS;
         // A plain average would need minutes to rise in a new copy, and a pause would meanwhile remove its partition's copies.
@@ -50,11 +56,16 @@ impl PartitionLoad {
     }
 
     pub fn list_queries(&self) -> Vec<KeyRegion> {
-        self.queries.clone()
+        self.queries.iter().map(|query| query.region.clone()).collect()
     }
 
     /// Fills in only the fields that describe the load.
     pub fn create_report(&self, now: Instant) -> CopyReport {
+        let first_containers = self.queries.iter().filter_map(|query| query.first_container).collect();
+        CopyReport { first_containers, ..self.decay_loads(now) }
+    }
+
+    fn decay_loads(&self, now: Instant) -> CopyReport {
         let idle_time = now.saturating_duration_since(self.update_time);
         CopyReport {
             recent_load: self.recent_load * (-idle_time.as_secs_f64() / RECENT_SECONDS).exp(),

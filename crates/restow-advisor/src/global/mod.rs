@@ -2,7 +2,7 @@
 //!
 //! Nodes record the selective scans of containers (`fan_out`) and the load of each partition (`load`). An index
 //! is designed (`design`, `tree`) once it would have saved its cost (`selection`), and `balance` then keeps its copies where the
-//! load is.
+//! load is. If they do not fit, `secondary_coverage` makes them shorter.
 
 mod balance;
 mod design;
@@ -10,18 +10,20 @@ mod excess_load;
 mod fan_out;
 mod load;
 mod node_load;
+mod secondary_coverage;
 mod selection;
 #[cfg(test)]
 mod simulation;
 mod tree;
 
-pub use balance::{BalancePlan, Balancer, ClusterReport, FILLED_BUDGET_SHARE, MIN_COPY_COUNT};
+pub use balance::{BalancePlan, Balancer, ClusterReport, FILLED_BUDGET_SHARE, IndexDemand, MIN_COPY_COUNT};
 pub use design::{
     IndexDesign, TableSample, can_serve_query, choose_table_sample_split, design_index, order_by_copy_count,
     place_index,
 };
 pub use fan_out::{FanOutPage, FanOutSummary};
-pub use load::PartitionLoad;
+pub use load::{PartitionLoad, QueryExample};
+pub use secondary_coverage::{SecondaryCoveragePlanner, compute_secondary_share};
 pub use selection::{
     IndexCandidate, choose_extension, count_covered_rows, find_first_container, is_worth_spreading,
     list_candidates, sum_classes,

@@ -8,7 +8,8 @@ use rand::{Rng, SeedableRng};
 use restow_types::table::GlobalIndexChange;
 use restow_types::{
     ColumnId, CopyReport, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, KeyAxis, KeyCell,
-    NodeId, NodeIndexReport, Partition, PartitionId, PartitionSize, PartitionState, TableVersion,
+    NodeId, NodeIndexReport, Partition, PartitionId, PartitionSize, PartitionState, PrimaryOnlyRows,
+    TableVersion,
 };
 
 use super::{Balancer, ClusterReport};
@@ -55,6 +56,7 @@ impl Simulation {
             nodes: vec![NodeId(position as u32 % NODE_COUNT)],
             state: PartitionState::Serving,
             changed_at: TableVersion(0),
+            primary_node: None,
         };
         let create_index = |is_hashed: bool| GlobalIndex {
             id: GlobalIndexId(is_hashed.into()),
@@ -66,6 +68,7 @@ impl Simulation {
             created_at: TableVersion(0),
             excluded_row_ids: Default::default(),
             coverage_changed_at: TableVersion(0),
+            primary_only_rows: None,
             partitions: (0..PARTITION_COUNT)
                 .filter(|it| (it % 6 == 1) == is_hashed)
                 .map(create_partition)
@@ -171,11 +174,15 @@ impl Simulation {
                 assert!(nodes.iter().any(|node| self.built_copies.contains(&(id, *node))));
                 let mut partitions = self.indexes.indexes.iter_mut().flat_map(|index| &mut index.partitions);
                 let partition = partitions.find(|partition| partition.id == id).unwrap();
-                partition.nodes = nodes;
+                partition.set_nodes(nodes);
                 partition.changed_at.0 += 1;
             }
-            let copy_count: usize = self.indexes.iter_partitions().map(|(_, it)| it.nodes.len()).sum();
-            assert!(copy_count as u64 * PARTITION_BYTES <= MAX_BYTES);
+            let count_full_copies = |(index, partition): (&GlobalIndex, &Partition)| {
+                let share = self.balancer.secondary_shares.get(&index.id).copied().unwrap_or(1.0);
+                1.0 + share * (partition.nodes.len() - 1) as f64
+            };
+            let copy_count: f64 = self.indexes.iter_partitions().map(count_full_copies).sum();
+            assert!(copy_count * PARTITION_BYTES as f64 <= MAX_BYTES as f64);
         }
         change_count
     }
@@ -306,4 +313,35 @@ fn second_copies_give_up_their_space_before_those_of_a_paused_load() {
     simulation.loads[PARTITION_COUNT / 2] = TOTAL_LOAD;
     simulation.run_reviews(14);
     assert!(has_needed_copies(&simulation));
+}
+
+#[test]
+fn short_secondary_copies_give_each_partition_two_racks_and_keep_the_primaries_in_place() {
+    let mut simulation = Simulation::start(0.0);
+    let get_rack = |node: &NodeId| node.0 % 10;
+    simulation.balancer.racks =
+        (0..NODE_COUNT).map(NodeId).map(|node| (node, get_rack(&node).to_string())).collect();
+    let index = &mut simulation.indexes.indexes[0];
+    let rows = PrimaryOnlyRows {
+        row_ids: Default::default(),
+        statistics: Default::default(),
+        lineage: Default::default(),
+    };
+    index.primary_only_rows = Some(Arc::new(rows));
+    simulation.balancer.secondary_shares.insert(index.id, 0.25);
+    let list_primaries = |simulation: &Simulation| {
+        Vec::from_iter(simulation.indexes.indexes[0].partitions.iter().map(Partition::get_primary_node))
+    };
+    let primaries = list_primaries(&simulation);
+    simulation.loads = create_zipf_loads(PARTITION_COUNT / 2);
+    simulation.sustained_loads = simulation.loads.clone();
+    simulation.run_reviews(120);
+    for (_, partition) in simulation.indexes.iter_partitions() {
+        let racks = HashSet::<_>::from_iter(partition.nodes.iter().map(get_rack));
+        assert!(racks.len() >= 2, "{partition:?}");
+    }
+    assert_eq!(list_primaries(&simulation), primaries);
+    assert!(simulation.compute_efficiency() > 0.8, "{}", simulation.compute_efficiency());
+    let change_count = simulation.run_reviews(40);
+    assert!(change_count <= 10, "{change_count}");
 }

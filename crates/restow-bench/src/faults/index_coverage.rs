@@ -25,13 +25,18 @@ async fn change_coverage(worker: &Worker, mut random: ChaCha8Rng) -> Result<Repl
     let Some(index) = snapshot.global_indexes.indexes.choose(&mut random) else { return Ok(Reply::Done) };
     let set_coverage =
         |first_id| GlobalIndexChange::SetCoverage { index: index.id, first_container: ContainerId(first_id) };
-    let changes = match random.random_range(0..5) {
+    let changes = match random.random_range(0..7) {
         0 => {
             let definition = GlobalIndexDefinition::clone(&index.definition);
             let creation = client.plan_global_index(&snapshot.clone().into(), definition).await?;
             vec![GlobalIndexChange::Drop { index: index.id }, creation]
         }
         1 | 2 => vec![set_coverage(0)],
+        5 | 6 => {
+            let first_container =
+                ContainerId(random.random_range(0..=snapshot.containers.get_id_count() as u32));
+            vec![GlobalIndexChange::SetSecondaryCoverage { index: index.id, first_container }]
+        }
         _ => vec![set_coverage(random.random_range(1..=snapshot.containers.get_id_count() as u32))],
     };
     match client.change_global_indexes(snapshot.id, snapshot.version, changes).await {

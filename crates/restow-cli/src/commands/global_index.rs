@@ -187,5 +187,10 @@ pub(super) fn describe_change(change: &GlobalIndexChange) -> String {
         GlobalIndexChange::SetCoverage { index, first_container } => {
             format!("make index {index} cover the containers from {first_container} on")
         }
+        GlobalIndexChange::SetSecondaryCoverage { index, first_container } => {
+            format!(
+                "make the secondary copies of index {index} cover the containers from {first_container} on"
+            )
+        }
     }
 }

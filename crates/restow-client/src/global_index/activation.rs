@@ -115,6 +115,7 @@ mod tests {
             nodes: vec![NodeId(1 + id as u32 % 2)],
             state: PartitionState::Building(PartitionId(0)),
             changed_at: TableVersion(0),
+            primary_node: None,
         }));
         let reports = ClusterReport::from_iter([1, 2, 3].map(NodeId).map(|node| {
             let copies = partitions.iter().filter(|partition| partition.nodes == [node]).map(|partition| {

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use restow_advisor::global::{
     BalancePlan, ClusterReport, FILLED_BUDGET_SHARE, IndexCandidate, IndexDesign, MIN_COPY_COUNT,
-    choose_extension, design_index, find_first_container, list_candidates, order_by_copy_count, place_index,
-    sum_classes,
+    SecondaryCoveragePlanner, choose_extension, design_index, find_first_container, list_candidates,
+    order_by_copy_count, place_index, sum_classes,
 };
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_COUNT};
 use restow_types::{ColumnId, ContainerId, ErrorKind, GlobalIndex, GlobalIndexId, Result};
@@ -28,6 +28,7 @@ const REDUCTION_INTERVAL: Duration = Duration::from_mins(10);
 #[derive(Default)]
 pub(super) struct CreationPlanner {
     reduction_time: Option<Instant>,
+    secondary_coverage: SecondaryCoveragePlanner,
     /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many.
     rejected_classes: HashMap<Vec<ColumnId>, f64>,
 }
@@ -63,8 +64,8 @@ impl CreationPlanner {
     ) -> Result<Vec<GlobalIndexChange>> {
         let indexes = &snapshot.global_indexes;
         let classes = sum_classes(reports.values().flatten().flat_map(|report| &report.classes));
-        let measure_bytes = |index: &GlobalIndex| match plan.single_copy_bytes.get(&index.id) {
-            Some(byte_count) => *byte_count as f64,
+        let measure_bytes = |index: &GlobalIndex| match plan.demands.get(&index.id) {
+            Some(demand) => demand.primary_bytes as f64,
             None => estimate_bytes(snapshot, &index.definition) * compute_covered_share(snapshot, index),
         };
         let mut space = IndexSpace {
@@ -88,7 +89,11 @@ impl CreationPlanner {
             self.reduction_time = Some(Instant::now());
             return Ok(vec![change]);
         }
-        let mut changes = Vec::new();
+        let unbuilt_bytes: f64 =
+            indexes.indexes.iter().filter(|it| !it.is_readable()).map(measure_bytes).sum();
+        let max_bytes = FILLED_BUDGET_SHARE * space.copy_budget - MIN_COPY_COUNT as f64 * unbuilt_bytes;
+        let mut changes =
+            self.secondary_coverage.plan_changes(snapshot, reports, plan, max_bytes, Instant::now());
         for index in indexes.indexes.iter().filter(|it| it.is_readable() && !it.excluded_row_ids.is_empty()) {
             let row_count = compute_covered_share(snapshot, index) * snapshot.get_row_count() as f64;
             let max_row_count =

@@ -4,7 +4,9 @@ use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
-use restow_advisor::global::{BalancePlan, Balancer, MIN_INDEXED_NODE_COUNT, is_worth_spreading};
+use restow_advisor::global::{
+    BalancePlan, Balancer, MIN_INDEXED_NODE_COUNT, compute_secondary_share, is_worth_spreading,
+};
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES};
 use restow_types::{ErrorKind, Result, TableId};
 
@@ -78,6 +80,8 @@ impl IndexReviewer {
         let max_share = self.options.max_index_share;
         let max_bytes = compute_copy_budget(&snapshot, max_share);
         self.balancer.racks = nodes.into_iter().filter_map(|node| Some((node.id, node.rack?))).collect();
+        self.balancer.secondary_shares =
+            indexes.indexes.iter().map(|it| (it.id, compute_secondary_share(&snapshot, it))).collect();
         let plan = self.balancer.plan_changes(indexes, &reports, max_bytes as u64, Instant::now());
 
         // Creations come first, so that the ids of their indexes are known.

@@ -9,7 +9,10 @@ use parking_lot::RwLock;
 use restow_partition::compute_region;
 use restow_scan::CompiledScan;
 use restow_types::table::TableSnapshot;
-use restow_types::{GlobalIndex, GlobalIndexes, Lineage, Partition, TableId, TableSchema, TableVersion};
+use restow_types::{
+    ColumnId, ContainerId, GlobalIndex, GlobalIndexes, Lineage, Partition, RowIdSet, TableId, TableSchema,
+    TableVersion,
+};
 
 /// Unless a request fails, a client takes newer indexes at most this often, since each change would reach every client.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
@@ -55,13 +58,38 @@ impl TableRoutes {
         });
         best.map(|(_, partitions)| partitions)
     }
+
+    /// Returns whether `scan` can match containers that the secondary copies of `partition` leave out.
+    pub fn needs_primary_copy(&self, scan: &CompiledScan, partition: &Partition) -> bool {
+        self.indexes.indexes.iter().any(|index| {
+            may_match_primary_only_rows(index, scan) && index.get_partition(partition.id).is_some()
+        })
+    }
+
+    /// Returns the containers that secondary copies leave out and that `scan` cannot match.
+    pub fn list_pruned_rows(&self, scan: &CompiledScan) -> RowIdSet {
+        let indexes = self.indexes.indexes.iter().filter(|index| !may_match_primary_only_rows(index, scan));
+        let rows = indexes.filter_map(|index| index.primary_only_rows.as_ref());
+        rows.filter(|rows| rows.lineage == self.lineage).map(|rows| &rows.row_ids).collect()
+    }
+}
+
+fn has_read_columns(index: &GlobalIndex, scan: &CompiledScan) -> bool {
+    scan.get_read_columns().iter().all(|id| *id == ColumnId::ROW_ID || index.definition.columns.contains(id))
+}
+
+fn may_match_primary_only_rows(index: &GlobalIndex, scan: &CompiledScan) -> bool {
+    // The statistics lack the other columns, which would count as all null.
+    index.primary_only_rows.as_ref().is_some_and(|rows| {
+        !has_read_columns(index, scan)
+            || scan.may_match_any(ContainerId(0)..=ContainerId::MAX, &rows.statistics)
+    })
 }
 
 fn list_partitions<'a>(index: &'a GlobalIndex, scan: &CompiledScan) -> Option<Vec<&'a Partition>> {
     let definition = &index.definition;
     let region = compute_region(&definition.axes, |column| scan.find_column_ranges(column))?;
-    let mut columns = scan.get_read_columns().iter();
-    if !columns.all(|id| *id == restow_types::ColumnId::ROW_ID || definition.columns.contains(id)) {
+    if !has_read_columns(index, scan) {
         return None;
     }
     let is_readable = index.is_readable();
@@ -89,6 +117,14 @@ impl RouteCache {
 
     pub fn find_routes(&self, table: TableId) -> Option<Arc<TableRoutes>> {
         self.routes.read().get(&table).cloned()
+    }
+
+    /// Returns `routes` with the newest indexes that are known, if those are newer.
+    pub fn find_newer_routes(&self, routes: &TableRoutes) -> Option<Arc<TableRoutes>> {
+        let latest = self.find_routes(routes.table).filter(|latest| {
+            latest.lineage == routes.lineage && latest.indexes.changed_at > routes.indexes.changed_at
+        })?;
+        Some(Arc::new(TableRoutes { indexes: latest.indexes.clone(), ..routes.clone() }))
     }
 
     /// Returns the routes of `snapshot`'s lineage and schema, with the newest indexes that are known.

@@ -59,7 +59,7 @@ pub(crate) enum CoverageGap {
     /// The index leaves them out.
     Excluded,
     FirstBuild,
-    /// The only copy that answers is being built again.
+    /// The only copy that answers is being built again, or is secondary.
     LostCopy,
 }
 
@@ -119,7 +119,7 @@ impl IndexScan<'_> {
         let mut reroute_count = 0;
         let mut gap = CoverageGap::Excluded;
         loop {
-            let Some(partitions) = routes.choose_partitions(self.compiled) else {
+            let Some(mut partitions) = routes.choose_partitions(self.compiled) else {
                 return Ok(IndexScanOutcome::Unsuitable);
             };
             if !partitions[0].is_readable() {
@@ -127,7 +127,23 @@ impl IndexScan<'_> {
             }
             let pool = self.client.get_pool();
             if partitions.iter().any(|it| matches!(it.nodes[..], [node] if pool.is_suspected(node))) {
-                return Ok(self.create_failure_outcome(gap));
+                let Some(latest) = cache.find_newer_routes(&routes) else {
+                    return Ok(self.create_failure_outcome(gap));
+                };
+                routes = latest;
+                gap = CoverageGap::Excluded;
+                continue;
+            }
+            let primaries: Vec<Partition>;
+            if gap == CoverageGap::Excluded && routes.needs_primary_copy(self.compiled, partitions[0]) {
+                if partitions.iter().any(|partition| pool.is_suspected(partition.get_primary_node())) {
+                    gap = CoverageGap::LostCopy;
+                } else {
+                    let select_primary =
+                        |it: &&Partition| Partition { nodes: vec![it.get_primary_node()], ..(*it).clone() };
+                    primaries = partitions.iter().map(select_primary).collect();
+                    partitions = primaries.iter().collect();
+                }
             }
             let slot = self.client.acquire_scan_slot().await?;
             let result = self.read_partitions(&routes, partitions.clone(), view, gap).await;
@@ -147,10 +163,7 @@ impl IndexScan<'_> {
                 Err(Interruption::Outcome(outcome)) => return Ok(outcome),
                 Err(Interruption::Error(error)) => error,
             };
-            let newer_routes = cache.find_routes(routes.table).filter(|latest| {
-                latest.lineage == routes.lineage && latest.indexes.changed_at > routes.indexes.changed_at
-            });
-            match (error.kind, newer_routes) {
+            match (error.kind, cache.find_newer_routes(&routes)) {
                 // The containers would cost the cluster many times more, so they are no remedy for an overload.
                 (ErrorKind::Overloaded, _) => {
                     let queue_delay = self.estimate_queue_delay(&partitions);
@@ -161,10 +174,7 @@ impl IndexScan<'_> {
                     tokio::time::sleep(delay).await;
                 }
                 (ErrorKind::Unavailable, Some(latest)) if reroute_count < MAX_REROUTE_COUNT => {
-                    routes = Arc::new(TableRoutes {
-                        indexes: latest.indexes.clone(),
-                        ..TableRoutes::clone(&routes)
-                    });
+                    routes = latest;
                     reroute_count += 1;
                     gap = CoverageGap::Excluded;
                 }
@@ -369,6 +379,7 @@ impl IndexScan<'_> {
             partitions: partitions.iter().map(|partition| partition.id).collect(),
             rows: selection.rows.clone(),
             skipped_row_ids: selection.skipped_row_ids.clone(),
+            pruned_row_ids: routes.list_pruned_rows(self.compiled),
             accepts_unbuilt_copies: selection.accepts_unbuilt_copies,
             plan: self.plan.clone(),
             programs: self.programs.to_vec(),

@@ -30,25 +30,38 @@ impl Client {
         let IndexLayout { axes, columns, .. } = IndexLayout::new(&index.definition, &snapshot.schema)?;
         let cells = index.partitions.iter().map(|partition| partition.cell.clone()).collect();
         let target = ExtractionTarget { axes, columns, cells };
-        let row_ids = snapshot.containers.list_row_ids().to_difference(&index.excluded_row_ids);
+        let list_rows = |is_primary| {
+            snapshot.containers.list_row_ids().to_difference(&index.list_excluded_rows(is_primary))
+        };
+        let row_ids = list_rows(true);
+        let secondary_row_ids = list_rows(false);
         let containers = snapshot.containers.iter().filter(|entry| {
             entry.publication.statistics.row_count > 0
                 && row_ids.contains_row(entry.definition.id.get_first_row_id() as u64)
         });
-        let calls =
-            containers.map(|entry| self.digest_container(snapshot, entry.definition.id, &row_ids, &target));
+        let calls = containers.map(|entry| {
+            let id = entry.definition.id;
+            self.digest_container(snapshot, id, &row_ids, &target).map_ok(move |digests| (id, digests))
+        });
         let mut responses = stream::iter(Vec::from_iter(calls)).buffer_unordered(CONCURRENT_REQUEST_COUNT);
         let mut expected = vec![RowDigest::default(); index.partitions.len()];
-        while let Some(digests) = responses.try_next().await? {
+        let mut secondary_expected = expected.clone();
+        while let Some((container, digests)) = responses.try_next().await? {
+            if secondary_row_ids.contains_row(container.get_first_row_id() as u64) {
+                secondary_expected.iter_mut().zip(&digests).for_each(|(total, digest)| *total += *digest);
+            }
             expected.iter_mut().zip(digests).for_each(|(total, digest)| *total += digest);
         }
 
         let mut calls = Vec::new();
-        for (partition, expected) in index.partitions.iter().zip(expected) {
+        for (position, partition) in index.partitions.iter().enumerate() {
             for &node in &partition.nodes {
                 let table = snapshot.id;
                 let lineage = snapshot.lineage;
-                let row_ids = row_ids.clone();
+                let (row_ids, expected) = match node == partition.get_primary_node() {
+                    true => (row_ids.clone(), expected[position]),
+                    false => (secondary_row_ids.clone(), secondary_expected[position]),
+                };
                 let request =
                     DigestPartitionCopy { table, lineage, partition: partition.id, row_ids, expected };
                 calls.push(self.verify_copy(node, request));

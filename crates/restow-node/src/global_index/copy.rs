@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
-use restow_advisor::global::PartitionLoad;
+use restow_advisor::global::{PartitionLoad, QueryExample};
 use restow_partition::PartitionStore;
 use restow_types::{CopyReport, GlobalIndexId, KeyRegion, MAX_CONTAINER_ROWS, PartitionId, RowIdSet};
 
@@ -17,9 +17,11 @@ pub struct PartitionCopy {
     pub index: GlobalIndexId,
     pub store: PartitionStore,
     pub(super) schema: SchemaRef,
+    /// As of the latest version that the node has read.
+    pub(super) is_primary: AtomicBool,
     /// The row ids that running fills will add.
     pub(super) claimed_row_ids: Mutex<RowIdSet>,
-    /// The rows that its index leaves out, or left out until lately. Queries do not wait for them.
+    /// The rows that it leaves out, or left out until lately. Queries do not wait for them.
     pub(super) optional_row_ids: Mutex<RowIdSet>,
     /// Whether a fill is adding some of those.
     pub(super) is_extending: AtomicBool,
@@ -39,6 +41,7 @@ impl PartitionCopy {
             index,
             schema: store.layout.create_schema(),
             store,
+            is_primary: AtomicBool::new(true),
             claimed_row_ids: Mutex::default(),
             optional_row_ids: Mutex::default(),
             is_extending: AtomicBool::new(false),
@@ -61,7 +64,7 @@ impl PartitionCopy {
     }
 
     /// Calls `describe_query` only if the query is sampled.
-    pub fn record_query(&self, cpu_time: Duration, describe_query: impl FnOnce() -> Option<KeyRegion>) {
+    pub fn record_query(&self, cpu_time: Duration, describe_query: impl FnOnce() -> Option<QueryExample>) {
         self.load.lock().record_query(cpu_time, Instant::now(), &mut rand::rng(), describe_query);
     }
 

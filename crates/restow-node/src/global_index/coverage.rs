@@ -3,35 +3,53 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use restow_partition::PartitionContents;
+use restow_advisor::global::QueryExample;
+use restow_partition::{PartitionContents, Segment, compute_region};
 use restow_protocol::messages::index_shuffle::ShuffleId;
-use restow_types::{GlobalIndex, RowIdSet};
+use restow_scan::CompiledScan;
+use restow_types::{GlobalIndex, RowIdSet, TableId};
 use tokio::task::JoinSet;
 
 use super::fill::{Fill, RETRY_DELAY};
-use super::{FollowerState, IndexFollower, PartitionCopy};
+use super::{FollowerState, GlobalIndexService, IndexFollower, PartitionCopy};
 
 impl FollowerState {
     pub(super) fn find_index(&self, copy: &PartitionCopy) -> Option<&GlobalIndex> {
         self.outline.global_indexes.indexes.iter().find(|index| index.id == copy.index)
     }
 
-    /// Returns the rows of this version that the index of `copy` does not leave out.
+    fn list_excluded_rows(&self, copy: &PartitionCopy) -> RowIdSet {
+        let is_primary = copy.is_primary.load(Ordering::Relaxed);
+        self.find_index(copy).map(|index| index.list_excluded_rows(is_primary)).unwrap_or_default()
+    }
+
+    /// Returns the rows of this version that `copy` does not leave out.
     pub(super) fn list_indexed_rows(&self, copy: &PartitionCopy) -> RowIdSet {
-        let row_ids = &self.outline.summary.row_ids;
-        self.find_index(copy).map_or(row_ids.clone(), |index| row_ids.to_difference(&index.excluded_row_ids))
+        self.outline.summary.row_ids.to_difference(&self.list_excluded_rows(copy))
+    }
+
+    /// Returns a segment that has mostly expired, or that has rows which `copy` now leaves out, as the input of a merge
+    /// that keeps only its other rows. This state must be at least as new as `contents`.
+    pub(super) fn choose_segment_to_trim(
+        &self,
+        copy: &PartitionCopy,
+        contents: &PartitionContents,
+    ) -> Option<Segment> {
+        let indexed_row_ids = self.list_indexed_rows(copy);
+        contents.choose_mostly_expired_segment(&indexed_row_ids).or_else(|| {
+            let excluded_row_ids = self.list_excluded_rows(copy);
+            let Segment { row_ids, blocks } = contents.get_segments().iter().find(|segment| {
+                segment.row_ids.overlaps_set(&excluded_row_ids)
+                    && segment.row_ids.overlaps_set(&indexed_row_ids)
+            })?;
+            Some(Segment { row_ids: row_ids.to_intersection(&indexed_row_ids), blocks: blocks.clone() })
+        })
     }
 
     /// Returns those of `row_ids` that `copy` must hold to count as built, and that its queries therefore wait for.
     pub fn select_required_rows(&self, copy: &PartitionCopy, row_ids: &RowIdSet) -> RowIdSet {
         // No fill brings back rows that have expired since a query's version.
-        let row_ids = row_ids
-            .to_intersection(&self.outline.summary.row_ids)
-            .to_difference(&copy.optional_row_ids.lock());
-        match self.find_index(copy) {
-            Some(index) => row_ids.to_difference(&index.excluded_row_ids),
-            None => row_ids,
-        }
+        row_ids.to_intersection(&self.list_indexed_rows(copy)).to_difference(&copy.optional_row_ids.lock())
     }
 
     pub(super) fn create_shuffle_id(&self, index: &GlobalIndex) -> ShuffleId {
@@ -50,19 +68,39 @@ pub fn list_uncovered_rows(
     missing.fold(skipped_row_ids.clone(), |total, ids| total.to_union(&ids)).to_whole_containers()
 }
 
+impl GlobalIndexService {
+    /// Returns the keys and the oldest container that a scan of `copy` can match.
+    pub fn describe_query(
+        &self,
+        table: TableId,
+        copy: &PartitionCopy,
+        scan: &CompiledScan,
+    ) -> Option<QueryExample> {
+        let region = compute_region(&copy.store.layout.axes, |id| scan.find_column_ranges(id))?;
+        let state = self.find_state(table)?;
+        let chunks = state.snapshot.containers.iter_chunks();
+        let chunks = chunks.filter(|chunk| scan.may_match_any(chunk.get_ids(), chunk.get_statistics()));
+        let mut entries = chunks.flat_map(|chunk| chunk.get_entries());
+        let first_entry =
+            entries.find(|entry| scan.may_match(entry.definition.id, &entry.publication.statistics));
+        Some(QueryExample { region, first_container: first_entry.map(|entry| entry.definition.id) })
+    }
+}
+
 impl IndexFollower {
-    /// Starts to read the older rows that an index no longer leaves out. Its copies go on serving meanwhile.
+    /// Starts to read the older rows that copies no longer leave out. They go on serving meanwhile.
     pub(super) fn extend_coverage(self: &Arc<Self>, state: &Arc<FollowerState>, fills: &mut JoinSet<()>) {
         for index in &state.outline.global_indexes.indexes {
             let mut groups: Vec<Fill> = Vec::new();
             for copy in state.copies.values().filter(|copy| copy.index == index.id) {
+                let excluded_row_ids = state.list_excluded_rows(copy);
                 let mut optional = copy.optional_row_ids.lock();
-                if *optional == index.excluded_row_ids || copy.is_extending.load(Ordering::Relaxed) {
+                if *optional == excluded_row_ids || copy.is_extending.load(Ordering::Relaxed) {
                     continue;
                 }
                 let added = optional.to_intersection(&state.list_indexed_rows(copy));
                 let row_ids = added.to_difference(copy.store.get_contents().get_coverage());
-                *optional = index.excluded_row_ids.to_union(&row_ids);
+                *optional = excluded_row_ids.to_union(&row_ids);
                 if row_ids.is_empty() {
                     continue;
                 }
@@ -75,16 +113,19 @@ impl IndexFollower {
                     }
                 }
             }
-            let shuffle = state.create_shuffle_id(index);
-            groups.into_iter().for_each(|fill| _ = fills.spawn(fill.add_older_rows(shuffle)));
+            for fill in groups {
+                // A copy that has become the primary is the only one that needs these rows.
+                let partition = index.get_partition(fill.copies[0].id);
+                let is_shared = partition.is_some_and(|it| it.changed_at <= index.coverage_changed_at);
+                fills.spawn(fill.add_older_rows(is_shared.then(|| state.create_shuffle_id(index))));
+            }
         }
     }
 }
 
 impl Fill {
-    async fn add_older_rows(self, shuffle: ShuffleId) {
-        let permits = &self.follower.service.build_permits;
-        if let Err(error) = self.read_containers(&self.copies, Some(shuffle), permits).await {
+    async fn add_older_rows(self, shuffle: Option<ShuffleId>) {
+        if let Err(error) = self.read_copies_or_containers(shuffle).await {
             tracing::warn!("cannot extend partitions of table {}; retrying: {error}", self.follower.table);
         }
         // Rows that have expired meanwhile stay missing until the next version arrives.

@@ -15,6 +15,7 @@ use restow_format::{DataBlockReader, EncodedBlock};
 use restow_partition::{RowExtractor, SegmentWriter, SourceBlock};
 use restow_protocol::FailoverPolicy;
 use restow_protocol::messages::index_feed::{ListSegments, MAX_ROW_SOURCES, ReadSegmentBlock, RowSource};
+use restow_protocol::messages::index_shuffle::ShuffleId;
 use restow_types::{Error, NodeId, Partition, PartitionId, Result, RowIdSet, SegmentHeader};
 use tokio::task::JoinSet;
 use tokio::time::sleep_until;
@@ -166,6 +167,11 @@ impl Fill {
         if is_catch_up {
             return self.catch_up().await;
         }
+        self.read_copies_or_containers(None).await
+    }
+
+    /// Reads the containers for those of the copies to which no other copy gives any row.
+    pub(super) async fn read_copies_or_containers(&self, shuffle: Option<ShuffleId>) -> Result<()> {
         let mut lacking_copies = Vec::new();
         for copy in &self.copies {
             if !self.read_other_copy(copy).await? {
@@ -175,7 +181,7 @@ impl Fill {
         if lacking_copies.is_empty() {
             return Ok(());
         }
-        self.read_containers(&lacking_copies, None, &service.build_permits).await
+        self.read_containers(&lacking_copies, shuffle, &self.follower.service.build_permits).await
     }
 
     /// Sends the queries of the copies elsewhere, until they lack no row.

@@ -311,7 +311,9 @@ impl IndexFollower {
                     let store = PartitionStore::new(layout.clone(), cell, fingerprint, path);
                     PartitionCopy::new(partition.id, index.id, store)
                 };
-                copies.insert(partition.id, existing.unwrap_or_else(create_copy));
+                let copy = existing.unwrap_or_else(create_copy);
+                copy.is_primary.store(partition.get_primary_node() == own_id, Ordering::Relaxed);
+                copies.insert(partition.id, copy);
             }
             layouts.insert(index.id, (layout.clone(), layout.create_schema()));
         }

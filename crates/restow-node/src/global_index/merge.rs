@@ -59,7 +59,7 @@ impl IndexFollower {
                     // The state is read second, so that no new row looks expired.
                     let contents = copy.store.get_contents();
                     let latest = self.get_state()?;
-                    Some(vec![contents.choose_mostly_expired_segment(&latest.list_indexed_rows(copy))?])
+                    Some(vec![latest.choose_segment_to_trim(copy, &contents)?])
                 })
             };
             // A merge that fills the disk would lose its inputs.

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
-use restow_partition::{LookupKey, PartitionContents, Segment, compute_region};
+use restow_partition::{LookupKey, PartitionContents, Segment};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
 use restow_protocol::page_payload::encode_batches;
@@ -206,8 +206,7 @@ impl PartitionScan {
             return Ok(None);
         };
         for (copy, _) in &self.copies {
-            let describe_query =
-                || compute_region(&copy.store.layout.axes, |id| compiled.find_column_ranges(id));
+            let describe_query = || service.global_indexes.describe_query(self.request.table, copy, compiled);
             copy.record_query(self.service_time / self.copies.len() as u32, describe_query);
         }
         metric!(IntCounterVec, "restow_partition_scans_total", "Scans of global index partitions").inc();

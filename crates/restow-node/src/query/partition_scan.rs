@@ -72,7 +72,7 @@ impl QueryService {
         };
         *busy_time = arrival_time.elapsed();
         record_stage("version", *busy_time);
-        let mut needed_row_ids = view.row_ids.clone();
+        let mut needed_row_ids = view.row_ids.to_difference(&request.pruned_row_ids);
         let copies = self.wait_for_coverage(follower, &state, &request, &mut needed_row_ids).await?;
         record_stage("rows", arrival_time.elapsed() - *busy_time);
         let mut uncovered_row_ids = list_uncovered_rows(&copies, &needed_row_ids, &request.skipped_row_ids);

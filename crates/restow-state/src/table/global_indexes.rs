@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use restow_types::{
     ContainerId, Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, IndexChangeRecord,
-    KeyCell, MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition, PartitionId, PartitionState, Result,
-    RowIdSet, TableSchema, TableVersion, serialize,
+    KeyCell, MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition, PartitionId, PartitionState,
+    PrimaryOnlyRows, Result, RowIdSet, Statistics, TableSchema, TableVersion, serialize,
 };
 
 use super::{
-    GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode, TableSnapshot,
-    TableState,
+    ContainerEntry, GlobalIndexChange, MAX_GLOBAL_INDEX_CHANGES, MAX_GLOBAL_INDEX_COUNT, PartitionTreeNode,
+    TableSnapshot, TableState,
 };
 
 /// Every client that queries the table receives the list of copies.
@@ -89,7 +89,7 @@ impl Editor {
                 let halves = parent.cell.split_at(point).ok_or_else(|| {
                     Error::invalid_input(format!("{point:?} is not inside the cell of partition {partition}"))
                 })?;
-                self.replace_partitions(index, &[partition], halves.into(), parent.nodes);
+                self.replace_partitions(index, &[partition], halves.into(), &parent);
                 Ok(())
             }
             GlobalIndexChange::Merge { lower, upper } => {
@@ -102,13 +102,13 @@ impl Editor {
                         "partitions {lower} and {upper} are not the halves of one cell"
                     ))
                 })?;
-                self.replace_partitions(index, &[lower, upper], vec![cell], lower_half.nodes);
+                self.replace_partitions(index, &[lower, upper], vec![cell], &lower_half);
                 Ok(())
             }
             GlobalIndexChange::SetNodes { partition, nodes } => {
                 let (index, position) = self.find_partition(partition)?;
                 let partition = &mut self.indexes.indexes[index].partitions[position];
-                partition.nodes = check_nodes(nodes)?;
+                partition.set_nodes(check_nodes(nodes)?);
                 partition.changed_at = self.version;
                 Ok(())
             }
@@ -121,31 +121,30 @@ impl Editor {
                 index.partitions.iter().try_for_each(|partition| self.check_unchanged(partition))
             }
             GlobalIndexChange::SetCoverage { index, first_container } => {
-                self.set_coverage(index, first_container, table)
+                let ids = iter_sealed_containers(table, first_container).map(|entry| entry.definition.id);
+                self.start_coverage_change(index)?.excluded_row_ids = RowIdSet::for_containers(ids);
+                Ok(())
+            }
+            GlobalIndexChange::SetSecondaryCoverage { index, first_container } => {
+                let index = self.start_coverage_change(index)?;
+                index.primary_only_rows = describe_old_rows(table, first_container, &index.definition);
+                Ok(())
             }
         }
     }
 
-    fn set_coverage(
-        &mut self,
-        id: GlobalIndexId,
-        first_container: ContainerId,
-        table: &TableSnapshot,
-    ) -> Result<()> {
+    fn start_coverage_change(&mut self, id: GlobalIndexId) -> Result<&mut GlobalIndex> {
         let index = self.indexes.indexes.iter_mut().find(|index| index.id == id);
         let index = index.ok_or_else(|| Error::conflict(format!("global index {id} does not exist")))?;
         let changed_at = index.created_at.max(index.coverage_changed_at);
-        if changed_at > self.base_version && index.created_at != self.version {
+        if changed_at > self.base_version && changed_at != self.version {
             return Err(Error::conflict(format!(
                 "version {changed_at} changed the coverage of global index {id}, after base version {}",
                 self.base_version
             )));
         }
-        let older = table.containers.iter().take_while(|entry| entry.definition.id < first_container);
-        let sealed = older.filter(|entry| entry.publication.is_sealed);
-        index.excluded_row_ids = RowIdSet::for_containers(sealed.map(|entry| entry.definition.id));
         index.coverage_changed_at = self.version;
-        Ok(())
+        Ok(index)
     }
 
     fn create_index(
@@ -193,18 +192,20 @@ impl Editor {
         Ok(())
     }
 
-    /// Starts to build `cells`, which together equal the cells of `retired`.
+    /// Starts to build `cells`, which together equal the cells of `retired`, on the nodes of `parent`.
     fn replace_partitions(
         &mut self,
         index: usize,
         retired: &[PartitionId],
         cells: Vec<KeyCell>,
-        nodes: Vec<NodeId>,
+        parent: &Partition,
     ) {
         let change = PartitionId(self.indexes.id_count);
         let state = PartitionState::Building(change);
-        let added =
-            Vec::from_iter(cells.into_iter().map(|cell| self.create_partition(cell, nodes.clone(), state)));
+        let added = Vec::from_iter(cells.into_iter().map(|cell| Partition {
+            primary_node: parent.primary_node,
+            ..self.create_partition(cell, parent.nodes.clone(), state)
+        }));
         let partitions = &mut self.indexes.indexes[index].partitions;
         let mut end = 0;
         for (position, partition) in
@@ -271,13 +272,36 @@ impl Editor {
     }
 
     fn create_partition(&mut self, cell: KeyCell, nodes: Vec<NodeId>, state: PartitionState) -> Partition {
-        Partition { id: PartitionId(self.allocate_id()), cell, nodes, state, changed_at: self.version }
+        let id = PartitionId(self.allocate_id());
+        Partition { id, cell, nodes, state, changed_at: self.version, primary_node: None }
     }
 
     fn allocate_id(&mut self) -> u64 {
         self.indexes.id_count += 1;
         self.indexes.id_count - 1
     }
+}
+
+fn iter_sealed_containers(
+    table: &TableSnapshot,
+    end: ContainerId,
+) -> impl Iterator<Item = &Arc<ContainerEntry>> {
+    let older = table.containers.iter().take_while(move |entry| entry.definition.id < end);
+    older.filter(|entry| entry.publication.is_sealed)
+}
+
+/// Returns `None` if no sealed container precedes `end`.
+fn describe_old_rows(
+    table: &TableSnapshot,
+    end: ContainerId,
+    definition: &GlobalIndexDefinition,
+) -> Option<Arc<PrimaryOnlyRows>> {
+    let row_ids = RowIdSet::for_containers(iter_sealed_containers(table, end).map(|it| it.definition.id));
+    let mut statistics = Statistics::default();
+    iter_sealed_containers(table, end).for_each(|entry| statistics.merge(&entry.publication.statistics));
+    let columns = statistics.columns.into_vec().into_iter();
+    statistics.columns = columns.filter(|(id, _)| definition.columns.contains(id)).collect();
+    (!row_ids.is_empty()).then(|| Arc::new(PrimaryOnlyRows { row_ids, statistics, lineage: table.lineage }))
 }
 
 fn check_nodes(mut nodes: Vec<NodeId>) -> Result<Vec<NodeId>> {

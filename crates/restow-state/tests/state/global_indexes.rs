@@ -67,7 +67,8 @@ fn is_applicable(change: &GlobalIndexChange, touched: &[Partition]) -> bool {
         GlobalIndexChange::Activate { .. } => touched.iter().any(|partition| !partition.is_readable()),
         GlobalIndexChange::SetNodes { .. }
         | GlobalIndexChange::Drop { .. }
-        | GlobalIndexChange::SetCoverage { .. } => true,
+        | GlobalIndexChange::SetCoverage { .. }
+        | GlobalIndexChange::SetSecondaryCoverage { .. } => true,
     }
 }
 

@@ -98,6 +98,11 @@ pub enum GlobalIndexChange {
         index: GlobalIndexId,
         first_container: ContainerId,
     },
+    /// The same for the secondary copies alone. The primary copy of each partition keeps what the index covers.
+    SetSecondaryCoverage {
+        index: GlobalIndexId,
+        first_container: ContainerId,
+    },
 }
 
 impl GlobalIndexChange {
@@ -109,7 +114,7 @@ impl GlobalIndexChange {
             Self::SetNodes { .. } => IndexChangeKind::SetNodes,
             Self::Activate { .. } => IndexChangeKind::Activate,
             Self::Drop { .. } => IndexChangeKind::Drop,
-            Self::SetCoverage { .. } => IndexChangeKind::SetCoverage,
+            Self::SetCoverage { .. } | Self::SetSecondaryCoverage { .. } => IndexChangeKind::SetCoverage,
         }
     }
 }

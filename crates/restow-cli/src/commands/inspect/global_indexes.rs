@@ -39,6 +39,8 @@ struct PartitionSummary {
 struct CopySummary {
     node: String,
     state: &'static str,
+    is_primary: bool,
+    byte_count: u64,
 }
 
 pub(super) async fn describe_indexes(client: &Client, snapshot: &TableSnapshot) -> Vec<IndexSummary> {
@@ -53,6 +55,8 @@ pub(super) async fn describe_indexes(client: &Client, snapshot: &TableSnapshot) 
                     Some(_) => "building",
                     None => "unreachable",
                 },
+                is_primary: node == partition.get_primary_node(),
+                byte_count: copies.iter().find(|it| it.0 == node).map_or(0, |it| it.1.size.byte_count),
             };
             PartitionSummary {
                 id: partition.id,
@@ -117,7 +121,7 @@ pub(super) fn print_indexes(indexes: &[IndexSummary], lists_partitions: bool) ->
 }
 
 fn format_row(partition: &PartitionSummary) -> [String; 6] {
-    let format_copy = |CopySummary { node, state }: &CopySummary| match *state {
+    let format_copy = |CopySummary { node, state, .. }: &CopySummary| match *state {
         "built" => node.clone(),
         state => format!("{node}({state})"),
     };

@@ -13,6 +13,7 @@ mod lost_history;
 mod low_space;
 mod node_faults;
 mod relays;
+mod secondary_copies;
 mod values;
 mod versions;
 
