@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use restow_types::table::{GlobalIndexChange, TableOutline};
 use restow_types::{
-    Column, GlobalIndexes, KeyCell, Lineage, NodeIndexReport, PartitionId, PartitionSample, ReadView, Result,
-    RowIdSet, ScanStatistics, TableId, TableVersion,
+    Column, GlobalIndexId, GlobalIndexes, KeyCell, Lineage, NodeIndexReport, PartitionId, PartitionSample,
+    ReadView, Result, RowIdSet, ScanStatistics, TableId, TableVersion, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +134,36 @@ impl Request for ScanPartitions {
     const IS_READ_ONLY: bool = true;
     const CHANNEL: Channel = Channel::Scan;
     type Response = ScanPartitionsResponse;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
+}
+
+/// The limits of the number and the serialized size of [`FindKeyContainers::keys`].
+pub const MAX_SEARCHED_KEYS: usize = 256;
+pub const MAX_SEARCHED_KEY_BYTES: usize = 16 << 10;
+
+/// Finds the containers that have some keys of an index in its first build, in one pass for all waiting lookups.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindKeyContainers {
+    pub table: TableId,
+    pub lineage: Lineage,
+    pub index: GlobalIndexId,
+    /// Values of the column of the index's first axis.
+    pub keys: Vec<Value>,
+    /// Whole, sealed containers.
+    pub row_ids: RowIdSet,
+    /// The rows that they store in the caller's version. A sealed container gains none, so an equal count means equal rows.
+    pub row_count: u64,
+}
+
+impl Request for FindKeyContainers {
+    const METHOD: &'static str = "index.find_key_containers";
+    const IS_READ_ONLY: bool = true;
+    const CHANNEL: Channel = Channel::Scan;
+    /// `row_ids`, less the containers that have none of the keys.
+    type Response = RowIdSet;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.table, Right::Reader)

@@ -3,6 +3,7 @@
 mod activation;
 mod changes;
 mod creation;
+mod key_search;
 mod replacement;
 mod review;
 mod routes;

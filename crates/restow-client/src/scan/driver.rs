@@ -199,7 +199,11 @@ impl ScanDriver {
         }
         let mut tasks = tasks.to_vec();
         if let Some(partial) = partial {
-            let remaining = &partial.remaining_row_ids;
+            let mut remaining = partial.remaining_row_ids;
+            if partial.gap == CoverageGap::FirstBuild {
+                let search = client.find_containers_without_keys(view.get_snapshot(), compiled, &remaining);
+                remaining = remaining.to_difference(&search.await?);
+            }
             tasks.retain(|task| remaining.contains_row(task.manifest.container.get_first_row_id() as u64));
             self.index_batches = partial.batches;
         }

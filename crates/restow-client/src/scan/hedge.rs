@@ -1,6 +1,7 @@
 //! Sends a late page to other replicas too, for a node that answers pings but not scans, as with a stalled disk.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
@@ -9,6 +10,31 @@ use restow_scan::PageOptions;
 use restow_types::{NodeId, Result};
 
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
+
+/// A hedge asks as many nodes as the page's containers have other replicas, so in an overload the hedges of a wide scan
+/// would multiply its requests. A page is hedged only if at most this many of its scan are running, or once this many
+/// times the running ones have overtaken it.
+const STRAGGLER_FACTOR: u64 = 8;
+/// That allows for many nodes that stall at once.
+const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(4);
+
+/// The pages of one scan that have been requested from nodes, and those of them that have ended.
+#[derive(Default)]
+pub(super) struct PageCounts {
+    started: AtomicU64,
+    ended: AtomicU64,
+}
+
+impl PageCounts {
+    /// Returns whether a page that was sent at `send_time`, when `ended_count` had ended, lags behind the scan's others.
+    fn is_straggling(&self, ended_count: u64, send_time: Instant) -> bool {
+        let latest_count = self.ended.load(Ordering::Relaxed);
+        let running_count = self.started.load(Ordering::Relaxed).saturating_sub(latest_count);
+        running_count <= STRAGGLER_FACTOR
+            || latest_count - ended_count >= STRAGGLER_FACTOR * running_count
+            || send_time.elapsed() >= MAX_STRAGGLER_WAIT
+    }
+}
 
 impl PageReader {
     /// Returns the first complete answer. Each task of a hedge has the same cursor, so either answer will do.
@@ -23,24 +49,36 @@ impl PageReader {
         }
         let pool = self.client.get_pool();
         let send_time = Instant::now();
-        let policy = Hedge::WithinBudget(pool.get_load_config().hedge.page_delay);
+        let page_delay = pool.get_load_config().hedge.page_delay;
+        let counts = &self.page_counts;
+        counts.started.fetch_add(1, Ordering::Relaxed);
+        let ended_count = counts.ended.load(Ordering::Relaxed);
         let hedge = async {
             loop {
-                pool.wait_for_hedge(policy, request.node, send_time).await;
+                while !counts.is_straggling(ended_count, send_time) {
+                    tokio::time::sleep(page_delay).await;
+                }
+                pool.wait_for_hedge(Hedge::WithinBudget(page_delay), request.node, send_time).await;
+                // The first pages of a scan pass the earlier test, before its other pages have started.
+                if !counts.is_straggling(ended_count, send_time) {
+                    continue;
+                }
                 if let Some(page) = Box::pin(self.hedge_page(request, &options, service_time)).await {
                     pool.report_late_node(request.node, send_time.elapsed());
                     return page;
                 }
             }
         };
-        tokio::select! {
+        let page = tokio::select! {
             biased;
             page = self.clone().read_page(request, options.clone(), service_time) => {
                 pool.get_loads().record_duration(send_time.elapsed(), Instant::now());
                 page
             }
             page = hedge => Ok(page),
-        }
+        };
+        counts.ended.fetch_add(1, Ordering::Relaxed);
+        page
     }
 
     async fn hedge_page(

@@ -181,6 +181,7 @@ impl Client {
             compiled,
             is_local,
             fan_out: Default::default(),
+            page_counts: Default::default(),
         };
         let driver = ScanDriver::new(reader, routes, index_use)?;
         let summary = driver.summary.clone();

@@ -34,6 +34,7 @@ pub(super) struct PageReader {
     pub is_local: bool,
     /// The number of nodes that the first pages go to.
     pub fan_out: OnceLock<u32>,
+    pub page_counts: super::hedge::PageCounts,
 }
 
 /// Where a page is scanned.

@@ -2,7 +2,8 @@
 //!
 //! Each table with partitions here has a `follower`, which reads its versions. `feed` pushes the rows of appends through
 //! `feed_links` to the `pushed_rows` of each node. `fill` copies the rows that a partition lacks from other copies or, through `build` and `shuffle`, from the
-//! containers, and `merge` keeps its segments few. `query::partition_scan` serves the queries.
+//! containers, and `merge` keeps its segments few. `query::partition_scan` serves the queries, and `key_search` helps the
+//! lookups that wait for a first build.
 
 mod build;
 mod copy;
@@ -15,6 +16,7 @@ mod feed_backlog;
 mod feed_links;
 mod fill;
 mod follower;
+mod key_search;
 mod merge;
 mod new_rows;
 mod pacing;
@@ -72,6 +74,7 @@ pub struct GlobalIndexService {
     pub fan_out: FanOutRecords,
     shuffles: shuffle::Shuffles,
     feed_routes: feed::RouteCache,
+    key_searches: key_search::KeySearches,
     links: Arc<feed_links::FeedLinks>,
     bulk_links: Arc<feed_links::FeedLinks>,
     staged_parts: Mutex<pushed_rows::StagedParts>,
@@ -79,6 +82,8 @@ pub struct GlobalIndexService {
     urgent_workers: WorkerPool,
     /// Splits the blocks of large appends, which would delay those.
     bulk_workers: WorkerPool,
+    /// A sample is small, and the index that it is for ends an overload. So it waits for no build and no scan.
+    sample_workers: WorkerPool,
     /// For other nodes' builds, which this node's own must not delay.
     source_workers: WorkerPool,
     build_workers: WorkerPool,
@@ -123,6 +128,8 @@ impl GlobalIndexService {
             followers: RwLock::default(),
             fan_out: FanOutRecords::default(),
             shuffles: shuffle::Shuffles::new(build_bytes, thread_count),
+            key_searches: Default::default(),
+            sample_workers: WorkerPool::new("index sample", Priority::Normal, thread_count),
             urgent_workers: WorkerPool::new("new rows", Priority::Normal, thread_count),
             bulk_workers: WorkerPool::new("bulk split", Priority::Low, thread_count),
             source_workers: WorkerPool::new("extraction", Priority::Low, thread_count)
@@ -155,6 +162,7 @@ impl GlobalIndexService {
         router.register_with_payload(self, |service, request, _| service.sample_containers(request));
         router.register(self, Self::digest_container_cells);
         router.register(self, Self::digest_partition_copy);
+        router.register(self, Self::find_key_containers);
         router.register(self, Self::list_segments);
         router.register(self, Self::read_report);
         router.register(self, Self::relay_stale_outline);

@@ -48,7 +48,7 @@ impl GlobalIndexService {
                 Err(_) => break,
             }
         }
-        // Each thread of `source_workers` may be blocked in a read.
+        // Each thread of `sample_workers` may be blocked in a read.
         let encode_rows = move || Ok((sampled_count, encode_batches(&batches)?));
         tokio::task::spawn_blocking(encode_rows).await.map_err(Error::internal)?
     }
@@ -65,7 +65,7 @@ impl GlobalIndexService {
         let container = reference.container;
         let replica = self.containers.get_replica(ContainerKey { table, container })?;
         let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
-        self.run_read_job(&self.source_workers, replica, move |replica| {
+        self.run_read_job(&self.sample_workers, replica, move |replica| {
             sample_container(container, &manifest, replica, &points, &columns, byte_count)
         })
         .await

@@ -19,7 +19,7 @@ const GROWTH_FACTOR: u64 = 3;
 
 /// Moves the replica to ask first to the front of each source's list, so that all nodes read about as many rows.
 /// New containers are last in `sources`, so they change none of the earlier choices.
-fn order_replicas(sources: &mut [RowSource]) {
+pub(super) fn order_replicas(sources: &mut [RowSource]) {
     let mut row_counts: HashMap<NodeId, u64> = HashMap::new();
     let mut group_node = None;
     let mut group_length = 0;

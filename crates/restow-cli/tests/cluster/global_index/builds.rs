@@ -62,3 +62,30 @@ async fn containers_return_the_space_of_the_indexes_that_a_global_index_replaces
     })
     .await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lookups_that_wait_for_a_first_build_read_only_the_containers_that_a_shared_pass_finds() {
+    let options = ClusterOptions { node_count: 5, ..Default::default() };
+    let mut fixture = Fixture::start_with_fixed_layout(options).await;
+    // Each of the 20 containers has 200 keys from the whole range, so each key is in 4 of them.
+    fixture.create_table(200).await;
+    for part in 0..20 {
+        fixture.append_ids(part * 200..(part + 1) * 200).await;
+    }
+    let snapshot = fixture.get_snapshot().await;
+    let change = fixture.plan_index([1, 5, 5, 5].map(|id| vec![NodeId(id)])).await;
+    fixture.cluster.kill_node(4);
+    fixture.client.change_global_indexes(snapshot.id, snapshot.version, vec![change]).await.unwrap();
+    // It makes node 1, which searches for the keys, start its build.
+    fixture.client.describe_global_indexes(&*fixture.get_snapshot().await).await;
+    let look_up = async |keys: String, expected_count: u64| {
+        let statement = format!("SELECT * FROM events WHERE key IN ({keys})");
+        wait_until(&format!("{statement} reads {expected_count} containers"), async || {
+            check_query(&fixture.client, &statement).await.summary.containers_scanned == expected_count
+        })
+        .await;
+    };
+    // These are the keys of the ids 40 to 79, and then those of the ids 50 and 350.
+    futures::future::join_all((40..80).map(|id| look_up((id * 7).to_string(), 4))).await;
+    look_up("350, 450".to_owned(), 8).await;
+}
