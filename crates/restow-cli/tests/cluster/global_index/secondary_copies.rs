@@ -1,6 +1,6 @@
 //! Secondary copies leave out old containers, which the primary copy of each partition answers for.
 
-use restow_client::{ClientOptions, GlobalIndexStatus};
+use restow_client::{ClientOptions, GlobalIndexStatus, OrganizeOptions};
 use restow_types::{ContainerId, KdTreeLayout};
 
 use super::*;
@@ -85,10 +85,12 @@ async fn an_organizer_shortens_secondary_copies_until_each_partition_has_one_wit
     let columns = definition.columns[..2].to_vec();
     definition.order = Some(KdTreeLayout { columns, zone_rows: 1024, predicates: Vec::new() });
     fixture.apply_changes(vec![change]).await;
-    let max_bytes = 3 * fixture.get_snapshot().await.sum_sizes().data_bytes * 3 / 4;
-    assert!(2 * describe_index(&fixture).await.sum_bytes() > max_bytes, "two whole copies fit");
-
-    let client = fixture.cluster.create_client_with(ClientOptions::default());
+    let max_bytes = describe_index(&fixture).await.sum_bytes() * 7 / 4;
+    let mut options = OrganizeOptions::default();
+    options.advisor.max_index_share =
+        max_bytes as f64 / (3 * fixture.get_snapshot().await.sum_sizes().data_bytes) as f64;
+    let client =
+        fixture.cluster.create_client_with(ClientOptions { organize: Some(options), ..Default::default() });
     // A scan of containers starts the client's organizer at once.
     run_query(&client, "SELECT count(*) FROM events WHERE noise = 1", &SqlOptions::default()).await.unwrap();
     wait_until("each partition has two copies within the budget", async || {
