@@ -14,6 +14,8 @@ use restow_types::{Manifest, QuerySample, QueryShape};
 const MAX_SAMPLE_COUNT: usize = 256;
 const THINNED_SAMPLE_COUNT: usize = 192;
 const HALF_LIFE: Duration = Duration::from_hours(1);
+/// The decayed sum of a steady rate is that of this period.
+pub(crate) const MEAN_LIFETIME_SECONDS: f64 = HALF_LIFE.as_secs_f64() / std::f64::consts::LN_2;
 /// A sample that has decayed below this weight is dropped.
 const MIN_WEIGHT: f64 = 0.01;
 /// Pages of up to about this age are equally important.

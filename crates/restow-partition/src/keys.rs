@@ -10,7 +10,8 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Decimal128Type, Float64Type, Int64Type, UInt64Type};
 use restow_format::ValueRange;
 use restow_types::{
-    ColumnId, KeyAxis, KeyInterval, KeyRegion, Result, Value, get_f64_order_key, get_prefix_order_key,
+    ColumnId, KeyAxis, KeyCell, KeyInterval, KeyRegion, Result, Value, get_f64_order_key,
+    get_prefix_order_key,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -86,6 +87,14 @@ pub fn compute_region<'a>(
         Some(intervals)
     };
     Some(KeyRegion(axes.iter().map(list_intervals).collect::<Option<_>>()?))
+}
+
+/// Returns false only if no row of `cell` has its value of `column` in `ranges`.
+pub fn may_overlap_cell(axes: &[KeyAxis], cell: &KeyCell, column: ColumnId, ranges: &[ValueRange]) -> bool {
+    axes.iter().zip(&cell.0).filter(|(axis, _)| axis.column == column).all(|(axis, side)| {
+        let overlaps_side = |keys: KeyInterval| keys.min <= side.max && side.min <= keys.max;
+        ranges.iter().any(|range| convert_range(*axis, range).is_none_or(overlaps_side))
+    })
 }
 
 /// Returns `None` if the values in `range` can have any key.

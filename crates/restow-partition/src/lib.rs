@@ -20,7 +20,7 @@ mod tail;
 pub use block_summary::LookupKey;
 pub use extraction::{RowExtractor, SourceBlock};
 pub use hung_writes::has_hung_write;
-pub use keys::{compute_keys, compute_region, compute_value_key};
+pub use keys::{compute_keys, compute_region, compute_value_key, may_overlap_cell};
 pub use layout::IndexLayout;
 pub use segment::{PartitionFingerprint, Segment, SegmentBlocks};
 pub use segment_writer::{PreparedSegment, SegmentWriter};

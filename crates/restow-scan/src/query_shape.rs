@@ -39,6 +39,15 @@ impl CompiledScan {
         test.map(|test| test.set.get_ranges())
     }
 
+    /// Returns false only if no row can match, given that `may_overlap` is false only for a column and ranges in which
+    /// no row has its value. Unlike [`Self::find_column_ranges`], it keeps the terms of an `OR` apart.
+    pub fn may_match_disjunctions(&self, may_overlap: impl Fn(ColumnId, &[ValueRange]) -> bool) -> bool {
+        let evaluate_test =
+            |test: &ColumnTest| test.matches_null || may_overlap(test.column, test.set.get_ranges());
+        let mut disjunctions = self.predicates.iter().filter(|predicate| predicate.as_test().is_none());
+        !self.use_pruning || disjunctions.all(|predicate| predicate.combine_verdicts(&evaluate_test))
+    }
+
     /// Returns the columns of the filter and the output.
     pub fn get_read_columns(&self) -> &[ColumnId] {
         &self.read_columns

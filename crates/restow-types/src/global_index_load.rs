@@ -44,6 +44,8 @@ pub struct CopyReport {
     /// The cores that its queries have used over the last seconds, and over the last minutes.
     pub recent_load: f64,
     pub sustained_load: f64,
+    /// Its queries a second over the last hours, once it has been open for some minutes.
+    pub query_rate: Option<f64>,
     /// The time since its last query, or since the node opened it.
     pub idle_time: Duration,
 }

@@ -6,10 +6,13 @@ use rand::Rng;
 use restow_types::{ContainerId, CopyReport, KeyRegion};
 
 use super::{CALL_SECONDS, sample_example};
+use crate::summary::{MEAN_LIFETIME_SECONDS, compute_decay};
 
 /// The time constants of the two moving averages.
 pub(super) const RECENT_SECONDS: f64 = 2.0;
 const SUSTAINED_SECONDS: f64 = 120.0;
+/// A younger copy reports no rate of queries, since they may have yet to start.
+const MIN_RATE_PERIOD: Duration = Duration::from_mins(10);
 
 pub struct QueryExample {
     pub region: KeyRegion,
@@ -20,7 +23,9 @@ pub struct QueryExample {
 pub struct PartitionLoad {
     recent_load: f64,
     sustained_load: f64,
+    /// It decays as the savings of queries without an index do.
     query_count: f64,
+    opening_time: Instant,
     /// The time of the last query, or of the creation.
     update_time: Instant,
     queries: Vec<QueryExample>,
@@ -32,6 +37,7 @@ impl PartitionLoad {
             recent_load: 0.0,
             sustained_load: 0.0,
             query_count: 0.0,
+            opening_time: now,
             update_time: now,
             queries: Vec::new(),
         }
@@ -50,7 +56,7 @@ impl PartitionLoad {
         self.recent_load = report.recent_load + seconds / RECENT_SECONDS;
         // A plain average would need minutes to rise in a new copy, and a pause would meanwhile remove its partition's copies.
         self.sustained_load = (report.sustained_load + seconds / SUSTAINED_SECONDS).max(self.recent_load);
-        self.query_count += 1.0;
+        self.query_count = self.query_count * compute_decay(report.idle_time) + 1.0;
         self.update_time = self.update_time.max(now);
         sample_example(&mut self.queries, self.query_count, random, describe_query);
     }
@@ -62,7 +68,12 @@ impl PartitionLoad {
     /// Fills in only the fields that describe the load.
     pub fn create_report(&self, now: Instant) -> CopyReport {
         let first_containers = self.queries.iter().filter_map(|query| query.first_container).collect();
-        CopyReport { first_containers, ..self.decay_loads(now) }
+        let report = self.decay_loads(now);
+        let age = now.saturating_duration_since(self.opening_time);
+        let period_seconds = MEAN_LIFETIME_SECONDS * (1.0 - compute_decay(age));
+        let query_rate = (age >= MIN_RATE_PERIOD)
+            .then(|| self.query_count * compute_decay(report.idle_time) / period_seconds);
+        CopyReport { first_containers, query_rate, ..report }
     }
 
     fn decay_loads(&self, now: Instant) -> CopyReport {
@@ -95,5 +106,17 @@ mod tests {
         let report = load.create_report(start + Duration::from_secs(30));
         assert!(report.recent_load < 0.01 && (0.4..0.5).contains(&report.sustained_load), "{report:?}");
         assert!(load.create_report(start + Duration::from_mins(10)).sustained_load < 0.01);
+    }
+
+    #[test]
+    fn the_query_rate_does_not_depend_on_the_age_of_a_copy() {
+        let start = Instant::now();
+        let mut load = PartitionLoad::new(start);
+        for second in 1..=20_000 {
+            let now = start + Duration::from_secs(second);
+            load.record_query(Duration::ZERO, now, &mut rand::rng(), || None);
+            let rate = load.create_report(now).query_rate;
+            assert_eq!(rate.map(|rate| (rate * 100.0).round()), (second >= 600).then_some(100.0));
+        }
     }
 }

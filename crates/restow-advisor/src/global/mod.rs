@@ -6,6 +6,7 @@
 
 mod balance;
 mod design;
+mod eviction;
 mod excess_load;
 mod fan_out;
 mod load;
@@ -21,6 +22,7 @@ pub use design::{
     IndexDesign, TableSample, can_serve_query, choose_table_sample_split, design_index, order_by_copy_count,
     place_index,
 };
+pub use eviction::{IndexValue, choose_evictions, estimate_saved_seconds};
 pub use fan_out::{FanOutPage, FanOutSummary};
 pub use load::{PartitionLoad, QueryExample};
 pub use secondary_coverage::{SecondaryCoveragePlanner, compute_secondary_share};

@@ -29,7 +29,7 @@ const MAX_REPLAYED_COUNT: usize = 64;
 pub struct IndexCandidate {
     /// Its examples are the queries that no index serves.
     pub class: FanOutClass,
-    saved_seconds: f64,
+    pub saved_seconds: f64,
     reach: Reach,
 }
 

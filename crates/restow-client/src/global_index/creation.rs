@@ -5,9 +5,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use restow_advisor::global::{
-    BalancePlan, ClusterReport, FILLED_BUDGET_SHARE, IndexCandidate, IndexDesign, MIN_COPY_COUNT,
-    SecondaryCoveragePlanner, choose_extension, design_index, find_first_container, list_candidates,
-    order_by_copy_count, place_index, sum_classes,
+    BalancePlan, ClusterReport, FILLED_BUDGET_SHARE, IndexCandidate, IndexDesign, IndexValue, MIN_COPY_COUNT,
+    SecondaryCoveragePlanner, choose_evictions, choose_extension, design_index, estimate_saved_seconds,
+    find_first_container, list_candidates, order_by_copy_count, place_index, sum_classes,
 };
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_COUNT};
 use restow_types::{ColumnId, ContainerId, ErrorKind, GlobalIndex, GlobalIndexId, Result};
@@ -24,13 +24,15 @@ const MIN_KEPT_SHARE: f64 = 0.5;
 const MAX_KEPT_SHARE: f64 = 0.98;
 /// Nodes need a while to delete those, and report the earlier size until then.
 const REDUCTION_INTERVAL: Duration = Duration::from_mins(10);
+/// By then the table may have more space, or an index that is no longer worth its own.
+const REJECTION_PERIOD: Duration = Duration::from_mins(10);
 
 #[derive(Default)]
 pub(super) struct CreationPlanner {
     reduction_time: Option<Instant>,
     secondary_coverage: SecondaryCoveragePlanner,
-    /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many.
-    rejected_classes: HashMap<Vec<ColumnId>, f64>,
+    /// The CPU seconds that a class had used when no index was found for it. It is tried again at twice as many, or later.
+    rejected_classes: HashMap<Vec<ColumnId>, (f64, Instant)>,
 }
 
 /// The bytes of one copy of the table's indexes, and their limits.
@@ -75,11 +77,11 @@ impl CreationPlanner {
         };
         let mut candidates = list_candidates(&classes, snapshot, reports.len(), options.recurrence);
         candidates.retain(|IndexCandidate { class, .. }| {
-            self.rejected_classes.get(&class.tested_columns).is_none_or(|it| class.cpu_seconds >= 2.0 * it)
+            self.rejected_classes.get(&class.tested_columns).is_none_or(|(cpu_seconds, time)| {
+                class.cpu_seconds >= 2.0 * cpu_seconds || time.elapsed() >= REJECTION_PERIOD
+            })
         });
-        candidates.truncate(
-            MAX_DESIGNS_PER_REVIEW.min(MAX_GLOBAL_INDEX_COUNT.saturating_sub(indexes.indexes.len())),
-        );
+        candidates.truncate(MAX_DESIGNS_PER_REVIEW);
         if !candidates.is_empty() {
             return self.plan_creations(client, snapshot, reports, candidates, space, measure_bytes).await;
         }
@@ -128,6 +130,12 @@ impl CreationPlanner {
         let mut changes = Vec::new();
         let mut created_axes = Vec::new();
         let mut next_id = indexes.id_count;
+        let mut index_count = indexes.indexes.len();
+        let mut evictable = Vec::from_iter(indexes.indexes.iter().filter_map(|index| {
+            let saved_seconds =
+                estimate_saved_seconds(snapshot, index, reports).filter(|_| index.is_readable())?;
+            Some((index, IndexValue { id: index.id, byte_count: measure_bytes(index), saved_seconds }))
+        }));
         for (candidate, design) in candidates.into_iter().zip(designs) {
             // The next review designs an index that also serves the queries of the first with these axes.
             if design.as_ref().is_some_and(|design| created_axes.contains(&design.definition.axes)) {
@@ -138,20 +146,44 @@ impl CreationPlanner {
                     indexes.indexes.iter().filter(|it| it.definition.axes == design.definition.axes);
                 let freed_bytes: f64 = replaced.map(&measure_bytes).sum();
                 let byte_count = estimate_bytes(snapshot, &design.definition);
-                let max_share = (space.first_copy_budget - space.used_bytes + freed_bytes) / byte_count;
-                let duplicated_share = space.get_duplicable_bytes() / byte_count;
-                let first_container =
-                    candidate.choose_first_container(snapshot, node_count, max_share, duplicated_share)?;
-                let added_bytes = match first_container {
-                    ContainerId(0) => byte_count - freed_bytes,
-                    _ => duplicated_share.min(1.0) * byte_count,
+                let fit_index = |evicted_bytes: f64| {
+                    let max_share =
+                        (space.first_copy_budget - space.used_bytes + freed_bytes + evicted_bytes)
+                            / byte_count;
+                    let duplicated_share = (space.get_duplicable_bytes() + evicted_bytes) / byte_count;
+                    let first_container = candidate.choose_first_container(
+                        snapshot,
+                        node_count,
+                        max_share,
+                        duplicated_share,
+                    )?;
+                    let added_bytes = match first_container {
+                        ContainerId(0) => byte_count - freed_bytes,
+                        _ => duplicated_share.min(1.0) * byte_count,
+                    };
+                    Some((first_container, added_bytes - evicted_bytes))
                 };
-                Some((design, first_container, added_bytes))
+                let others =
+                    evictable.iter().filter(|(index, _)| index.definition.axes != design.definition.axes);
+                let others = Vec::from_iter(others.map(|(_, value)| *value));
+                let evicted = choose_evictions(&others, candidate.saved_seconds, |count, byte_count| {
+                    index_count - count < MAX_GLOBAL_INDEX_COUNT && fit_index(byte_count).is_some()
+                })?;
+                let (first_container, added_bytes) = fit_index(evicted.iter().map(|it| it.byte_count).sum())?;
+                Some((design, first_container, added_bytes, evicted))
             };
-            let Some((design, first_container, added_bytes)) = design.and_then(choose_coverage) else {
-                self.rejected_classes.insert(candidate.class.tested_columns, candidate.class.cpu_seconds);
+            let Some((design, first_container, added_bytes, evicted)) = design.and_then(choose_coverage)
+            else {
+                let class = candidate.class;
+                self.rejected_classes.insert(class.tested_columns, (class.cpu_seconds, Instant::now()));
                 continue;
             };
+            changes.extend(evicted.iter().map(|value| GlobalIndexChange::Drop { index: value.id }));
+            evictable.retain(|(index, _)| {
+                index.definition.axes != design.definition.axes
+                    && evicted.iter().all(|value| value.id != index.id)
+            });
+            index_count = index_count + 1 - evicted.len();
             space.used_bytes += added_bytes;
             created_axes.push(design.definition.axes.clone());
             let index = GlobalIndexId(next_id);

@@ -95,8 +95,11 @@ impl IndexReviewer {
             // The existing indexes do not depend on the creation, which the next review tries again.
             Err(_) => Vec::new(),
         };
-        changes.extend(splits);
-        changes.extend(plan.changes);
+        // The other changes may touch an index that a new one evicts.
+        if !changes.iter().any(|change| matches!(change, GlobalIndexChange::Drop { .. })) {
+            changes.extend(splits);
+            changes.extend(plan.changes);
+        }
         changes.truncate(MAX_GLOBAL_INDEX_CHANGES);
         if !changes.is_empty() {
             self.change_log.iter().for_each(OrganizeChangeLog::record_submission);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
-use restow_partition::compute_region;
+use restow_partition::{compute_region, may_overlap_cell};
 use restow_scan::CompiledScan;
 use restow_types::table::TableSnapshot;
 use restow_types::{
@@ -94,7 +94,15 @@ fn list_partitions<'a>(index: &'a GlobalIndex, scan: &CompiledScan) -> Option<Ve
     }
     let is_readable = index.is_readable();
     let partitions = index.partitions.iter().filter(|it| it.is_readable() == is_readable);
-    let partitions = Vec::from_iter(partitions.filter(|it| region.overlaps_cell(&it.cell)));
+    let mut partitions = Vec::from_iter(partitions.filter(|it| region.overlaps_cell(&it.cell)));
+    // The region of an `OR` of boxes has each combination of their sides.
+    if definition.axes.len() > 1 && partitions.len() > 1 {
+        partitions.retain(|it| {
+            scan.may_match_disjunctions(|column, ranges| {
+                may_overlap_cell(&definition.axes, &it.cell, column, ranges)
+            })
+        });
+    }
     let is_selective = definition.order.is_none()
         || partitions.len() <= ALWAYS_ROUTED_PARTITION_COUNT.max(index.partitions.len() / 4);
     (is_selective && !partitions.is_empty()).then_some(partitions)

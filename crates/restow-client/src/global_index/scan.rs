@@ -78,7 +78,7 @@ pub(crate) enum IndexScanOutcome {
     Partial(Option<PartialResult>),
     /// No index serves the query, or it would take one node too long.
     Unsuitable,
-    /// Its rows exceed the limit of a reply. Those of fewer containers at a time may not.
+    /// Its rows exceed the limit of a reply. Those of fewer row ids at a time may not.
     TooLarge,
     /// The client's schema or lineage is outdated.
     Outdated,

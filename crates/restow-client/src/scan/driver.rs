@@ -164,8 +164,8 @@ impl ScanDriver {
                 _ => client.run_until_deadline(scan.run_scan(routes.clone(), Some(&read_view))).await?,
             };
             let partial = match outcome {
-                IndexScanOutcome::TooLarge if tasks.len() > 1 && compiled.returns_all_matches() => {
-                    self.index_parts = Some(IndexParts::new(routes, tasks.to_vec()));
+                IndexScanOutcome::TooLarge if compiled.returns_all_matches() => {
+                    self.index_parts = Some(IndexParts::new(routes, view, tasks.to_vec()));
                     return Ok(None);
                 }
                 IndexScanOutcome::Complete(batches, _) => {

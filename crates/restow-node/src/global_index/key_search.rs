@@ -219,6 +219,8 @@ impl Pass<'_> {
                 stripe: Stripe::WHOLE,
                 cursor: ScanCursor::default(),
                 row_count_limit: None,
+                // An older version of a lookup may still have the deleted rows.
+                deletions: None,
             };
             replicas.first().inspect(|node| node_tasks.entry(**node).or_default().push(task));
         }

@@ -206,3 +206,71 @@ async fn a_result_that_is_too_large_for_one_reply_comes_from_the_index_in_parts(
         .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_result_of_one_container_comes_from_the_index_in_parts() {
+    const ROW_COUNT: i64 = 1_000_001;
+    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    fixture.create_table(1 << 24).await;
+    fixture.append_ids(0..ROW_COUNT).await;
+    fixture.create_index([1, 1, 1, 1].map(|id| vec![NodeId(id)])).await;
+    let index = fixture.get_snapshot().await.global_indexes.indexes[0].id;
+    for drops_index in [false, true] {
+        wait_until("the index returns 32 MB, and then only their first part", async || {
+            let statement = "SELECT id, key, noise, _row_id FROM events WHERE key >= 0";
+            let mut result = fixture.client.sql(statement, &SqlOptions::default()).await.unwrap();
+            let mut batches = vec![futures::StreamExt::next(&mut result).await.unwrap().unwrap()];
+            let drops_index = drops_index && result.get_scan_summary().containers_scanned == 0;
+            if drops_index {
+                fixture.apply_changes(vec![GlobalIndexChange::Drop { index }]).await;
+                // The node reads the new version for this query.
+                check_query(&fixture.client, LOOKUP).await;
+            }
+            batches.extend(result.collect_batches().await.unwrap());
+            let mut ids = Vec::from_iter(
+                batches.iter().flat_map(|it| it["id"].as_primitive::<Int64Type>().values().to_vec()),
+            );
+            ids.sort_unstable();
+            assert!(ids.into_iter().eq(0..ROW_COUNT));
+            let summary = result.get_scan_summary();
+            drops_index || (summary.partitions_scanned > 4 && summary.containers_scanned == 0)
+        })
+        .await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_or_of_boxes_reads_only_the_partitions_of_its_terms() {
+    let fixture = start_with_rows().await;
+    let schema = fixture.get_snapshot().await.schema.clone();
+    let create_axis = |name| KeyAxis { column: schema.find_column(name).unwrap().id, is_hashed: false };
+    let columns = schema.columns.iter().map(|column| column.id).collect();
+    let definition =
+        GlobalIndexDefinition { axes: ["key", "id"].map(create_axis).into(), columns, order: None };
+    let [key_split, id_split] =
+        [(0, 500), (1, 5000)].map(|(axis, key)| PartitionTreeNode::Split(SplitPoint { axis, key }));
+    let create_leaf = |id| PartitionTreeNode::Leaf(vec![NodeId(id)]);
+    let tree = vec![
+        key_split,
+        id_split.clone(),
+        create_leaf(1),
+        create_leaf(2),
+        id_split,
+        create_leaf(3),
+        create_leaf(4),
+    ];
+    fixture.apply_changes(vec![GlobalIndexChange::Create { definition, tree }]).await;
+    for (filter, expected_count) in [
+        ("(key < 10 AND id < 3000) OR (key > 900 AND id > 8000)", 2),
+        (
+            "(key < 10 AND id < 3000) OR (key > 900 AND id > 8000) OR (key = 500 AND id = 500 AND noise <> 0)",
+            3,
+        ),
+        ("key >= 0 AND id >= 0 AND ((key < 10 AND id < 3000) OR id > 8000)", 3),
+        ("key >= 0 AND id >= 0 AND ((key < 10 AND id < 3000) OR noise > 0)", 4),
+        ("key >= 0 AND id >= 0 AND NOT (key >= 500 AND id < 5000)", 3),
+    ] {
+        wait_for_access_path(&fixture, &format!("SELECT * FROM events WHERE {filter}"), (expected_count, 0))
+            .await;
+    }
+}

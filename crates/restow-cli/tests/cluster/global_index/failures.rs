@@ -192,7 +192,7 @@ async fn without_a_copy_concurrent_queries_take_turns_at_the_containers_and_all_
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_container_with_too_large_a_result_for_a_partition_is_read_itself_with_no_row_twice() {
+async fn a_container_with_too_large_a_result_for_one_reply_is_read_in_parts_with_no_row_twice() {
     let fixture = Fixture::start_with_index(ROW_COUNT).await;
     let rows = RecordBatch::try_from_iter([
         ("id", create_rows(ROW_COUNT..4 * ROW_COUNT)["id"].clone()),
@@ -202,12 +202,14 @@ async fn a_container_with_too_large_a_result_for_a_partition_is_read_itself_with
     append_batch(&fixture.client, rows.unwrap()).await;
     fixture.assert_copies_are_exact().await;
     let statement = "SELECT * FROM events WHERE key BETWEEN 240 AND 260";
-    let mut result = fixture.client.sql(statement, &SqlOptions::default()).await.unwrap();
-    let row_count: usize = result.collect_batches().await.unwrap().iter().map(RecordBatch::num_rows).sum();
-    assert_eq!(
-        (row_count as i64, result.get_scan_summary().partitions_scanned),
-        (21 * 300 + 3 * ROW_COUNT, 0)
-    );
+    wait_until("the index returns every part", async || {
+        let mut result = fixture.client.sql(statement, &SqlOptions::default()).await.unwrap();
+        let row_count: usize =
+            result.collect_batches().await.unwrap().iter().map(RecordBatch::num_rows).sum();
+        assert_eq!(row_count as i64, 21 * 300 + 3 * ROW_COUNT);
+        result.get_scan_summary().containers_scanned == 0
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
