@@ -144,7 +144,7 @@ impl Request for ScanPartitions {
 pub const MAX_SEARCHED_KEYS: usize = 256;
 pub const MAX_SEARCHED_KEY_BYTES: usize = 16 << 10;
 
-/// Finds the containers that have some keys of an index in its first build, in one pass for all waiting lookups.
+/// Finds the containers that have some keys of a partition that is being built, in one pass for all waiting lookups.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FindKeyContainers {
     pub table: TableId,

@@ -4,8 +4,8 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
-use arrow::compute::{LexicographicalComparator, SortColumn};
-use arrow::datatypes::{Int64Type, Schema, SchemaRef};
+use arrow::compute::{LexicographicalComparator, SortColumn, cast};
+use arrow::datatypes::{DataType, Int64Type, Schema, SchemaRef};
 use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions, get_array_value};
 use restow_rewrite::kd_tree::order_rows;
 use restow_types::{
@@ -69,12 +69,18 @@ impl IndexLayout {
         }
     }
 
-    /// Sorts by the columns of the axes, nulls first, and then by `_row_id`.
+    /// Sorts by the columns of the axes, nulls first, and then by the first timestamp, or else by `_row_id`.
+    ///
+    /// The values of one key change little over time, so they have small deltas. Row ids follow time only within one
+    /// write stream.
     fn sort_rows(&self, rows: &RecordBatch) -> Result<UInt32Array> {
         let get_column = |axis: &KeyAxis| Ok(rows.column(self.find_position(axis.column)?).clone());
         let columns = self.axes.iter().map(get_column).collect::<Result<Vec<_>>>()?;
         let keys = compute_keys(KeyAxis { is_hashed: false, ..self.axes[0] }, &columns[0])?;
-        let row_ids = rows.column(0).as_primitive::<Int64Type>().values();
+        let mut timestamps =
+            rows.columns().iter().filter(|it| matches!(it.data_type(), DataType::Timestamp(..)));
+        let times = cast(timestamps.next().unwrap_or(rows.column(0)), &DataType::Int64)?;
+        let times = times.as_primitive::<Int64Type>().values();
         // Different strings and decimals can share a key.
         let has_other_values =
             columns.len() > 1 || columns[0].data_type().primitive_width().is_none_or(|width| width > 8);
@@ -84,7 +90,7 @@ impl IndexLayout {
         let compare_rows = |left: usize, right: usize| {
             (keys[left].cmp(&keys[right]))
                 .then_with(|| comparator.as_ref().map_or(Ordering::Equal, |it| it.compare(left, right)))
-                .then_with(|| row_ids[left].cmp(&row_ids[right]))
+                .then_with(|| times[left].cmp(&times[right]))
         };
         Ok(sort_by_key_prefix(&keys, compare_rows).into())
     }

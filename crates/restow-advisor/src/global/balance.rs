@@ -33,6 +33,8 @@ const KEPT_BUDGET_SHARE: f64 = 0.97;
 /// maximum. Many misses at once usually mean overload, which new copies would add to.
 const MISSED_REVIEWS_PER_NODE: u32 = 2;
 const MAX_MISSED_REVIEWS: u32 = 20;
+/// A new index gets further copies once all but this share of its partitions are built, so a slow node delays only its own.
+const LATE_PARTITION_DIVISOR: usize = 40;
 /// A partition's load is known this long after its last change.
 const SETTLING_TIME: Duration = Duration::from_secs(8);
 /// A partition with this many times the mean rows is split, and neighbours with this many times fewer are merged.
@@ -166,7 +168,7 @@ impl Balancer {
     ) -> BalancePlan {
         let mut review = self.start_review(indexes, reports, max_bytes, now);
         review.drop_indexes(indexes);
-        review.activate_partitions(&mut self.built_partitions);
+        review.activate_partitions(indexes, &mut self.built_partitions);
         review.replace_failed_nodes();
         review.charge_hot_partitions(&mut self.partition_excesses, now);
         review.remove_copies();
@@ -272,9 +274,10 @@ impl Review<'_> {
         }
     }
 
-    fn activate_partitions(&mut self, built_partitions: &mut HashSet<PartitionId>) {
+    fn activate_partitions(&mut self, indexes: &GlobalIndexes, built_partitions: &mut HashSet<PartitionId>) {
         let previously_built = std::mem::take(built_partitions);
-        let mut are_built: BTreeMap<PartitionId, bool> = BTreeMap::new();
+        // For each change: its partitions that are not built, and how many of those it may have.
+        let mut unbuilt_counts: BTreeMap<PartitionId, (usize, usize)> = BTreeMap::new();
         for partition in &self.partitions {
             if let PartitionState::Building(change) = partition.partition.state {
                 // The parts of a split take over its load, so they need all copies. A new index needs one.
@@ -285,10 +288,18 @@ impl Review<'_> {
                     !partition.built_nodes.is_empty() || previously_built.contains(&id)
                 };
                 built_partitions.extend(is_built.then_some(id));
-                *are_built.entry(change).or_insert(true) &= is_built && !partition.is_taken;
+                let index = partition.index;
+                let is_replacement = indexes
+                    .indexes
+                    .iter()
+                    .any(|other| other.is_readable() && other.definition.axes == index.definition.axes);
+                let max_count =
+                    if is_replacement { 0 } else { index.partitions.len() / LATE_PARTITION_DIVISOR };
+                unbuilt_counts.entry(change).or_insert((0, max_count)).0 +=
+                    usize::from(!is_built || partition.is_taken);
             }
         }
-        for (change, _) in are_built.into_iter().filter(|(_, is_built)| *is_built) {
+        for (change, _) in unbuilt_counts.into_iter().filter(|(_, (count, max_count))| count <= max_count) {
             let states = [PartitionState::Building(change), PartitionState::Retiring(change)];
             self.partitions.iter_mut().for_each(|it| it.is_taken |= states.contains(&it.partition.state));
             self.plan.changes.push(GlobalIndexChange::Activate { partition: change });

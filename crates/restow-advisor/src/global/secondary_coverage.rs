@@ -22,7 +22,9 @@ const MIN_EXTENSION_FACTOR: f64 = 1.3;
 const EXTENSION_DELAY: Duration = Duration::from_mins(10);
 /// Secondary copies answer all but this share of an index's load, or else they would be of little use in a failure.
 const MAX_PRIMARY_ONLY_SHARE: f64 = 0.25;
-/// They are extended, whatever the space, once their queries exceed the limits by this factor.
+/// The older rows of a hot partition may give its primary the load of this many copies.
+const MAX_PRIMARY_ONLY_COPY_LOADS: f64 = 1.5;
+/// Secondary copies are extended, whatever the space, once their queries exceed the limits by this factor.
 const OVERLOAD_FACTOR: f64 = 2.0;
 
 #[derive(Default)]
@@ -61,8 +63,6 @@ fn find_load_quantile<'a>(copies: impl Iterator<Item = &'a CopyReport>, share: f
 }
 
 /// Returns the container from which on the queries of `index` need secondary copies, with limits `factor` times the usual.
-///
-/// The older rows of a hot partition may take the load of one copy.
 fn find_needed_container(
     index: &GlobalIndex,
     demand: &IndexDemand,
@@ -73,7 +73,7 @@ fn find_needed_container(
     let all_copies = index.partitions.iter().flat_map(|partition| iter_copies(partition.id));
     let container = find_load_quantile(all_copies, factor * MAX_PRIMARY_ONLY_SHARE)?;
     let hot_containers = demand.hot_copy_counts.iter().filter_map(|(partition, copy_count)| {
-        find_load_quantile(iter_copies(*partition), factor / *copy_count as f64)
+        find_load_quantile(iter_copies(*partition), factor * MAX_PRIMARY_ONLY_COPY_LOADS / *copy_count as f64)
     });
     Some(hot_containers.fold(container, ContainerId::min))
 }

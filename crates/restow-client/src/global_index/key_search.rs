@@ -1,4 +1,4 @@
-//! Narrows the containers that a lookup reads during its index's first build, by a pass that all such lookups share.
+//! Narrows the containers that a lookup reads while its partition is being built, by a pass that all such lookups share.
 
 use std::ops::Bound;
 
@@ -32,7 +32,7 @@ impl Client {
         scan: &CompiledScan,
         row_ids: &RowIdSet,
     ) -> Result<RowIdSet> {
-        let mut indexes = snapshot.global_indexes.indexes.iter().filter(|index| !index.is_readable());
+        let mut indexes = snapshot.global_indexes.indexes.iter();
         let Some((index, keys)) = indexes.find_map(|index| Some((index, list_keys(index, scan)?))) else {
             return Ok(RowIdSet::default());
         };

@@ -200,7 +200,7 @@ impl ScanDriver {
         let mut tasks = tasks.to_vec();
         if let Some(partial) = partial {
             let mut remaining = partial.remaining_row_ids;
-            if partial.gap == CoverageGap::FirstBuild {
+            if partial.gap != CoverageGap::Excluded {
                 let search = client.find_containers_without_keys(view.get_snapshot(), compiled, &remaining);
                 remaining = remaining.to_difference(&search.await?);
             }

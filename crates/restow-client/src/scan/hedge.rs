@@ -17,6 +17,7 @@ use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 const STRAGGLER_FACTOR: u64 = 8;
 /// That allows for many nodes that stall at once.
 const MAX_STRAGGLER_WAIT: Duration = Duration::from_secs(4);
+const INDEX_FALLBACK_DELAY: Duration = Duration::from_secs(1);
 
 /// The pages of one scan that have been requested from nodes, and those of them that have ended.
 #[derive(Default)]
@@ -54,6 +55,10 @@ impl PageReader {
         counts.started.fetch_add(1, Ordering::Relaxed);
         let ended_count = counts.ended.load(Ordering::Relaxed);
         let hedge = async {
+            // Such a scan stands in for a global index, and is expected to wait behind the others.
+            if self.fan_out.get() == Some(&0) {
+                tokio::time::sleep(INDEX_FALLBACK_DELAY).await;
+            }
             loop {
                 while !counts.is_straggling(ended_count, send_time) {
                     tokio::time::sleep(page_delay).await;

@@ -1,4 +1,4 @@
-//! Lets the lookups that wait for an index's first build share passes over the containers.
+//! Lets the lookups that wait for the build of a partition share passes over the containers.
 //!
 //! Each lookup would otherwise call every node and read the whole key column, which takes the cores from the build. One
 //! node collects their keys, scans for all of them at once, and tells each lookup which containers have its own.
@@ -76,10 +76,10 @@ struct Findings {
 
 /// Returns the first axis of `index`, and its column.
 fn find_axis(snapshot: &TableSnapshot, index: GlobalIndexId) -> Result<(KeyAxis, &Column)> {
-    let definitions = snapshot.global_indexes.indexes.iter().filter(|it| it.id == index && !it.is_readable());
+    let definitions = snapshot.global_indexes.indexes.iter().filter(|it| it.id == index);
     let axis = definitions.map(|it| it.definition.axes[0]).next();
     axis.and_then(|axis| Some((axis, snapshot.schema.get_column(axis.column)?)))
-        .ok_or_else(|| Error::unavailable(format!("global index {index} is not in its first build")))
+        .ok_or_else(|| Error::unavailable(format!("global index {index} has been dropped")))
 }
 
 impl GlobalIndexService {
