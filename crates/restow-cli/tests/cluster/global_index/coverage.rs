@@ -268,7 +268,7 @@ async fn an_or_of_boxes_reads_only_the_partitions_of_its_terms() {
         ),
         ("key >= 0 AND id >= 0 AND ((key < 10 AND id < 3000) OR id > 8000)", 3),
         ("key >= 0 AND id >= 0 AND ((key < 10 AND id < 3000) OR noise > 0)", 4),
-        ("key >= 0 AND id >= 0 AND NOT (key >= 500 AND id < 5000)", 3),
+        ("key >= 0 AND id >= 0 AND NOT (key >= 400 AND id < 6000)", 3),
     ] {
         wait_for_access_path(&fixture, &format!("SELECT * FROM events WHERE {filter}"), (expected_count, 0))
             .await;
