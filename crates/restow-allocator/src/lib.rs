@@ -5,6 +5,8 @@
 //! that was freed last, which is still cached. See journal/allocator.md.
 #![allow(unsafe_code)]
 
+mod huge_pages;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_long};
@@ -12,12 +14,13 @@ use std::ptr::null_mut;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+pub use huge_pages::{collapse_heap, set_huge_pages};
 use mimalloc::MiMalloc;
 
 const ALIGNMENT: usize = 16;
 const MAX_BLOCK_BYTES: usize = 256 << 10;
 /// A stack takes no more blocks once it has this many, or [`MAX_BLOCK_BYTES`]. So a thread holds under 11 MiB.
-const MAX_STACK_LENGTH: usize = 128;
+const MAX_STACK_LENGTH: usize = 64;
 const CLASS_COUNT: usize = SizeClass::for_size(MAX_BLOCK_BYTES).index + 1;
 
 /// The number of calls of [`release_free_memory`]. Only its own thread can empty a stack or a mimalloc heap, so each
@@ -80,6 +83,11 @@ impl SizeClass {
         Self { index: (shift - 4) * 4 + step, size: (step + 1) << shift }
     }
 
+    fn iter_all() -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(Self::for_size(1)), |class| Some(Self::for_size(class.size + 1)))
+            .take(CLASS_COUNT)
+    }
+
     /// Returns `None` for a block that goes straight to mimalloc.
     #[inline]
     fn for_layout(layout: Layout) -> Option<Self> {
@@ -94,43 +102,25 @@ impl SizeClass {
     }
 }
 
-/// Free blocks of one class. Each starts with a pointer to the next.
-struct Stack {
-    top: Cell<*mut u8>,
-    byte_count: Cell<usize>,
-}
-
-impl Stack {
-    #[inline]
-    fn pop_block(&self, class: SizeClass) -> Option<*mut u8> {
-        let block = Some(self.top.get()).filter(|block| !block.is_null())?;
-        // SAFETY: `push_block` wrote this pointer, and the stack has owned the block since.
-        self.top.set(unsafe { block.cast::<*mut u8>().read() });
-        self.byte_count.set(self.byte_count.get() - class.size);
-        Some(block)
-    }
-
-    /// Returns whether the stack took `block`, which must be an unused block of `class`.
-    #[inline]
-    unsafe fn push_block(&self, class: SizeClass, block: *mut u8) -> bool {
-        let has_capacity = self.byte_count.get() < MAX_BLOCK_BYTES.min(class.size * MAX_STACK_LENGTH);
-        if has_capacity {
-            // SAFETY: a block has at least 16 aligned bytes.
-            unsafe { block.cast::<*mut u8>().write(self.top.replace(block)) };
-            self.byte_count.set(self.byte_count.get() + class.size);
-        }
-        has_capacity
-    }
-}
-
+/// Free blocks, by class. The pointers are apart from the blocks: a thread that wakes finds those in no cache, and
+/// a linked list would wait for each.
 struct ThreadStacks {
-    stacks: [Stack; CLASS_COUNT],
     /// The value of [`RELEASE_COUNT`] when the stacks were last emptied.
     release_count: Cell<usize>,
+    lengths: [Cell<u8>; CLASS_COUNT],
+    blocks: [[Cell<*mut u8>; MAX_STACK_LENGTH]; CLASS_COUNT],
 }
 
 impl ThreadStacks {
-    /// Like [`Stack::push_block`], after any release that another thread has requested.
+    #[inline]
+    fn pop_block(&self, class: SizeClass) -> Option<*mut u8> {
+        let length = self.lengths[class.index].get().checked_sub(1)?;
+        self.lengths[class.index].set(length);
+        Some(self.blocks[class.index][usize::from(length) % MAX_STACK_LENGTH].get())
+    }
+
+    /// Returns whether a stack took `block`, which must be an unused block of `class`. It first makes any release that
+    /// another thread has requested.
     #[inline]
     unsafe fn push_block(&self, class: SizeClass, block: *mut u8) -> bool {
         if self.release_count.get() != RELEASE_COUNT.load(Ordering::Relaxed) {
@@ -138,20 +128,23 @@ impl ThreadStacks {
             // The caller may hold a lock, so the system calls are left to the thread that requested the release.
             mi_collect(false);
         }
-        // SAFETY: the caller's guarantee is the same.
-        unsafe { self.stacks[class.index].push_block(class, block) }
+        let length = usize::from(self.lengths[class.index].get());
+        let has_capacity = length < MAX_STACK_LENGTH && length * class.size < MAX_BLOCK_BYTES;
+        if has_capacity {
+            self.blocks[class.index][length].set(block);
+            self.lengths[class.index].set(length as u8 + 1);
+        }
+        has_capacity
     }
 
     #[cold]
     fn free_blocks(&self) {
         self.release_count.set(RELEASE_COUNT.load(Ordering::Relaxed));
-        let mut class = SizeClass::for_size(1);
-        for stack in &self.stacks {
-            while let Some(block) = stack.pop_block(class) {
+        for class in SizeClass::iter_all() {
+            while let Some(block) = self.pop_block(class) {
                 // SAFETY: mimalloc allocated the block with this layout.
                 unsafe { MiMalloc.dealloc(block, class.get_layout()) };
             }
-            class = SizeClass::for_size(class.size + 1);
         }
     }
 }
@@ -166,8 +159,9 @@ thread_local! {
     /// Unavailable once the thread has begun to exit. Its blocks then go straight to mimalloc.
     static STACKS: ThreadStacks = const {
         ThreadStacks {
-            stacks: [const { Stack { top: Cell::new(null_mut()), byte_count: Cell::new(0) } }; CLASS_COUNT],
             release_count: Cell::new(0),
+            lengths: [const { Cell::new(0) }; CLASS_COUNT],
+            blocks: [const { [const { Cell::new(null_mut()) }; MAX_STACK_LENGTH] }; CLASS_COUNT],
         }
     };
 }
@@ -180,8 +174,7 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class = SizeClass::for_layout(layout);
-        let reused = class
-            .and_then(|class| STACKS.try_with(|thread| thread.stacks[class.index].pop_block(class)).ok()?);
+        let reused = class.and_then(|class| STACKS.try_with(|thread| thread.pop_block(class)).ok()?);
         // SAFETY: the size is not zero.
         reused.unwrap_or_else(|| unsafe { MiMalloc.alloc(class.map_or(layout, SizeClass::get_layout)) })
     }
@@ -247,7 +240,9 @@ mod tests {
     static RELEASE_LOCK: Mutex<()> = Mutex::new(());
 
     fn count_stacked_bytes() -> usize {
-        STACKS.with(|thread| thread.stacks.iter().map(|stack| stack.byte_count.get()).sum())
+        let count_bytes =
+            |class: SizeClass| class.size * usize::from(STACKS.with(|it| it.lengths[class.index].get()));
+        SizeClass::iter_all().map(count_bytes).sum()
     }
 
     #[test]

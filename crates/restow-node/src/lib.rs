@@ -20,7 +20,7 @@ pub use history::{QuarantinedContainer, read_quarantine};
 pub use node::{Node, check_leadership, convert_consensus_error};
 pub use organize::organizer::{OrganizerFactory, OrganizerResources};
 pub use process::log_writer::LogWriter;
-pub use process::memory::{disable_huge_pages, read_machine_bytes, read_resident_bytes};
+pub use process::memory::{read_machine_bytes, read_resident_bytes};
 pub use process::server::{NodeOptions, get_network_thread_count, run_node};
 pub use query::exchange_resources::{ExchangeRegistrar, ExchangeResources};
 pub use restow_scheduler::shorten_time_slice;

@@ -55,7 +55,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> Result<()> {
     start_logging(&NodeSettings::default())?;
     raise_open_file_limit();
-    restow_node::disable_huge_pages();
+    restow_allocator::set_huge_pages(false);
     let mut sql = SqlOptions::default();
     for (name, path) in &arguments.programs {
         sql.add_program_file(name, path)?;

@@ -93,15 +93,6 @@ pub fn count_nodes_on_host(config: &ClusterConfig, id: NodeId) -> usize {
     config.cluster.nodes.iter().filter(|node| get_host(node) == host).count().max(1)
 }
 
-/// With huge pages each thread's heap takes memory in steps of 2 MiB, which doubles a small node's resident size,
-/// and zeroing one stalls the thread that touches it. See journal/overload.md.
-pub fn disable_huge_pages() {
-    #[cfg(target_os = "linux")]
-    if let Err(error) = nix::sys::prctl::set_thp_disable(true) {
-        tracing::debug!("cannot disable transparent huge pages: {error}");
-    }
-}
-
 /// Returns the least of the machine's memory and the limits of this process's cgroups.
 pub fn read_machine_bytes() -> u64 {
     read_available_bytes(read_text_file).unwrap_or(FALLBACK_MACHINE_BYTES)

@@ -25,7 +25,7 @@ use crate::organize::organizer::{OrganizerFactory, organize_unclaimed_tables};
 use crate::process::data_directory::DataDirectory;
 use crate::process::disk::Disk;
 use crate::process::http::HttpService;
-use crate::process::memory::{MemoryLimit, MemoryUse, count_nodes_on_host, disable_huge_pages};
+use crate::process::memory::{MemoryLimit, MemoryUse, count_nodes_on_host};
 use crate::query::QueryService;
 use crate::query::exchange_resources::ExchangeRegistrar;
 use crate::repair::{Announcements, start_topology_service};
@@ -71,7 +71,8 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     })?;
     let id = entry.id;
     let settings = &config.settings;
-    disable_huge_pages();
+    // `limit_caches` enables them once the node serves queries.
+    restow_allocator::set_huge_pages(false);
     let memory_limit = MemoryLimit::from_config(&config, id)?;
     let address = match (listen_address, settings.listen_ip) {
         (Some(address), _) => address,

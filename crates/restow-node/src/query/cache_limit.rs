@@ -24,6 +24,10 @@ const PURGE_DURATION: Duration = Duration::from_secs(10);
 const TARGET_SHARE: f64 = 0.85;
 /// The caches keep a tenth of their capacity, without which every page would parse its blocks again.
 const MIN_CAPACITY_DIVISOR: u64 = 10;
+/// A node uses huge pages once its caches have this size, which shows that it serves queries.
+const HUGE_PAGE_CACHE_BYTES: u64 = 16 << 20;
+/// Huge pages add up to 200 MiB, which a smaller limit cannot spare.
+const HUGE_PAGE_LIMIT_BYTES: u64 = 1 << 30;
 
 pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let full_capacities = [MemoryUse::MetadataCache, MemoryUse::ChunkCache].map(|it| memory.get_share(it));
@@ -32,6 +36,8 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let target_bytes = (memory.get_bytes() as f64 * TARGET_SHARE) as u64;
     let purge_threshold_bytes = target_bytes.min(memory.get_bytes().saturating_sub(PURGE_HEADROOM_BYTES));
     let mut purge_end_time = None;
+    let mut has_huge_pages = false;
+    let mut is_heap_collapsed = false;
     while let Some(mut resident_bytes) = read_resident_bytes() {
         if resident_bytes > purge_threshold_bytes {
             if purge_end_time.replace(Instant::now() + PURGE_DURATION).is_none() {
@@ -39,6 +45,17 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
             }
         } else if purge_end_time.take_if(|time| *time <= Instant::now()).is_some() {
             restow_allocator::set_immediate_purge(false);
+        }
+        let uses_huge_pages = purge_end_time.is_none()
+            && memory.get_bytes() >= HUGE_PAGE_LIMIT_BYTES
+            && (has_huge_pages || cache.get_used_bytes() >= HUGE_PAGE_CACHE_BYTES);
+        if std::mem::replace(&mut has_huge_pages, uses_huge_pages) != uses_huge_pages {
+            restow_allocator::set_huge_pages(uses_huge_pages);
+            if uses_huge_pages && !std::mem::replace(&mut is_heap_collapsed, true) {
+                let max_bytes = (memory.get_bytes() as f64 * PRESSURE_SHARE) as u64;
+                let may_grow = move || read_resident_bytes().is_some_and(|bytes| bytes < max_bytes);
+                tokio::task::spawn_blocking(move || restow_allocator::collapse_heap(may_grow));
+            }
         }
         let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;
         min_resident_bytes = min_resident_bytes.min(resident_bytes);
