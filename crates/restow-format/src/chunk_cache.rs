@@ -17,8 +17,8 @@ const ESTIMATED_ENTRY_BYTES: u64 = 8 << 10;
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// The read of a local segment that caches it.
 const CACHING_READ_COUNT: u8 = 3;
-/// One in this many hits in a slot is reported to the cache, for its eviction policy.
-const REPORTED_HIT_PERIOD: u8 = 16;
+/// The first hit in a slot, and then one in this many, is reported to the cache for its eviction policy.
+const REPORTED_HIT_PERIOD: u8 = 64;
 
 /// A block's hash, and the start and the end of the entry's bytes in it.
 pub(crate) type Key = (ContentHash, u32, u32);
@@ -106,6 +106,15 @@ impl DictionarySlot {
         let (dictionary, use_count) = state.as_mut()?;
         *use_count = (*use_count + 1) % REPORTED_HIT_PERIOD;
         dictionary.upgrade().filter(|_| *use_count != 1)
+    }
+
+    /// Starts loading the dictionary's reference count and header into the CPU's caches.
+    #[inline]
+    pub fn prefetch_dictionary(&self) {
+        if let Some((dictionary, _)) = &*self.0.lock() {
+            prefetch_address(dictionary.as_ptr().cast::<usize>().wrapping_sub(2));
+            prefetch_address(dictionary.as_ptr());
+        }
     }
 
     pub fn set_dictionary(&self, dictionary: &Arc<IndexedDictionary>) {

@@ -28,7 +28,7 @@ pub use deletions::{
 };
 pub use encoding::{
     Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,
-    convert_to_strings, read_wire_array, write_signed, write_unsigned, write_wire_array,
+    convert_to_strings, prefetch_value, read_wire_array, write_signed, write_unsigned, write_wire_array,
 };
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,
@@ -40,7 +40,7 @@ pub use index::{
     get_index_key, get_stored_key, hash_members, normalize_index_definition, validate_index_block,
 };
 pub use row_digest::{RowDigest, RowHasher};
-pub use source::{BlockSource, BlockStore, MemoryBlockStore, read_verified_ranges};
+pub use source::{BlockSource, BlockStore, MemoryBlockStore, ResidentBlockStore, read_verified_ranges};
 pub use values::{
     MAX_BOUND_BYTES, ValueRange, ValueSet, build_array, compute_statistics, find_key_bounds, find_min_max,
     get_array_value, sort_strings,

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use restow_types::{BlockDescriptor, ContentHash, Error, Result};
 
-use crate::EncodedBlock;
+use crate::{DataBlockReader, EncodedBlock};
 
 /// The bytes of one block: in memory, in a container file or on another node.
 pub trait BlockSource: Send + Sync {
@@ -72,6 +72,11 @@ pub trait BlockStore: Send + Sync {
     /// A missing block is an error, here or on the first read (invariant I9).
     fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>>;
 
+    /// Returns a reader that the store keeps open, and that needs no cache.
+    fn find_resident_block(&self, _block: &BlockDescriptor) -> Option<&DataBlockReader> {
+        None
+    }
+
     /// Returns true if opening and reading a block never wait.
     fn is_in_memory(&self) -> bool {
         false
@@ -96,6 +101,32 @@ impl BlockStore for MemoryBlockStore {
             Some(bytes) => Ok(bytes.clone()),
             None => Err(Error::corruption(format!("block {} is not in the store", block.id))),
         }
+    }
+
+    fn is_in_memory(&self) -> bool {
+        true
+    }
+}
+
+/// Data blocks in memory, by the index of their ids. A scan reads their chunks in place, and caches nothing of them
+/// that would outlast the store.
+pub struct ResidentBlockStore(Vec<DataBlockReader>);
+
+impl ResidentBlockStore {
+    /// Scans verify no checksum of a chunk, so this process must have encoded `blocks` or checked their hashes.
+    pub fn new<'a>(blocks: impl Iterator<Item = &'a EncodedBlock>) -> Result<Self> {
+        blocks.map(DataBlockReader::from_verified_block).collect::<Result<_>>().map(Self)
+    }
+}
+
+impl BlockStore for ResidentBlockStore {
+    fn open_block(&self, block: &BlockDescriptor) -> Result<Arc<dyn BlockSource>> {
+        let source = self.find_resident_block(block).map(|reader| reader.source.clone());
+        source.ok_or_else(|| Error::corruption(format!("block {} is not in the store", block.id)))
+    }
+
+    fn find_resident_block(&self, block: &BlockDescriptor) -> Option<&DataBlockReader> {
+        self.0.get(block.id.index as usize)
     }
 
     fn is_in_memory(&self) -> bool {

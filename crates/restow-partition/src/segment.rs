@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use restow_format::{BlockStore, ContainerFile, DataBlockReader, EncodedBlock};
+use restow_format::{BlockStore, ContainerFile, DataBlockReader, EncodedBlock, prefetch_value};
 use restow_types::{
     BlockDescriptor, ContentHash, Error, ErrorKind, GlobalIndexDefinition, KeyCell, Lineage, Manifest,
     Result, RowIdSet, SegmentHeader, Statistics, TableId, deserialize, serialize,
@@ -17,6 +17,8 @@ use crate::{IndexLayout, LookupKey, SourceBlock};
 
 /// Version 2 lacks the summaries of blocks. A file of any other is discarded, and its rows are copied again.
 const FORMAT_VERSION: u32 = 3;
+/// A query tests few columns, so it loads the statistics of more than this many only as it needs them.
+const MAX_PREFETCHED_COLUMN_COUNT: usize = 12;
 
 /// Identifies the partition that a segment file belongs to. It is equal for all copies of that partition.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -173,6 +175,20 @@ impl Segment {
                 usage,
             }),
         })
+    }
+
+    /// Starts loading into the CPU's caches what a query reads of each of `segments` before its blocks.
+    pub(crate) fn prefetch_headers(segments: &[Self]) {
+        segments.iter().for_each(|segment| prefetch_value(&*segment.blocks));
+        for Self { row_ids, blocks } in segments {
+            prefetch_value(row_ids.get_ranges());
+            prefetch_value(&*blocks.manifest);
+            prefetch_value(&*blocks.store);
+            let columns = &blocks.statistics.columns;
+            if columns.len() <= MAX_PREFETCHED_COLUMN_COUNT {
+                columns.iter().for_each(|(_, statistics)| prefetch_value(&*statistics));
+            }
+        }
     }
 
     pub fn to_header(&self) -> SegmentHeader {

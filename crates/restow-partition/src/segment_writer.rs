@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{concat_batches, take_arrays, take_record_batch};
 use arrow::datatypes::Int64Type;
 use restow_format::{
-    BlockStore, BlockStreamWriter, ContainerFile, DataBlockReader, EncodedBlock, MemoryBlockStore,
+    BlockStore, BlockStreamWriter, ContainerFile, DataBlockReader, EncodedBlock, ResidentBlockStore,
     compute_statistics, find_key_bounds,
 };
 use restow_types::{
@@ -188,11 +188,7 @@ impl SegmentWriter {
         }
         let (path, store): (_, Box<dyn BlockStore>) = match self.file.take() {
             Some((path, file)) => (Some(path), Box::new(file)),
-            None => {
-                let mut store = MemoryBlockStore::default();
-                self.blocks.iter().for_each(|(_, block)| store.insert_block(block));
-                (None, Box::new(store))
-            }
+            None => (None, Box::new(ResidentBlockStore::new(self.blocks.iter().map(|(_, block)| block))?)),
         };
         Segment::new(&self.layout, header, &self.summaries, store, path)
     }

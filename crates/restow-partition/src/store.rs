@@ -15,7 +15,9 @@ use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use parking_lot::Mutex;
 use restow_format::DEFAULT_ZONE_ROWS;
-use restow_types::{ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics};
+use restow_types::{
+    ColumnStatistics, ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
+};
 
 use crate::merge::{
     MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_keys, write_merged_segment,
@@ -71,6 +73,11 @@ impl PartitionContents {
         self.tail.list_zones()
     }
 
+    /// Returns the statistics of the tail's column at `position` in the layout.
+    pub fn find_tail_statistics(&self, position: usize) -> Option<&ColumnStatistics> {
+        self.tail.find_statistics(position)
+    }
+
     /// Leaves out the tail.
     pub fn get_segments(&self) -> &[Segment] {
         &self.segments
@@ -84,7 +91,8 @@ impl PartitionContents {
         let groups = self.segments.chunks(SEGMENT_GROUP_LENGTH).enumerate();
         let groups =
             groups.filter(move |(index, _)| self.group_statistics.get(*index).is_none_or(|it| may_match(it)));
-        groups.flat_map(|(_, group)| group).filter(move |segment| may_match(&segment.blocks.statistics))
+        let groups = groups.map(|(_, group)| group).inspect(|group| Segment::prefetch_headers(group));
+        groups.flatten().filter(move |segment| may_match(&segment.blocks.statistics))
     }
 
     /// Returns the oldest container of the segments that were read or opened within `period`.

@@ -1,12 +1,12 @@
 //! The newest rows of a partition, unsorted and not encoded.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, MutableArrayData, RecordBatch, make_array};
 use arrow::compute::concat_batches;
-use restow_format::MAX_ZONE_ROWS;
-use restow_types::Result;
+use restow_format::{MAX_ZONE_ROWS, compute_statistics};
+use restow_types::{ColumnStatistics, Result};
 
 use crate::segment_writer::measure_batch;
 
@@ -71,6 +71,10 @@ impl RowSlice {
         Ok(Some(RecordBatch::try_new(first.batch.schema(), columns)?))
     }
 
+    fn compute_statistics(&self, position: usize) -> Result<ColumnStatistics> {
+        compute_statistics(&self.batch.column(position).slice(self.rows.start, self.rows.len()))
+    }
+
     pub fn to_batch(&self) -> RecordBatch {
         self.batch.slice(self.rows.start, self.rows.len())
     }
@@ -82,6 +86,8 @@ pub(crate) struct Tail {
     batch_bytes: usize,
     /// The rows after those of `batches`.
     slices: Vec<RowSlice>,
+    /// For each column. Those that a query has asked for are kept current as rows are added.
+    statistics: Vec<OnceLock<ColumnStatistics>>,
 }
 
 impl Tail {
@@ -108,8 +114,16 @@ impl Tail {
 
     pub fn with_rows(&self, rows: Vec<RowSlice>) -> Result<Arc<Self>> {
         let has_large_batch = rows.iter().any(|slice| slice.batch_bytes > MAX_SHARED_BATCH_BYTES);
+        let mut statistics = self.statistics.clone();
+        statistics.resize_with(rows.first().map_or(0, |slice| slice.batch.num_columns()), OnceLock::new);
+        for (position, statistics) in statistics.iter_mut().enumerate() {
+            if let Some(statistics) = statistics.get_mut() {
+                rows.iter()
+                    .try_for_each(|it| it.compute_statistics(position).map(|it| statistics.merge(&it)))?;
+            }
+        }
         let slices = self.slices.iter().cloned().chain(rows).collect();
-        let mut tail = Self { batches: self.batches.clone(), slices, ..*self };
+        let mut tail = Self { batches: self.batches.clone(), slices, statistics, ..*self };
         if has_large_batch
             || tail.slices.len() >= MAX_SLICE_COUNT
             || tail.estimate_bytes() - tail.batch_bytes >= MIN_TAIL_BATCH_BYTES
@@ -143,7 +157,22 @@ impl Tail {
             let count = skip_rows(slice.count_rows())?;
             Some(RowSlice { rows: slice.rows.start + count..slice.rows.end, ..slice.clone() })
         });
-        Arc::new(Self { slices: slices.collect(), ..Self::from_batches(batches) })
+        let statistics = vec![OnceLock::new(); self.statistics.len()];
+        Arc::new(Self { slices: slices.collect(), statistics, ..Self::from_batches(batches) })
+    }
+
+    /// Returns the statistics of the column at `position`, over all rows.
+    pub fn find_statistics(&self, position: usize) -> Option<&ColumnStatistics> {
+        let slot = self.statistics.get(position)?;
+        if slot.get().is_none() {
+            let mut statistics = ColumnStatistics::default();
+            let parts = self.batches.iter().map(|batch| compute_statistics(batch.column(position)));
+            for part in parts.chain(self.slices.iter().map(|slice| slice.compute_statistics(position))) {
+                statistics.merge(&part.ok()?);
+            }
+            _ = slot.set(statistics);
+        }
+        slot.get()
     }
 
     pub fn list_zones(&self) -> Vec<(&RecordBatch, Range<usize>)> {

@@ -32,7 +32,9 @@ pub fn encode_batches(batches: &[RecordBatch]) -> Result<Bytes> {
         }
     }
     // Budgets count the length of a payload, which may wait long for its reader.
-    output.shrink_to_fit();
+    if output.capacity() > 2 * output.len() {
+        output.shrink_to_fit();
+    }
     Ok(output.into())
 }
 

@@ -57,6 +57,19 @@ pub(crate) fn plan_container(
     row_limit: Option<&Predicate>,
     cache: &ScanCache,
 ) -> Result<ContainerPlan> {
+    // Finding a summary would cost more than it saves.
+    if let [block] = &target.manifest.blocks[..]
+        && let Some(data) = block.as_data()
+    {
+        let bounds = RowSetBounds::for_block(target.container, data);
+        let mut plan = ContainerPlan::default();
+        if !scan.use_pruning || scan.predicates.iter().chain(row_limit).all(|it| it.may_match(&bounds)) {
+            plan.steps.push(Step { position: 0, path: AccessPath::Scan });
+        } else {
+            plan.statistics.blocks_pruned = 1;
+        }
+        return Ok(plan);
+    }
     let summary = cache.get_summary(target.manifest);
     let mut planner = Planner {
         scan,

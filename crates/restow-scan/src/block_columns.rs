@@ -14,8 +14,6 @@ use crate::columns::{ROW_ID_SLOT, Slot};
 use crate::predicate::{ColumnTest, Predicate};
 use crate::zone::{Zone, ZoneIndexes};
 
-/// Past this, the CPU's own prefetcher has found the stream.
-const MAX_PREFETCH_BYTES: usize = 4096;
 /// Decoding one string and testing it costs about as much as testing this many rows of an encoded chunk.
 const MIN_ROWS_PER_DECODED_STRING: usize = 256;
 /// The same for a value of an array.
@@ -95,14 +93,7 @@ impl<'a> BlockColumns<'a> {
         let Some(block) = self.get_reader().filter(|_| !slots.is_empty() && !zones.is_empty()) else {
             return Ok(());
         };
-        self.readers.resize_with(self.columns.len(), || None);
-        let mut readers = SmallVec::<[_; 8]>::new();
-        for (slot, reader) in self.readers.iter_mut().enumerate().filter(|(slot, _)| slots.contains(slot)) {
-            if reader.is_none() {
-                *reader = open_column(block, &self.columns[slot])?;
-            }
-            readers.extend(reader);
-        }
+        let mut readers = open_columns(block, &mut self.readers, self.columns, slots)?;
         block.load_chunks_with(&mut readers, zones, || {
             if let Some((columns, planned_zones)) = self.read_ahead.take() {
                 let remaining_zones =
@@ -117,10 +108,20 @@ impl<'a> BlockColumns<'a> {
         self.readers.iter_mut().flatten().for_each(|reader| reader.release_chunks(next_zone));
     }
 
-    /// Starts loading the chunks of `slots` in `zone` into the CPU's caches.
-    pub fn prefetch_chunks(&self, slots: &[Slot], zone: usize) {
+    /// Takes those chunks of `slots` in `zones` that are cached, and starts loading their headers into the CPU's caches.
+    /// The steps of a scan would otherwise wait for memory in turn.
+    pub fn take_cached_chunks(&mut self, slots: &[Slot], zones: &[usize]) -> Result<()> {
+        let Some(block) = self.get_reader() else { return Ok(()) };
+        let mut readers = open_columns(block, &mut self.readers, self.columns, slots)?;
+        block.take_cached_chunks(&mut readers, zones);
+        readers.iter().for_each(|reader| zones.iter().for_each(|zone| reader.prefetch_header(*zone)));
+        Ok(())
+    }
+
+    /// Starts loading the chunks of `slots` in `zone` into the CPU's caches: about their part with `rows`, or all.
+    pub fn prefetch_chunks(&self, slots: &[Slot], zone: usize, rows: Option<&Bitmask>) {
         let readers = slots.iter().filter_map(|slot| self.find_reader(*slot));
-        readers.for_each(|reader| reader.prefetch_chunk(zone, MAX_PREFETCH_BYTES));
+        readers.for_each(|reader| reader.prefetch_chunk(zone, rows));
     }
 
     /// Returns one bit per row of `zone`. Those of rows that are not selected have no meaning.
@@ -231,6 +232,24 @@ impl<'a> BlockColumns<'a> {
         let Some(reader) = self.find_reader(slot) else { return Ok(None) };
         reader.get_chunk(zone.index)?.decode_dictionary(zone.get_selection())
     }
+}
+
+/// Returns the readers of those of `slots` that `block` stores. `readers` and `columns` are indexed by slot.
+fn open_columns<'a, 'b>(
+    block: &'a DataBlockReader,
+    readers: &'b mut Vec<Option<ColumnReader<'a>>>,
+    columns: &[Column],
+    slots: &[Slot],
+) -> Result<SmallVec<[&'b mut ColumnReader<'a>; 8]>> {
+    readers.resize_with(columns.len(), || None);
+    let mut opened = SmallVec::new();
+    for (slot, reader) in readers.iter_mut().enumerate().filter(|(slot, _)| slots.contains(slot)) {
+        if reader.is_none() {
+            *reader = open_column(block, &columns[slot])?;
+        }
+        opened.extend(reader);
+    }
+    Ok(opened)
 }
 
 fn open_column<'a>(reader: &'a DataBlockReader, column: &Column) -> Result<Option<ColumnReader<'a>>> {

@@ -24,7 +24,7 @@ use crate::zone_pruning::{ZoneBounds, retain_undecided_zones, retain_zones};
 /// Amortizes a call to the source, while a group's chunks still fit the L2 cache.
 const MAX_GROUP_ROWS: usize = 1 << 16;
 const MAX_GROUP_ZONES: usize = 64;
-/// Of this many zones or fewer, the output columns are requested from the disk before the filter has run.
+/// Of this many zones or fewer, the output columns are requested from the disk and the cache before the filter has run.
 const MAX_SPECULATIVE_ZONES: usize = 16;
 
 pub(crate) struct BlockScan<'a> {
@@ -76,6 +76,16 @@ impl<'a> BlockScan<'a> {
     /// became full, or `None` at the end.
     pub fn scan_zones(mut self, start_position: usize, page: &mut PageState) -> Result<Option<usize>> {
         let zones = self.list_zones()?;
+        self.scan_listed_zones(&zones, start_position, page)
+    }
+
+    /// Like [`Self::scan_zones`], for the result of [`Self::list_zones`].
+    pub fn scan_listed_zones(
+        mut self,
+        zones: &[usize],
+        start_position: usize,
+        page: &mut PageState,
+    ) -> Result<Option<usize>> {
         if start_position == 0 && !page.is_inside_zone() {
             page.statistics.zones_pruned += (self.columns.get_zone_count() - zones.len()) as u64;
         }
@@ -86,7 +96,7 @@ impl<'a> BlockScan<'a> {
             reader.load_chunk_locations(&self.scan.read_columns)?;
         }
         if page.row_index.is_some() {
-            return self.scan_zones_in_slices(&zones, start_position, page);
+            return self.scan_zones_in_slices(zones, start_position, page);
         }
         let empty_zones = self.find_empty_zones(zones.len());
         self.plan_read_ahead(zones.get(start_position..).unwrap_or_default());
@@ -132,7 +142,7 @@ impl<'a> BlockScan<'a> {
     /// Returns the zones to scan, and orders the predicates by the share of the zones that they exclude.
     ///
     /// Cursors refer to this list, so it does not depend on the top-k bound.
-    fn list_zones(&mut self) -> Result<Vec<usize>> {
+    pub fn list_zones(&mut self) -> Result<Vec<usize>> {
         let zone_count = self.columns.get_zone_count();
         let row_id_base = self.columns.row_id_base;
         // The only zone of a block has the bounds of the block, which the access path has tested.
@@ -194,6 +204,10 @@ impl<'a> BlockScan<'a> {
                 read_flags[position - start] = true;
             }
         }
+        if zones.len() <= MAX_SPECULATIVE_ZONES {
+            let indexes = ZoneIndexes::from_iter(zones.iter().map(|zone| zone.index));
+            self.columns.take_cached_chunks(&self.scan.read_slots, &indexes)?;
+        }
         let start_time = Instant::now();
         // A bound soon rejects nearly every row, so it goes first.
         if let Some(bound) = &bound {
@@ -253,11 +267,11 @@ impl<'a> BlockScan<'a> {
         }
         let slots = predicate.list_slots();
         self.columns.load_chunks(&slots, &undecided)?;
-        undecided.first().inspect(|zone| self.columns.prefetch_chunks(&slots, **zone));
+        undecided.first().inspect(|zone| self.columns.prefetch_chunks(&slots, **zone, None));
         let mut undecided = undecided.iter().copied().peekable();
         for zone in zones.iter_mut() {
             if undecided.next_if_eq(&zone.index).is_some() {
-                undecided.peek().inspect(|next| self.columns.prefetch_chunks(&slots, **next));
+                undecided.peek().inspect(|next| self.columns.prefetch_chunks(&slots, **next, None));
                 zone.retain_rows(self.columns.evaluate_predicate(predicate, zone)?);
             }
         }
@@ -273,7 +287,7 @@ impl<'a> BlockScan<'a> {
         let mut batch_start = 0;
         let mut end = None;
         for index in 0..zones.len() {
-            zones.get(index + 1).inspect(|next| self.columns.prefetch_chunks(slots, next.index));
+            zones.get(index + 1).inspect(|next| self.prefetch_selection(slots, next));
             page.residual_rows.append_zone(&self.columns, &zones[index..])?;
             let is_page_full = page.is_full();
             if index + 1 < zones.len() && !page.residual_rows.has_full_batch() && !is_page_full {
@@ -302,7 +316,7 @@ impl<'a> BlockScan<'a> {
         let slots = &self.scan.output_slots;
         self.load_chunks(slots, zones)?;
         for (index, zone) in zones.iter().enumerate() {
-            zones.get(index + 1).inspect(|next| self.columns.prefetch_chunks(slots, next.index));
+            zones.get(index + 1).inspect(|next| self.prefetch_selection(slots, next));
             page.statistics.rows_matched += zone.get_selected_count() as u64;
             page.output.add_zone(&self.columns, &zones[index..], page.options)?;
             if if self.scan.residual.is_empty() { page.is_full() } else { page.is_output_full() } {
@@ -314,7 +328,11 @@ impl<'a> BlockScan<'a> {
 
     fn load_chunks(&mut self, slots: &[Slot], zones: &[Zone]) -> Result<()> {
         self.columns.load_chunks(slots, &ZoneIndexes::from_iter(zones.iter().map(|zone| zone.index)))?;
-        zones.first().inspect(|zone| self.columns.prefetch_chunks(slots, zone.index));
+        zones.first().inspect(|zone| self.prefetch_selection(slots, zone));
         Ok(())
+    }
+
+    fn prefetch_selection(&self, slots: &[Slot], zone: &Zone) {
+        self.columns.prefetch_chunks(slots, zone.index, zone.get_selection());
     }
 }

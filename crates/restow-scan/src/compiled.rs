@@ -47,6 +47,7 @@ pub struct CompiledScan {
     pub(crate) output_slots: Vec<Slot>,
     /// The columns of the filter and the output.
     pub(crate) read_columns: Vec<ColumnId>,
+    pub(crate) read_slots: Vec<Slot>,
     /// A block can match only if its bounds overlap each of these ranges.
     pub(crate) key_ranges: Vec<(ColumnId, KeyRange)>,
     /// Whether `key_ranges` exclude every block that `predicates` would.
@@ -119,7 +120,8 @@ impl CompiledScan {
             filter_columns: filter_slots.into_iter().map(|slot| columns[slot].id).collect(),
             residual_slots: deduplicate_slots(residual_slots),
             output_slots,
-            read_columns: read_slots.into_iter().map(|slot| columns[slot].id).collect(),
+            read_columns: read_slots.iter().map(|slot| columns[*slot].id).collect(),
+            read_slots,
             key_ranges: tests().filter_map(|test| Some((test.column, KeyRange::from_test(test)?))).collect(),
             are_key_ranges_sufficient: predicates
                 .iter()
@@ -140,6 +142,12 @@ impl CompiledScan {
             predicate.as_test().is_some_and(|test| test.set.list_excluded_values(usize::MAX - 1).is_some())
         };
         !self.use_pruning || self.get_prunable_top_k().is_none() && self.predicates.iter().all(is_unselective)
+    }
+
+    /// Returns the columns that every matching row has within some ranges, other than a list of values.
+    pub fn iter_range_columns(&self) -> impl Iterator<Item = ColumnId> {
+        let tests = self.predicates.iter().filter_map(Predicate::as_test);
+        tests.filter(|test| !test.set.is_list()).map(|test| test.column)
     }
 
     pub fn is_aggregation(&self) -> bool {

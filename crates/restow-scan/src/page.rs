@@ -6,7 +6,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use restow_format::{BlockStore, DeletedRows};
 use restow_types::{
-    Column, ColumnId, ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe, Value,
+    Column, ColumnId, ColumnStatistics, ContainerId, Manifest, RowIdSet, ScanCursor, ScanStatistics, Stripe,
+    Value,
 };
 
 /// The part of one container that a page reads.
@@ -54,13 +55,15 @@ impl<'a> ScanTarget<'a> {
     }
 }
 
-/// Rows that are not encoded, and have no statistics.
+/// Rows that are not encoded.
 #[derive(Clone, Copy)]
 pub struct ArrayTarget<'a> {
     /// Those of each batch, with `_row_id`. Other columns read as null.
     pub columns: &'a [Column],
     /// Each is 1 to [`restow_format::MAX_ZONE_ROWS`] rows of a batch.
     pub zones: &'a [(&'a RecordBatch, Range<usize>)],
+    /// Those of some columns over all of `zones`. Only [`crate::CompiledScan::iter_range_columns`] gain from them.
+    pub statistics: &'a [(ColumnId, &'a ColumnStatistics)],
     pub cursor: ScanCursor,
     pub deleted_rows: &'a DeletedRows,
     /// `None` reads every row that is not deleted.

@@ -13,6 +13,7 @@ use crate::zone::Zone;
 /// Amortizes the fixed cost of each array and kernel call, while the arrays still fit the L2 cache.
 const DEFAULT_BATCH_ROWS: usize = 4096;
 const BATCH_BYTES: usize = 1 << 20;
+const GROWTH_FACTOR: usize = 16;
 
 enum SlotBuilder {
     RowIds(Vec<i64>),
@@ -23,6 +24,7 @@ pub(crate) struct RowBuilder {
     builders: Vec<(Slot, SlotBuilder)>,
     slot_count: usize,
     row_count: usize,
+    reserved_row_count: usize,
     batch_rows: usize,
 }
 
@@ -37,6 +39,7 @@ impl RowBuilder {
             builders: slots.iter().map(create_builder).collect(),
             slot_count: columns.len(),
             row_count: 0,
+            reserved_row_count: 0,
             batch_rows: DEFAULT_BATCH_ROWS,
         }
     }
@@ -70,11 +73,15 @@ impl RowBuilder {
                 break;
             }
         }
+        if end > self.reserved_row_count {
+            // Rows of a second block are a sign of more, and each growth copies the rows so far.
+            self.reserved_row_count = end.max((self.row_count * GROWTH_FACTOR).min(self.batch_rows));
+        }
         for (slot, builder) in &mut self.builders {
             match builder {
                 SlotBuilder::RowIds(row_ids) => row_ids.extend(columns.decode_row_ids(&zones[0])?),
                 SlotBuilder::Stored(builder) => {
-                    builder.reserve_rows(end - self.row_count);
+                    builder.reserve_rows(self.reserved_row_count - self.row_count);
                     columns.append_values(*slot, &zones[0], builder)?;
                 }
             }
@@ -90,6 +97,7 @@ impl RowBuilder {
             SlotBuilder::Stored(builder) => builder.take_array(),
         };
         self.row_count = 0;
+        self.reserved_row_count = 0;
         self.builders.iter_mut().map(take_array).collect()
     }
 

@@ -170,8 +170,18 @@ impl CompiledScan {
 
     fn scan_arrays(&self, target: &ArrayTarget, page: &mut PageState) -> Result<Option<ScanCursor>> {
         let row_limit = target.visible_row_ids.map(create_row_id_predicate).transpose()?;
-        let mut predicates = Vec::from_iter(&self.predicates);
-        // No statistics tell which predicate rejects the most rows. A list usually does, and strings cost the most.
+        let mut predicates = Vec::with_capacity(self.predicates.len() + 1);
+        for predicate in &self.predicates {
+            let test = predicate.as_test().filter(|_| self.use_pruning);
+            match test
+                .and_then(|test| Some((test, target.statistics.iter().find(|it| it.0 == test.column)?.1)))
+            {
+                Some((test, statistics)) if !test.may_match(statistics) => return Ok(None),
+                Some((test, statistics)) if test.must_match(statistics) => {}
+                _ => predicates.push(predicate),
+            }
+        }
+        // Bounds do not tell which predicate rejects the most rows. A list usually does, and strings cost the most.
         predicates.sort_by_key(|predicate| {
             let test = predicate.as_test();
             test.map_or((true, true), |it| (!it.set.is_list(), self.columns[it.slot].column_type.has_bytes()))
@@ -253,10 +263,7 @@ impl CompiledScan {
                     continue;
                 }
                 next_step.inspect(|step| step_scan.prefetch_step(step));
-                match key {
-                    Some(key) => step_scan.scan_and_cache_step(step, key, page)?,
-                    None => step_scan.scan_step(step, zone_position, page)?,
-                }
+                step_scan.scan_step(step, zone_position, key, page)?
             };
             if let Some(position) = resume_position {
                 return Ok(Some(ScanCursor {
@@ -305,13 +312,20 @@ impl StepScan<'_> {
         is_cacheable.then_some((aggregation.hash, block.fingerprint.hash, row_id_base))
     }
 
-    /// Like [`Self::scan_step`] from the start of the step, with its groups apart from the page's until its end.
-    fn scan_and_cache_step(&self, step: &Step, key: GroupKey, page: &mut PageState) -> Result<Option<usize>> {
+    /// Scans all of `zones`, with their groups apart from the page's until their end.
+    fn scan_and_cache_zones(
+        &self,
+        block_scan: BlockScan,
+        zones: &[usize],
+        key: GroupKey,
+        page: &mut PageState,
+    ) -> Result<Option<usize>> {
         let page_output = std::mem::replace(&mut page.output, OutputBuffer::new(self.scan)?);
         let page_statistics = std::mem::take(&mut page.statistics);
-        let resume_position = self.scan_step(step, 0, page)?;
+        let resume_position = block_scan.scan_listed_zones(zones, 0, page)?;
         let columns = std::mem::replace(&mut page.output, page_output).into_groups()?;
-        let groups = BlockGroups { columns, statistics: page.statistics };
+        let groups =
+            BlockGroups { columns, statistics: ScanStatistics { blocks_read: 1, ..page.statistics } };
         page.statistics += page_statistics;
         page.output.merge_groups(&groups.columns)?;
         page.has_many_groups = !groups.is_small();
@@ -329,6 +343,7 @@ impl StepScan<'_> {
         let block = &self.target.manifest.blocks[step.position];
         if scan.predicates.is_empty()
             && !self.needs_only_statistics
+            && self.target.store.find_resident_block(block).is_none()
             && scan.get_prunable_top_k().is_none()
             && block.fingerprint.length >= MIN_PREFETCHED_BLOCK_BYTES
             && let Ok(reader) = self.cache.blocks.open_data_block(self.target.store, block)
@@ -343,7 +358,15 @@ impl StepScan<'_> {
     }
 
     /// Returns the position in the step's zone list at which the page became full, or `None` at its end.
-    fn scan_step(&self, step: &Step, zone_position: usize, page: &mut PageState) -> Result<Option<usize>> {
+    ///
+    /// With `group_key`, the groups of the step are cached if that can pay.
+    fn scan_step(
+        &self,
+        step: &Step,
+        zone_position: usize,
+        group_key: Option<GroupKey>,
+        page: &mut PageState,
+    ) -> Result<Option<usize>> {
         let scan = self.scan;
         let target = self.target;
         let block = &target.manifest.blocks[step.position];
@@ -373,7 +396,15 @@ impl StepScan<'_> {
             page.statistics.rows_matched += data.statistics.row_count;
             return page.output.add_statistics(&scan.columns, &data.statistics).map(|()| None);
         }
-        let reader = &self.cache.blocks.open_data_block(target.store, block)?;
+        let opened_reader;
+        let reader = match target.store.find_resident_block(block) {
+            Some(reader) => reader,
+            None => {
+                opened_reader = self.cache.blocks.open_data_block(target.store, block)?;
+                &opened_reader
+            }
+        };
+        reader.prefetch_directories(&scan.read_columns, &scan.filter_columns);
         let row_id_base = first_row_id + data.row_offset_base as i64;
         let filter_cache =
             page.options.use_filter_cache.then_some((&self.cache.filters, block.fingerprint.hash));
@@ -382,7 +413,12 @@ impl StepScan<'_> {
         if let AccessPath::Lookup(rows) = &step.path {
             block_scan.restrict_to_rows(rows);
         }
-        block_scan.scan_zones(zone_position, page)
+        let zones = block_scan.list_zones()?;
+        let count_rows = || zones.iter().map(|zone| reader.get_zone_rows(*zone).len() as u64).sum::<u64>();
+        match group_key.filter(|_| count_rows() >= MIN_CACHED_ROWS) {
+            Some(key) => self.scan_and_cache_zones(block_scan, &zones, key, page),
+            None => block_scan.scan_listed_zones(&zones, zone_position, page),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! no more lookups, reference counts or allocations than large ones, and a long scan reads memory in order.
 //!
 //! Filling the cache costs a copy and fresh memory, so a segment of a local block is cached only once it has been
-//! read a few times. Until then, a scan reads just the part of it that it needs.
+//! read a few times. Until then, a scan reads just the part of it that it needs. A resident block needs no cache.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use smallvec::SmallVec;
 
 use super::metadata::ColumnDirectory;
 use crate::chunk_cache::{CachedSegment, Entry, Key, SegmentSlot};
-use crate::encoding::{EntryFilter, IndexedDictionary, prefetch_address, prefetch_bytes};
+use crate::encoding::{EntryFilter, IndexedDictionary, prefetch_address, prefetch_start, prefetch_value};
 use crate::envelope::{get_run_range, read_section_runs};
 use crate::{Bitmask, ChunkView, DataBlockReader, Section, ValueSet};
 
@@ -29,6 +29,10 @@ const ROWS_PER_LOOKUP: usize = 32;
 const MAX_CLIPPED_RANGES: usize = 4;
 /// A disk delivers about this much in the time that another request costs.
 const MAX_PREFETCHED_GAP_BYTES: u32 = 32 << 10;
+/// Past this, the CPU's own prefetcher has found the stream.
+const MAX_PREFETCHED_CHUNK_BYTES: usize = 4096;
+/// Most headers of chunks are shorter.
+const CHUNK_HEADER_BYTES: usize = 64;
 
 struct Segment {
     /// All the zones of the segment, or those around the needed ones.
@@ -57,8 +61,9 @@ pub struct ColumnReader<'a> {
     /// A segment has `1 << segment_shift` zones.
     segment_shift: u32,
     is_local: bool,
-    /// Sorted by zone.
-    segments: SmallVec<[Segment; 1]>,
+    has_dictionary: bool,
+    /// Sorted by zone, and empty in a resident block.
+    segments: SmallVec<[Segment; 2]>,
     dictionary: Option<Arc<IndexedDictionary>>,
     entry_filters: Vec<(Arc<ValueSet>, EntryFilter)>,
     /// The rows that were decoded for a test, because the shared dictionary was much longer.
@@ -70,7 +75,7 @@ impl DataBlockReader {
     pub fn open_column(&self, column: ColumnId) -> Result<Option<ColumnReader<'_>>> {
         let Some(index) = self.find_column(column) else { return Ok(None) };
         let directory = self.get_directory(self.source.as_ref(), index)?;
-        let is_local = self.source.is_local();
+        let is_local = self.resident_bytes.is_some() || self.source.is_local();
         Ok(Some(ColumnReader {
             block: self,
             index,
@@ -78,6 +83,7 @@ impl DataBlockReader {
             directory,
             segment_shift: if is_local { directory.segment_shift } else { 0 },
             is_local,
+            has_dictionary: self.footer.locations[index].dictionary.is_some(),
             segments: SmallVec::new(),
             dictionary: None,
             entry_filters: Vec::new(),
@@ -98,19 +104,18 @@ impl DataBlockReader {
         zones: &[usize],
         before_read: impl FnOnce(),
     ) -> Result<()> {
-        prefetch_slots(columns, zones);
+        if self.resident_bytes.is_some() {
+            return columns.iter_mut().try_for_each(|column| column.load_dictionary());
+        }
+        self.take_cached_chunks(columns, zones);
         let mut missing = Vec::new();
         for (position, column) in columns.iter_mut().enumerate() {
             column.load_dictionary()?;
             let mut previous_zones = 0..0;
             for zone in zones {
-                if previous_zones.contains(zone) || column.find_segment(*zone).is_ok() {
-                    continue;
-                }
-                previous_zones = column.get_segment_zones(*zone);
-                match column.find_cached_segment(previous_zones.clone()) {
-                    Some(bytes) => column.add_segment(previous_zones.clone(), SegmentBytes::Cached(bytes)),
-                    None => missing.push(column.plan_read(position, previous_zones.clone(), zones)),
+                if !previous_zones.contains(zone) && column.find_segment(*zone).is_err() {
+                    previous_zones = column.get_segment_zones(*zone);
+                    missing.push(column.plan_read(position, previous_zones.clone(), zones));
                 }
             }
         }
@@ -119,6 +124,46 @@ impl DataBlockReader {
         }
         before_read();
         self.read_segments(columns, missing)
+    }
+
+    /// Like [`Self::load_chunks`], but leaves out what is not cached.
+    ///
+    /// Taking a cached segment updates its slot and then its reference count. Each misses the CPU's caches, and an
+    /// atomic update overlaps with no other miss, so all of them are requested first.
+    pub fn take_cached_chunks(&self, columns: &mut [&mut ColumnReader], zones: &[usize]) {
+        // The position of a column, and a zone of a segment that it lacks.
+        let mut requests = SmallVec::<[(usize, usize); 32]>::new();
+        for (position, column) in columns.iter().enumerate() {
+            let ColumnReader { directory, segment_shift, .. } = **column;
+            if self.resident_bytes.is_some() {
+                zones.iter().for_each(|zone| prefetch_address(&directory.chunks[*zone]));
+                directory.resident_dictionary.get().inspect(|it| prefetch_value(&it.entries));
+                continue;
+            }
+            for run in zones.chunk_by(|left, right| left >> segment_shift == right >> segment_shift) {
+                if run.iter().any(|zone| column.find_segment(*zone).is_err()) {
+                    requests.push((position, run[0]));
+                    prefetch_address(&directory.chunks[run[0] >> segment_shift << segment_shift]);
+                    run.iter().for_each(|zone| prefetch_address(&directory.chunks[*zone]));
+                    column.find_slot(run[0]).inspect(|slot| prefetch_value(*slot));
+                }
+            }
+        }
+        if requests.is_empty() {
+            return;
+        }
+        for column in columns.iter().filter(|column| column.has_dictionary && column.dictionary.is_none()) {
+            column.directory.dictionary_slot.prefetch_dictionary();
+        }
+        let slots = requests.iter().filter_map(|(position, zone)| columns[*position].find_slot(*zone));
+        slots.for_each(SegmentSlot::prefetch_reference_count);
+        for (position, zone) in requests {
+            let column = &mut columns[position];
+            let zones = column.get_segment_zones(zone);
+            if let Some(bytes) = column.find_cached_segment(zones.clone()) {
+                column.add_segment(zones, SegmentBytes::Cached(bytes));
+            }
+        }
     }
 
     /// Starts reading the chunks of `column` in `zones` from the disk, so that later reads wait less or not at all.
@@ -185,24 +230,6 @@ impl DataBlockReader {
     }
 }
 
-/// Taking a cached segment updates its slot and then its reference count. Each misses the CPU's caches, and an atomic
-/// update overlaps with no other miss, so all of them are requested first.
-fn prefetch_slots(columns: &[&mut ColumnReader], zones: &[usize]) {
-    let visit_slots = |visit: fn(&SegmentSlot, &Section)| {
-        for column in columns.iter().filter(|column| column.is_local) {
-            let ColumnReader { directory, segment_shift, .. } = **column;
-            for run in zones.chunk_by(|left, right| left >> segment_shift == right >> segment_shift) {
-                visit(&directory.segment_slots[run[0] >> segment_shift], &directory.chunks[run[0]]);
-            }
-        }
-    };
-    visit_slots(|slot, section| {
-        prefetch_address(slot);
-        prefetch_address(section);
-    });
-    visit_slots(|slot, _| slot.prefetch_reference_count());
-}
-
 impl<'a> ColumnReader<'a> {
     pub fn get_column_type(&self) -> &'a ColumnType {
         self.column_type
@@ -211,6 +238,10 @@ impl<'a> ColumnReader<'a> {
     fn get_segment_zones(&self, zone: usize) -> Range<usize> {
         let start = zone >> self.segment_shift << self.segment_shift;
         start..self.directory.chunks.len().min(start + (1 << self.segment_shift))
+    }
+
+    fn find_slot(&self, zone: usize) -> Option<&'a SegmentSlot> {
+        self.is_local.then(|| &self.directory.segment_slots[zone >> self.segment_shift])
     }
 
     fn get_sections(&self, zones: Range<usize>) -> &'a [Section] {
@@ -294,12 +325,13 @@ impl<'a> ColumnReader<'a> {
     }
 
     fn load_dictionary(&mut self) -> Result<()> {
-        let location = self.block.footer.locations[self.index].dictionary.as_ref();
-        let Some(location) = location.filter(|_| self.dictionary.is_none()) else { return Ok(()) };
-        self.dictionary = self.directory.dictionary_slot.get_dictionary();
-        if self.dictionary.is_some() {
+        if !self.has_dictionary || self.dictionary.is_some() {
             return Ok(());
         }
+        let ColumnDirectory { resident_dictionary, dictionary_slot, .. } = self.directory;
+        self.dictionary = resident_dictionary.get().cloned().or_else(|| dictionary_slot.get_dictionary());
+        let location = self.block.footer.locations[self.index].dictionary.as_ref();
+        let Some(location) = location.filter(|_| self.dictionary.is_none()) else { return Ok(()) };
         if let Some(Entry::Dictionary(dictionary)) = self.find_cached_entry(&[location.section]) {
             self.dictionary = Some(dictionary);
         } else if let Some(array) = self.block.get_dictionary(self.index)? {
@@ -307,7 +339,11 @@ impl<'a> ColumnReader<'a> {
             self.cache_entry(&[location.section], Entry::Dictionary(dictionary.clone()));
             self.dictionary = Some(dictionary);
         }
-        self.dictionary.iter().for_each(|it| self.directory.dictionary_slot.set_dictionary(it));
+        match &self.dictionary {
+            Some(it) if self.block.resident_bytes.is_some() => _ = resident_dictionary.set(it.clone()),
+            Some(it) => dictionary_slot.set_dictionary(it),
+            None => {}
+        }
         Ok(())
     }
 
@@ -316,18 +352,27 @@ impl<'a> ColumnReader<'a> {
         self.segments.retain(|segment| segment.zones.contains(&next_zone));
     }
 
+    /// Returns `None` unless the chunk is loaded.
+    #[inline]
+    fn find_chunk_bytes(&self, zone: usize) -> Option<&[u8]> {
+        let sections = &self.directory.chunks;
+        let (bytes, first_offset): (&[u8], _) = match &self.block.resident_bytes {
+            Some(bytes) => (bytes, 0),
+            None => match &self.segments[self.find_segment(zone).ok()?] {
+                Segment { zones, bytes: SegmentBytes::Cached(bytes) } => {
+                    (bytes, sections[zones.start].offset)
+                }
+                Segment { zones, bytes: SegmentBytes::Read(bytes) } => (bytes, sections[zones.start].offset),
+            },
+        };
+        let start = (sections[zone].offset - first_offset) as usize;
+        bytes.get(start..start + sections[zone].length as usize)
+    }
+
     /// Fails unless [`DataBlockReader::load_chunks`] loaded the chunk.
     #[inline]
     pub fn get_chunk(&self, zone: usize) -> Result<ChunkView<'_>> {
-        let bytes = self.find_segment(zone).ok().and_then(|position| {
-            let (Segment { zones, bytes }, sections) = (&self.segments[position], &self.directory.chunks);
-            let start = (sections[zone].offset - sections[zones.start].offset) as usize;
-            let bytes: &[u8] = match bytes {
-                SegmentBytes::Cached(bytes) => bytes,
-                SegmentBytes::Read(bytes) => bytes,
-            };
-            bytes.get(start..start + sections[zone].length as usize)
-        });
+        let bytes = self.find_chunk_bytes(zone);
         Ok(ChunkView {
             column_type: self.column_type,
             row_count: self.block.get_zone_rows(zone).len(),
@@ -336,12 +381,27 @@ impl<'a> ColumnReader<'a> {
         })
     }
 
-    /// Starts loading up to `max_bytes` of a loaded chunk into the CPU's caches.
+    /// Starts loading into the CPU's caches the header of a loaded chunk, and its last bytes, which list its patches.
     #[inline]
-    pub fn prefetch_chunk(&self, zone: usize, max_bytes: usize) {
-        if let Ok(chunk) = self.get_chunk(zone) {
-            prefetch_bytes(&chunk.bytes[..chunk.bytes.len().min(max_bytes)]);
+    pub fn prefetch_header(&self, zone: usize) {
+        if let Some(bytes) = self.find_chunk_bytes(zone) {
+            prefetch_start(bytes, CHUNK_HEADER_BYTES);
+            bytes.last().inspect(|byte| prefetch_address(*byte));
         }
+    }
+
+    /// Starts loading into the CPU's caches about the part of a loaded chunk that holds `rows`, or all rows.
+    #[inline]
+    pub fn prefetch_chunk(&self, zone: usize, rows: Option<&Bitmask>) {
+        let Some(bytes) = self.find_chunk_bytes(zone) else { return };
+        let words = rows.map_or(&[1][..], |rows| &rows.words);
+        let first_word = words.iter().position(|word| *word != 0).unwrap_or(0);
+        let end_word = words.iter().rposition(|word| *word != 0).map_or(0, |index| index + 1);
+        let [start, end] = [first_word, end_word].map(|index| bytes.len() * index / words.len());
+        if start > 0 || end < bytes.len() {
+            self.prefetch_header(zone);
+        }
+        prefetch_start(&bytes[start..bytes.len().min(end + CHUNK_HEADER_BYTES)], MAX_PREFETCHED_CHUNK_BYTES);
     }
 
     /// Like [`ChunkView::filter_rows`], but tests a shared dictionary once for all zones.

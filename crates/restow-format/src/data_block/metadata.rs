@@ -4,9 +4,11 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use restow_types::{BlockFingerprint, ColumnId, ColumnStatistics, ColumnType, Error, Result, deserialize};
+use smallvec::SmallVec;
 
 use super::layout::{ColumnLocation, DirectoryEntry, Footer, MAX_DIRECTORY_ENTRY_BYTES, MAX_FOOTER_BYTES};
 use crate::chunk_cache::{DictionarySlot, SegmentSlot};
+use crate::encoding::{IndexedDictionary, prefetch_start, prefetch_value};
 use crate::{BlockKind, BlockSource, Section, StoredColumn, ZoneStatistics, read_footer, read_sections};
 
 /// With fewer zones, the statistics take too little memory to be worth a second read.
@@ -17,6 +19,8 @@ const TARGET_SEGMENT_BYTES: u64 = 16 << 10;
 const MAX_STRIPE_ENTRY_BYTES: usize = 8;
 /// Applies to every segment of more than one chunk.
 const MAX_SEGMENT_BYTES: u64 = 256 << 10;
+/// The starts of 256 zones.
+const MAX_PREFETCHED_START_BYTES: usize = 1024;
 
 /// One column's chunks, one per zone.
 pub(super) struct ColumnDirectory {
@@ -28,10 +32,14 @@ pub(super) struct ColumnDirectory {
     /// One for each such segment.
     pub segment_slots: Arc<[SegmentSlot]>,
     pub dictionary_slot: DictionarySlot,
+    /// Replaces that slot in a resident block.
+    pub resident_dictionary: OnceLock<Arc<IndexedDictionary>>,
 }
 
 /// The footer of a block and its lazily loaded zone statistics. It holds no source, so it can be cached.
 pub struct DataBlockMetadata {
+    /// Those of `footer.columns`, in a form that a search reads without another miss of the CPU's caches.
+    column_ids: SmallVec<[ColumnId; 16]>,
     pub(super) footer: Footer,
     pub(super) stripe_shift: Option<u32>,
     /// The position of the first row of each zone, then the row count.
@@ -58,6 +66,7 @@ impl DataBlockMetadata {
             Some(*end)
         }));
         Ok(Self {
+            column_ids: footer.columns.iter().map(|column| column.id).collect(),
             zone_starts,
             stripe_shift: footer.get_stripe_shift(kind),
             directories: footer.columns.iter().map(|_| OnceLock::new()).collect(),
@@ -115,7 +124,22 @@ impl DataBlockMetadata {
 
     /// Returns the index of `column` in [`Self::get_columns`].
     pub(super) fn find_column(&self, column: ColumnId) -> Option<usize> {
-        self.footer.columns.binary_search_by_key(&column, |column| column.id).ok()
+        self.column_ids.binary_search(&column).ok()
+    }
+
+    /// Starts loading into the CPU's caches what a scan of `read_columns` needs before its first chunk. That includes
+    /// the zone statistics of `filter_columns`, which are among them.
+    pub fn prefetch_directories(&self, read_columns: &[ColumnId], filter_columns: &[ColumnId]) {
+        prefetch_value(self);
+        prefetch_start(&self.zone_starts, MAX_PREFETCHED_START_BYTES);
+        for index in read_columns.iter().filter_map(|column| self.find_column(*column)) {
+            prefetch_value(&self.directories[index]);
+            prefetch_value(&self.footer.columns[index]);
+            prefetch_value(&self.footer.locations[index].dictionary);
+        }
+        let directories =
+            filter_columns.iter().filter_map(|it| self.directories[self.find_column(*it)?].get());
+        directories.filter_map(|it| it.statistics.get()).for_each(ZoneStatistics::prefetch_bounds);
     }
 
     /// Loads the directories at `column_indexes` that are not yet loaded, with one read.
@@ -233,6 +257,7 @@ impl DataBlockMetadata {
                 segment_shift,
                 segment_slots,
                 dictionary_slot: DictionarySlot::default(),
+                resident_dictionary: OnceLock::new(),
             },
             zones,
         ))

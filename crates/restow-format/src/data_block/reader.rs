@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::Int64Type;
+use bytes::Bytes;
 use restow_types::{BlockFingerprint, ColumnId, ColumnType, ContentHash, Error, Result};
 
 use super::layout::DictionaryLocation;
@@ -61,7 +62,9 @@ impl DecodedZone {
 #[derive(Clone)]
 pub struct DataBlockReader {
     metadata: Arc<DataBlockMetadata>,
-    pub(super) source: Arc<dyn BlockSource>,
+    pub(crate) source: Arc<dyn BlockSource>,
+    /// The whole block, if it is in memory and known to be intact. Only a [`crate::ColumnReader`] uses it.
+    pub(super) resident_bytes: Option<Bytes>,
     /// With the hash of the block. Only a [`crate::ColumnReader`] uses it.
     pub(super) chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>,
     /// The shared dictionary of each column, once it is decoded.
@@ -78,7 +81,7 @@ impl Deref for DataBlockReader {
 
 impl DataBlockReader {
     pub fn new(metadata: Arc<DataBlockMetadata>, source: Arc<dyn BlockSource>) -> Self {
-        Self { metadata, source, chunk_cache: None, dictionaries: OnceLock::new() }
+        Self { metadata, source, resident_bytes: None, chunk_cache: None, dictionaries: OnceLock::new() }
     }
 
     pub(crate) fn with_chunk_cache(self, chunk_cache: Option<(Arc<ChunkCache>, ContentHash)>) -> Self {
@@ -96,6 +99,10 @@ impl DataBlockReader {
     pub fn from_block(block: &EncodedBlock) -> Result<Self> {
         let metadata = DataBlockMetadata::read(&block.bytes, &block.fingerprint, block.get_kind()?)?;
         Ok(Self::new(Arc::new(metadata), Arc::new(block.bytes.clone())))
+    }
+
+    pub(crate) fn from_verified_block(block: &EncodedBlock) -> Result<Self> {
+        Ok(Self { resident_bytes: Some(block.bytes.clone()), ..Self::from_block(block)? })
     }
 
     /// Loads the zone statistics and chunk locations of `columns` with one read. Other methods load on demand.

@@ -7,7 +7,7 @@ use restow_types::{ColumnStatistics, ColumnType, Error, Result, Value, get_prefi
 use smallvec::SmallVec;
 
 use super::layout::DirectoryEntry;
-use crate::encoding::{Bitmask, find_overlapping_ranges};
+use crate::encoding::{Bitmask, find_overlapping_ranges, prefetch_start, prefetch_value};
 use crate::values::{Number, get_value_key, match_column_type};
 use crate::{MAX_ZONE_ROWS, ValueRange, ValueSet};
 
@@ -15,15 +15,19 @@ use crate::{MAX_ZONE_ROWS, ValueRange, ValueSet};
 const NO_KEYS: [i64; 2] = [i64::MAX, i64::MIN];
 /// With fewer zones for each range of a set, testing them all is as fast as a binary search.
 const MIN_ZONES_PER_SEARCH: usize = 8;
+/// The bounds of 128 zones. Past this, the CPU's own prefetcher has found the stream.
+const MAX_PREFETCHED_BOUND_BYTES: usize = 2048;
+/// A binary search reads few of the bounds, so only a short list is worth loading whole.
+const MAX_PREFETCHED_SORTED_BOUND_BYTES: usize = 4096;
 
 enum Zones {
-    /// For types of up to 64 bits, whose order keys identify their values.
+    /// For types of up to 64 bits, whose order keys identify their values. `null_counts` is empty if all are 0.
     Keys { null_counts: Vec<u16>, convert_key: fn(i64) -> Value },
     /// For decimals and strings, whose keys are those of [`get_coarse_key`].
     Values {
         zones: Vec<ColumnStatistics>,
         /// The bounds of all zones together.
-        hull: ColumnStatistics,
+        hull: Box<ColumnStatistics>,
         /// What all strings within `hull` start with.
         prefix: Vec<u8>,
     },
@@ -88,7 +92,7 @@ impl ZoneStatistics {
             zone.min.as_ref().map_or(NO_KEYS, |min| [get_coarse_key(min, &prefix), max])
         };
         let bounds = zones.iter().map(get_bounds).collect();
-        Self::from_bounds(column_type, bounds, Zones::Values { zones, hull, prefix })
+        Self::from_bounds(column_type, bounds, Zones::Values { zones, hull: hull.into(), prefix })
     }
 
     pub(super) fn new(column_type: &ColumnType, zones: Vec<ColumnStatistics>) -> Result<Self> {
@@ -118,6 +122,9 @@ impl ZoneStatistics {
             bounds.push(zone_bounds);
             null_counts.push(null_count);
         }
+        if null_counts.iter().all(|count| *count == 0) {
+            null_counts = Vec::new();
+        }
         Ok(Self::from_bounds(column_type, bounds, Zones::Keys { null_counts, convert_key }))
     }
 
@@ -133,12 +140,28 @@ impl ZoneStatistics {
         }
     }
 
+    pub(super) fn prefetch_bounds(&self) {
+        if !self.is_sorted {
+            prefetch_start(&self.bounds, MAX_PREFETCHED_BOUND_BYTES);
+        } else if size_of_val(&self.bounds[..]) <= MAX_PREFETCHED_SORTED_BOUND_BYTES {
+            prefetch_value(&self.bounds[..]);
+        }
+        match &self.zones {
+            Zones::Keys { null_counts, .. } if null_counts.is_empty() => {}
+            Zones::Keys { null_counts, .. } => prefetch_start(null_counts, MAX_PREFETCHED_BOUND_BYTES / 8),
+            Zones::Values { hull, prefix, .. } => {
+                prefetch_value(&**hull);
+                prefetch_value(&prefix[..]);
+            }
+        }
+    }
+
     pub fn get_zone(&self, zone: usize) -> ColumnStatistics {
         match &self.zones {
-            Zones::Keys { null_counts, convert_key } => {
+            Zones::Keys { convert_key, .. } => {
                 let keys = self.bounds[zone];
                 let [min, max] = keys.map(|key| (keys != NO_KEYS).then(|| convert_key(key)));
-                ColumnStatistics { null_count: null_counts[zone].into(), min, max }
+                ColumnStatistics { null_count: self.get_null_count(zone) as u64, min, max }
             }
             Zones::Values { zones, .. } => zones[zone].clone(),
         }
@@ -146,7 +169,7 @@ impl ZoneStatistics {
 
     pub fn get_null_count(&self, zone: usize) -> usize {
         match &self.zones {
-            Zones::Keys { null_counts, .. } => null_counts[zone].into(),
+            Zones::Keys { null_counts, .. } => null_counts.get(zone).map_or(0, |count| (*count).into()),
             Zones::Values { zones, .. } => zones[zone].null_count as usize,
         }
     }
@@ -214,14 +237,15 @@ impl ZoneStatistics {
     pub fn is_zone_contained(&self, zone: usize, set: &ValueSet) -> bool {
         let [min, max] = self.bounds[zone];
         let is_wider_than_list = min != max && set.is_list() && matches!(self.zones, Zones::Values { .. });
-        if is_wider_than_list || self.get_null_count(zone) > 0 || !set.is_of_type(&self.column_type) {
+        if is_wider_than_list || !set.is_of_type(&self.column_type) {
             return false;
         }
-        match &self.zones {
+        let are_bounds_contained = match &self.zones {
             Zones::Keys { .. } => (find_overlapping_ranges(set.get_key_ranges(), min, max).first())
                 .is_some_and(|range| range.contains(&min) && range.contains(&max)),
             Zones::Values { zones, .. } => set.contains_bounds(&zones[zone]),
-        }
+        };
+        are_bounds_contained && self.get_null_count(zone) == 0
     }
 }
 

@@ -10,7 +10,7 @@ use super::column_builder::build_string_array;
 use super::cursor::{Cursor, report_malformed};
 use super::decimals::{Decimals, write_decimals};
 use super::dictionary::filter_used_entries;
-use super::floats::FloatMap;
+use super::floats::FloatEncoder;
 use super::fsst::FsstEncoder;
 use super::numbers::{Numbers, write_numbers};
 use super::sequence::Sequence;
@@ -29,7 +29,7 @@ const MAX_FILLED_BITS_PER_ROW: usize = 2;
 #[derive(Default)]
 pub struct ChunkEncoder {
     fsst: FsstEncoder,
-    float_map: Option<FloatMap>,
+    floats: FloatEncoder,
 }
 
 impl ChunkEncoder {
@@ -49,7 +49,7 @@ impl ChunkEncoder {
                     Some(nulls) if fills_nulls => fill_nulls(&values, nulls).into(),
                     nulls => select_non_null(&values, nulls),
                 };
-                write_numbers(output, &stored, &mut self.float_map)
+                write_numbers(output, &stored, &mut self.floats)
             },
             decimal => {
                 let values = array.as_primitive::<Decimal128Type>().values();

@@ -61,13 +61,7 @@ impl ColumnBuilder {
         positions: Range<usize>,
         rows: Option<&Bitmask>,
     ) -> Result<()> {
-        if *array.data_type() != self.column_type.to_arrow() {
-            return Err(Error::internal(format!(
-                "an array has the type {}, expected {}",
-                array.data_type(),
-                self.column_type
-            )));
-        }
+        debug_assert_eq!(*array.data_type(), self.column_type.to_arrow());
         let get_position = |row| positions.start + row;
         let positions =
             rows.map_or_else(|| positions.clone().collect(), |rows| rows.map_set_bits(get_position));

@@ -1,14 +1,16 @@
 //! Order-preserving maps from floats to narrow integers. A value that a map cannot represent is a patch.
 
+use std::convert::identity;
 use std::ops::RangeInclusive;
 
 use alp::{ALPFloat, Exponents};
 use restow_types::Result;
 
 use super::bit_packing::get_bit_width;
+use super::bitmask::Bitmask;
 use super::cursor::{Cursor, write_unsigned};
 use super::patches::{PATCH_INDEX_BYTES, PatchList};
-use super::vector_loops::collect_mapped;
+use super::vector_loops::{collect_mapped, collect_zipped};
 use crate::values::{Number, find_key_bounds};
 
 const SAMPLE_SIZE: usize = 192;
@@ -17,6 +19,9 @@ const MIN_VALUES_PER_PATCH: usize = 4;
 /// Beyond this many decimal digits a `Float32` is no shorter than its bit pattern.
 const MAX_FLOAT32_DIGITS: u8 = 9;
 const MAX_SHORT_INTEGER: u64 = 1 << 28;
+/// A map that patches this much more of a chunk than of the one that it was chosen for is replaced.
+const MAX_ADDED_PATCH_SHARE: f32 = 1.0 / 64.0;
+const MAX_REUSE_COUNT: usize = 7;
 
 #[derive(Clone, Copy)]
 pub(super) enum FloatMap {
@@ -108,34 +113,79 @@ impl FloatMap {
     }
 
     /// Returns the integers, and patches that hold the bit patterns of the other values.
-    pub fn encode_values<T: Number>(self, values: &[T]) -> (Vec<i64>, PatchList) {
+    fn encode_values<T: Number>(self, values: &[T]) -> (Vec<i64>, PatchList) {
+        let mut integers = match self {
+            Self::Scaled(exponents) => {
+                collect_mapped(values, move |value| Self::Scaled(exponents).estimate_integer(value))
+            }
+            Self::Folded { gap } => {
+                collect_mapped(values, move |it| Self::Folded { gap }.estimate_integer(it))
+            }
+        };
+        let decoded = with_decoder!(self, T, decode => collect_mapped(&integers, decode));
+        let differences =
+            collect_zipped(&decoded, values, |left, right| left.to_stored() != right.to_stored());
         let mut patches = PatchList::default();
         // A patched slot repeats its neighbor, so that it widens neither the frame nor the deltas.
-        let mut previous = values.iter().find_map(|value| self.encode_value(*value)).unwrap_or(0);
-        let encode_value = |(index, value): (usize, &T)| {
-            match self.encode_value(*value) {
-                Some(integer) => previous = integer,
-                None => patches.add_patch(index, value.to_stored()),
-            }
-            previous
+        let first_integer =
+            differences.iter().position(|differs| !differs).map_or(0, |index| integers[index]);
+        for index in Bitmask::from_values(&differences, identity).map_set_bits(identity) {
+            patches.add_patch(index, values[index].to_stored());
+            integers[index] = index.checked_sub(1).map_or(first_integer, |previous| integers[previous]);
+        }
+        (integers, patches)
+    }
+}
+
+/// A chunk's map, the integers that it gives, and their patches.
+pub(super) type MappedFloats = (FloatMap, Vec<i64>, PatchList);
+
+/// Maps the chunks of one column. A search costs ten times as much as mapping a small chunk, so its result is reused.
+#[derive(Default)]
+pub(super) struct FloatEncoder {
+    map: Option<FloatMap>,
+    /// That of the chunk for which `map` was chosen.
+    patch_share: f32,
+    /// The chunks that may still use `map` without a search, unless it scales them to short integers.
+    remaining_chunk_count: usize,
+}
+
+impl FloatEncoder {
+    /// Returns `None` if the bit patterns of `values` are smallest.
+    pub fn encode_values<T: Number>(&mut self, values: &[T]) -> Option<MappedFloats> {
+        let apply_map = |map: FloatMap| {
+            let (integers, patches) = map.encode_values(values);
+            (map, integers, patches)
         };
-        (values.iter().enumerate().map(encode_value).collect(), patches)
+        let get_patch_share = |mapped: &Option<MappedFloats>| {
+            mapped.as_ref().map_or(0.0, |(.., patches)| patches.get_count() as f32 / values.len() as f32)
+        };
+        let mapped = self.map.map(apply_map);
+        if get_patch_share(&mapped) <= self.patch_share + MAX_ADDED_PATCH_SHARE {
+            // A frame's step removes any digits that these values do not need, so no other exponents would gain.
+            if let Some((FloatMap::Scaled(_), integers, _)) = &mapped
+                && self.patch_share <= MAX_ADDED_PATCH_SHARE
+                && find_key_bounds(integers, identity)
+                    .is_some_and(|(min, max)| min.unsigned_abs().max(max.unsigned_abs()) < MAX_SHORT_INTEGER)
+            {
+                return mapped;
+            }
+            if let Some(count) = self.remaining_chunk_count.checked_sub(1) {
+                self.remaining_chunk_count = count;
+                return mapped;
+            }
+        }
+        self.map = choose_float_map(values);
+        let mapped = self.map.map(apply_map);
+        self.patch_share = get_patch_share(&mapped);
+        self.remaining_chunk_count = MAX_REUSE_COUNT;
+        mapped
     }
 }
 
 /// Returns the map that makes a sample of `values` smallest, or `None` if their bit patterns are.
-///
-/// `previous` is the map of the column's previous chunk. If it scales the whole sample to short integers, no other
-/// is tried: a frame's step removes any digits that these values do not need.
-pub(super) fn choose_float_map<T: Number>(values: &[T], previous: Option<FloatMap>) -> Option<FloatMap> {
+fn choose_float_map<T: Number>(values: &[T]) -> Option<FloatMap> {
     let sample: Vec<T> = values.iter().copied().step_by(values.len().div_ceil(SAMPLE_SIZE)).collect();
-    if let Some(map @ FloatMap::Scaled(_)) = previous
-        && sample.iter().all(|value| {
-            map.encode_value(*value).is_some_and(|integer| integer.unsigned_abs() < MAX_SHORT_INTEGER)
-        })
-    {
-        return previous;
-    }
     let mut candidates = Vec::new();
     let mantissa_bits = if size_of::<T>() == size_of::<f64>() {
         candidates.push(FloatMap::Scaled(alp::find_best_exponents(&collect_mapped(&sample, T::to_f64))));
@@ -153,7 +203,7 @@ pub(super) fn choose_float_map<T: Number>(values: &[T], previous: Option<FloatMa
     let estimate_bits = |map: &Option<FloatMap>| {
         let encode_value = |value: &T| map.map_or(Some(value.to_stored()), |map| map.encode_value(*value));
         let integers: Vec<i64> = sample.iter().filter_map(encode_value).collect();
-        let (min, max) = find_key_bounds(&integers, std::convert::identity).unwrap_or_default();
+        let (min, max) = find_key_bounds(&integers, identity).unwrap_or_default();
         let patch_count = sample.len() - integers.len();
         if patch_count * MIN_VALUES_PER_PATCH > sample.len() {
             return usize::MAX;

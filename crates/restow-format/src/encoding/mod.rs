@@ -55,8 +55,8 @@ pub(crate) use indexed_dictionary::IndexedDictionary;
 pub(crate) use member_filter::{MemberFilter, fold_string};
 pub use shared_dictionary::EncodedDictionary;
 pub(crate) use shared_dictionary::{decode_shared_dictionary, share_dictionary};
-pub use vector_loops::{collect_mapped, collect_zipped};
-pub(crate) use vector_loops::{prefetch_address, prefetch_bytes};
+pub use vector_loops::{collect_mapped, collect_zipped, prefetch_value};
+pub(crate) use vector_loops::{prefetch_address, prefetch_start};
 pub use wire::{read_wire_array, write_wire_array};
 
 /// The rows of a chunk to decode, or its stored values. The two differ if null rows have no stored value.

@@ -10,20 +10,18 @@ use restow_types::Result;
 use super::Selection;
 use super::bitmask::{Bitmask, contains_key};
 use super::cursor::Cursor;
-use super::floats::{FloatMap, choose_float_map, with_decoder};
+use super::floats::{FloatEncoder, FloatMap, with_decoder};
 use super::frame::KeyMap;
 use super::integers::{Integers, write_integers};
 use super::patches::Patches;
 use super::vector_loops::collect_mapped;
 use crate::values::Number;
 
-/// `float_map` is that of the column's previous chunk, and then of this one.
-pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T], float_map: &mut Option<FloatMap>) {
+pub(super) fn write_numbers<T: Number>(output: &mut Vec<u8>, values: &[T], floats: &mut FloatEncoder) {
     if T::IS_FLOAT {
-        *float_map = choose_float_map(values, *float_map);
-        FloatMap::write_to(*float_map, output);
-        if let Some(map) = *float_map {
-            let (integers, patches) = map.encode_values(values);
+        let mapped = floats.encode_values(values);
+        FloatMap::write_to(mapped.as_ref().map(|(map, ..)| *map), output);
+        if let Some((_, integers, patches)) = mapped {
             patches.write_to(output);
             return write_integers(output, &integers);
         }

@@ -22,6 +22,10 @@ impl PatchList {
         self.values.push(value);
     }
 
+    pub fn get_count(&self) -> usize {
+        self.indexes.len()
+    }
+
     pub fn write_to(&self, output: &mut Vec<u8>) {
         write_unsigned(output, self.indexes.len() as u64);
         if !self.indexes.is_empty() {

@@ -17,6 +17,7 @@ use super::patches::{PATCH_INDEX_BYTES, PatchList, Patches};
 use super::vector_loops::extend_mapped;
 
 const SAMPLE_SIZE: usize = 64;
+const DELTA_SAMPLE_SIZE: usize = 16;
 /// About the size of a frame's base, step and width.
 const FRAME_HEADER_BYTES: usize = 8;
 /// Deltas lose random access and filters on codes, so they must be smaller by this factor.
@@ -42,7 +43,7 @@ pub(super) struct SequencePlan {
 impl SequencePlan {
     pub fn new(values: &[i64]) -> Self {
         let direct = Self::from_frame(None, FramePlan::new(values));
-        if direct.get_size() <= 2 * FRAME_HEADER_BYTES || values.len() < 2 {
+        if direct.get_size() <= 2 * FRAME_HEADER_BYTES || values.len() < 2 || !direct.may_gain_from_deltas() {
             return direct;
         }
         // The first delta repeats the second, so that it does not widen the frame.
@@ -51,6 +52,23 @@ impl SequencePlan {
         deltas.extend(values[1..].iter().zip(values).map(|(value, previous)| value.wrapping_sub(*previous)));
         let delta = Self::from_frame(Some(values[0].wrapping_sub(deltas[0])), FramePlan::new(&deltas));
         if delta.get_size() as f64 * DELTA_GAIN < direct.get_size() as f64 { delta } else { direct }
+    }
+
+    /// Returns false if even the middle half of a sample of the deltas is too wide.
+    fn may_gain_from_deltas(&self) -> bool {
+        let codes = &self.frame.codes;
+        if codes.len() < SAMPLE_SIZE {
+            return true;
+        }
+        let stride = (codes.len() - 1) / DELTA_SAMPLE_SIZE;
+        let mut deltas: [i64; DELTA_SAMPLE_SIZE] = std::array::from_fn(|index| {
+            let position = index * stride + index * index * 7 % stride;
+            codes[position + 1].wrapping_sub(codes[position]) as i64
+        });
+        deltas.sort_unstable();
+        let spans = deltas.windows(DELTA_SAMPLE_SIZE / 2).map(|it| it[it.len() - 1].abs_diff(it[0]));
+        let width = get_bit_width(spans.min().unwrap_or(0));
+        get_packed_size(codes.len(), width) as f64 * DELTA_GAIN < self.get_size() as f64
     }
 
     fn from_frame(delta_origin: Option<i64>, frame: FramePlan) -> Self {

@@ -2,6 +2,8 @@
 
 use multiversion::multiversion;
 
+const CACHE_LINE_BYTES: usize = 64;
+
 /// Appends `convert(value)` for each of `input`.
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
 pub(super) fn extend_mapped<S: Copy, T, F: Fn(S) -> T>(output: &mut Vec<T>, input: &[S], convert: F) {
@@ -21,7 +23,7 @@ pub fn collect_mapped<S: Copy, T>(input: &[S], convert: impl Fn(S) -> T) -> Vec<
 
 /// Returns `combine` of each pair, up to the end of the shorter input.
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
-pub fn collect_zipped<T: Copy, F: Fn(T, T) -> T>(left: &[T], right: &[T], combine: F) -> Vec<T> {
+pub fn collect_zipped<S: Copy, T, F: Fn(S, S) -> T>(left: &[S], right: &[S], combine: F) -> Vec<T> {
     let length = left.len().min(right.len());
     let mut output = Vec::with_capacity(length);
     for (slot, (left, right)) in output.spare_capacity_mut().iter_mut().zip(left.iter().zip(right)) {
@@ -41,10 +43,23 @@ pub(super) fn sum_lengths(lengths: &[u32]) -> u64 {
     sum
 }
 
-/// Starts loading `bytes` into the CPU's caches.
+/// Starts loading `value` into the CPU's caches, without what it points to.
+///
+/// A small query finds almost nothing in those caches, and waits 200 to 400 ns for each line unless it has requested
+/// many at once. See journal/memory-latency.md.
 #[inline]
-pub(crate) fn prefetch_bytes(bytes: &[u8]) {
-    (0..bytes.len()).step_by(64).for_each(|offset| prefetch_address(bytes.as_ptr().wrapping_add(offset)));
+pub fn prefetch_value<T: ?Sized>(value: &T) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
+    let skipped_bytes = start.addr() % CACHE_LINE_BYTES;
+    for offset in (0..skipped_bytes + size_of_val(value)).step_by(CACHE_LINE_BYTES) {
+        prefetch_address(start.wrapping_add(offset).wrapping_sub(skipped_bytes));
+    }
+}
+
+/// Like [`prefetch_value`], for at most the first `max_bytes` of `values`.
+#[inline]
+pub(crate) fn prefetch_start<T>(values: &[T], max_bytes: usize) {
+    prefetch_value(&values[..values.len().min(max_bytes / size_of::<T>())]);
 }
 
 /// Starts loading the cache line at `address`, which need not be valid.

@@ -289,6 +289,10 @@ impl ValueSet {
             && let [range] = &self.key_ranges[..]
         {
             match (get_bound(range.start()), get_bound(range.end())) {
+                (Some(min), Some(max)) => {
+                    let is_within = move |value: T| (value.to_f64() >= min) & (value.to_f64() <= max);
+                    return Bitmask::from_values(values, is_within);
+                }
                 (Some(min), None) if *range.end() == i64::MAX => {
                     return Bitmask::from_values(values, move |value| {
                         (value.to_f64() >= min) | value.to_f64().is_nan()

@@ -156,14 +156,20 @@ impl PartitionScan {
         };
         let tail_zones =
             Vec::from_iter(self.tails.iter().map(|(index, _)| self.copies[*index].1.list_tail_zones()));
-        let tails = Vec::from_iter(self.tails.iter().zip(&tail_zones).map(|((index, cursor), zones)| {
+        let tail_statistics = Vec::from_iter(self.tails.iter().map(|(index, _)| {
             let (copy, contents) = &self.copies[*index];
-            let visible_row_ids = get_visible_row_ids(contents.get_tail_row_ids());
+            let find_position = |id| copy.store.layout.columns.iter().position(|column| column.id == id);
+            let find_statistics = |id| Some((id, contents.find_tail_statistics(find_position(id)?)?));
+            Vec::from_iter(compiled.iter_range_columns().filter_map(find_statistics))
+        }));
+        let tails = Vec::from_iter(self.tails.iter().enumerate().map(|(position, (index, cursor))| {
+            let (copy, contents) = &self.copies[*index];
             ArrayTarget {
                 columns: &copy.store.layout.columns,
-                zones,
+                zones: &tail_zones[position],
+                statistics: &tail_statistics[position],
                 cursor: *cursor,
-                visible_row_ids,
+                visible_row_ids: get_visible_row_ids(contents.get_tail_row_ids()),
                 deleted_rows: &self.deleted_rows,
             }
         }));
@@ -181,6 +187,12 @@ impl PartitionScan {
             },
         ));
         let page = compiled.scan_page_with_arrays(&tails, &targets, &service.cache, &options)?;
+        for ((index, cursor), (scanned_count, _)) in self.tails.iter().zip(&page.target_row_counts) {
+            if *scanned_count > 0 && *cursor == ScanCursor::default() {
+                let (copy, contents) = &self.copies[*index];
+                copy.store.record_tail_scan(contents);
+            }
+        }
         let now = Instant::now();
         for (scan, (scanned_count, _)) in
             self.segments.iter().zip(page.target_row_counts.iter().skip(tails.len()))
@@ -230,7 +242,6 @@ impl PartitionScan {
                 )));
             }
             if self.row_ids.overlaps_set(contents.get_tail_row_ids()) {
-                copy.store.record_tail_scan(contents);
                 self.tails.push((index, ScanCursor::default()));
             }
             let segments = contents

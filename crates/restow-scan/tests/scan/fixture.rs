@@ -278,6 +278,8 @@ pub fn run_array_scan(containers: &[Container], plan: &ScanPlan, options: &RunOp
             ("", build_array(&column.column_type, values.iter().map(Option::as_ref)).unwrap())
         };
         let batch = RecordBatch::try_from_iter(columns.iter().map(build_column)).unwrap();
+        let statistics =
+            Vec::from_iter(batch.columns().iter().map(|it| restow_format::compute_statistics(it).unwrap()));
         let mut end = 0;
         let zones = Vec::from_iter([1, 70, 700, 3].into_iter().cycle().map_while(|length| {
             let start = end;
@@ -290,6 +292,7 @@ pub fn run_array_scan(containers: &[Container], plan: &ScanPlan, options: &RunOp
             let target = ArrayTarget {
                 columns: &columns,
                 zones: &zones,
+                statistics: &Vec::from_iter(columns.iter().map(|column| column.id).zip(&statistics)),
                 cursor,
                 deleted_rows: &options.deleted_rows,
                 visible_row_ids: visible_row_ids.as_ref(),
