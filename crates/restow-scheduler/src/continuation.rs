@@ -3,13 +3,16 @@
 //! Handing a result to an async task wakes another thread, which costs more than a short scan does, and that thread
 //! then finds the result in no cache. See journal/query-cost.md.
 
-use std::cell::Cell;
-use std::sync::Arc;
+use std::cell::{Cell, RefCell};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Wake, Waker};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+
+/// A future takes a few units of its tokio task's budget of 128, and one that finds none left is woken again.
+const MAX_BATCH_LENGTH: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -21,6 +24,8 @@ enum Phase {
 
 thread_local! {
     static PHASE: Cell<Phase> = const { Cell::new(Phase::Other) };
+    /// The latest batch that this thread has spawned.
+    static OPEN_BATCH: RefCell<Weak<Batch>> = const { RefCell::new(Weak::new()) };
 }
 
 struct Task {
@@ -29,7 +34,29 @@ struct Task {
     runtime: Handle,
 }
 
+/// The futures that one thread has woken in a row, as a version read wakes its queries. A tokio task for each would
+/// wake the other workers, and each of them would run the same code from cold caches. `None` once it has started.
+type Batch = Mutex<Option<Vec<Arc<Task>>>>;
+
 impl Task {
+    fn add_to_batch(self: Arc<Self>) {
+        let open_batch = OPEN_BATCH.try_with(|batch| batch.borrow().upgrade()).ok().flatten();
+        if let Some(batch) = open_batch
+            && let Some(tasks) = &mut *batch.lock()
+            && tasks.len() < MAX_BATCH_LENGTH
+            && tasks[0].runtime.id() == self.runtime.id()
+        {
+            return tasks.push(self);
+        }
+        let runtime = self.runtime.clone();
+        let batch = Arc::new(Mutex::new(Some(vec![self])));
+        _ = OPEN_BATCH.try_with(|open_batch| open_batch.replace(Arc::downgrade(&batch)));
+        runtime.spawn(async move {
+            let tasks = batch.lock().take();
+            tasks.into_iter().flatten().for_each(|task| task.poll_future());
+        });
+    }
+
     fn poll_future(self: &Arc<Self>) {
         let mut slot = self.future.lock();
         let waker = Waker::from(self.clone());
@@ -49,7 +76,7 @@ impl Wake for Task {
             let _context = self.runtime.enter();
             self.poll_future();
         } else {
-            self.runtime.clone().spawn(async move { self.poll_future() });
+            self.add_to_batch();
         }
     }
 }

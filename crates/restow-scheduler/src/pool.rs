@@ -16,6 +16,9 @@ use crate::{Owner, Priority};
 
 /// A user and a connection may together hold as many jobs as there are free slots, so none can take them all.
 const QUEUE_CAPACITY: usize = 16_384;
+/// At most this many threads have been woken and have yet to run. Each wakes more if jobs still wait. On a machine
+/// without idle cores, the threads that run then take those jobs, with warm caches and no context switch.
+const MAX_WAKING_THREAD_COUNT: usize = 2;
 /// A thread without a job for this long releases its allocator's free memory. See journal/allocator.md.
 const IDLE_RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// After this much longer it exits, unless it is the last. Its heap would otherwise keep what other threads have freed.
@@ -51,7 +54,19 @@ struct State {
     /// The thread that became idle last is woken first. So a burst's extra threads stay idle afterwards, and release
     /// their memory.
     idle_threads: Vec<Arc<Condvar>>,
+    /// The threads that were taken from `idle_threads`, and have not run since.
+    waking_thread_count: usize,
     is_closed: bool,
+}
+
+impl State {
+    /// Returns a thread that the caller must wake. While a job waits, some thread is waking or none is idle.
+    fn take_idle_thread(&mut self) -> Option<Arc<Condvar>> {
+        let is_needed = self.waking_thread_count < self.queue.waiting_count.min(MAX_WAKING_THREAD_COUNT);
+        let wakeup = self.idle_threads.pop_if(|_| is_needed)?;
+        self.waking_thread_count += 1;
+        Some(wakeup)
+    }
 }
 
 struct Shared {
@@ -83,6 +98,7 @@ impl WorkerPool {
             arrival_count: 0,
             thread_count: 0,
             idle_threads: Vec::new(),
+            waking_thread_count: 0,
             is_closed: false,
         };
         let shared = Arc::new(Shared { state: Mutex::new(state) });
@@ -180,7 +196,7 @@ impl WorkerPool {
         state.arrival_count += 1;
         let key = (due_time, state.arrival_count);
         state.queue.push_job(&options.owner, key, job);
-        let idle_thread = state.idle_threads.pop();
+        let idle_thread = state.take_idle_thread();
         drop(state);
         idle_thread.inspect(|wakeup| _ = wakeup.notify_one());
         Ok(key)
@@ -217,6 +233,7 @@ impl Drop for WorkerPool {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
         state.is_closed = true;
+        state.waking_thread_count += state.idle_threads.len();
         state.idle_threads.drain(..).for_each(|wakeup| _ = wakeup.notify_one());
     }
 }
@@ -228,21 +245,22 @@ fn run_jobs(shared: &Shared) {
     while !state.is_closed {
         let Some((job, started_job)) = state.queue.start_job() else {
             if !has_released_memory {
-                if !wait_for_job(&mut state, &wakeup, false) {
+                if !wait_for_job(&mut state, &wakeup, false, IDLE_RELEASE_DELAY) {
                     MutexGuard::unlocked(&mut state, restow_allocator::release_thread_memory);
                     has_released_memory = true;
                 }
             } else if state.thread_count == 1 {
-                state.idle_threads.insert(0, wakeup.clone());
-                wakeup.wait(&mut state);
-            } else if !wait_for_job(&mut state, &wakeup, true) && state.thread_count > 1 {
+                wait_for_job(&mut state, &wakeup, true, Duration::MAX);
+            } else if !wait_for_job(&mut state, &wakeup, true, IDLE_EXIT_DELAY) && state.thread_count > 1 {
                 state.thread_count -= 1;
                 return;
             }
             continue;
         };
         has_released_memory = false;
+        let idle_threads: [_; MAX_WAKING_THREAD_COUNT] = std::array::from_fn(|_| state.take_idle_thread());
         let duration = MutexGuard::unlocked(&mut state, || {
+            idle_threads.into_iter().flatten().for_each(|wakeup| _ = wakeup.notify_one());
             let start_time = Instant::now();
             // A panic drops the job's sender, which fails that call alone.
             let _ = catch_unwind(AssertUnwindSafe(job));
@@ -252,16 +270,20 @@ fn run_jobs(shared: &Shared) {
     }
 }
 
-/// Returns false if no job was assigned to the thread in time.
-fn wait_for_job(state: &mut MutexGuard<State>, wakeup: &Arc<Condvar>, has_released_memory: bool) -> bool {
-    let (index, timeout) = match has_released_memory {
-        false => (state.idle_threads.len(), IDLE_RELEASE_DELAY),
-        true => (0, IDLE_EXIT_DELAY),
-    };
+/// Returns false after `timeout`. A thread that has released its memory is woken last.
+fn wait_for_job(
+    state: &mut MutexGuard<State>,
+    wakeup: &Arc<Condvar>,
+    has_released_memory: bool,
+    timeout: Duration,
+) -> bool {
+    let index = if has_released_memory { 0 } else { state.idle_threads.len() };
     state.idle_threads.insert(index, wakeup.clone());
-    // A job can take the thread from the list just after the timeout.
-    !wakeup.wait_for(state, timeout).timed_out()
-        || state.idle_threads.extract_if(.., |other| Arc::ptr_eq(other, wakeup)).count() == 0
+    let is_notified = !wakeup.wait_for(state, timeout).timed_out();
+    // A job can take the thread from the list just after the timeout. Its notification then ends a later wait.
+    let is_taken = state.idle_threads.extract_if(.., |other| Arc::ptr_eq(other, wakeup)).count() == 0;
+    state.waking_thread_count -= usize::from(is_taken);
+    is_notified || is_taken
 }
 
 #[cfg(test)]
@@ -302,6 +324,21 @@ mod tests {
             .map(|result| assert_eq!(result.unwrap_err().kind, ErrorKind::Overloaded))
             .is_none()
             .then_some(call)
+    }
+
+    #[tokio::test]
+    async fn every_idle_thread_starts_a_job_of_a_burst_while_the_others_block() {
+        let thread_count = 4 * MAX_WAKING_THREAD_COUNT;
+        let pool = WorkerPool::new("test", Priority::Normal, thread_count);
+        // The first burst starts the threads, and the later ones find them idle.
+        for _ in 0..50 {
+            let barrier = Arc::new(Barrier::new(thread_count));
+            let calls = (0..thread_count).map(|_| {
+                let barrier = barrier.clone();
+                pool.run_job(move || Ok(barrier.wait().is_leader()))
+            });
+            assert_eq!(join_all(calls).await.into_iter().filter(|it| *it == Ok(true)).count(), 1);
+        }
     }
 
     #[tokio::test]

@@ -2,7 +2,7 @@
 //!
 //! A caller is answered only by a read that starts after it has arrived (promise P3). Reads may overlap, and one that
 //! succeeds also answers the callers of the earlier ones, so a slow node delays them only until the next read ends.
-//! Pacing affects latency only. The callers poll the reads, so a lone caller wakes no other thread.
+//! Pacing affects latency only. A read's first caller polls it, so a lone caller wakes no other thread.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -13,6 +13,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared, WeakShared};
 use parking_lot::Mutex;
 use restow_types::{InjectedBug, Result};
 use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
 
 /// A busy client sends a read this long after the previous one at the latest.
 const CLIENT_READ_INTERVAL: Duration = Duration::from_millis(2);
@@ -63,6 +64,8 @@ pub(super) enum Pacing {
 }
 
 type ReadFuture<T> = BoxFuture<'static, Result<T>>;
+/// Its output is `None` if its runtime has shut down.
+type ReadTask<T> = BoxFuture<'static, Option<Result<T>>>;
 
 pub(super) struct SharedReads<T> {
     state: Mutex<ReadState<T>>,
@@ -76,6 +79,9 @@ struct ReadState<T> {
     schedule: Schedule,
     /// The read that has not started yet.
     next_read: Option<WeakShared<ReadFuture<T>>>,
+    /// The task that polls it, once it has a second caller. Each step of a read wakes all who poll it, so the later
+    /// callers wait for this task instead.
+    next_task: Option<WeakShared<ReadTask<T>>>,
     /// The read that was created last, started or not.
     last_read: Option<WeakShared<ReadFuture<T>>>,
 }
@@ -134,7 +140,12 @@ impl Schedule {
 impl<T: Clone + Send + Sync + 'static> SharedReads<T> {
     pub fn new() -> Arc<Self> {
         Arc::new(Self {
-            state: Mutex::new(ReadState { schedule: Schedule::default(), next_read: None, last_read: None }),
+            state: Mutex::new(ReadState {
+                schedule: Schedule::default(),
+                next_read: None,
+                next_task: None,
+                last_read: None,
+            }),
             latest_result: watch::Sender::new(None),
             due_time_changes: Notify::new(),
         })
@@ -163,8 +174,8 @@ impl<T: Clone + Send + Sync + 'static> SharedReads<T> {
         {
             return Ok(result.clone());
         }
-        let (number, read) = {
-            let ReadState { schedule, next_read, last_read } = &mut *self.state.lock();
+        let (number, read, task) = {
+            let ReadState { schedule, next_read, next_task, last_read } = &mut *self.state.lock();
             if self.latest_result.receiver_count() > 1 {
                 schedule.contention_time = Some(Instant::now());
             }
@@ -172,7 +183,12 @@ impl<T: Clone + Send + Sync + 'static> SharedReads<T> {
             if matches!(pacing, Pacing::Client { scan_count } if schedule.caller_count >= scan_count) {
                 self.due_time_changes.notify_waiters();
             }
-            let read = next_read.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| {
+            let waiting_read = next_read.as_ref().and_then(WeakShared::upgrade);
+            let task = waiting_read.as_ref().map(|read| {
+                next_task.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| spawn_read(read.clone()))
+            });
+            *next_task = task.as_ref().and_then(Shared::downgrade);
+            let read = waiting_read.unwrap_or_else(|| {
                 let (get_pacing, read) = create_read();
                 let previous_read = last_read.as_ref().and_then(WeakShared::upgrade);
                 let read = self.clone().run_read(previous_read, get_pacing, read).boxed().shared();
@@ -180,7 +196,13 @@ impl<T: Clone + Send + Sync + 'static> SharedReads<T> {
                 *last_read = read.downgrade();
                 read
             });
-            (schedule.started_count + 1, read)
+            (schedule.started_count + 1, read, task)
+        };
+        let read = async {
+            match OptionFuture::from(task).await.flatten() {
+                Some(result) => result,
+                None => read.await,
+            }
         };
         let wait_for_later_read = async {
             let result = results.wait_for(|it| it.as_ref().is_some_and(|(other, _)| *other >= number)).await;
@@ -232,6 +254,13 @@ impl<T: Clone + Send + Sync + 'static> SharedReads<T> {
         });
         Ok(result)
     }
+}
+
+/// Dropping all clones of the result aborts the task.
+fn spawn_read<T: Clone + Send + Sync + 'static>(read: Shared<ReadFuture<T>>) -> Shared<ReadTask<T>> {
+    let mut tasks = JoinSet::new();
+    tasks.spawn(read);
+    async move { tasks.join_next().await?.ok() }.boxed().shared()
 }
 
 /// Ends a read, also one that fails or is cancelled.
@@ -288,6 +317,37 @@ mod tests {
         assert_eq!(callers.remove(0).await, Ok(2));
         assert!(senders[0].is_canceled());
         assert!(poll!(pin!(&mut callers[0])).is_pending());
+    }
+
+    #[tokio::test]
+    async fn later_callers_are_answered_without_the_first_and_cancel_their_read_when_they_leave() {
+        let reads = SharedReads::new();
+        // Only the end of the running read lets the next one start.
+        let pacing = Pacing::FirstRead { interval: Duration::from_secs(3600) };
+        let join_read = |receiver: oneshot::Receiver<u32>| {
+            Box::pin(reads.join_read(pacing, move || (move || pacing, receiver.map(|it| Ok(it.unwrap())))))
+        };
+        for is_cancelled in [false, true] {
+            let (running_sender, receiver) = oneshot::channel();
+            let mut running_caller = join_read(receiver);
+            assert!(poll!(&mut running_caller).is_pending());
+            let (mut sender, receiver) = oneshot::channel();
+            let mut callers =
+                Vec::from([receiver, oneshot::channel().1, oneshot::channel().1].map(join_read));
+            for caller in &mut callers {
+                assert!(poll!(caller).is_pending());
+            }
+            drop(callers.remove(0));
+            if is_cancelled {
+                drop(callers);
+                sender.cancellation().await;
+            } else {
+                running_sender.send(1).unwrap();
+                sender.send(2).unwrap();
+                assert_eq!(running_caller.await, Ok(1));
+                assert_eq!(futures::future::join_all(callers).await, [Ok(2), Ok(2)]);
+            }
+        }
     }
 
     /// Returns the number of reads that start within `duration`, if a caller is always waiting.
