@@ -31,6 +31,8 @@ pub struct TaskInput {
     pub sources: Vec<(NodeId, Vec<TaskId>)>,
     /// Whether all of it is read, whatever the slice.
     pub is_broadcast: bool,
+    /// The size of all of it, as Arrow arrays.
+    pub byte_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

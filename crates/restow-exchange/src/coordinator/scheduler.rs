@@ -274,6 +274,7 @@ impl Scheduler {
         let inputs = stage.inputs.iter().map(|input| TaskInput {
             sources: self.states[input.stage].list_sources(),
             is_broadcast: input.is_broadcast,
+            byte_count: self.states[input.stage].tasks.iter().flat_map(|task| &task.partition_bytes).sum(),
         });
         self.task_count += 1;
         RunExchangeTask {

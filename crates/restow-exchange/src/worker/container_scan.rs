@@ -27,6 +27,7 @@ pub(super) async fn divide_containers(
     worker: &Worker,
     table: TableId,
     tasks: &[ScanTask],
+    thread_count: usize,
 ) -> (Vec<ThreadShare>, Vec<(u32, Error)>) {
     let results = join_all(tasks.iter().map(|task| (worker.resources.open_container)(table, *task))).await;
     let mut opened = Vec::new();
@@ -39,7 +40,6 @@ pub(super) async fn divide_containers(
             Err(error) => rejected.push((index as u32, error)),
         }
     }
-    let thread_count = worker.resources.thread_count;
     let total_rows: u64 = opened.iter().map(|(_, row_count, _)| row_count).sum();
     let part_rows = compute_part_rows(total_rows, thread_count);
     let mut shares = vec![ThreadShare::new(); thread_count];

@@ -32,6 +32,8 @@ const MAX_BUFFER_BYTES: usize = 48 << 20;
 const BUFFER_SHARE_DIVISOR: usize = 8;
 /// The hash index and the spare capacity of merged groups take about as much as the groups.
 const MERGE_OVERHEAD_FACTOR: usize = 2;
+/// Each run of a stage holds about this many times the size of its broadcast inputs, so large ones leave room for fewer runs.
+const JOIN_OVERHEAD_FACTOR: u64 = 4;
 /// A run may store this many rows for each that it has read, beyond [`FREE_OUTPUT_ROWS`]. A join that multiplies its rows
 /// further would fill the disk, whereas the client streams them under the query's own limits.
 const MAX_ROW_EXPANSION: usize = 32;
@@ -66,18 +68,24 @@ pub(super) async fn run_task(
     let stage = Stage::new(&definition, &request, &exchange, &limits).await?;
     let mut report =
         TaskReport { partition_bytes: vec![0; request.partition_count as usize], ..Default::default() };
+    let broadcast_inputs = request.inputs.iter().filter(|input| input.is_broadcast);
+    let broadcast_bytes = broadcast_inputs.fold(1, |total, input| input.byte_count.saturating_add(total));
+    let max_run_count =
+        (worker.get_operator_bytes() as u64 / JOIN_OVERHEAD_FACTOR / broadcast_bytes).max(1) as usize;
     // A thread that waits for its input leaves its core to another slice.
     let (items, max_thread_count): (VecDeque<_>, _) = match &request.work {
         TaskWork::Containers(tasks) => {
+            let share_count = worker.resources.thread_count.min(max_run_count);
             let shares;
-            (shares, report.rejected_containers) = divide_containers(&worker, request.table, tasks).await;
+            (shares, report.rejected_containers) =
+                divide_containers(&worker, request.table, tasks, share_count).await;
             (shares.into_iter().map(WorkItem::Containers).collect(), worker.resources.thread_count)
         }
         TaskWork::Slices(slices) => {
             (slices.iter().cloned().map(WorkItem::Slice).collect(), worker.resources.thread_count + 1)
         }
     };
-    let thread_count = items.len().min(max_thread_count);
+    let thread_count = items.len().min(max_thread_count).min(max_run_count);
     let task = Arc::new(Task {
         worker,
         exchange,
