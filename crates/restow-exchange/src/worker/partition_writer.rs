@@ -2,6 +2,7 @@
 
 use arrow::array::RecordBatch;
 use arrow::compute::{concat_batches, take_record_batch};
+use bytes::Bytes;
 use restow_protocol::messages::exchange::TaskReport;
 use restow_scan::sort_by_bucket;
 use restow_sql::{hash_keys, measure_batch};
@@ -95,7 +96,7 @@ impl PartitionWriter {
         drop(batches);
         let row_bytes = byte_count.div_ceil(partitions.len());
         let (order, offsets) = sort_by_bucket(&partitions, self.report.partition_bytes.len());
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(byte_count);
         let mut headers = Vec::new();
         for (partition, range) in offsets.windows(2).enumerate() {
             self.report.partition_bytes[partition] += ((range[1] - range[0]) * row_bytes) as u64;
@@ -116,7 +117,8 @@ impl PartitionWriter {
             }
         }
         self.report.row_count += partitions.len() as u64;
-        self.store.add_chunks(bytes.into_boxed_slice().into(), headers)
+        // A copy leaves the large buffer to the next flush, where shrinking it in place could keep all its pages.
+        self.store.add_chunks(Bytes::copy_from_slice(&bytes), headers)
     }
 
     /// Returns the chunks, and their sizes in a report.

@@ -27,6 +27,14 @@ pub(in crate::general) struct RowOrder {
 }
 
 impl RowOrder {
+    /// Drops the keys that are equal within each group, as the first keys of a `DISTINCT ON` are. A scan filters the rows by
+    /// the first key that remains.
+    pub fn remove_group_keys(self, group_keys: &[Expression]) -> Self {
+        let keys = self.keys.into_iter().zip(self.key_types);
+        let (keys, key_types) = keys.filter(|(key, _)| !group_keys.contains(&key.expression)).unzip();
+        Self { keys, key_types }
+    }
+
     /// Returns the expression whose minimum holds the `value` of the first row. `value` breaks ties.
     pub fn encode_value(self, value: Expression, value_type: &ColumnType) -> (Expression, RowDecoder) {
         let create_field = |(key, key_type): (&SortKey, &ColumnType)| {
@@ -76,7 +84,7 @@ pub(super) fn absorb_aggregate(node: &AggregateNode) -> Option<ScanProvider> {
         node.group_expr.iter().map(|key| converter.convert_expression(key)).collect::<Option<_>>()?;
     let mut aggregates = Vec::new();
     for expr in &node.aggr_expr {
-        let (aggregate, decoder) = convert_aggregate(&source, find_call(expr)?)?;
+        let (aggregate, decoder) = convert_aggregate(&source, find_call(expr)?, &group_keys)?;
         provider.row_decoders.extend(decoder.map(|decoder| (group_keys.len() + aggregates.len(), decoder)));
         aggregates.push(aggregate);
     }
@@ -114,10 +122,14 @@ fn apply_filter(
     })
 }
 
-fn convert_aggregate(source: &RowSource, call: &Call) -> Option<(Aggregate, Option<RowDecoder>)> {
+fn convert_aggregate(
+    source: &RowSource,
+    call: &Call,
+    group_keys: &[Expression],
+) -> Option<(Aggregate, Option<RowDecoder>)> {
     let [argument] = &call.params.args[..] else { return None };
     let function = match (call.func.name(), call.params.distinct) {
-        ("first_value" | "last_value", false) => return convert_first_value(source, call),
+        ("first_value" | "last_value", false) => return convert_first_value(source, call, group_keys),
         ("count", true) => AggregateFunction::CountDistinct,
         ("min" | "bool_and", _) => AggregateFunction::Min,
         ("max" | "bool_or", _) => AggregateFunction::Max,
@@ -131,11 +143,15 @@ fn convert_aggregate(source: &RowSource, call: &Call) -> Option<(Aggregate, Opti
     Some((Aggregate { function, argument }, None))
 }
 
-fn convert_first_value(source: &RowSource, call: &Call) -> Option<(Aggregate, Option<RowDecoder>)> {
+fn convert_first_value(
+    source: &RowSource,
+    call: &Call,
+    group_keys: &[Expression],
+) -> Option<(Aggregate, Option<RowDecoder>)> {
     let converter = &source.converter;
     let argument = call.params.args.first()?;
     let value = converter.convert_expression(argument)?;
-    let mut order = source.convert_order(&call.params.order_by)?;
+    let mut order = source.convert_order(&call.params.order_by)?.remove_group_keys(group_keys);
     order.keys.push(SortKey {
         expression: Expression::Column(ColumnId::ROW_ID),
         descending: false,

@@ -132,7 +132,8 @@ impl SubplanRunner<'_> {
         let convert_inputs = |source: RowSource| {
             let keys: Vec<_> =
                 keys.iter().map(|key| source.converter.convert_expression(key)).collect::<Option<_>>()?;
-            Some((source.provider.clone(), keys, source.convert_order(order)?))
+            let order = source.convert_order(order)?.remove_group_keys(&keys);
+            Some((source.provider.clone(), keys, order))
         };
         let Some((mut provider, keys, order)) = RowSource::from_plan(plan).and_then(convert_inputs) else {
             return Ok(None);
