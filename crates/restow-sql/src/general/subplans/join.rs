@@ -314,7 +314,13 @@ impl SubplanRunner<'_> {
         inputs: JoinInputs<'_>,
         is_order_needed: bool,
     ) -> Result<Option<LogicalPlan>> {
-        if RowSource::from_plan(inputs.large).is_none() {
+        let is_whole_large_table = |source: RowSource| {
+            source.provider.scan.filters.is_empty()
+                && source.provider.estimate_row_count() > 2 * MAX_SMALL_ROW_COUNT as u64
+        };
+        if RowSource::from_plan(inputs.large).is_none()
+            || RowSource::from_plan(inputs.small).is_some_and(is_whole_large_table)
+        {
             return Ok(None);
         }
         let Some(small_rows) =
