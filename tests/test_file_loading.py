@@ -82,19 +82,19 @@ def test_types_that_tables_lack_are_stored_as_text_or_seconds(load_path, tmp_pat
         "nothing": (pa.nulls(2), None),
         "time": (pa.array([29_730_000_500, None], pa.time64("us")), "08:15:30.000500"),
         "duration": (pa.array([-42_001, None], pa.duration("ms")), Decimal("-42.001")),
-        "list": (pa.array([[1.5, math.nan, None], None]), '[1.5,"NaN",null]'),
+        "lists": (pa.array([[[1.5, math.nan, None]], None]), '[[1.5,"NaN",null]]'),
         "struct": (pa.array([{"a": 'x"', "b": None, "c": [True]}, None]), '{"a":"x\\"","b":null,"c":[true]}'),
         "map": (pa.array([[("floor", 1)], None], pa.map_(pa.string(), pa.int8())), '{"floor":1}'),
         "int_map": (
             pa.array([[(7, "a"), (8, None)], None], pa.map_(pa.int8(), pa.string())),
             '{"7":"a","8":null}',
         ),
-        "vector": (pa.array([[1, 2], [3, 4]], pa.list_(pa.int8(), 2)), "[1,2]"),
+        "vector": (pa.array([[1, 2], [3, 4]], pa.list_(pa.int8(), 2)), [1, 2]),
     }
     parquet.write_table(pa.table({name: array for name, (array, _) in columns.items()}), tmp_path / "rows")
     assert load_path(tmp_path / "rows").to_pylist() == [
         {name: expected for name, (_, expected) in columns.items()},
-        dict.fromkeys(columns) | {"vector": "[3,4]"},
+        dict.fromkeys(columns) | {"vector": [3, 4]},
     ]
 
 
@@ -177,8 +177,7 @@ def test_int96_timestamps_keep_their_range_and_precision(load_path, tmp_path):
         {"nested": nested, "distant": distant, "precise": pa.array([1, None], pa.timestamp("ns"))}
     )
     parquet.write_table(rows, tmp_path / "rows", use_deprecated_int96_timestamps=True, store_schema=False)
-    texts = ['["9999-12-31T23:59:59.999999"]', '["0001-01-01T00:00:00"]']
-    assert load_path(tmp_path / "rows") == rows.set_column(0, "nested", [texts])
+    assert load_path(tmp_path / "rows") == rows
 
 
 @pytest.mark.parametrize("encoding", ["dictionary", "prefix", "arrow"])

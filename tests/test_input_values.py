@@ -623,7 +623,7 @@ def test_object_columns_of_one_type_load(client, table_name):
     frame = pandas.DataFrame(columns, dtype=object)
     client.append(table_name, frame, create=True)
     rows = client.sql(f"SELECT * FROM {table_name} ORDER BY _row_id").to_arrow()
-    assert rows.to_pydict() == columns | {"days": [None, '["2026-01-01"]']}
+    assert rows.to_pydict() == columns
 
 
 def test_self_destruct_destroys_no_table_that_is_in_use(cluster):

@@ -21,7 +21,7 @@ def test_text_formats(cluster):
 
     expected_row = {"n": 1, "s": 'a,"b', "missing": None, "x": "NaN", "y": 0.1, "list": [1, 2]}
     assert json.loads(render_query("json")) == [expected_row]
-    expected_lines = [list(expected_row), ["1", 'a,"b', "", "NaN", "0.1", "[1, 2]"]]
+    expected_lines = [list(expected_row), ["1", 'a,"b', "", "NaN", "0.1", "[1,2]"]]
     assert list(csv.reader(io.StringIO(render_query("csv")))) == expected_lines
     assert '| 1 | a,"b | NULL    | NaN | 0.1 | [1, 2] |' in render_query("table")
     empty_query = "SELECT 1 AS n WHERE false"

@@ -86,7 +86,7 @@ def test_parameters_bind_outside_the_filter(client, select_ids):
         ([object()], "parameter 1 has a value of type object"),
         ([numpy.timedelta64(1, "ns")], "type timedelta64"),
         ([[[1]]], "type list"),
-        ([[1]], r"only in IN \(\?\)"),
+        ([[1]], r"Int64 = List\(Int64\)"),
         ([2**200], "exceeds 128 bits"),
         ([Decimal("NaN")], "finite Decimal"),
     ],

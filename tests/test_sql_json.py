@@ -66,7 +66,8 @@ def test_members_equal_those_of_the_independent_engine(client, table_name, expre
         ("""jsonb_exists('{"late": 1}', 'late')""", True),
         ("""jsonb_exists('[1]', '1')""", False),
         ("""TRY_CAST('{' AS JSON)""", None),
-        ("""json_array_length(repeat('[', 1000000) || repeat(']', 1000000))""", 1),
+        ("""json_array_length(repeat('[', 200) || repeat(']', 200))""", 1),
+        ("""TRY_CAST(repeat('[', 1000000) || repeat(']', 1000000) AS JSON)""", None),
     ],
 )
 def test_values(client, expression, expected):

@@ -36,6 +36,9 @@ pub struct TextArguments {
     /// Skip the columns that the table lacks
     #[arg(long)]
     ignore_unknown_columns: bool,
+    /// Give each field of a struct or a nested object its own column, such as gps_lat, in place of JSON
+    #[arg(long)]
+    flatten: bool,
     /// Read 007 as 7 in a numeric column
     #[arg(long)]
     allow_leading_zeros: bool,
@@ -54,6 +57,7 @@ impl TextArguments {
             text_columns: self.text_columns.clone(),
             total_row: self.total_row,
             ignore_unknown_columns: self.ignore_unknown_columns,
+            flatten: self.flatten,
             allow_leading_zeros: self.allow_leading_zeros,
         }
     }

@@ -23,8 +23,8 @@ mod upload;
 mod views;
 
 pub use append::{
-    AppendOptions, JsonEncoderFactory, StatedTable, TableCreation, create_dropped_retry_error,
-    derive_table_schema, format_table_id, needs_retry_hint, parse_table_id,
+    AppendOptions, StatedTable, TableCreation, create_dropped_retry_error, derive_table_schema,
+    format_table_id, needs_retry_hint, parse_table_id,
 };
 pub use client::{CLUSTER_FILE_VARIABLE, Client, ClientOptions, DEFAULT_CLUSTER_FILE};
 pub use client_group::ClientGroup;

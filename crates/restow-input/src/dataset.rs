@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use restow_types::{Error, Result, TableSchema};
 use walkdir::{DirEntry, WalkDir};
 
+use crate::flatten::flatten_structs;
 use crate::partitions::{add_partition_columns, read_partition_values};
 use crate::text::{Profile, TextFile, infer_columns};
 use crate::{Batches, Content, Format, InputFile, TextOptions, ipc, parquet_file, table_formats};
@@ -98,7 +99,11 @@ impl Dataset {
                 TextFile::open(content.into_file()?, is_plain_pipe, table, &self.options).map(OpenFile::Text)
             }
         };
-        let file = Content::recognize_file(&self.paths[index]).and_then(open_content);
+        let flatten_file = |file| match file {
+            OpenFile::Binary(file) if self.options.flatten => flatten_structs(file).map(OpenFile::Binary),
+            file => Ok(file),
+        };
+        let file = Content::recognize_file(&self.paths[index]).and_then(open_content).and_then(flatten_file);
         file.map_err(|error| self.locate_error(index, error))
     }
 

@@ -6,6 +6,7 @@
 
 mod concatenation;
 mod dataset;
+mod flatten;
 mod ipc;
 mod messages;
 mod options;

@@ -26,6 +26,8 @@ pub struct TextOptions {
     pub total_row: Option<TotalRow>,
     /// Skips the file's columns that the table lacks.
     pub ignore_unknown_columns: bool,
+    /// Gives each field of a struct or a nested object its own column, such as `gps_lat`, in place of one JSON column.
+    pub flatten: bool,
     /// Reads `007` as 7 in a numeric column.
     pub allow_leading_zeros: bool,
 }

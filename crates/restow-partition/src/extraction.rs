@@ -66,7 +66,7 @@ impl SourceBlock {
             Some(chunk) => chunk.decode_rows(&rows),
             None => Ok(create_nulls(column, row_count)),
         });
-        let schema = Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow)));
+        let schema = Schema::new(Vec::from_iter(columns.iter().map(Column::to_stored_arrow)));
         Ok(RecordBatch::try_new(Arc::new(schema), arrays.collect::<Result<_>>()?)?)
     }
 

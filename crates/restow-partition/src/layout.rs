@@ -43,7 +43,7 @@ impl IndexLayout {
     }
 
     pub fn create_schema(&self) -> SchemaRef {
-        Arc::new(Schema::new(Vec::from_iter(self.columns.iter().map(Column::to_arrow))))
+        Arc::new(Schema::new(Vec::from_iter(self.columns.iter().map(Column::to_stored_arrow))))
     }
 
     pub(crate) fn find_position(&self, id: ColumnId) -> Result<usize> {

@@ -189,6 +189,7 @@ pub struct TextArguments {
     text_columns: Vec<String>,
     total_row: Option<String>,
     ignore_unknown_columns: bool,
+    flatten: bool,
     allow_leading_zeros: bool,
 }
 
@@ -214,6 +215,7 @@ impl TextArguments {
             text_columns: self.text_columns,
             total_row: parse_option("total_row", self.total_row)?,
             ignore_unknown_columns: self.ignore_unknown_columns,
+            flatten: self.flatten,
             allow_leading_zeros: self.allow_leading_zeros,
         })
     }

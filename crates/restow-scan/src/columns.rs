@@ -28,6 +28,7 @@ impl<'a> SlotTable<'a> {
             id: SOURCE_BLOCK_COLUMN,
             name: String::new(),
             column_type: ColumnType::UInt32,
+            logical_type: None,
         });
         Ok(Self { declared_columns, columns })
     }

@@ -7,16 +7,16 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema};
 use datafusion::sql::sqlparser::ast::helpers::stmt_create_table::CreateTableBuilder;
 use datafusion::sql::sqlparser::ast::{
-    AlterTable, AlterTableOperation, ColumnDef, ColumnOption, CreateTable, CreateTableOptions, DataType,
-    Expr, Insert, ObjectType, RenameTableNameKind, ShowCreateObject, SqlOption, Statement, TableObject,
-    visit_expressions,
+    AlterTable, AlterTableOperation, ArrayElemTypeDef, ColumnDef, ColumnOption, CreateTable,
+    CreateTableOptions, DataType, Expr, Insert, ObjectType, RenameTableNameKind, ShowCreateObject, SqlOption,
+    Statement, TableObject, visit_expressions,
 };
 use futures::{StreamExt, stream};
 use restow_types::table::{SchemaChange, TableOptions};
-use restow_types::{Column, Error, ErrorCode, ErrorKind, Result, TableSchema};
+use restow_types::{Column, Error, ErrorCode, ErrorKind, LogicalType, Result, TableSchema};
 
 use super::change::{change_rows, create_count_batch, find_changed_table};
-use super::expansion::format_data_type;
+use super::expansion::format_field_type;
 use super::expansion::views::{drop_view, read_columns, read_view_statement};
 use super::insert::insert_rows;
 use super::parse::get_table_name;
@@ -52,11 +52,8 @@ pub(crate) async fn execute_statement(
         }
         Statement::ExplainTable { table_name, .. } => {
             let schema = read_columns(get_table_name(table_name)?, context).await?;
-            let (names, types) = schema
-                .fields()
-                .iter()
-                .map(|it| (it.name().clone(), format_data_type(it.data_type())))
-                .unzip();
+            let (names, types) =
+                schema.fields().iter().map(|it| (it.name().clone(), format_field_type(it))).unzip();
             return create_text_batch(COLUMN_LIST_COLUMNS, [names, types]);
         }
         Statement::ShowCreate { obj_type: ShowCreateObject::Table, obj_name } => {
@@ -208,7 +205,11 @@ async fn try_alter_table(
             if *if_not_exists && table.get_schema().find_column(&column.name).is_ok() {
                 return Ok(());
             }
-            SchemaChange::AddColumn { name: column.name, column_type: column.column_type }
+            SchemaChange::AddColumn {
+                name: column.name,
+                column_type: column.column_type,
+                logical_type: column.logical_type,
+            }
         }
         [AlterTableOperation::RenameColumn { old_column_name, new_column_name }] => {
             let column = table.get_schema().find_column(&old_column_name.value)?.id;
@@ -253,15 +254,26 @@ fn convert_columns(definitions: &[ColumnDef]) -> Result<TableSchema> {
                 name.value
             )));
         }
-        let data_type = match data_type {
-            DataType::Timestamp(None, zone) => DataType::Timestamp(Some(DEFAULT_TIMESTAMP_PRECISION), *zone),
-            other => other.clone(),
-        };
-        let data_type = general::convert_data_type(data_type)
+        if matches!(data_type, DataType::JSON | DataType::JSONB) {
+            fields.push(LogicalType::Json.create_field(&name.value));
+            continue;
+        }
+        let data_type = general::convert_data_type(set_default_precision(data_type))
             .map_err(|error| error.with_context(format_args!("column {:?}", name.value)))?;
         fields.push(Field::new(&name.value, data_type, true));
     }
     TableSchema::from_arrow(&Schema::new(fields))
+}
+
+fn set_default_precision(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Timestamp(None, zone) => DataType::Timestamp(Some(DEFAULT_TIMESTAMP_PRECISION), *zone),
+        // As in PostgreSQL, a declared length is no constraint.
+        DataType::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::AngleBracket(element),
+        ) => DataType::Array(ArrayElemTypeDef::SquareBracket(set_default_precision(element).into(), None)),
+        other => other.clone(),
+    }
 }
 
 fn convert_table_options(clause: &CreateTableOptions) -> Result<TableOptions> {

@@ -122,7 +122,7 @@ async fn infer_inserted_types(
             && let Value::Placeholder(name) = &value.value
             && let Some(slot) = types.get_mut(parse_placeholder_number(name)? - 1)
         {
-            *slot = Some(column.column_type.to_arrow());
+            *slot = Some(column.to_arrow().data_type().clone());
         }
     }
     Ok(())

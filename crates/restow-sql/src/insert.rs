@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{Insert, ObjectName, Query, TableObject};
 use futures::{StreamExt, TryStreamExt, future};
 use restow_types::{Column, Error, Result, TableSchema};
 
-use crate::general::cast_values;
+use crate::column_values::convert_to_column;
 use crate::insert_values::assign_column_types;
 use crate::parse::{get_single_identifier, get_table_name};
 use crate::query::QueryContext;
@@ -51,13 +51,10 @@ pub(crate) fn convert_values(
     columns: &[Column],
     zone: Option<&SessionZone>,
 ) -> Result<RecordBatch> {
-    let convert_column = |column: &Column| {
-        let data_type = column.column_type.to_arrow();
-        match targets.iter().position(|target| target.id == column.id) {
-            Some(index) => cast_values(&values[index], &data_type, zone)
-                .map_err(|error| error.with_context(format_args!("column {:?}", column.name))),
-            None => Ok(new_null_array(&data_type, row_count)),
-        }
+    let convert_column = |column: &Column| match targets.iter().position(|target| target.id == column.id) {
+        Some(index) => convert_to_column(&values[index], column, zone)
+            .map_err(|error| error.with_context(format_args!("column {:?}", column.name))),
+        None => Ok(new_null_array(column.to_arrow().data_type(), row_count)),
     };
     let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow))));
     Ok(RecordBatch::try_new(schema, columns.iter().map(convert_column).collect::<Result<_>>()?)?)

@@ -6,10 +6,10 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, Expr, Query, SelectItem, SetExpr, TimezoneInfo, UnaryOperator,
-    Value, visit_expressions,
+    ArrayElemTypeDef, CastKind, DataType, ExactNumberInfo, Expr, Query, SelectItem, SetExpr, TimezoneInfo,
+    UnaryOperator, Value, visit_expressions,
 };
-use restow_types::{Column, ColumnType, get_nanoseconds_per_unit};
+use restow_types::{Column, ColumnType, LogicalType, get_nanoseconds_per_unit};
 
 use crate::parameters::replace_nan_parameter;
 
@@ -25,7 +25,7 @@ pub(crate) fn assign_column_types(mut source: Query, targets: &[Column]) -> Quer
                     let column = values.rows.iter_mut().filter_map(|row| row.get_mut(index));
                     let mut values = Vec::from_iter(column);
                     values.iter_mut().for_each(|value| replace_missing_value(value, target));
-                    convert_column(values, &target.column_type);
+                    convert_column(values, target);
                 }
                 break;
             }
@@ -56,7 +56,7 @@ pub(crate) fn assign_column_types(mut source: Query, targets: &[Column]) -> Quer
                     if target.column_type == ColumnType::String
                         && get_number(value).is_some_and(|number| number.contains('.'))
                     {
-                        add_cast(value, &target.column_type);
+                        add_cast(value, DataType::Text);
                     }
                 }
                 break;
@@ -74,10 +74,26 @@ fn replace_missing_value(value: &mut Expr, target: &Column) {
 }
 
 /// Literals become strings, which are parsed a batch at a time. A cast is planned for each row.
-fn convert_column(values: Vec<&mut Expr>, column_type: &ColumnType) {
+fn convert_column(mut values: Vec<&mut Expr>, target: &Column) {
+    let column_type = &target.column_type;
+    let data_type = match &target.logical_type {
+        None => get_sql_type(column_type),
+        Some(LogicalType::Json) => DataType::JSON,
+        Some(LogicalType::Array(element_type)) => {
+            DataType::Array(ArrayElemTypeDef::SquareBracket(get_sql_type(element_type).into(), None))
+        }
+    };
+    if target.is_array() {
+        // A cast would make an array of the number, where its text is rejected.
+        for value in &mut values {
+            if let Some(number) = get_number(value) {
+                **value = Expr::value(Value::SingleQuotedString(number));
+            }
+        }
+    }
     match values.iter().map(|value| convert_to_string(value, column_type)).collect::<Option<Vec<_>>>() {
         Some(strings) => values.into_iter().zip(strings).for_each(|(value, text)| *value = Expr::value(text)),
-        None => values.into_iter().for_each(|value| add_cast(value, column_type)),
+        None => values.into_iter().for_each(|value| add_cast(value, data_type.clone())),
     }
 }
 
@@ -108,9 +124,9 @@ fn get_number(value: &Expr) -> Option<String> {
     Some(format!("{sign}{digits}"))
 }
 
-fn add_cast(value: &mut Expr, column_type: &ColumnType) {
+fn add_cast(value: &mut Expr, data_type: DataType) {
     let expr = Box::new(std::mem::replace(value, Expr::value(Value::Null)));
-    *value = Expr::Cast { kind: CastKind::Cast, expr, data_type: get_sql_type(column_type), format: None };
+    *value = Expr::Cast { kind: CastKind::Cast, expr, data_type, format: None };
 }
 
 /// The cast to the column changes no value of the returned type that the column can hold.

@@ -6,6 +6,7 @@
 mod bounded_dialect;
 mod catalog;
 mod change;
+mod column_values;
 mod constant;
 mod database;
 mod description;
@@ -53,6 +54,7 @@ use restow_scheduler::leave_caller_thread;
 use restow_types::{Error, ErrorKind, Result};
 
 pub use self::change::MAX_CHANGE_ATTEMPT_COUNT;
+pub use self::column_values::convert_to_column;
 pub use self::database::{
     BatchStream, Database, PendingChange, RunningScan, TableEditor, TableReader, TableWriter,
     run_until_deadline,

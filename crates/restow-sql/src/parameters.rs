@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
-use restow_types::{ColumnType, Error, Result};
+use restow_types::{ColumnType, Error, Result, find_list_item};
 use serde::{Deserialize, Serialize};
 
 use super::constant::{Constant, has_zone};
@@ -46,7 +46,7 @@ pub enum SqlParameter {
     Timestamp(String),
     /// Such as `1 day 2 hours`.
     Interval(String),
-    /// The items of `IN (?)`, which are not lists. Without a serialized form, untrusted bytes cannot nest it.
+    /// The items of `IN (?)` or of an array, which are not lists. Without a serialized form, untrusted bytes cannot nest it.
     #[serde(skip)]
     List(Vec<SqlParameter>),
 }
@@ -57,6 +57,14 @@ impl SqlParameter {
         let value = array.slice(row, 1);
         if value.logical_null_count() > 0 {
             return Ok(Self::Null);
+        }
+        if let Some(item) = find_list_item(value.data_type()).filter(|item| !item.data_type().is_nested()) {
+            let items =
+                cast(&value, &DataType::new_list(item.data_type().clone(), true))?.as_list::<i32>().value(0);
+            return (0..items.len())
+                .map(|index| Self::from_array(&items, index))
+                .collect::<Result<_>>()
+                .map(Self::List);
         }
         let column_type = ColumnType::from_arrow(value.data_type()).ok_or_else(|| {
             Error::invalid_input(format!("a parameter has type {}; use a column type", value.data_type()))
@@ -120,7 +128,10 @@ impl SqlParameter {
             None => Expr::value(Value::Number(text, false)),
         };
         Ok(match self {
-            Self::List(_) => return Err(Error::invalid_input("a list parameter is allowed only in IN (?)")),
+            Self::List(items) => Expr::Array(ast::Array {
+                elem: items.iter().map(Self::to_expression).collect::<Result<_>>()?,
+                named: true,
+            }),
             Self::Null => Expr::value(Value::Null),
             Self::Boolean(value) => Expr::value(Value::Boolean(*value)),
             Self::Integer(value) => create_number(value.to_string()),

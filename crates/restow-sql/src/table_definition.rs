@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use restow_types::table::TableOptions;
-use restow_types::{Column, ColumnType};
+use restow_types::{Column, ColumnType, LogicalType};
 
 use crate::expansion::templates::quote_identifier;
 use crate::query::QueryTable;
@@ -11,7 +11,12 @@ use crate::query::QueryTable;
 /// Returns a statement that creates an empty table with the same columns and options.
 pub(crate) fn format_table_definition(table: &QueryTable) -> String {
     let format_column = |column: &Column| {
-        format!("  {} {}", quote_identifier(&column.name), format_type(&column.column_type))
+        let type_name = match &column.logical_type {
+            None => format_type(&column.column_type),
+            Some(LogicalType::Json) => "JSON".to_owned(),
+            Some(LogicalType::Array(element_type)) => format_type(element_type) + "[]",
+        };
+        format!("  {} {type_name}", quote_identifier(&column.name))
     };
     let columns = Vec::from_iter(table.get_schema().columns.iter().map(format_column)).join(",\n");
     let options = table.reader.get_options();

@@ -10,6 +10,7 @@ mod error;
 mod global_index;
 mod global_index_load;
 mod ids;
+mod logical_type;
 mod manifest;
 mod read_view;
 mod record;
@@ -42,6 +43,7 @@ pub use ids::{
     BlockId, ColumnId, ContainerId, ContainerKey, ContainerVersion, GlobalIndexId, GroupId, Lineage,
     MAX_CONTAINER_ROWS, NodeId, PartitionId, TableId, TableVersion, TokenId, UploadId,
 };
+pub use logical_type::{LogicalType, find_list_item, is_json_field};
 pub use manifest::{Manifest, StoredSize};
 pub use read_view::ReadView;
 pub use record::{
@@ -50,7 +52,8 @@ pub use record::{
 pub use row_id_set::RowIdSet;
 pub use scan_page::{OperatorMetrics, PageOptions, ScanCursor, ScanStatistics, Stripe, TopKBound};
 pub use schema::{
-    Column, ColumnType, MAX_COLUMN_COUNT, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit, get_nanoseconds_per_unit,
+    Column, ColumnType, MAX_COLUMN_COUNT, MAX_COLUMN_NAME_BYTES, ROW_ID_COLUMN_NAME, TableSchema, TimeUnit,
+    get_nanoseconds_per_unit,
 };
 pub use statistics::{ColumnStatistics, Statistics};
 pub use test_hooks::{

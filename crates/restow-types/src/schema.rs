@@ -9,11 +9,11 @@ use arrow::array::timezone::Tz;
 use arrow::datatypes::{self, DataType, Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnId, Error, Result};
+use crate::{ColumnId, Error, LogicalType, Result, deserialize_since_v4};
 
 pub const ROW_ID_COLUMN_NAME: &str = "_row_id";
 pub const MAX_COLUMN_COUNT: usize = 1024;
-const MAX_COLUMN_NAME_BYTES: usize = 255;
+pub const MAX_COLUMN_NAME_BYTES: usize = 255;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum TimeUnit {
@@ -43,7 +43,7 @@ pub fn get_nanoseconds_per_unit(unit: impl Into<datatypes::TimeUnit>) -> i64 {
     }
 }
 
-/// The type of a column. Every column is nullable.
+/// The type in which blocks store a column. Every column is nullable.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ColumnType {
     Boolean,
@@ -177,16 +177,49 @@ pub struct Column {
     pub id: ColumnId,
     pub name: String,
     pub column_type: ColumnType,
+    /// What the stored values stand for, if the column holds JSON or arrays.
+    #[serde(default, deserialize_with = "deserialize_since_v4")]
+    pub logical_type: Option<LogicalType>,
 }
 
 impl Column {
-    /// Returns the `_row_id` pseudo-column.
-    pub fn for_row_id() -> Self {
-        Self { id: ColumnId::ROW_ID, name: ROW_ID_COLUMN_NAME.to_owned(), column_type: ColumnType::Int64 }
+    /// Returns a column without a logical type.
+    pub fn new(id: ColumnId, name: impl Into<String>, column_type: ColumnType) -> Self {
+        Self { id, name: name.into(), column_type, logical_type: None }
     }
 
+    /// Returns the `_row_id` pseudo-column.
+    pub fn for_row_id() -> Self {
+        Self::new(ColumnId::ROW_ID, ROW_ID_COLUMN_NAME, ColumnType::Int64)
+    }
+
+    /// Returns the field that appends take and SQL returns.
     pub fn to_arrow(&self) -> Field {
+        self.logical_type.as_ref().map_or_else(|| self.to_stored_arrow(), |it| it.create_field(&self.name))
+    }
+
+    /// Returns the field of the values in blocks and in the results of scans.
+    pub fn to_stored_arrow(&self) -> Field {
         Field::new(&self.name, self.column_type.to_arrow(), true)
+    }
+
+    /// Returns the name of the type that users see.
+    pub fn format_type(&self) -> String {
+        self.logical_type.as_ref().map_or_else(|| self.column_type.to_string(), LogicalType::to_string)
+    }
+
+    pub fn is_array(&self) -> bool {
+        matches!(self.logical_type, Some(LogicalType::Array(_)))
+    }
+
+    fn validate_type(&self) -> Result<()> {
+        match &self.logical_type {
+            Some(logical_type) if logical_type.get_stored_type() != self.column_type => {
+                Err(Error::invalid_input(format!("{logical_type} is not stored as {}", self.column_type)))
+            }
+            Some(LogicalType::Array(element_type)) => element_type.validate(),
+            _ => self.column_type.validate(),
+        }
     }
 }
 
@@ -201,15 +234,17 @@ impl TableSchema {
     pub fn from_arrow(schema: &Schema) -> Result<Self> {
         let mut columns = Vec::new();
         for (field, id) in schema.fields().iter().zip(1..) {
-            let column_type = ColumnType::from_arrow(field.data_type()).ok_or_else(|| {
+            let logical_type = LogicalType::from_arrow(field);
+            let stored_type = logical_type.as_ref().map(LogicalType::get_stored_type);
+            let column_type = stored_type.or(ColumnType::from_arrow(field.data_type())).ok_or_else(|| {
                 Error::invalid_input(format!(
                     "column {:?} has the unsupported type {}; convert it to a boolean, integer, float, decimal \
-                     of at most 38 digits, string, binary, date or timestamp",
+                     of at most 38 digits, string, binary, date or timestamp, to an array of those, or to JSON",
                     field.name(),
                     field.data_type()
                 ))
             })?;
-            columns.push(Column { id: ColumnId(id), name: field.name().clone(), column_type });
+            columns.push(Column { id: ColumnId(id), name: field.name().clone(), column_type, logical_type });
         }
         let schema = Self { columns };
         schema.validate()?;
@@ -218,6 +253,10 @@ impl TableSchema {
 
     pub fn to_arrow(&self) -> SchemaRef {
         Arc::new(Schema::new(self.columns.iter().map(Column::to_arrow).collect::<Vec<_>>()))
+    }
+
+    pub fn to_stored_arrow(&self) -> SchemaRef {
+        Arc::new(Schema::new(self.columns.iter().map(Column::to_stored_arrow).collect::<Vec<_>>()))
     }
 
     pub fn get_column(&self, id: ColumnId) -> Option<&Column> {
@@ -250,7 +289,7 @@ impl TableSchema {
                 "has a reserved name; rename it".to_owned()
             } else if !names.insert(column.name.to_ascii_lowercase()) {
                 "repeats the name of another column, ignoring letter case; rename it".to_owned()
-            } else if let Err(error) = column.column_type.validate() {
+            } else if let Err(error) = column.validate_type() {
                 format!("has an invalid type: {error}")
             } else {
                 continue;
@@ -285,7 +324,7 @@ mod tests {
     fn invalid_schemas_name_the_column() {
         let unknown_zone = DataType::Timestamp(datatypes::TimeUnit::Second, Some("Mars/Olympus".into()));
         for (name, data_type, expected) in [
-            ("tags", DataType::new_list(DataType::Int32, true), "unsupported type"),
+            ("tags", DataType::new_list(DataType::new_list(DataType::Int32, true), true), "unsupported type"),
             ("_ROW_ID", DataType::Int64, "reserved"),
             ("ID", DataType::Int64, "repeats"),
             ("at", unknown_zone, "Mars/Olympus"),

@@ -48,7 +48,8 @@ async fn a_cached_table_follows_other_clients_changes_and_keeps_its_old_versions
     assert_eq!(reader.get_table_snapshot(TABLE).await.unwrap().get_row_count(), 10);
 
     append_batches(&writer, 10..50).await;
-    let add_note = SchemaChange::AddColumn { name: "note".into(), column_type: ColumnType::String };
+    let add_note =
+        SchemaChange::AddColumn { name: "note".into(), column_type: ColumnType::String, logical_type: None };
     writer.alter_table(TABLE, add_note.clone()).await.unwrap();
     assert_eq!(writer.alter_table(TABLE, add_note).await.unwrap_err().kind, ErrorKind::InvalidInput);
     writer
@@ -89,7 +90,8 @@ async fn an_append_that_started_under_a_stale_schema_is_repeated_with_all_its_in
     append_values(&writer, 0..10).await.unwrap();
 
     // Both accept it, and it is larger than what an append reads before its version is confirmed.
-    let add_note = SchemaChange::AddColumn { name: "note".into(), column_type: ColumnType::String };
+    let add_note =
+        SchemaChange::AddColumn { name: "note".into(), column_type: ColumnType::String, logical_type: None };
     owner.alter_table(TABLE, add_note).await.unwrap();
     let batches = (0..5).map(|index| Ok(create_batch(10 + index * 1_000_000..10 + (index + 1) * 1_000_000)));
     writer.append(TABLE, stream::iter(batches), &AppendOptions::default()).await.unwrap();

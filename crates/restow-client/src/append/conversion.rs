@@ -11,9 +11,11 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use restow_types::{Column, ColumnType, Error, Result, TableSchema, get_nanoseconds_per_unit};
-
-use super::json::encode_as_json;
+use restow_nested::{convert_elements, encode_arrays, encode_as_json, validate_documents};
+use restow_types::{
+    Column, ColumnType, Error, LogicalType, Result, TableSchema, find_list_item, get_nanoseconds_per_unit,
+    is_json_field,
+};
 
 /// Seconds. It holds every Arrow duration of every unit.
 const DURATION_TYPE: DataType = DataType::Decimal128(28, 9);
@@ -24,16 +26,38 @@ pub(super) type ColumnMapping = Vec<Option<usize>>;
 /// Returns the schema of a new table that stores `input` without loss.
 pub fn derive_table_schema(input: &Schema) -> Result<TableSchema> {
     input.fields().iter().try_for_each(|field| check_extension_types(field.name(), field))?;
-    let fields =
-        input.fields().iter().map(|field| Field::new(field.name(), substitute_type(field.data_type()), true));
+    let fields = input.fields().iter().map(|field| match choose_logical_type(field) {
+        Some(logical_type) => logical_type.create_field(field.name()),
+        None => Field::new(field.name(), substitute_type(field.data_type()), true),
+    });
     TableSchema::from_arrow(&Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// A list of plain values is an array, and any other nested value is JSON.
+fn choose_logical_type(field: &Field) -> Option<LogicalType> {
+    let data_type = get_value_type(field.data_type());
+    match find_list_item(data_type) {
+        _ if contains_interval(data_type) => None,
+        Some(item) if !get_value_type(item.data_type()).is_nested() && !is_json_field(item) => Some(
+            ColumnType::from_arrow(&substitute_type(item.data_type()))
+                .map_or(LogicalType::Json, LogicalType::Array),
+        ),
+        _ => (data_type.is_nested() || is_json_field(field)).then_some(LogicalType::Json),
+    }
+}
+
+/// Returns the type of the values of an encoded array.
+fn get_value_type(data_type: &DataType) -> &DataType {
+    match data_type {
+        DataType::Dictionary(_, values) => get_value_type(values),
+        DataType::RunEndEncoded(_, values) => get_value_type(values.data_type()),
+        _ => data_type,
+    }
 }
 
 /// Returns the type that represents a type that tables lack, or else `data_type`.
 fn substitute_type(data_type: &DataType) -> DataType {
-    match data_type {
-        DataType::Dictionary(_, values) => substitute_type(values),
-        DataType::RunEndEncoded(_, values) => substitute_type(values.data_type()),
+    match get_value_type(data_type) {
         DataType::Null | DataType::Time32(_) | DataType::Time64(_) => DataType::Utf8,
         DataType::Duration(_) => DURATION_TYPE,
         data_type if data_type.is_nested() && !contains_interval(data_type) => DataType::Utf8,
@@ -49,14 +73,9 @@ fn contains_interval(data_type: &DataType) -> bool {
 
 fn list_child_fields(data_type: &DataType) -> &[FieldRef] {
     match data_type {
-        DataType::List(item)
-        | DataType::LargeList(item)
-        | DataType::ListView(item)
-        | DataType::LargeListView(item)
-        | DataType::FixedSizeList(item, _)
-        | DataType::Map(item, _) => std::slice::from_ref(item),
+        DataType::Map(item, _) => std::slice::from_ref(item),
         DataType::Struct(fields) => fields,
-        _ => &[],
+        _ => find_list_item(data_type).map_or(&[], std::slice::from_ref),
     }
 }
 
@@ -90,16 +109,26 @@ pub(super) fn map_columns(table: &TableSchema, input: &Schema) -> Result<ColumnM
             )));
         }
         check_extension_types(field.name(), field)?;
-        if !is_convertible(field.data_type(), &column.column_type) {
+        if !fits_column(get_value_type(field.data_type()), column) {
             return Err(Error::invalid_input(format!(
                 "column {:?} has type {} in the input and type {} in the table; convert it before appending",
                 column.name,
                 field.data_type(),
-                column.column_type
+                column.format_type()
             )));
         }
     }
     Ok(table.columns.iter().map(|column| indexes.get(&column.id).copied()).collect())
+}
+
+fn fits_column(input: &DataType, column: &Column) -> bool {
+    match (&column.logical_type, find_list_item(input)) {
+        (Some(LogicalType::Array(element_type)), Some(item)) => {
+            is_convertible(item.data_type(), element_type)
+        }
+        (Some(LogicalType::Array(_)), None) => input.is_null(),
+        _ => is_convertible(input, &column.column_type),
+    }
 }
 
 fn is_convertible(input: &DataType, stored: &ColumnType) -> bool {
@@ -120,7 +149,9 @@ fn is_convertible(input: &DataType, stored: &ColumnType) -> bool {
 /// Returns whether [`convert_batch`] would compute anything.
 pub(super) fn needs_conversion(table: &TableSchema, mapping: &ColumnMapping, batch: &RecordBatch) -> bool {
     table.columns.iter().zip(mapping).any(|(column, index)| {
-        index.is_some_and(|index| *batch.column(index).data_type() != column.column_type.to_arrow())
+        index.is_some_and(|index| {
+            column.logical_type.is_some() || *batch.column(index).data_type() != column.column_type.to_arrow()
+        })
     })
 }
 
@@ -132,16 +163,34 @@ pub(super) fn convert_batch(
 ) -> Result<Vec<ArrayRef>> {
     let convert_column = |(column, index): (&Column, &Option<usize>)| match index {
         None => Ok(new_null_array(&column.column_type.to_arrow(), batch.num_rows())),
-        Some(index) => convert_array(batch.column(*index), &column.column_type.to_arrow()).map_err(|cause| {
+        Some(index) => convert_values(batch.column(*index), column).map_err(|cause| {
             Error::invalid_input(format!(
                 "column {:?}: cannot store {} as {} without loss: {cause}; convert it before appending",
                 column.name,
                 batch.column(*index).data_type(),
-                column.column_type
+                column.format_type()
             ))
         }),
     };
     table.columns.iter().zip(mapping).map(convert_column).collect()
+}
+
+fn convert_values(values: &ArrayRef, column: &Column) -> Result<ArrayRef> {
+    let convert_to = |values: &ArrayRef, column_type: &ColumnType| {
+        convert_array(values, &column_type.to_arrow()).map_err(Error::invalid_input)
+    };
+    match &column.logical_type {
+        Some(LogicalType::Array(element_type)) if !get_value_type(values.data_type()).is_null() => {
+            let lists = cast_array(values, get_value_type(values.data_type()))?;
+            let lists = convert_elements(&lists, |elements| convert_to(elements, element_type))?;
+            Ok(Arc::new(encode_arrays(&lists)?))
+        }
+        Some(LogicalType::Json) => {
+            let documents = convert_to(values, &ColumnType::String)?;
+            validate_documents(documents.as_string()).map(|()| documents)
+        }
+        _ => convert_to(values, &column.column_type),
+    }
 }
 
 fn cast_array(array: &ArrayRef, data_type: &DataType) -> Result<ArrayRef, ArrowError> {

@@ -3,7 +3,6 @@
 mod conversion;
 mod decoded_size;
 mod earlier_schemas;
-mod json;
 mod renamed_tables;
 mod segments;
 mod speculation;
@@ -28,7 +27,6 @@ use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, 
 pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
 use self::decoded_size::choose_slice_rows;
-pub use self::json::JsonEncoderFactory;
 pub use self::renamed_tables::{
     StatedTable, create_dropped_retry_error, format_table_id, needs_retry_hint, parse_table_id,
 };
@@ -400,7 +398,9 @@ impl<'a> AppendInput<'a> {
             let column = &self.snapshot.schema.columns[index];
             return Err(Error::invalid_input(format!(
                 "the input lacks column {:?} ({}) of table {:?}; add it, with nulls if it has no values",
-                column.name, column.column_type, self.table
+                column.name,
+                column.format_type(),
+                self.table
             )));
         }
         Ok(mapping)

@@ -43,6 +43,9 @@ fn list_key_columns(schema: &TableSchema, names: &[String]) -> Result<Vec<Column
                 "merge_on lists the column {name:?} twice; remove one"
             )));
         }
+        if column.is_array() {
+            return Err(Error::invalid_input(format!("merge_on lists the array column {name:?}; use MERGE")));
+        }
         columns.push(column.clone());
     }
     Ok(columns)

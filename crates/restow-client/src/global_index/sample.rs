@@ -72,7 +72,7 @@ impl Client {
     ) -> Result<TableSample> {
         let mut columns = vec![Column::for_row_id()];
         columns.extend(ids.iter().filter_map(|id| snapshot.schema.get_column(*id)).cloned());
-        let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_arrow))));
+        let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().map(Column::to_stored_arrow))));
         let mut pending = list_samples(snapshot);
         let mut batches = Vec::new();
         let mut failures = ReplicaFailures::default();

@@ -113,6 +113,7 @@ impl Client {
             let change = SchemaChange::AddColumn {
                 name: column.name.clone(),
                 column_type: column.column_type.clone(),
+                logical_type: column.logical_type.clone(),
             };
             self.alter_snapshot(&*self.refresh_table_snapshot(table).await?, change).await?;
         }

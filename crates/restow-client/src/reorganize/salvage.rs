@@ -45,7 +45,10 @@ impl Client {
         }
         let deleted_rows = self.load_deleted_rows(&snapshot.clone().into()).await?;
         let read_rows = move || {
-            read_rows_by_id(&container.get_view(), key.container, deleted_rows, &RewriteOptions::default())
+            let view = container.get_view();
+            let schema = view.schema.to_arrow();
+            let rows = read_rows_by_id(&view, key.container, deleted_rows, &RewriteOptions::default())?;
+            Ok(rows.map(move |batch| restow_nested::decode_rows(&batch?, &schema)))
         };
         change.upload_rows(read_on_thread(run_blocking(read_rows).await?).boxed()).await?;
         let row_count = change.count_uploaded_rows();

@@ -15,7 +15,7 @@ use restow_rewrite::{
 };
 use restow_types::{
     BlockContent, BlockId, ColumnId, ContainerId, ContainerVersion, Error, Manifest, Result, TableSchema,
-    TableVersion, deserialize, serialize,
+    TableVersion, deserialize, read_as_version, serialize,
 };
 use serde::{Deserialize, Serialize};
 
@@ -64,8 +64,11 @@ impl ExportedContainer {
             )));
         }
         let bytes = parts.next().unwrap_or_default();
-        let (mut exported, deletion_blocks): (Self, Vec<Bytes>) =
-            if version == EXPORT_VERSION { deserialize(bytes)? } else { (deserialize(bytes)?, Vec::new()) };
+        let (mut exported, deletion_blocks): (Self, Vec<Bytes>) = if version == EXPORT_VERSION {
+            deserialize(bytes)?
+        } else {
+            (read_as_version(3, || deserialize(bytes))?, Vec::new())
+        };
         for block in deletion_blocks {
             exported.deleted_rows |= decode_deletion_block(&block)?;
         }
@@ -187,6 +190,8 @@ impl Client {
                 deleted_rows.into(),
                 &RewriteOptions::default(),
             )?;
+            let schema = source.exported.schema.to_arrow();
+            let rows = rows.map(move |batch| restow_nested::decode_rows(&batch?, &schema));
             Ok((has_layout(&source.get_view())?, source, rows))
         };
         let (has_layout, source, rows) = self.run_until_deadline(run_blocking(read_file)).await?;

@@ -136,6 +136,7 @@ pub fn create_schema(arrays: &[ArrayRef]) -> TableSchema {
         id: ColumnId(id),
         name: format!("column_{id}"),
         column_type: ColumnType::from_arrow(array.data_type()).unwrap(),
+        logical_type: None,
     };
     TableSchema { columns: arrays.iter().zip(1..).map(create_column).collect() }
 }

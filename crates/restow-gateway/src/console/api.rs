@@ -144,7 +144,7 @@ async fn describe_table(client: &Client, table: &str) -> Result<Value> {
     let columns = snapshot.schema.columns.iter().map(|column| {
         json!({
             "name": column.name,
-            "type": column.column_type.to_string(),
+            "type": column.format_type(),
             "is_axis": get_coordinate_scale(&column.column_type).is_some(),
             "is_time": matches!(column.column_type, ColumnType::Date | ColumnType::Timestamp { .. }),
             "is_date": column.column_type == ColumnType::Date,

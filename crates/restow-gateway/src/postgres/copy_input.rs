@@ -8,7 +8,7 @@ use bytes::{Buf, BytesMut};
 use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::copy::CopyInResponse;
 use restow_client::{Error, StatementCommit, Transaction};
-use restow_sql::{CopyEncoding, CopyFormat, PostgresType, SessionZone, cast_values};
+use restow_sql::{CopyEncoding, CopyFormat, PostgresType, SessionZone, convert_to_column};
 use restow_types::{Column, TableSchema};
 
 use super::decoding::{convert_to_text, decode_text, parse_bytes};
@@ -153,11 +153,10 @@ impl CopyParser {
         })?;
         let row_count = texts[0].len();
         let convert_column = |column: &Column| {
-            let data_type = column.column_type.to_arrow();
             let Some(index) = self.targets.iter().position(|target| target.id == column.id) else {
-                return Ok(new_null_array(&data_type, row_count));
+                return Ok(new_null_array(column.to_arrow().data_type(), row_count));
             };
-            convert_texts(&texts[index], &data_type, &self.zone).map_err(|error| {
+            convert_texts(&texts[index], column, &self.zone).map_err(|error| {
                 error.with_context(format_args!(
                     "column {:?} in the rows {first_row} to {} of the copy",
                     column.name, self.row_count
@@ -308,11 +307,7 @@ impl CopyParser {
             let Ok(length) = rest.try_get_i32() else { return Ok(Step::Incomplete) };
             if let Ok(length) = usize::try_from(length) {
                 let Some(value) = rest.split_off(..length) else { return Ok(Step::Incomplete) };
-                convert_to_text(
-                    value,
-                    PostgresType::from_arrow(&target.column_type.to_arrow()).oid,
-                    &mut row.text,
-                )?;
+                convert_to_text(value, PostgresType::from_field(&target.to_arrow()).oid, &mut row.text)?;
             }
             row.fields.push((row.text.len(), length < 0));
         }
@@ -345,13 +340,9 @@ fn parse_escape(rest: &[u8]) -> (Option<u8>, usize) {
     }
 }
 
-fn convert_texts(
-    texts: &ArrayRef,
-    data_type: &DataType,
-    zone: &SessionZone,
-) -> restow_client::Result<ArrayRef> {
-    if *data_type != DataType::Binary {
-        return cast_values(texts, data_type, Some(zone));
+fn convert_texts(texts: &ArrayRef, column: &Column, zone: &SessionZone) -> restow_client::Result<ArrayRef> {
+    if *column.to_arrow().data_type() != DataType::Binary {
+        return convert_to_column(texts, column, Some(zone));
     }
     let parse =
         |text: &str| parse_bytes(text).ok_or_else(|| Error::invalid_input("a BYTEA value is malformed"));

@@ -66,6 +66,7 @@ pub(super) fn create_sample(oid: u32) -> SqlParameter {
         oids::TIMESTAMP => SqlParameter::Timestamp("2000-01-01T00:00:00".into()),
         oids::TIMESTAMPTZ => SqlParameter::Timestamp("2000-01-01T00:00:00Z".into()),
         oids::INTERVAL => SqlParameter::Interval("1 day".into()),
+        oids::JSON | oids::JSONB => SqlParameter::String("{}".into()),
         _ if PostgresType::find_element_oid(oid).is_some() => SqlParameter::String("{}".into()),
         _ => SqlParameter::String(String::new()),
     }

@@ -8,9 +8,8 @@ use arrow::datatypes::{
     DataType, Date32Type, Field, Float32Type, Float64Type, Int64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, IntervalUnit, SchemaRef, TimeUnit,
 };
-use arrow::json::writer::{EncoderOptions, make_encoder};
 use bytes::{BufMut, BytesMut};
-use restow_client::JsonEncoderFactory;
+use restow_nested::encode_as_json;
 use restow_sql::{CopyEncoding, CopyFormat, PostgresType, SessionZone, cast_values, oids};
 
 use super::error::{PostgresError, Result};
@@ -274,7 +273,7 @@ impl ValueFormat<'_> {
                 let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>().values().clone();
                 Box::new(move |row, output| write_interval(intervals[row], is_binary, output))
             }
-            oids::JSON => create_text_writer(encode_json(array)?),
+            oids::JSON => create_text_writer(encode_as_json(array)?),
             oid if let Some(element_oid) = PostgresType::find_element_oid(oid) => {
                 self.create_array_writer(array, element_oid)?
             }
@@ -363,20 +362,6 @@ fn create_range_error() -> PostgresError {
 
 fn create_text_writer(texts: StringArray) -> WriteValue {
     Box::new(move |row, output| output.put_slice(texts.value(row).as_bytes()))
-}
-
-fn encode_json(array: &ArrayRef) -> Result<StringArray> {
-    let field = Field::new("", array.data_type().clone(), true).into();
-    let options = EncoderOptions::default()
-        .with_explicit_nulls(true)
-        .with_encoder_factory(std::sync::Arc::new(JsonEncoderFactory));
-    let mut encoder = make_encoder(&field, array, &options)?;
-    let encode_row = |row| {
-        let mut text = Vec::new();
-        array.is_valid(row).then(|| encoder.encode(row, &mut text))?;
-        String::from_utf8(text).ok()
-    };
-    Ok((0..array.len()).map(encode_row).collect())
 }
 
 /// Writes the shortest digits that identify `value`.

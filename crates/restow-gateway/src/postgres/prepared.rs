@@ -98,7 +98,7 @@ pub(super) fn resolve_formats(codes: &[i16], count: usize) -> Result<Vec<bool>> 
 /// Returns whether a client that expects `described` can decode the rows of `actual` as they are.
 pub(super) fn has_same_types(described: &SchemaRef, actual: &SchemaRef) -> bool {
     let list_oids = |schema: &SchemaRef| {
-        Vec::from_iter(schema.fields().iter().map(|it| PostgresType::from_arrow(it.data_type()).oid))
+        Vec::from_iter(schema.fields().iter().map(|it| PostgresType::from_field(it).oid))
     };
     list_oids(described) == list_oids(actual)
 }

@@ -341,7 +341,7 @@ impl<'a> Session<'a> {
     fn write_row_description(&mut self, schema: &SchemaRef, formats: &[i16]) -> Result<()> {
         let formats = resolve_formats(formats, schema.fields().len())?;
         let fields = schema.fields().iter().zip(formats).map(|(field, is_binary)| {
-            let it = PostgresType::from_arrow(field.data_type());
+            let it = PostgresType::from_field(field);
             FieldDescription::new(
                 field.name().replace('\0', " "),
                 0,

@@ -159,7 +159,7 @@ impl<'a> BatchBuilder<'a> {
         let builders = plan
             .columns
             .iter()
-            .map(|(column, conventions)| ColumnBuilder::new(&column.column_type, *conventions, options));
+            .map(|(column, conventions)| ColumnBuilder::new(column, *conventions, options));
         Self {
             plan,
             options,
@@ -202,6 +202,7 @@ impl RecordSink for BatchBuilder<'_> {
         }
         if self.plan.may_assume_points
             && self.plan.schema.field(index).data_type().is_string()
+            && column.logical_type.is_none()
             && cell.is_some_and(|cell| proves_decimal_comma(cell.text.trim_ascii()))
         {
             self.needs_profile = true;

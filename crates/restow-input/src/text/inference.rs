@@ -1,7 +1,7 @@
 //! Chooses the column types of a new table, such that every value of the file survives.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, Schema, TimeUnit};
-use restow_types::{Error, Result, TableSchema};
+use restow_types::{Error, LogicalType, Result, TableSchema};
 
 use super::profile::{ColumnProfile, Kind, KindSummary, NumberSummary, Profile};
 use super::serial_dates::is_date_name;
@@ -23,6 +23,11 @@ pub(crate) fn infer_columns(
                 "column {:?} is text because its numbers are quoted and other numbers are not",
                 column.name
             ));
+        }
+        if let Some(logical_type) = column.infer_logical_type().filter(|_| !column.is_declared_text(options))
+        {
+            fields.push(logical_type.create_field(&column.name));
+            continue;
         }
         let data_type = match column.is_declared_text(options) {
             true => DataType::Utf8,
@@ -74,6 +79,12 @@ fn check_labels(columns: Vec<&ColumnProfile>) -> Result<()> {
 impl ColumnProfile {
     fn is_declared_text(&self, options: &TextOptions) -> bool {
         self.is_quoted || options.text_columns.iter().any(|name| self.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns `None` unless every value is an object or an array.
+    fn infer_logical_type(&self) -> Option<LogicalType> {
+        let value_count: u64 = self.kinds.iter().map(|summary| summary.count).sum();
+        self.nested.infer_type().filter(|_| value_count > 0 && self.nested.value_count == value_count)
     }
 
     fn get_kind(&self, kind: Kind) -> &KindSummary {
@@ -181,7 +192,7 @@ impl ColumnProfile {
 }
 
 impl NumberSummary {
-    fn infer_type(&self) -> DataType {
+    pub(super) fn infer_type(&self) -> DataType {
         let digit_count = self.integer_digit_count + self.fraction_digit_count;
         match (self.has_point || self.needs_float, self.exceeds_integer, self.exceeds_float) {
             (false, false, _) => DataType::Int64,

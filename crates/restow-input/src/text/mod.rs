@@ -10,6 +10,7 @@ mod dates;
 mod delimited;
 mod header;
 mod inference;
+mod nested;
 mod numbers;
 mod profile;
 mod records;

@@ -8,6 +8,7 @@ use restow_types::{Error, MAX_COLUMN_COUNT, Result, TableSchema};
 
 use super::columns::{find_key, find_table_column};
 use super::dates::split_timestamp;
+use super::nested::NestedProfile;
 use super::numbers::{
     Number, find_decimal_mark, format_shortest_to_even, parse_special_float, proves_decimal_comma,
 };
@@ -95,6 +96,7 @@ pub(super) struct ColumnProfile {
     pub has_non_address: bool,
     /// Whether quotes mark its numbers as text.
     pub is_quoted: bool,
+    pub nested: NestedProfile,
     pub has_time: bool,
     pub has_offset: bool,
     pub has_nanoseconds: bool,
@@ -209,6 +211,7 @@ impl Profile {
                 .iter_mut()
                 .zip(later.numbers)
                 .for_each(|(summary, later)| summary.merge_summary(later));
+            column.nested.merge_profile(later.nested);
             column.may_fail |= later.may_fail;
             column.has_point_proof |= later.has_point_proof;
             column.comma_columns.extend(later.comma_columns);
@@ -300,6 +303,10 @@ impl ColumnProfile {
     }
 
     fn classify_value(&mut self, text: &str, origin: Origin, is_point_usual: bool) -> Kind {
+        if origin == Origin::JsonValue && text.starts_with(['{', '[']) {
+            self.nested.add_value(text);
+            return Kind::Text;
+        }
         let plain = Number::parse_plain(text.into());
         if plain.is_none() && self.add_timestamp(text) {
             return Kind::Date;
@@ -393,7 +400,7 @@ fn classify_number(number: &Number, text: &str, origin: Origin) -> Kind {
 }
 
 impl NumberSummary {
-    fn for_number(number: &Number) -> Self {
+    pub fn for_number(number: &Number) -> Self {
         let integer = number.get_integer_digits();
         let fraction = number.get_fraction_digits();
         let needs_float = number.get_exponent().is_some();
@@ -417,7 +424,7 @@ impl NumberSummary {
         }
     }
 
-    fn merge_summary(&mut self, other: Self) {
+    pub fn merge_summary(&mut self, other: Self) {
         self.has_point |= other.has_point;
         self.has_negative |= other.has_negative;
         self.needs_float |= other.needs_float;

@@ -2,12 +2,13 @@
 
 use std::borrow::Cow;
 
-use restow_types::{Error, Result};
+use restow_types::{Error, MAX_COLUMN_NAME_BYTES, Result};
 use serde::de::IgnoredAny;
 
 use super::chunks::Chunk;
 use super::delimited::Tokenizer;
 use super::header::Header;
+use crate::flatten::NAME_SEPARATOR;
 use crate::{TextOptions, TotalRow};
 
 const TOTAL_LABELS: [&str; 5] = ["total", "totals", "grand total", "subtotal", "sum"];
@@ -150,14 +151,6 @@ fn read_objects(chunk: &Chunk, options: &TextOptions, sink: &mut impl RecordSink
         chunk.decode_text()?.split('\n').flat_map(|text| text.strip_suffix('\r').unwrap_or(text).split('\r'));
     let mut members = Vec::new();
     for (line, text) in (chunk.first_line..).zip(lines).filter(|(_, text)| !text.trim_ascii().is_empty()) {
-        let convert_error = |error: serde_json::Error| {
-            let message = error.to_string();
-            Error::invalid_input(format!(
-                "line {line}, byte {}: {}; each line must be one JSON object",
-                error.column(),
-                message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause)
-            ))
-        };
         if !text.trim_ascii_start().starts_with('{') {
             return Err(Error::invalid_input(format!(
                 "line {line}: expected one JSON object; remove the line"
@@ -168,22 +161,75 @@ fn read_objects(chunk: &Chunk, options: &TextOptions, sink: &mut impl RecordSink
                 "line {line}: a comma follows the JSON object; remove it, since each line must be one JSON object"
             )));
         }
-        check_json(text).map_err(convert_error)?;
+        check_json(text).map_err(|error| convert_json_error(&error, line))?;
         split_members(text, &mut members);
-        for (position, (name, value)) in members.iter().enumerate() {
-            let name = unescape_string(name).map_err(convert_error)?;
-            let (text, origin) = match *value {
-                text if text.starts_with('"') => {
-                    (unescape_string(text).map_err(convert_error)?, Origin::JsonString)
-                }
-                text => (text.into(), Origin::JsonValue),
-            };
-            let cell = create_cell(&text, origin, options).filter(|_| *value != "null");
-            sink.add_cell(Key::Name { name: &name, position }, cell, line)?;
+        if options.flatten {
+            let mut position = 0;
+            flatten_members(&members, "", line, &mut |name, value| {
+                position += 1;
+                add_member(name, position - 1, value, line, options, sink)
+            })?;
+        } else {
+            for (position, (name, value)) in members.iter().enumerate() {
+                add_member(&unescape_string(name, line)?, position, value, line, options, sink)?;
+            }
         }
         sink.finish_record();
     }
     Ok(())
+}
+
+/// `value` is JSON text.
+#[inline]
+fn add_member(
+    name: &str,
+    position: usize,
+    value: &str,
+    line: u64,
+    options: &TextOptions,
+    sink: &mut impl RecordSink,
+) -> Result<()> {
+    let (text, origin) = match value.starts_with('"') {
+        true => (unescape_string(value, line)?, Origin::JsonString),
+        false => (value.into(), Origin::JsonValue),
+    };
+    let cell = create_cell(&text, origin, options).filter(|_| value != "null");
+    sink.add_cell(Key::Name { name, position }, cell, line)
+}
+
+/// Calls `visit` with the joined name of each value that is no object. A null can stand for an object, and is skipped.
+fn flatten_members(
+    members: &[(&str, &str)],
+    prefix: &str,
+    line: u64,
+    visit: &mut dyn FnMut(&str, &str) -> Result<()>,
+) -> Result<()> {
+    // This also bounds the recursion.
+    if prefix.len() > MAX_COLUMN_NAME_BYTES {
+        return Err(Error::invalid_input(format!(
+            "line {line}: the nested keys {prefix:.80?} exceed a column name's {MAX_COLUMN_NAME_BYTES} bytes; omit --flatten"
+        )));
+    }
+    for (name, value) in members.iter().filter(|(_, value)| *value != "null") {
+        let name = prefix.to_owned() + &unescape_string(name, line)?;
+        if value.starts_with('{') {
+            let mut children = Vec::new();
+            split_members(value, &mut children);
+            flatten_members(&children, &format!("{name}{NAME_SEPARATOR}"), line, visit)?;
+        } else {
+            visit(&name, value)?;
+        }
+    }
+    Ok(())
+}
+
+fn convert_json_error(error: &serde_json::Error, line: u64) -> Error {
+    let message = error.to_string();
+    Error::invalid_input(format!(
+        "line {line}, byte {}: {}; each line must be one JSON object",
+        error.column(),
+        message.rsplit_once(" at line ").map_or(&*message, |(cause, _)| cause)
+    ))
 }
 
 /// Also accepts `NaN` and `Infinity` as numbers, which Python writes by default.
@@ -192,9 +238,9 @@ fn check_json(text: &str) -> serde_json::Result<IgnoredAny> {
         .or_else(|_| serde_json::from_str(&text.replace("NaN", "0.0").replace("Infinity", "0.000000")))
 }
 
-fn unescape_string(literal: &str) -> serde_json::Result<Cow<'_, str>> {
+fn unescape_string(literal: &str, line: u64) -> Result<Cow<'_, str>> {
     if literal.bytes().any(|byte| byte == b'\\') {
-        serde_json::from_str(literal)
+        serde_json::from_str(literal).map_err(|error| convert_json_error(&error, line))
     } else {
         Ok(literal[1..literal.len() - 1].into())
     }

@@ -1,12 +1,14 @@
 //! Why a value cannot be stored in its column, and what the user can do about it.
 
-use restow_types::{Column, ColumnType};
+use restow_types::{Column, ColumnType, LogicalType};
 
 use crate::{DateOrder, DecimalMark};
 
 #[derive(Clone, Copy)]
 pub(super) enum ValueError {
     Malformed,
+    InvalidJson,
+    InvalidArray,
     Inexact,
     LeadingZero,
     RoundedBySpreadsheet,
@@ -29,9 +31,23 @@ impl ValueError {
     }
 
     pub fn describe_cause(self, text: &str, column: &Column) -> String {
+        let document = text;
         let text = format!("{:?}", text.chars().take(80).collect::<String>());
-        let column_type = &column.column_type;
+        let column_type = match &column.logical_type {
+            Some(LogicalType::Array(element_type)) => element_type,
+            _ => &column.column_type,
+        };
         match self {
+            Self::InvalidJson => {
+                let cause = restow_nested::validate_json(document).err().map(|error| error.message);
+                format!("{text} is {}; correct it, or create the column as TEXT", cause.unwrap_or_default())
+            }
+            Self::InvalidArray => {
+                format!("cannot parse {text} as an array of one dimension; write it like [1, 2] or {{1,2}}")
+            }
+            Self::Malformed if column.is_array() => {
+                format!("cannot parse an element of {text} as {column_type}")
+            }
             Self::Malformed => {
                 let example = match column_type {
                     ColumnType::Boolean => "true",

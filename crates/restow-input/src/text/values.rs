@@ -8,9 +8,10 @@ use arrow::array::{
 };
 use arrow::compute::cast;
 use chrono::{NaiveDateTime, NaiveTime, TimeDelta, TimeZone};
-use restow_types::{ColumnType, Result, TimeUnit};
+use restow_types::{Column, ColumnType, LogicalType, Result, TimeUnit};
 
 use super::dates::split_timestamp;
+use super::nested::{ArrayShapes, convert_to_json};
 use super::numbers::{Number, find_decimal_mark, is_number, parse_special_float};
 use super::records::{Cell, Origin};
 use super::serial_dates::{convert_serial, is_plausible_serial};
@@ -31,9 +32,16 @@ pub(super) struct Conventions {
 }
 
 pub(super) struct ColumnBuilder<'a> {
+    scalars: ScalarBuilder<'a>,
+    is_json: bool,
+    /// For an array column, whose elements are in `scalars`.
+    shapes: Option<ArrayShapes>,
+    pub row_count: usize,
+}
+
+pub(super) struct ScalarBuilder<'a> {
     parser: ValueParser<'a>,
     values: Values,
-    pub row_count: usize,
 }
 
 struct ValueParser<'a> {
@@ -70,7 +78,50 @@ macro_rules! with_builder {
 }
 
 impl<'a> ColumnBuilder<'a> {
-    pub fn new(column_type: &'a ColumnType, conventions: Conventions, options: &'a TextOptions) -> Self {
+    pub fn new(column: &'a Column, conventions: Conventions, options: &'a TextOptions) -> Self {
+        let (scalar_type, shapes) = match &column.logical_type {
+            Some(LogicalType::Array(element_type)) => (element_type, Some(ArrayShapes::default())),
+            _ => (&column.column_type, None),
+        };
+        let is_json = column.logical_type == Some(LogicalType::Json);
+        Self { scalars: ScalarBuilder::new(scalar_type, conventions, options), is_json, shapes, row_count: 0 }
+    }
+
+    pub fn add_null(&mut self) {
+        match &mut self.shapes {
+            Some(shapes) => shapes.add_null(),
+            None => self.scalars.add_null(),
+        }
+        self.row_count += 1;
+    }
+
+    pub fn add_value(&mut self, cell: Option<Cell>) -> Result<(), ValueError> {
+        let has_value = |cell: &Cell| {
+            !cell.text.trim_ascii().is_empty() || self.is_json && cell.origin == Origin::JsonString
+        };
+        match &mut self.shapes {
+            None if !self.is_json => self.scalars.add_value(cell)?,
+            shapes => match (shapes, cell.filter(has_value)) {
+                (Some(shapes), Some(cell)) => shapes.add_array(cell.text, &mut self.scalars)?,
+                (Some(shapes), None) => shapes.add_null(),
+                (None, Some(cell)) => {
+                    self.scalars.add_value(Some(Cell { text: &convert_to_json(cell)?, ..cell }))?
+                }
+                (None, None) => self.scalars.add_null(),
+            },
+        }
+        self.row_count += 1;
+        Ok(())
+    }
+
+    pub fn finish_array(self) -> Result<ArrayRef> {
+        let values = self.scalars.finish_array()?;
+        self.shapes.into_iter().try_fold(values, |elements, shapes| shapes.finish_array(elements))
+    }
+}
+
+impl<'a> ScalarBuilder<'a> {
+    fn new(column_type: &'a ColumnType, conventions: Conventions, options: &'a TextOptions) -> Self {
         let values = match column_type {
             ColumnType::Boolean => Values::Boolean(Default::default()),
             ColumnType::UInt64 => Values::Unsigned(Default::default()),
@@ -83,15 +134,31 @@ impl<'a> ColumnBuilder<'a> {
             ColumnType::Binary => Values::Binary(Default::default()),
             _ => Values::Signed(Default::default()),
         };
-        Self { parser: ValueParser { column_type, conventions, options }, values, row_count: 0 }
+        Self { parser: ValueParser { column_type, conventions, options }, values }
     }
 
-    pub fn add_null(&mut self) {
+    /// Unlike a field, a blank element of an array is no null.
+    pub fn add_element(&mut self, element: Option<&str>) -> Result<(), ValueError> {
+        // A space would be read as a separator of thousands, and NumPy writes one between elements.
+        let has_several_numbers = |text: &str| {
+            text.contains(char::is_whitespace) && self.parser.column_type.to_arrow().is_numeric()
+        };
+        let text = match (element, self.parser.column_type) {
+            (_, ColumnType::String) => element,
+            (Some(""), ColumnType::Binary) => Some("\\x"),
+            (Some(text), _) if text.trim_ascii().is_empty() || has_several_numbers(text) => {
+                return Err(ValueError::Malformed);
+            }
+            _ => element,
+        };
+        self.add_value(text.map(|text| Cell { text, origin: Origin::JsonValue }))
+    }
+
+    fn add_null(&mut self) {
         with_builder!(&mut self.values, builder => builder.append_null());
-        self.row_count += 1;
     }
 
-    pub fn add_value(&mut self, cell: Option<Cell>) -> Result<(), ValueError> {
+    fn add_value(&mut self, cell: Option<Cell>) -> Result<(), ValueError> {
         let keeps_spaces = matches!(self.values, Values::String(_));
         let Some(Cell { text: untrimmed, origin }) =
             cell.filter(|cell| keeps_spaces || !cell.text.trim_ascii().is_empty())
@@ -119,11 +186,10 @@ impl<'a> ColumnBuilder<'a> {
                 builder.append_value(parse_hexadecimal(text).ok_or(ValueError::Malformed)?)
             }
         }
-        self.row_count += 1;
         Ok(())
     }
 
-    pub fn finish_array(mut self) -> Result<ArrayRef> {
+    fn finish_array(mut self) -> Result<ArrayRef> {
         let array: ArrayRef = with_builder!(&mut self.values, builder => Arc::new(builder.finish()));
         Ok(cast(&array, &self.parser.column_type.to_arrow())?)
     }

@@ -67,7 +67,7 @@ fn add_unnamed_columns(schema: &mut TableSchema, manifest: &Manifest, file: &Con
         for id in data.statistics.columns.iter_ids().filter(|id| id.0 > named_count) {
             for id in (schema.columns.len() as u32 + 1..=id.0).map(ColumnId) {
                 let name = format!("{RECOVERED_COLUMN_PREFIX}{id}");
-                schema.columns.push(Column { id, name, column_type: ColumnType::String });
+                schema.columns.push(Column::new(id, name, ColumnType::String));
             }
             let source = restow_format::BlockStore::open_block(file, block)?;
             let metadata = DataBlockMetadata::read(&*source, &block.fingerprint, BlockKind::Data)?;

@@ -36,6 +36,7 @@ class TextOptions:
     text_columns: Sequence[str] = ()
     total_row: Literal["skip", "keep"] | None = None
     ignore_unknown_columns: bool = False
+    flatten: bool = False
     allow_leading_zeros: bool = False
 
 

@@ -10,7 +10,7 @@ import polars as pl
 import pyarrow as pa
 from polars.io.plugins import register_io_source
 
-from restow._result import QueryResult
+from restow._result import QueryResult, convert_to_polars
 
 # A node of an expression's JSON form.
 Node = dict[str, Any]
@@ -41,10 +41,10 @@ def create_lazy_frame(run_query: Callable[[str, list[object]], QueryResult], tab
             query += f" WHERE {' AND '.join(tests)}"
         with run_query(query, translator.parameters) as result:
             for batch in result:
-                frame = pl.DataFrame(batch)
+                frame = convert_to_polars(pa.Table.from_batches([batch]))
                 yield frame if predicate is None else frame.filter(predicate)
 
-    return register_io_source(read_frames, schema=pl.DataFrame(schema.empty_table()).schema)
+    return register_io_source(read_frames, schema=convert_to_polars(pa.Table.from_batches([], schema)).schema)
 
 
 def _quote_name(name: str) -> str:

@@ -84,11 +84,7 @@ class QueryResult:
         return frame
 
     def to_polars(self) -> "polars.DataFrame":
-        import polars
-
-        frame = polars.from_arrow(self.to_arrow(), rechunk=False)
-        assert isinstance(frame, polars.DataFrame)
-        return frame
+        return convert_to_polars(self.to_arrow())
 
     def close(self) -> None:
         """Cancels the query. Any thread may call it."""
@@ -117,3 +113,15 @@ class QueryResult:
 
     def __repr__(self) -> str:
         return f"<restow.QueryResult version={self.version} columns={self.schema.names}>"
+
+
+def convert_to_polars(table: pa.Table) -> "polars.DataFrame":
+    """JSON becomes a String column, since Polars has no operations for its extension type."""
+    import polars
+
+    for index, field in enumerate(table.schema):
+        if isinstance(field.type, pa.BaseExtensionType):
+            table = table.set_column(index, field.name, table.column(index).cast(field.type.storage_type))
+    frame = polars.from_arrow(table, rechunk=False)
+    assert isinstance(frame, polars.DataFrame)
+    return frame

@@ -48,7 +48,7 @@ pub(super) struct InputRows<'a> {
 impl<'a> InputRows<'a> {
     pub fn new(view: &'a ContainerView<'a>, blocks: &'a [Arc<BlockDescriptor>]) -> Self {
         let row_offsets = Column::for_row_id();
-        let fields = std::iter::once(&row_offsets).chain(&view.schema.columns).map(Column::to_arrow);
+        let fields = std::iter::once(&row_offsets).chain(&view.schema.columns).map(Column::to_stored_arrow);
         Self { view, blocks, arrow_schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())) }
     }
 

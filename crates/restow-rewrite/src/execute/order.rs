@@ -48,7 +48,7 @@ pub fn read_rows_by_id(
     let input = InputRows::new(view, &blocks);
     let mut sorter = Sorter::new(&input.arrow_schema, options);
     push_by_columns(&input, &[], &mut sorter)?;
-    let schema = view.schema.to_arrow();
+    let schema = view.schema.to_stored_arrow();
     Ok(sorter.finish()?.map(move |rows| {
         let rows = rows?;
         let (offsets, columns) =

@@ -55,8 +55,10 @@ impl OutputPlan {
         }
         let top_k =
             top_k.map(|top_k| TopKPlan::compile(top_k, compiler, &mut row_slots, may_prune)).transpose()?;
-        let fields: Vec<_> =
-            row_slots.iter().map(|slot| Arc::new(compiler.slots.get_column(*slot).to_arrow())).collect();
+        let fields: Vec<_> = row_slots
+            .iter()
+            .map(|slot| Arc::new(compiler.slots.get_column(*slot).to_stored_arrow()))
+            .collect();
         let result_schema = Arc::new(Schema::new(&fields[..projection.len()]));
         let page_schema = if top_k.is_some() { Arc::new(Schema::new(fields)) } else { result_schema.clone() };
         Ok(Self {

@@ -34,6 +34,7 @@ pub fn create_schema(types: &[ColumnType]) -> TableSchema {
         id: ColumnId(id),
         name: format!("c{id}"),
         column_type: column_type.clone(),
+        logical_type: None,
     };
     TableSchema { columns: types.iter().zip(1..).map(create_column).collect() }
 }

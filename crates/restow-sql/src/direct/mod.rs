@@ -84,13 +84,22 @@ fn plan_from_syntax(
 
 impl Outputs {
     /// Declines a repeated name, which makes `ORDER BY` ambiguous.
-    fn add_output(&mut self, name: String, term: Term, column_type: &ColumnType) -> Option<()> {
-        if self.find_by_name(&name).is_some() {
+    fn add_output(&mut self, term: Term, field: Field) -> Option<()> {
+        if self.find_by_name(field.name()).is_some() {
             return None;
         }
         self.terms.push(term);
-        self.fields.push(Field::new(name, column_type.to_arrow(), true));
+        self.fields.push(field);
         Some(())
+    }
+
+    fn add_column(&mut self, column: &Column, alias: Option<String>) -> Option<()> {
+        let term = if column.is_array() {
+            Term::Array(column.id)
+        } else {
+            Term::Scalar(Expression::Column(column.id))
+        };
+        self.add_output(term, alias.into_iter().fold(column.to_arrow(), Field::with_name))
     }
 
     fn find_by_name(&self, name: &str) -> Option<&Term> {
@@ -107,7 +116,12 @@ impl Outputs {
 }
 
 impl Scope<'_> {
+    /// Declines an array column, which only the select list can name.
     fn resolve_column(&self, expr: &Expr) -> Option<&Column> {
+        self.find_column(expr).filter(|column| !column.is_array())
+    }
+
+    fn find_column(&self, expr: &Expr) -> Option<&Column> {
         match expr {
             Expr::Identifier(name) => self.table.find_column(&name.value),
             Expr::CompoundIdentifier(parts) => match parts.as_slice() {
@@ -124,22 +138,25 @@ impl Scope<'_> {
         let mut outputs = Outputs::default();
         for item in items {
             let (expr, name) = match item {
-                SelectItem::UnnamedExpr(expr) => match self.resolve_column(expr) {
-                    Some(column) => (expr, Some(column.name.clone())),
-                    None => (expr, None),
-                },
+                SelectItem::UnnamedExpr(expr) => (expr, None),
                 SelectItem::ExprWithAlias { expr, alias } => (expr, Some(alias.value.clone())),
                 SelectItem::Wildcard(options) if *options == WildcardAdditionalOptions::default() => {
                     for column in &self.table.get_schema().columns {
-                        let term = Term::Scalar(Expression::Column(column.id));
-                        outputs.add_output(column.name.clone(), term, &column.column_type)?;
+                        outputs.add_column(column, None)?;
                     }
                     continue;
                 }
                 _ => return None,
             };
+            if let Some(column) = self.find_column(expr) {
+                outputs.add_column(column, name)?;
+                continue;
+            }
             let (term, column_type) = self.convert_term(expr)?;
-            outputs.add_output(name.unwrap_or_else(|| expr.to_string()), term, &column_type)?;
+            outputs.add_output(
+                term,
+                Field::new(name.unwrap_or_else(|| expr.to_string()), column_type.to_arrow(), true),
+            )?;
         }
         Some(outputs)
     }
@@ -213,9 +230,12 @@ impl Scope<'_> {
 
     /// In `GROUP BY`, a column hides an output of the same name.
     fn convert_group_key(&self, key: &Expr, outputs: &Outputs) -> Option<Expression> {
+        if self.find_column(key).is_some_and(Column::is_array) {
+            return None;
+        }
         match self.convert_term(key).map(|(term, _)| term).or_else(|| outputs.resolve_reference(key))? {
             Term::Scalar(expression) => Some(expression),
-            Term::Aggregate(_) => None,
+            Term::Aggregate(_) | Term::Array(_) => None,
         }
     }
 

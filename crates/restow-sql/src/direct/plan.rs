@@ -6,6 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::SortOptions;
 use arrow::datatypes::SchemaRef;
 use futures::{StreamExt, stream};
+use restow_nested::decode_if_array;
 use restow_scan::{Aggregate, Expression, MAX_TOP_K_ROWS, ScanOutput, SortKey, TopK};
 use restow_types::{ColumnId, Result};
 
@@ -21,6 +22,8 @@ use crate::sort::{SortField, collect_within, sort_batches};
 pub(super) enum Term {
     Scalar(Expression),
     Aggregate(Aggregate),
+    /// An array column, whose stored bytes do not compare as its values do.
+    Array(ColumnId),
 }
 
 pub(super) struct ResolvedSelect {
@@ -111,8 +114,10 @@ impl DirectPlan {
             let batch = batch?;
             let skipped_count = rows_to_skip.min(batch.num_rows());
             rows_to_skip -= skipped_count;
-            let columns = output_indices.iter().map(|index| batch.column(*index).clone()).collect();
-            let batch = RecordBatch::try_new(schema.clone(), columns)?;
+            let columns = output_indices.iter().zip(schema.fields());
+            let columns =
+                columns.map(|(index, field)| decode_if_array(batch.column(*index), field.data_type()));
+            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?;
             Ok(if skipped_count == 0 {
                 batch
             } else {
@@ -144,7 +149,8 @@ fn plan_rows(select: &ResolvedSelect, row_limit: Option<usize>) -> Option<(ScanO
     let mut projection = Vec::new();
     let mut layout = Layout { output_indices: Vec::new(), sort_fields: Vec::new() };
     for term in &select.terms {
-        layout.output_indices.push(find_or_append(&mut projection, &get_column_id(term)?));
+        let id = if let Term::Array(id) = term { *id } else { get_column_id(term)? };
+        layout.output_indices.push(find_or_append(&mut projection, &id));
     }
     let mut sort_keys = Vec::new();
     for (term, SortOptions { descending, nulls_first }) in &select.sort_keys {
@@ -180,6 +186,7 @@ fn plan_aggregates(select: &ResolvedSelect, row_limit: Option<usize>) -> Option<
     let mut locate_term = |term: &Term| match term {
         Term::Scalar(expression) => group_keys.iter().position(|key| key == expression),
         Term::Aggregate(aggregate) => Some(group_keys.len() + find_or_append(&mut aggregates, aggregate)),
+        Term::Array(_) => None,
     };
     let output_indices = select.terms.iter().map(&mut locate_term).collect::<Option<_>>()?;
     let mut sort_fields = Vec::new();

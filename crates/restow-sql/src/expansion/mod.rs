@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{
 use restow_types::{Error, Result};
 
 pub use self::system_tables::QueryLog;
-pub(crate) use self::system_tables::{format_data_type, open_system_table};
+pub(crate) use self::system_tables::{format_field_type, open_system_table};
 pub(crate) use self::system_views::find_system_view;
 use self::templates::{ExpansionBudget, create_text, quote_identifier};
 use crate::parse::get_single_identifier;

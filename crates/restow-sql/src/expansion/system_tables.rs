@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, FieldRef};
+use arrow::datatypes::{Field, FieldRef};
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_types::{ColumnType, ContentHash, Error, ErrorKind, Result};
+use restow_types::{ColumnType, ContentHash, Error, ErrorKind, LogicalType, Result};
 
 use super::views::describe_relation;
 use crate::memory_table::MemoryTable;
@@ -98,7 +98,11 @@ async fn create_table_list(database: &dyn Database) -> Result<RecordBatch> {
 }
 
 /// Returns the name of a column's type, or Arrow's name for a type that only an expression has.
-pub(crate) fn format_data_type(data_type: &DataType) -> String {
+pub(crate) fn format_field_type(field: &Field) -> String {
+    if let Some(logical_type) = LogicalType::from_arrow(field) {
+        return logical_type.to_string();
+    }
+    let data_type = field.data_type();
     ColumnType::from_arrow(data_type)
         .map_or_else(|| data_type.to_string(), |column_type| column_type.to_string())
 }
@@ -131,7 +135,7 @@ async fn list_columns<'a>(
     let describe_column = |(field, position): (FieldRef, _)| ListedColumn {
         table,
         position,
-        postgres_type: PostgresType::from_arrow(field.data_type()),
+        postgres_type: PostgresType::from_field(&field),
         field,
     };
     Ok(fields.into_iter().zip(1..).map(describe_column).collect())
@@ -149,7 +153,7 @@ async fn create_column_list(context: &Arc<QueryContext>) -> Result<RecordBatch> 
         ("table_name", create_texts(&rows, |row| &row.table.name)),
         ("column_name", create_texts(&rows, |row| row.field.name())),
         ("ordinal_position", create_integers(&rows, |row| row.position)),
-        ("data_type", create_texts(&rows, |row| format_data_type(row.field.data_type()))),
+        ("data_type", create_texts(&rows, |row| format_field_type(&row.field))),
         ("type_oid", create_integers(&rows, |row| row.postgres_type.oid.into())),
         ("type_modifier", create_integers(&rows, |row| row.postgres_type.modifier.into())),
         ("type_length", create_integers(&rows, |row| row.postgres_type.get_length().into())),

@@ -93,7 +93,9 @@ pub(super) fn correct_call(expr: &Expr, schema: &DFSchema, origins: &Origins) ->
             .map(|decimal| cast(decimal, node.field.data_type().clone())),
         // Arrow would make an array of one element.
         Expr::Cast(Cast { expr: operand, field }) | Expr::TryCast(TryCast { expr: operand, field })
-            if field.data_type().is_nested() && operand.get_type(schema)?.is_string() =>
+            if field.data_type().is_nested()
+                && operand.get_type(schema)?.is_string()
+                && !super::functions::parses_arrays(&DataType::Utf8, field.data_type()) =>
         {
             return plan_err!(
                 "cannot cast text to {}; write ARRAY['a', 'b'], or split the text with string_to_array",

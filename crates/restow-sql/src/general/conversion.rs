@@ -5,8 +5,8 @@
 use std::cell::Cell;
 
 use arrow::compute::cast;
-use arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, ScalarValue};
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::{InList, ScalarFunction};
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Like, Operator, SortExpr};
@@ -14,7 +14,7 @@ use restow_format::get_array_value;
 use restow_scan::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction, SortKey,
 };
-use restow_types::{ColumnId, ColumnType, Value, serialize};
+use restow_types::{ColumnId, ColumnType, LogicalType, Value, serialize};
 
 use super::expression::convert_comparison_operator;
 use super::floats::canonicalize_operands;
@@ -24,6 +24,7 @@ use super::lookup::find_lookup;
 use super::node_functions::{Operation, Step, install_scan_functions};
 use super::overflow::find_checked_operator;
 use super::programs::get_program_name;
+use super::pushdown::find_column;
 use super::time_ranges::Truncation;
 use crate::SqlOptions;
 use crate::constant::get_interval_nanoseconds;
@@ -42,7 +43,7 @@ const MAX_COPIED_LITERAL_BYTES: usize = 4096;
 /// Each method returns `None` for what a scan cannot evaluate with the same result as DataFusion.
 pub(super) struct ExpressionConverter<'a> {
     schema: &'a DFSchema,
-    /// The value of each field of `schema`, if a scan can compute it.
+    /// The value of each field of `schema`, if a scan can compute it. That of an array is its stored bytes.
     columns: Vec<Option<Expression>>,
     options: &'a SqlOptions,
     /// The nodes of the expression that is being converted.
@@ -77,8 +78,12 @@ impl<'a> ExpressionConverter<'a> {
 
     /// Returns the converter for the output of a projection, or with `exprs` as `None`, of an alias.
     pub fn project_columns(self, exprs: Option<&[Expr]>, schema: &'a DFSchema) -> Self {
+        let convert_output = |expr: &Expr| match find_column(expr) {
+            Some(column) => self.find_stored_value(column).cloned(),
+            None => self.convert_expression(expr),
+        };
         let columns = match exprs {
-            Some(exprs) => exprs.iter().map(|expr| self.convert_expression(expr)).collect(),
+            Some(exprs) => exprs.iter().map(convert_output).collect(),
             None => self.columns,
         };
         Self { schema, columns, ..self }
@@ -87,6 +92,11 @@ impl<'a> ExpressionConverter<'a> {
     pub fn convert_expression(&self, expr: &Expr) -> Option<Expression> {
         self.node_count.set(0);
         self.convert_operand(expr, 0)
+    }
+
+    /// Unlike [`Self::convert_expression`], this also finds an array column.
+    pub fn find_stored_value(&self, column: &Column) -> Option<&Expression> {
+        self.columns.get(self.schema.maybe_index_of_column(column)?)?.as_ref()
     }
 
     pub fn convert_sort_keys(&self, keys: &[SortExpr]) -> Option<Vec<SortKey>> {
@@ -136,7 +146,8 @@ impl<'a> ExpressionConverter<'a> {
         Some(match expr {
             Expr::Alias(alias) => self.convert_operand(&alias.expr, depth)?,
             Expr::Column(column) => {
-                let value = self.columns.get(self.schema.maybe_index_of_column(column)?)?.as_ref()?;
+                self.get_column_type(expr)?;
+                let value = self.find_stored_value(column)?;
                 self.add_nodes(count_nodes(value))?;
                 value.clone()
             }
@@ -276,8 +287,7 @@ impl<'a> ExpressionConverter<'a> {
     ) -> Option<Expression> {
         let scalar = constant.as_literal().filter(|_| depth + TIME_RANGE_DEPTH <= MAX_DEPTH)?;
         let convert_column = |input: &Expr| {
-            let column =
-                self.columns.get(self.schema.maybe_index_of_column(input.try_as_col()?)?)?.as_ref()?;
+            let column = self.find_stored_value(input.try_as_col()?)?;
             matches!(column, Expression::Column(_))
                 .then(|| Some((column.clone(), self.get_column_type(input)?)))?
         };
@@ -418,6 +428,15 @@ impl<'a> ExpressionConverter<'a> {
                     if column_type.to_arrow() != data_type {
                         steps.push(Step::Operation(Operation::for_cast(&data_type, false)));
                     }
+                }
+                (Expr::Column(column), None) => {
+                    let LogicalType::Array(element_type) =
+                        LogicalType::from_arrow(&Field::new("", data_type, true))?
+                    else {
+                        return None;
+                    };
+                    steps.push(Step::ArrayArgument { index: arguments.len(), element_type });
+                    arguments.push(self.find_stored_value(column)?.clone());
                 }
                 (_, None) => self.append_operation(operand, depth + 1, steps, arguments)?,
             }

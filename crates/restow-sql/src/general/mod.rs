@@ -36,6 +36,7 @@ mod join_order;
 mod join_programs;
 mod join_row_order;
 mod json_functions;
+mod json_outputs;
 mod labels;
 mod leaf_types;
 mod local_operator;
@@ -106,7 +107,7 @@ use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{self, ColumnDef, Query, Statement};
 use futures::StreamExt;
 use futures::future::BoxFuture;
-use restow_types::{Error, Result};
+use restow_types::{Error, LogicalType, Result};
 
 pub use self::bounded::measure_batch;
 pub(crate) use self::filter_conversion::{ConvertedFilter, convert_filter};
@@ -196,9 +197,10 @@ async fn push_down_query(
     subplan_log: Option<Arc<SubplanLog>>,
 ) -> Result<PushedQuery> {
     let state = OptimizerState::for_query(context);
-    let (plan, origins) =
+    let (plan, outputs) =
         create_logical_plan(query, &resolved.get_catalog(context), &state).map_err(convert_planning_error)?;
-    let schema = resolved.create_result_schema(plan.schema());
+    let schema = resolved.create_result_schema(plan.schema(), &outputs);
+    let origins = outputs.origins;
     let plan = join_order::reorder_joins(plan, false).map_err(convert_planning_error)?;
     let Some(subplan_log) = subplan_log else {
         let plan = pushdown::push_into_scans(plan).map_err(convert_planning_error)?;
@@ -279,37 +281,49 @@ impl Resolution {
         Catalog { tables: &self.tables, programs: &context.options.programs, has_row_id: self.has_row_id }
     }
 
-    fn create_result_schema(&self, plan_schema: &DFSchema) -> SchemaRef {
+    fn create_result_schema(&self, plan_schema: &DFSchema, outputs: &OutputKinds) -> SchemaRef {
         let mut used_names = HashMap::new();
-        let convert_field = |field: &Arc<Field>| {
+        let convert_field = |(index, field): (usize, &Arc<Field>)| {
             let name = names::make_name_unique(
                 &self.names.restore_case(field.name(), &self.tables),
                 &mut used_names,
             );
-            Field::new(name, get_output_type(field.data_type()), true)
+            match get_output_type(field.data_type()) {
+                DataType::Utf8 if outputs.json_indexes.contains(&index) => {
+                    LogicalType::Json.create_field(&name)
+                }
+                data_type => Field::new(name, data_type, true),
+            }
         };
-        Arc::new(Schema::new(Vec::from_iter(plan_schema.fields().iter().map(convert_field))))
+        Arc::new(Schema::new(Vec::from_iter(plan_schema.fields().iter().enumerate().map(convert_field))))
     }
+}
+
+/// What the Arrow types of a plan's outputs do not show.
+struct OutputKinds {
+    origins: Vec<Origin>,
+    json_indexes: Vec<usize>,
 }
 
 fn create_logical_plan(
     query: Query,
     catalog: &Catalog,
     state: &OptimizerState,
-) -> datafusion::common::Result<(LogicalPlan, Vec<Origin>)> {
+) -> datafusion::common::Result<(LogicalPlan, OutputKinds)> {
     let plan = SqlToRel::new(catalog).sql_statement_to_plan(Statement::Query(Box::new(query)))?;
-    let (plan, origins) = analyze_plan(plan, state)?;
-    Ok((SESSION.optimizer().optimize(plan, state, |_, _| {})?, origins))
+    let (plan, outputs) = analyze_plan(plan, state)?;
+    Ok((SESSION.optimizer().optimize(plan, state, |_, _| {})?, outputs))
 }
 
-/// Runs the stages between DataFusion's planner and its optimizer. Also returns the origins of the outputs.
+/// Runs the stages between DataFusion's planner and its optimizer.
 fn analyze_plan(
     plan: LogicalPlan,
     state: &OptimizerState,
-) -> datafusion::common::Result<(LogicalPlan, Vec<Origin>)> {
+) -> datafusion::common::Result<(LogicalPlan, OutputKinds)> {
     shape::check_plan_depth(&plan).map_err(wrap_error)?;
     shape::check_plan_types(&plan)?;
     shape::check_recursive_references(&plan, &[], false)?;
+    let json_indexes = json_outputs::list_json_outputs(&plan);
     let plan = volatility::materialize_shared_queries(plan)?;
     let plan = grouping_sets::normalize_grouping_sets(plan)?;
     let plan = labels::remove_labels(plan)?;
@@ -321,7 +335,7 @@ fn analyze_plan(
     let plan = expression::rewrite_expressions(plan, constants::prepare_for_folding)?;
     let plan = bounded::bound_constant_operators(plan)?;
     let plan = join_programs::defer_join_programs(plan, state)?;
-    Ok((optimizer::separate_deep_projections(plan)?.0, origins))
+    Ok((optimizer::separate_deep_projections(plan)?.0, OutputKinds { origins, json_indexes }))
 }
 
 /// The scans of `plan` have been pushed down.

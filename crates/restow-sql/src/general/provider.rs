@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use async_trait::async_trait;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{DFSchema, DFSchemaRef, Result, TableReference, internal_err};
@@ -41,11 +41,12 @@ pub(super) struct ScanProvider {
     pub schema: DFSchemaRef,
 }
 
-/// Returns the ids of a table's columns, and their fields with lowercase names.
+/// Returns the ids of a table's columns, and their fields with lowercase names and no metadata.
 pub(super) fn convert_schema(schema: &TableSchema, has_row_id: bool) -> Result<(Vec<ColumnId>, DFSchemaRef)> {
     let row_id = has_row_id.then(Column::for_row_id);
-    let convert_column =
-        |column: &Column| (column.id, column.to_arrow().with_name(column.name.to_ascii_lowercase()));
+    let convert_column = |column: &Column| {
+        (column.id, Field::new(column.name.to_ascii_lowercase(), column.to_arrow().data_type().clone(), true))
+    };
     let (ids, fields): (_, Vec<_>) = schema.columns.iter().chain(&row_id).map(convert_column).unzip();
     Ok((ids, Arc::new(DFSchema::try_from(Schema::new(fields))?)))
 }

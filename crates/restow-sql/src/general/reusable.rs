@@ -82,9 +82,9 @@ impl ReusablePlan {
         let (plan, resolved) = plan_one_table(query, table)?;
         let volatility = find_volatility(&plan).filter(|it| *it != Volatility::Volatile)?;
         let state = OptimizerState::for_query(&table.query);
-        let plan =
-            SESSION.optimizer().optimize(analyze_plan(plan, &state).ok()?.0, &state, |_, _| {}).ok()?;
-        let schema = resolved.create_result_schema(plan.schema());
+        let (plan, outputs) = analyze_plan(plan, &state).ok()?;
+        let plan = SESSION.optimizer().optimize(plan, &state, |_, _| {}).ok()?;
+        let schema = resolved.create_result_schema(plan.schema(), &outputs);
         let plan = finish_logical_plan(push_into_scans(plan).ok()?).ok()?;
         let mut node = &plan;
         let mut steps = Vec::new();

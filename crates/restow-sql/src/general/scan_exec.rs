@@ -155,12 +155,15 @@ pub(super) fn decode_scan_batch(
     decoders: &[(usize, RowDecoder)],
     schema: &SchemaRef,
 ) -> restow_types::Result<RecordBatch> {
-    if decoders.is_empty() {
+    if decoders.is_empty() && !schema.fields().iter().any(|field| field.data_type().is_nested()) {
         return convert_batch(&batch, schema);
     }
     let mut columns = batch.columns().to_vec();
     for (index, decoder) in decoders {
         columns[*index] = decoder.decode_values(&columns[*index])?;
+    }
+    for (column, field) in columns.iter_mut().zip(schema.fields()) {
+        *column = restow_nested::decode_if_array(column, field.data_type())?;
     }
     convert_batch(&RecordBatch::try_from_iter(columns.into_iter().map(|column| ("", column)))?, schema)
 }

@@ -128,36 +128,13 @@ pub(super) fn name_output(expr: &Expr) -> Option<&Ident> {
 
 /// Returns the elements of a literal such as `{a,"b c",NULL}`.
 fn parse_array(text: &str) -> Result<Vec<Expr>> {
-    let create_error =
-        || Error::invalid_input(format!("malformed array literal {text:.100}; it must have one dimension"));
-    let body = text.trim().strip_prefix('{').and_then(|it| it.strip_suffix('}')).ok_or_else(create_error)?;
-    let mut characters = body.trim().chars().peekable();
-    let mut elements = Vec::new();
-    while characters.peek().is_some() {
-        while characters.next_if(char::is_ascii_whitespace).is_some() {}
-        let is_quoted = characters.next_if_eq(&'"').is_some();
-        let mut element = String::new();
-        while let Some(character) = characters.next_if(|it| *it != if is_quoted { '"' } else { ',' }) {
-            element.push(match character {
-                '\\' => characters.next().ok_or_else(create_error)?,
-                '{' | '}' | '"' if !is_quoted => return Err(create_error()),
-                _ => character,
-            });
-        }
-        if is_quoted && characters.next().is_none() || !is_quoted && element.is_empty() {
-            return Err(create_error());
-        }
-        while characters.next_if(char::is_ascii_whitespace).is_some() {}
-        if characters.next().is_some_and(|it| it != ',' || characters.peek().is_none()) {
-            return Err(create_error());
-        }
-        elements.push(match is_quoted {
-            true => create_text(Some(&element)),
-            false if element.trim_end().eq_ignore_ascii_case("NULL") => Expr::value(Value::Null),
-            false => create_text(Some(element.trim_end())),
-        });
-    }
-    Ok(elements)
+    let elements = restow_nested::split_array(text).ok_or_else(|| {
+        Error::invalid_input(format!("malformed array literal {text:.100}; it must have one dimension"))
+    })?;
+    let create_element = |element: &Option<_>| {
+        element.as_deref().map_or(Expr::value(Value::Null), |text| create_text(Some(text)))
+    };
+    Ok(elements.iter().map(|element: &Option<std::borrow::Cow<str>>| create_element(element)).collect())
 }
 
 struct Translator<'a> {

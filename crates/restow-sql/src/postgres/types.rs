@@ -1,6 +1,6 @@
 //! PostgreSQL's types, and which of them represents each Arrow type.
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 
 pub mod oids {
     pub const BOOL: u32 = 16;
@@ -83,6 +83,13 @@ pub struct PostgresType {
 }
 
 impl PostgresType {
+    pub fn from_field(field: &Field) -> Self {
+        match restow_types::is_json_field(field) {
+            true => Self { oid: oids::JSON, modifier: -1 },
+            false => Self::from_arrow(field.data_type()),
+        }
+    }
+
     /// Returns a type that holds every value of `data_type`, apart from nanoseconds.
     pub fn from_arrow(data_type: &DataType) -> Self {
         use DataType::*;

@@ -418,9 +418,9 @@ impl TableState {
         }
         let mut schema = TableSchema::clone(&self.snapshot.schema);
         match change {
-            SchemaChange::AddColumn { name, column_type } => {
+            SchemaChange::AddColumn { name, column_type, logical_type } => {
                 let id = ColumnId(schema.columns.len() as u32 + 1);
-                schema.columns.push(Column { id, name, column_type });
+                schema.columns.push(Column { id, name, column_type, logical_type });
             }
             SchemaChange::RenameColumn { column, name } => {
                 let renamed = schema.columns.iter_mut().find(|candidate| candidate.id == column);

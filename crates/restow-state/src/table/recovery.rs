@@ -308,7 +308,7 @@ impl TableState {
             }
             // The blocks of this container lack the column, so it is null in them under any type.
             let column_type = columns.get(&id).cloned().unwrap_or(ColumnType::String);
-            schema.columns.push(Column { id, name, column_type });
+            schema.columns.push(Column::new(id, name, column_type));
         }
         for (id, column_type) in columns {
             let known_type = &mut schema.columns[id.0 as usize - 1].column_type;

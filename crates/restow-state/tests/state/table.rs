@@ -99,7 +99,11 @@ fn a_delta_from_any_version_gives_the_current_snapshot() {
     }
     table
         .apply(TableCommand::Alter {
-            change: SchemaChange::AddColumn { name: "y".into(), column_type: ColumnType::String },
+            change: SchemaChange::AddColumn {
+                name: "y".into(),
+                column_type: ColumnType::String,
+                logical_type: None,
+            },
             request_id: 1,
         })
         .unwrap();
@@ -123,7 +127,11 @@ fn rejected_commands_change_nothing() {
     assert!(
         table
             .apply(TableCommand::Alter {
-                change: SchemaChange::AddColumn { name: "X".into(), column_type: ColumnType::Date },
+                change: SchemaChange::AddColumn {
+                    name: "X".into(),
+                    column_type: ColumnType::Date,
+                    logical_type: None
+                },
                 request_id: 2
             })
             .is_err()

@@ -18,6 +18,8 @@ pub enum SchemaChange {
     AddColumn {
         name: String,
         column_type: ColumnType,
+        #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+        logical_type: Option<crate::LogicalType>,
     },
     RenameColumn {
         column: ColumnId,

@@ -74,9 +74,8 @@ async fn inspect_table(client: &Client, arguments: &Arguments) -> Result<()> {
     let row_count: u64 = containers.iter().map(|container| container.row_count).sum();
     let columns = &snapshot.schema.columns;
     if arguments.json {
-        let columns = columns
-            .iter()
-            .map(|column| json!({ "name": column.name, "type": column.column_type.to_string() }));
+        let columns =
+            columns.iter().map(|column| json!({ "name": column.name, "type": column.format_type() }));
         return print_json(&json!({
             "id": snapshot.id,
             "version": version,
@@ -90,7 +89,7 @@ async fn inspect_table(client: &Client, arguments: &Arguments) -> Result<()> {
     print_line(format_args!("table {}: version {version}, {row_count} rows\n", arguments.target))?;
     print_table(
         ["COLUMN", "TYPE"],
-        columns.iter().map(|column| [column.name.clone(), column.column_type.to_string()]),
+        columns.iter().map(|column| [column.name.clone(), column.format_type()]),
     )?;
     print_line("")?;
     print_containers(&containers, arguments.blocks)?;

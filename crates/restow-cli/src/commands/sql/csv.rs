@@ -5,10 +5,13 @@
 use std::borrow::Cow;
 use std::io::Write;
 
-use arrow::array::{Array, RecordBatch};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use restow_nested::encode_as_json;
 
 use super::destination::Writer;
 
@@ -32,8 +35,13 @@ impl CsvWriter {
 
     pub fn write_batch(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
         let options = FormatOptions::new().with_display_error(false);
+        let convert_nested = |column: &ArrayRef| match column.data_type().is_nested() {
+            true => Ok(Arc::new(encode_as_json(column)?) as _),
+            false => Ok(column.clone()),
+        };
+        let arrays: Vec<_> = batch.columns().iter().map(convert_nested).collect::<Result<_, ArrowError>>()?;
         let mut columns = Vec::new();
-        for column in batch.columns() {
+        for column in &arrays {
             let formatter = ArrayFormatter::try_new(column, &options)?;
             columns.push((formatter, column.logical_nulls(), is_text(column.data_type())));
         }
@@ -78,7 +86,7 @@ impl CsvWriter {
 fn is_text(data_type: &DataType) -> bool {
     match data_type {
         DataType::Dictionary(_, values) => is_text(values),
-        data_type => data_type.is_string() || data_type.is_nested(),
+        data_type => data_type.is_string(),
     }
 }
 

@@ -16,7 +16,7 @@ use arrow::util::pretty::pretty_format_batches_with_options;
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
-use restow_client::JsonEncoderFactory;
+use restow_nested::JsonEncoderFactory;
 use restow_types::{Error, Result};
 
 use super::csv::CsvWriter;

@@ -125,7 +125,11 @@ async fn input_needs_the_original_columns_and_may_lack_added_ones() {
     let fixture = Fixture::start().await;
     assert_eq!(fixture.append_rows("empty", 0..0).await.row_count, 0);
     let first = fixture.append_rows("first", 0..2).await;
-    let change = SchemaChange::AddColumn { name: "note".to_owned(), column_type: ColumnType::String };
+    let change = SchemaChange::AddColumn {
+        name: "note".to_owned(),
+        column_type: ColumnType::String,
+        logical_type: None,
+    };
     fixture.client.alter_table(TABLE, change).await.unwrap();
     assert_eq!(fixture.append_rows("first", 0..2).await.version, first.version);
 

@@ -36,11 +36,16 @@ struct SearchList {
 pub(in crate::general) fn bound_list_search(mut expr: Expr) -> Expr {
     if let Expr::ScalarFunction(call) = &mut expr
         && call.name() == "array_has"
-        && !call.func.inner().is::<ArrayHas>()
+        && !is_list_search(&call.func)
     {
         call.func = Arc::new(ArrayHas(call.func.clone()).into());
     }
     expr
+}
+
+/// Returns whether `function` is the result of [`bound_list_search`], which evaluates as `array_has` does.
+pub(in crate::general) fn is_list_search(function: &ScalarUDF) -> bool {
+    function.inner().is::<ArrayHas>()
 }
 
 fn create_search(elements: &ArrayRef, value: Expr) -> Result<Expr> {

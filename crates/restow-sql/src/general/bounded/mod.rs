@@ -19,7 +19,7 @@ use datafusion::logical_expr::expr::NullTreatment;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Operator, TryCast};
 
 pub(super) use self::batches::{bound_batches, coalesce_batches, get_output_bytes, measure_widest_row};
-pub(super) use self::constant_lists::bound_list_search;
+pub(super) use self::constant_lists::{bound_list_search, is_list_search};
 use self::functions::bound_function;
 pub(super) use self::functions::{bound_superlinear_function, expose_struct_fields};
 use self::operators::{Operation, create_operator_function};

@@ -91,7 +91,9 @@ fn rounds_floats(source: &DataType, target: &DataType) -> bool {
 }
 
 pub(super) fn cast_exactly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
-    if let Some(result) = convert_children(array, target, cast_exactly)? {
+    if !parses_arrays(array.data_type(), target)
+        && let Some(result) = convert_children(array, target, cast_exactly)?
+    {
         return Ok(result);
     }
     match target {
@@ -160,6 +162,7 @@ fn is_exact_in_arrow(source: &DataType, target: &DataType) -> bool {
     use DataType::{Decimal128, Float32, Float64, Null};
     match (source, target) {
         _ if source == target => true,
+        _ if parses_arrays(source, target) => false,
         _ if source.is_nested() || target.is_nested() => pair_children(source, target)
             .into_iter()
             .flatten()
@@ -175,6 +178,10 @@ fn is_exact_in_arrow(source: &DataType, target: &DataType) -> bool {
             .is_some_and(|(source, target)| source.0 <= target.0 && source.1 <= target.1),
         _ => source.is_integer() && target.is_floating() || source.is_string() && target.is_string(),
     }
+}
+
+pub(in crate::general) fn parses_arrays(source: &DataType, target: &DataType) -> bool {
+    source.is_string() && matches!(target, DataType::List(item) if !item.data_type().is_nested())
 }
 
 /// Returns each field of a list or a struct with the type that it is cast to, or `None` for other types.
@@ -203,6 +210,10 @@ fn convert_children(
     target: &DataType,
     convert: fn(&ArrayRef, &DataType) -> Result<ArrayRef>,
 ) -> Result<Option<ArrayRef>> {
+    if parses_arrays(array.data_type(), target) {
+        let lists = restow_nested::split_arrays(cast(array, &DataType::Utf8)?.as_string());
+        return convert_children(&(Arc::new(lists) as ArrayRef), target, convert);
+    }
     let Some(pairs) = pair_children(array.data_type(), target) else { return Ok(None) };
     let data = compact_children(array)?.to_data();
     let mut fields = Vec::new();
@@ -243,10 +254,8 @@ pub(in crate::general) fn count_digits(data_type: &DataType) -> Option<(i16, i8)
 }
 
 pub(in crate::general) fn cast_strictly(array: &ArrayRef, target: &DataType) -> Result<ArrayRef> {
-    if let Some(result) = convert_children(array, target, cast_strictly)? {
-        return Ok(result);
-    }
-    let result = convert_values(array, target)?;
+    let result =
+        convert_children(array, target, cast_strictly)?.map_or_else(|| convert_values(array, target), Ok)?;
     if result.logical_null_count() == array.logical_null_count() {
         return Ok(result);
     }

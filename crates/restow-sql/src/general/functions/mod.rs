@@ -26,7 +26,9 @@ use datafusion::logical_expr::{
 };
 
 use self::casts::cast_exactly;
-pub(super) use self::casts::{CAST, MAX_EXACT_DIGITS, cast_strictly, count_digits, replace_cast};
+pub(super) use self::casts::{
+    CAST, MAX_EXACT_DIGITS, cast_strictly, count_digits, parses_arrays, replace_cast,
+};
 pub(super) use self::numbers::{
     DECIMAL_DIVIDE, DECIMAL_REMAINDER, FORMAT_ROUNDED, MATCH_REAL, ROUND_FLOAT, TO_WIDE_INTEGER,
     WIDE_INTEGER, WIDE_OPERATORS, WIDEN_REAL, widen_real,

@@ -12,7 +12,7 @@ use regex_syntax::hir::{Class, Hir, HirKind};
 use restow_scan::WorkBudget;
 use restow_types::{Error, Result};
 
-use crate::general::json_functions::{JSON_EXISTS, JSON_TEXT, JSON_VALUE};
+use crate::general::json_functions::{CAST_TO_JSON, JSON_EXISTS, JSON_TEXT, JSON_VALUE};
 
 /// The work for each operand of a row, and for a result of variable width, apart from their strings.
 const VALUE_WORK: u64 = 32;
@@ -31,7 +31,10 @@ const REGEX_PART_BYTES: u64 = 64;
 const RESCANNED_BYTES: u64 = 256;
 
 /// Their work is linear in the total length of their operands.
-const LINEAR_FUNCTIONS: [&str; 11] = [
+const LINEAR_FUNCTIONS: [&str; 15] = [
+    "array_has",
+    "array_position",
+    "canonical",
     "coalesce",
     "concat",
     "ends_with",
@@ -40,6 +43,7 @@ const LINEAR_FUNCTIONS: [&str; 11] = [
     "nullif",
     "overlay",
     "starts_with",
+    CAST_TO_JSON,
     JSON_EXISTS,
     JSON_TEXT,
     JSON_VALUE,
@@ -53,6 +57,8 @@ pub(super) enum CostRule {
     Linear,
     /// The length of the first operand times that of the others.
     Product,
+    /// The length of the first operand times the number of elements in the second.
+    ListSearch,
     /// The second operand is a number of copies of the first.
     Repetition,
     /// The second operand is the length of the result.
@@ -129,6 +135,9 @@ impl CostRule {
                 create_regex_rule(call.args.get(1), !finds_first)
             }
             name if name.starts_with("regexp_") => Err(create_error()),
+            "array_has_all" | "array_has_any" if matches!(operand_types, [_, DataType::List(_)]) => {
+                Ok(Self::ListSearch)
+            }
             "repeat" => Ok(Self::Repetition),
             "lpad" | "rpad" => Ok(Self::Padding),
             name if LINEAR_FUNCTIONS.contains(&name) => Ok(Self::Linear),
@@ -167,6 +176,10 @@ impl CostRule {
             // `concat_ws` repeats its first operand for each of the others.
             Self::Product => {
                 [first_bytes.max(row_count * FORMAT_BYTE_WORK), sum_max_bytes(1) + operands.len() as u64, 1]
+            }
+            Self::ListSearch => {
+                let element_count = operands[1].as_list::<i32>().offsets().lengths().max();
+                [first_bytes, element_count.unwrap_or(0) as u64, 1]
             }
             Self::Repetition => [first_bytes, find_max_count()?, 1],
             Self::Padding => [row_count, find_max_count()?, LINEAR_BYTE_WORK],

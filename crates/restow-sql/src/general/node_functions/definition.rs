@@ -12,9 +12,11 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{
     BinaryExpr, Expr, Operator, ScalarUDF, Volatility, binary_expr, cast, try_cast,
 };
+use restow_nested::{decode_arrays, encode_arrays};
 use restow_types::{ColumnType, Error, Result};
 use serde::{Deserialize, Serialize};
 
+use crate::general::bounded::is_list_search;
 use crate::general::floats::CANONICAL;
 use crate::general::session::SESSION;
 
@@ -54,7 +56,9 @@ const OPERATORS: [Operator; 23] = {
 pub(in crate::general) enum Step {
     /// Pushes the argument of the call at this index.
     Argument(usize),
-    /// Pushes a constant: the bytes of its Arrow value, or `None` for null.
+    /// Pushes the argument at this index, which is the stored form of an array.
+    ArrayArgument { index: usize, element_type: ColumnType },
+    /// Pushes a constant: the bytes of its Arrow value, the stored form of a list, or `None` for null.
     Literal { type_name: String, bytes: Option<Vec<u8>> },
     /// Pops its operands, and pushes its result.
     Operation(Operation),
@@ -113,6 +117,10 @@ impl Step {
             _ if value.is_null() => None,
             ScalarValue::Boolean(value) => Some(vec![u8::from((*value)?)]),
             ScalarValue::Binary(bytes) => bytes.clone(),
+            ScalarValue::List(list) => {
+                ColumnType::from_arrow(&list.value_type()).filter(|it| it.to_arrow() == list.value_type())?;
+                Some(encode_arrays(list).ok()?.value(0).to_vec())
+            }
             _ if data_type.is_string() => Some(value.try_as_str()??.into()),
             _ => Some(
                 value
@@ -134,6 +142,9 @@ pub(super) fn decode_literal(type_name: &str, bytes: Option<&[u8]>) -> Result<Sc
     let value = match (&data_type, bytes) {
         (_, None) => ScalarValue::try_from(&data_type),
         (DataType::Binary, Some(bytes)) => Ok(ScalarValue::Binary(Some(bytes.to_vec()))),
+        (DataType::List(item), Some(bytes)) => {
+            Ok(ScalarValue::List(decode_arrays(&vec![bytes].into(), item.data_type())?.into()))
+        }
         (_, Some(bytes)) if data_type.is_string() => {
             ScalarValue::from(str::from_utf8(bytes).map_err(Error::invalid_input)?).cast_to(&data_type)
         }
@@ -158,10 +169,14 @@ impl Operation {
             Expr::Negative(input) => (Self::Negative, vec![input]),
             Expr::IsNull(input) => (Self::IsNull, vec![input]),
             // A function with parameters of its own, such as a region, differs from the one that its name finds.
-            Expr::ScalarFunction(call) if find_function(call.name()) == Some(&call.func) => (
-                Self::Function { name: call.name().to_owned(), operand_count: call.args.len() },
-                call.args.iter().collect(),
-            ),
+            Expr::ScalarFunction(call)
+                if find_function(call.name()) == Some(&call.func) || is_list_search(&call.func) =>
+            {
+                (
+                    Self::Function { name: call.name().to_owned(), operand_count: call.args.len() },
+                    call.args.iter().collect(),
+                )
+            }
             _ => return None,
         })
     }
@@ -203,7 +218,9 @@ pub(crate) fn describe_definition(definition: &[u8], arguments: &[String]) -> Re
     let mut stack: Vec<Expr> = Vec::new();
     for step in restow_types::deserialize::<Vec<Step>>(definition)? {
         let expr = match step {
-            Step::Argument(index) => datafusion::common::Column::from_name(&arguments[index]).into(),
+            Step::Argument(index) | Step::ArrayArgument { index, .. } => {
+                datafusion::common::Column::from_name(&arguments[index]).into()
+            }
             Step::Literal { type_name, bytes } => {
                 Expr::Literal(decode_literal(&type_name, bytes.as_deref())?, None)
             }

@@ -11,7 +11,7 @@ mod tests;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::{Column, DFSchema};
@@ -49,6 +49,8 @@ struct CompiledFunction {
 
 enum Term {
     Argument(usize),
+    /// With the type of its elements.
+    ArrayArgument(usize, DataType),
     /// An array of length 1.
     Literal(ArrayRef),
     Operation(CompiledOperation),
@@ -82,6 +84,16 @@ fn compile_definition(definition: &[u8], argument_types: &[ColumnType]) -> Resul
         let element = match step {
             Step::Argument(index) => {
                 (Term::Argument(index), argument_types.get(index).ok_or_else(create_error)?.to_arrow(), None)
+            }
+            Step::ArrayArgument { index, element_type } => {
+                argument_types.get(index).filter(|it| **it == ColumnType::Binary).ok_or_else(create_error)?;
+                element_type.validate()?;
+                let element_type = element_type.to_arrow();
+                (
+                    Term::ArrayArgument(index, element_type.clone()),
+                    DataType::new_list(element_type, true),
+                    None,
+                )
             }
             Step::Literal { type_name, bytes } => {
                 let value = decode_literal(&type_name, bytes.as_deref())?;
@@ -173,6 +185,13 @@ impl Term {
     ) -> Result<ArrayRef> {
         let operation @ CompiledOperation { schema, operands, cost_rule, has_fixed_size, .. } = match self {
             Self::Argument(index) => return Ok(arguments[*index].clone()),
+            Self::ArrayArgument(index, element_type) => {
+                let stored = arguments[*index].as_binary();
+                // A null element of one byte grows to its slot.
+                let slot_bytes = element_type.primitive_width().unwrap_or(size_of::<i32>());
+                budget.charge_work((stored.value_data().len() * slot_bytes) as u64)?;
+                return Ok(Arc::new(restow_nested::decode_arrays(stored, element_type)?));
+            }
             Self::Literal(array) => return Ok(array.clone()),
             Self::Operation(operation) => operation,
         };

@@ -139,7 +139,14 @@ fn convert_aggregate(
     let counts_rows = function == AggregateFunction::Count
         && call.params.filter.is_none()
         && argument.as_literal().is_some_and(|value| !value.is_null());
-    let argument = if counts_rows { None } else { Some(convert_argument(&source.converter, call)?.0) };
+    let argument = match argument {
+        _ if counts_rows => None,
+        // An array is null where its stored value is.
+        Expr::Column(column) if function == AggregateFunction::Count && call.params.filter.is_none() => {
+            Some(source.converter.find_stored_value(column)?.clone())
+        }
+        _ => Some(convert_argument(&source.converter, call)?.0),
+    };
     Some((Aggregate { function, argument }, None))
 }
 

@@ -81,8 +81,8 @@ fn absorb_table_scan(mut provider: ScanProvider, node: &TableScan) -> Option<Sca
 fn absorb_projection(node: &Projection) -> Option<ScanProvider> {
     let mut provider = ScanProvider::from_plan(&node.input)?;
     let converter = provider.get_converter()?;
-    let convert_column = |expr: &Expr| match converter.convert_expression(find_column(expr).map(|_| expr)?)? {
-        Expression::Column(id) => Some(id),
+    let convert_column = |expr: &Expr| match converter.find_stored_value(find_column(expr)?)? {
+        Expression::Column(id) => Some(*id),
         _ => None,
     };
     let columns: Vec<_> = node.expr.iter().map(convert_column).collect::<Option<_>>()?;

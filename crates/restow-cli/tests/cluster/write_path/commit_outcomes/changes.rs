@@ -303,7 +303,10 @@ impl Change {
             Self::Alter => {
                 let column_type = get_schema().columns[0].column_type.clone();
                 client
-                    .alter_table(table, SchemaChange::AddColumn { name: "b".to_owned(), column_type })
+                    .alter_table(
+                        table,
+                        SchemaChange::AddColumn { name: "b".to_owned(), column_type, logical_type: None },
+                    )
                     .await
                     .map(drop)
             }

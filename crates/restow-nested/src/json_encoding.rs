@@ -10,7 +10,9 @@ use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
-/// Makes Arrow's JSON writer encode non-finite floats and the keys of maps as strings.
+use crate::json_text;
+
+/// Makes Arrow's JSON writer encode non-finite floats and the keys of maps as strings, and embed the values of JSON fields.
 #[derive(Debug)]
 pub struct JsonEncoderFactory;
 
@@ -19,6 +21,8 @@ struct FloatEncoder<'a> {
     finite_encoder: NullableEncoder<'a>,
 }
 
+struct DocumentEncoder<'a>(&'a StringArray);
+
 struct MapEncoder<'a> {
     map: &'a MapArray,
     keys: NullableEncoder<'a>,
@@ -26,7 +30,7 @@ struct MapEncoder<'a> {
 }
 
 /// Returns the JSON text of each non-null value.
-pub(super) fn encode_as_json(array: &dyn Array) -> Result<StringArray, ArrowError> {
+pub fn encode_as_json(array: &dyn Array) -> Result<StringArray, ArrowError> {
     let field = Arc::new(Field::new("", array.data_type().clone(), true));
     let options = EncoderOptions::default()
         .with_explicit_nulls(true)
@@ -57,6 +61,9 @@ impl EncoderFactory for JsonEncoderFactory {
         let encoder: Box<dyn Encoder> = if let Some(map) = array.as_map_opt() {
             let keys = make_encoder(field, map.keys(), options)?;
             Box::new(MapEncoder { map, keys, values: make_encoder(field, map.values(), options)? })
+        } else if let Some(documents) = array.as_string_opt().filter(|_| restow_types::is_json_field(field)) {
+            json_text::validate_documents(documents).map_err(|error| ArrowError::JsonError(error.message))?;
+            Box::new(DocumentEncoder(documents))
         } else if array.data_type().is_floating() {
             let values = cast(array, &DataType::Float64)?.as_primitive::<Float64Type>().clone();
             Box::new(FloatEncoder { values, finite_encoder: make_encoder(field, array, &DEFAULT_OPTIONS)? })
@@ -95,6 +102,15 @@ impl Encoder for FloatEncoder<'_> {
             value if value.is_nan() => output.extend(b"\"NaN\""),
             _ => self.finite_encoder.encode(index, output),
         }
+    }
+}
+
+impl Encoder for DocumentEncoder<'_> {
+    /// In valid JSON, a line break can only be whitespace.
+    fn encode(&mut self, index: usize, output: &mut Vec<u8>) {
+        output.extend(
+            self.0.value(index).bytes().map(|byte| if matches!(byte, b'\n' | b'\r') { b' ' } else { byte }),
+        );
     }
 }
 
