@@ -60,7 +60,7 @@ BAD_STATEMENTS = {
     "ALTER TABLE missing_table RENAME TO t": "missing_table",
     'ALTER TABLE appended RENAME TO ""': "1 to 255 bytes",
     "CREATE TABLE t (a INT NOT NULL)": "NOT NULL",
-    "CREATE TABLE t (a INT[])": "unsupported type",
+    "CREATE TABLE t (a INT[][])": "unsupported type",
     "CREATE TABLE t (a INT) WITH (color = 1)": "color",
     "CREATE TABLE appended (a INT)": "already exists",
     "INSERT INTO appended (id) VALUES (1) ON CONFLICT DO NOTHING": "only supported form",

@@ -15,7 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     Value, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
-use restow_types::{ColumnType, Error, Result, find_list_item};
+use restow_types::{ColumnType, Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::constant::{Constant, has_zone};
@@ -57,14 +57,6 @@ impl SqlParameter {
         let value = array.slice(row, 1);
         if value.logical_null_count() > 0 {
             return Ok(Self::Null);
-        }
-        if let Some(item) = find_list_item(value.data_type()).filter(|item| !item.data_type().is_nested()) {
-            let items =
-                cast(&value, &DataType::new_list(item.data_type().clone(), true))?.as_list::<i32>().value(0);
-            return (0..items.len())
-                .map(|index| Self::from_array(&items, index))
-                .collect::<Result<_>>()
-                .map(Self::List);
         }
         let column_type = ColumnType::from_arrow(value.data_type()).ok_or_else(|| {
             Error::invalid_input(format!("a parameter has type {}; use a column type", value.data_type()))
