@@ -1,0 +1,88 @@
+"""Compares the CPU time of filters and aggregates on JSON and array columns with DuckDB's, and checks each answer.
+
+Each round has another constant, so that no cache of results can answer it. DuckDB reads its own file, from memory.
+"""
+
+import argparse
+import os
+import statistics
+import tempfile
+from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import duckdb
+from compare_workloads import BENCH_DIRECTORY, read_cpu_microseconds, stage_package
+from local_cluster import read_node_process_ids, start_cluster
+
+TAGS = "['cold', 'late', 'fragile', 'customs', 'express', 'oversize', 'damaged', 'insured', 'returned']"
+SELECT_LIST = f"""
+    i AS id,
+    json_object(
+        'device', 'sensor-' || hash(i, 1) % 100000, 'fw', 'v' || hash(i, 2) % 9,
+        'battery', hash(i, 3) % 1000 / 10, 'door', hash(i, 4) % 3 = 0,
+        'gps', json_object('sats', hash(i, 5) % 13, 'hdop', hash(i, 6) % 50 / 10), 'seq', i
+    ) AS doc,
+    [{TAGS}[(1 + hash(i, k) % 9)::INT] FOR k IN range((hash(i, 7) % 4)::INT)] AS tags,
+    ['order-' || hash(i, k) % 1000000 FOR k IN range(1 + (hash(i, 8) % 3)::INT)] AS orders,
+    [(hash(i, k) % 2000 / 10)::DOUBLE FOR k IN range(8)] AS readings
+"""
+QUERIES = {
+    "JSON filter": "SELECT count(*) FROM events WHERE (doc ->> 'fw') = 'v{n}'",
+    "JSON path": "SELECT count(*) FROM events WHERE (doc -> 'gps' ->> 'sats')::INT > {n}",
+    "JSON grouping": "SELECT doc ->> 'fw', max((doc ->> 'battery')::DOUBLE + {n}) FROM events GROUP BY 1",
+    "tag filter": f"SELECT count(*) FROM events WHERE array_has(tags, {TAGS}[{{n}}])",
+    "tag list": f"SELECT count(*) FROM events WHERE array_has_any(tags, ['late', {TAGS}[{{n}}]])",
+    "tag grouping": "SELECT tags[1], max(id + {n}) FROM events GROUP BY 1",
+    "key in array": "SELECT count(*) FROM events WHERE array_has(orders, 'order-77{n}')",
+    "element": "SELECT max(readings[{n}]) FROM events",
+    "array maximum": "SELECT count(*) FROM events WHERE list_max(readings) > 190 + {n}",
+    "unnest": "SELECT tag, count(*) FROM (SELECT unnest(tags) AS tag FROM events WHERE id > {n}) GROUP BY 1",
+}
+
+
+def measure_query(run_query: Callable[[], Any], process_ids: list[int]) -> tuple[float, list[str]]:
+    """Returns the CPU milliseconds and the sorted rows."""
+    start_us = read_cpu_microseconds(process_ids)
+    table = run_query()
+    cpu_ms = (read_cpu_microseconds(process_ids) - start_us) / 1e3
+    return cpu_ms, sorted(map(repr, zip(*(column.to_pylist() for column in table), strict=True)))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--checkout", type=Path, default=BENCH_DIRECTORY.parent, help="with a release build")
+    parser.add_argument("--rows", type=int, default=5_000_000)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name, ExitStack() as stack:
+        directory = Path(name)
+        stage_package(arguments.checkout, directory)
+        import restow
+
+        binary = arguments.checkout / "target/release/restow"
+        cluster_file = start_cluster(stack, binary, directory / "cluster", "--nodes", "3")
+        client = stack.enter_context(restow.connect(cluster_file, organize=False))
+        peer = stack.enter_context(duckdb.connect(directory / "peer.duckdb", config={"threads": 4}))
+        peer.execute(
+            f"CREATE TABLE events AS SELECT {SELECT_LIST} FROM range({arguments.rows}) t(i); CHECKPOINT"
+        )
+        client.sql("CREATE TABLE events (id BIGINT, doc JSON, tags TEXT[], orders TEXT[], readings DOUBLE[])")
+        client.append("events", peer.sql("FROM events").to_arrow_reader())
+        process_ids = [os.getpid(), *read_node_process_ids(cluster_file)]
+        runners = [lambda query: client.sql(query).to_arrow(), lambda query: peer.sql(query).to_arrow_table()]
+        print(f"{'query':16}{'Restow ms':>12}{'DuckDB ms':>12}{'ratio':>8}")
+        for label, template in QUERIES.items():
+            rounds = []
+            for constant in range(1, 7):
+                query = template.format(n=constant)
+                own, other = (measure_query(partial(run, query), process_ids) for run in runners)
+                assert own[1] == other[1], query
+                rounds.append((own[0], other[0]))
+            own_ms, peer_ms = map(statistics.median, zip(*rounds[1:], strict=True))
+            print(f"{label:16}{own_ms:12.0f}{peer_ms:12.0f}{own_ms / peer_ms:8.2f}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
