@@ -1,6 +1,6 @@
-"""Compares the CPU time of filters and aggregates on JSON and array columns with DuckDB's, and checks each answer.
+"""Compares the CPU time of queries on JSON and array columns with DuckDB's, and checks each answer.
 
-Each round has another constant, so that no cache of results can answer it. DuckDB reads its own file, from memory.
+Each round has another constant, so that no cache can answer it. DuckDB reads its own file, from memory.
 """
 
 import argparse

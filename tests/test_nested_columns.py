@@ -250,7 +250,8 @@ def test_insert_rejects_an_invalid_value(client, table_name, row):
 
 def test_json_lines_give_arrays_and_json(cluster, table_name):
     text = (
-        '{"tags": ["a", "1"], "ids": [9007199254740993], "floats": [1, NaN], "gps": {"lat": NaN}, "mixed": [1, "a"]}\n'
+        '{"tags": ["a", "1"], "ids": [9007199254740993], "floats": [1, NaN], '
+        '"gps": {"lat": NaN}, "mixed": [1, "a"]}\n'
         '{"tags": [], "ids": [null], "floats": [0.1], "gps": [2], "mixed": null, "text": [1], "empty": []}\n'
         '{"text": "a"}\n'
     )
@@ -324,7 +325,8 @@ def test_postgres_drivers_send_and_get_arrays_and_documents(connection, table_na
     with pytest.raises(psycopg.Error, match="invalid JSON"):
         connection.execute(f"INSERT INTO {table_name} (doc) VALUES (%s)", ["{"])
     types = connection.execute(
-        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = %s::regclass ORDER BY attnum",
+        "SELECT format_type(atttypid, atttypmod) FROM pg_attribute "
+        "WHERE attrelid = %s::regclass ORDER BY attnum",
         [table_name],
     ).fetchall()
     assert [types[0], types[-1]] == [("boolean[]",), ("json",)]

@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use restow_types::{ContentHash, Error, ErrorKind, Record, Result, check_record_version, serialize};
+use restow_types::{
+    ContentHash, Error, ErrorKind, Record, Result, check_record_version, read_as_version, serialize,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -51,7 +53,9 @@ pub fn read_checksummed_file<T: Record>(path: &Path) -> Result<T> {
             Err(_) => error,
         }
     })?;
-    if version == 1 { read_contents::<T::V1>(path).map(Into::into) } else { read_contents(path) }
+    read_as_version(T::get_storage_format(version as u8), || {
+        if version == 1 { read_contents::<T::V1>(path).map(Into::into) } else { read_contents(path) }
+    })
 }
 
 fn read_contents<T: Serialize + DeserializeOwned>(path: &Path) -> Result<T> {

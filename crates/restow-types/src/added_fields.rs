@@ -31,6 +31,11 @@ pub fn deserialize_since_v4<'de, T: Deserialize<'de> + Default, D: Deserializer<
     if READ_VERSION.get() < 4 { Ok(T::default()) } else { T::deserialize(deserializer) }
 }
 
+/// For `#[serde(skip_serializing_if = "…")]` on such a field in a JSON file, whose checksum is that of its postcard bytes.
+pub(crate) fn is_before_v4<T>(_: &T) -> bool {
+    READ_VERSION.get() < 4
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

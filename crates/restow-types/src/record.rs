@@ -34,6 +34,11 @@ pub trait Record: Serialize + DeserializeOwned {
     fn deserialize_v3(body: &[u8]) -> Result<Self> {
         deserialize(body)
     }
+
+    /// Returns the storage format whose types a record of `version` contains.
+    fn get_storage_format(version: u8) -> u8 {
+        version
+    }
 }
 
 /// Fails with `InvalidInput` unless this program reads `version` of `T`.

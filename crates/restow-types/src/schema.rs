@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::datatypes::{self, DataType, Field, Schema, SchemaRef};
-use serde::ser::SerializeStruct;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
+use crate::added_fields::is_before_v4;
 use crate::{ColumnId, Error, LogicalType, Result, deserialize_since_v4};
 
 pub const ROW_ID_COLUMN_NAME: &str = "_row_id";
@@ -173,29 +173,14 @@ impl fmt::Display for ColumnType {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
     pub id: ColumnId,
     pub name: String,
     pub column_type: ColumnType,
     /// What the stored values stand for, if the column holds JSON or arrays.
-    #[serde(default, deserialize_with = "deserialize_since_v4")]
+    #[serde(default, deserialize_with = "deserialize_since_v4", skip_serializing_if = "is_before_v4")]
     pub logical_type: Option<LogicalType>,
-}
-
-impl Serialize for Column {
-    /// The checksum of a backup is that of its JSON, which must not gain a field for a column without a logical type.
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let has_logical_type = self.logical_type.is_some() || !serializer.is_human_readable();
-        let mut fields = serializer.serialize_struct("Column", 3 + usize::from(has_logical_type))?;
-        fields.serialize_field("id", &self.id)?;
-        fields.serialize_field("name", &self.name)?;
-        fields.serialize_field("column_type", &self.column_type)?;
-        if has_logical_type {
-            fields.serialize_field("logical_type", &self.logical_type)?;
-        }
-        fields.end()
-    }
 }
 
 impl Column {

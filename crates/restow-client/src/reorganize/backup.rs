@@ -70,6 +70,10 @@ impl Record for Backup {
     const NAME: &'static str = "the backup";
     const VERSION: u8 = 3;
     type V1 = Self;
+
+    fn get_storage_format(version: u8) -> u8 {
+        version + 1
+    }
 }
 
 impl Backup {
