@@ -66,6 +66,14 @@ def test_a_quantified_comparison_of_text_follows_its_nulls(client, table_name, s
             "SELECT count(*) FROM numbers WHERE (n, n % 500) NOT IN (SELECT n + 500, n % 500 FROM numbers)",
             500,
         ),
+        (
+            "SELECT count(*) FROM numbers WHERE (n % 500, n) IN (SELECT n % 500, n * 2 FROM numbers)",
+            1000,
+        ),
+        (
+            "SELECT count(*) FROM numbers WHERE (-n, n % 500) NOT IN (SELECT -n - 500, n % 500 FROM numbers)",
+            500,
+        ),
         ("SELECT count(*) FROM numbers WHERE 'k' || n > ALL (SELECT 'k' || (n % 999998) FROM numbers)", 2),
         ("SELECT count(*) FROM numbers WHERE n = ALL (SELECT n * 0 FROM numbers)", 1),
         (

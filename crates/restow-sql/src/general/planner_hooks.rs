@@ -1,5 +1,8 @@
 //! Expressions and relations that DataFusion's planner would reject or misplan before any later stage could correct them.
 
+use std::hash::{BuildHasher, RandomState};
+use std::sync::LazyLock;
+
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, plan_err};
@@ -15,6 +18,10 @@ use super::dependencies::clear_dependencies;
 use super::functions::{LABEL, SCALE_INTERVAL, call_function};
 use super::labels::DEFAULT_TIMESTAMP_LABEL;
 use super::subqueries::list_outer_columns;
+
+/// Text that is no field of the tuple that it starts. It is random, so that no statement can have it.
+pub(super) static TUPLE_PREFIX: LazyLock<String> =
+    LazyLock::new(|| format!("tuple {:x}", RandomState::new().hash_one(())));
 
 #[derive(Debug)]
 pub(super) struct PlannerHooks;
@@ -82,7 +89,12 @@ fn may_differ_in_zone(operands: [&Expr; 2], schema: &DFSchema) -> bool {
 
 /// DataFusion's own planners of structs and maps bypass the functions of the session, which bound their types.
 impl ExprPlanner for PlannerHooks {
-    fn plan_struct_literal(&self, arguments: Vec<Expr>, is_named: bool) -> Result<PlannerResult<Vec<Expr>>> {
+    fn plan_struct_literal(
+        &self,
+        mut arguments: Vec<Expr>,
+        is_named: bool,
+    ) -> Result<PlannerResult<Vec<Expr>>> {
+        arguments.retain(|argument| *argument != lit(&*TUPLE_PREFIX));
         Ok(PlannerResult::Planned(call_function(if is_named { "named_struct" } else { "struct" }, arguments)))
     }
 

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 
 use super::{connect_operands, create_operation, is_random_call, skip_parentheses};
 use crate::general::functions::COMPARE_VALUES;
+use crate::general::planner_hooks::TUPLE_PREFIX;
 use crate::general::shape::MAX_LIST_LENGTH;
 use crate::parse::parse_statement;
 
@@ -56,6 +57,13 @@ fn convert_to_tuple(operand: &mut Expr) {
     }
 }
 
+/// DataFusion accepts only a tuple that starts with a name or a literal. The planner's hook removes this one again.
+pub(super) fn add_tuple_prefix(subject: &mut Expr) {
+    if let Expr::Tuple(fields) = subject {
+        fields.insert(0, Expr::value(Value::SingleQuotedString(TUPLE_PREFIX.clone())));
+    }
+}
+
 /// DataFusion's `ANY` over an array ignores its nulls, and its `ALL` does not.
 pub(super) fn convert_any_to_all(expr: &mut Expr) {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
@@ -78,17 +86,11 @@ fn find_expansion(expr: &Expr) -> Option<Expr> {
         Expr::BinaryOp { left, op, right } => compare_rows(&pair_fields(left, right)?, op),
         Expr::IsDistinctFrom(left, right) => connect_fields(left, right, Expr::IsDistinctFrom, &Or),
         Expr::IsNotDistinctFrom(left, right) => connect_fields(left, right, Expr::IsNotDistinctFrom, &And),
-        Expr::InList { expr, list, negated } if let Expr::Tuple(fields) = &**expr => {
+        Expr::InList { expr, list, negated } if matches!(**expr, Expr::Tuple(_)) => {
             let Some(test) = compare_with_each(expr, &Eq, list, &Or) else {
-                // The planner accepts only a tuple that starts with a name or a literal.
-                let is_accepted = matches!(
-                    fields.first(),
-                    Some(Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
-                );
-                let prefix = Vec::from_iter((!is_accepted).then(|| create_boolean(true)));
                 return Some(Expr::InSubquery {
-                    expr: Box::new(Expr::Tuple([&prefix[..], fields].concat())),
-                    subquery: list_rows(list, &prefix)?,
+                    expr: expr.clone(),
+                    subquery: list_rows(list)?,
                     negated: *negated,
                 });
             };
@@ -110,15 +112,15 @@ fn find_expansion(expr: &Expr) -> Option<Expr> {
     }
 }
 
-/// Returns `VALUES` with the rows `items`, each after the fields `prefix`.
-fn list_rows(items: &[Expr], prefix: &[Expr]) -> Option<Box<Query>> {
+/// Returns `VALUES` with the rows `items`.
+fn list_rows(items: &[Expr]) -> Option<Box<Query>> {
     let (Statement::Query(mut query), _) = parse_statement("VALUES (0)").ok()? else { return None };
     let SetExpr::Values(values) = &mut *query.body else { return None };
     let template = values.rows.pop()?;
     for item in items {
         let Expr::Tuple(fields) = item else { return None };
         values.rows.push(template.clone());
-        **values.rows.last_mut()? = [prefix, fields].concat();
+        **values.rows.last_mut()? = fields.clone();
     }
     Some(query)
 }

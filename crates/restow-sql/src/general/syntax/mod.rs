@@ -184,7 +184,11 @@ impl ExpressionRewriter {
                     comparisons::convert_any_to_all(expr);
                 }
             }
-            Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. } => self.label_subquery(expr),
+            Expr::InSubquery { expr: subject, .. } => {
+                comparisons::add_tuple_prefix(subject);
+                self.label_subquery(expr)
+            }
+            Expr::Subquery(_) | Expr::Exists { .. } => self.label_subquery(expr),
             _ => {}
         }
         Ok(())
