@@ -66,8 +66,8 @@ ignored the newer history until that reached the same number.
 The change is a command of the table's log, which `Replicated` commits before any other command or read. Idle tables stay idle. Scans of containers,
 their cached aggregates and exchanges name a manifest's hash, so a node with other rows under that version fails the request.
 
-A node that starts knows no version that it has followed, and relies on the quarantine for its index files. The position that triggers it reaches its disk
-up to 2 s late. To close that gap, name each directory after the lineage that wrote it, keep the row ids of each ancestor, and drop other segments when loading.
+A node that starts knows no version that it has followed. The quarantine is not enough for its index files, because the position that triggers it reaches
+the disk up to 2 s late. So each file names the lineage that wrote it, each ancestor lists the row ids that were still free, and a file with one of those is deleted.
 
 ## Cost
 

@@ -46,7 +46,7 @@ pub(crate) fn encode_header(
 
 fn decode_header(
     bytes: &[u8],
-    partition: PartitionFingerprint,
+    is_accepted: impl Fn(PartitionFingerprint, &RowIdSet) -> bool,
 ) -> Result<(SegmentHeader, Vec<BlockSummary>)> {
     let fields = match bytes.split_first_chunk().map(|(version, bytes)| (u32::from_le_bytes(*version), bytes))
     {
@@ -58,8 +58,8 @@ fn decode_header(
         _ => return Err(Error::corruption("the segment is unfinished, or of another version")),
     };
     let (hash, header, summaries) = fields.map_err(|error| error.with_kind(ErrorKind::Corruption))?;
-    if PartitionFingerprint(hash) != partition {
-        return Err(Error::corruption("the segment belongs to another partition"));
+    if !is_accepted(PartitionFingerprint(hash), &header.row_ids) {
+        return Err(Error::corruption("the segment belongs to another partition, or to a lost history"));
     }
     Ok((header, summaries))
 }
@@ -133,10 +133,10 @@ impl Segment {
     pub(crate) fn open_file(
         path: &Path,
         layout: &IndexLayout,
-        partition: PartitionFingerprint,
+        is_accepted: impl Fn(PartitionFingerprint, &RowIdSet) -> bool,
     ) -> Result<Self> {
         let file = ContainerFile::open_read_only(path)?;
-        let (header, summaries) = decode_header(&file.read_checkpoint()?, partition)?;
+        let (header, summaries) = decode_header(&file.read_checkpoint()?, is_accepted)?;
         Self::new(layout, header, &summaries, Box::new(file), Some(path.to_owned()))
     }
 

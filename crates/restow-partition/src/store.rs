@@ -152,7 +152,9 @@ impl PartitionContents {
 pub struct PartitionStore {
     pub layout: Arc<IndexLayout>,
     pub cell: KeyCell,
-    fingerprint: PartitionFingerprint,
+    fingerprint: Mutex<PartitionFingerprint>,
+    /// The fingerprints of earlier lineages, each with the row ids that a file of it must not have.
+    inherited_fingerprints: Mutex<Vec<(PartitionFingerprint, RowIdSet)>>,
     directory: PathBuf,
     contents: Mutex<Arc<PartitionContents>>,
     /// Held during a flush, which alone removes rows from the tail.
@@ -163,7 +165,7 @@ pub struct PartitionStore {
 }
 
 impl PartitionStore {
-    /// Returns an empty store that keeps its files in `directory`, which no other cell or lineage ever uses.
+    /// Returns an empty store that keeps its files in `directory`, which no other cell ever uses.
     pub fn new(
         layout: Arc<IndexLayout>,
         cell: KeyCell,
@@ -173,7 +175,8 @@ impl PartitionStore {
         Self {
             layout,
             cell,
-            fingerprint,
+            fingerprint: Mutex::new(fingerprint),
+            inherited_fingerprints: Mutex::default(),
             directory,
             contents: Mutex::default(),
             flush_lock: Mutex::default(),
@@ -182,11 +185,31 @@ impl PartitionStore {
         }
     }
 
-    /// Adds the segments in the directory, and deletes the files that are corrupt or have another fingerprint.
+    /// Moves the store to a lineage that has inherited all its rows.
+    pub fn set_fingerprints(
+        &self,
+        current: PartitionFingerprint,
+        inherited: Vec<(PartitionFingerprint, RowIdSet)>,
+    ) {
+        *self.inherited_fingerprints.lock() = inherited;
+        *self.fingerprint.lock() = current;
+    }
+
+    fn accepts_file(&self, fingerprint: PartitionFingerprint, row_ids: &RowIdSet) -> bool {
+        let is_inherited = |(other, free_row_ids): &(_, RowIdSet)| {
+            *other == fingerprint && !free_row_ids.overlaps_set(row_ids)
+        };
+        let is_current = fingerprint == *self.fingerprint.lock();
+        is_current || self.inherited_fingerprints.lock().iter().any(is_inherited)
+    }
+
+    /// Adds the segments in the directory, and deletes the files that are corrupt or not accepted.
     pub fn load_files(&self) {
         let mut segments = Vec::new();
         for entry in std::fs::read_dir(&self.directory).into_iter().flatten().flatten() {
-            match Segment::open_file(&entry.path(), &self.layout, self.fingerprint) {
+            match Segment::open_file(&entry.path(), &self.layout, |it, row_ids| {
+                self.accepts_file(it, row_ids)
+            }) {
                 Ok(segment) => segments.push(segment),
                 Err(_) => _ = std::fs::remove_file(entry.path()),
             }
@@ -213,7 +236,7 @@ impl PartitionStore {
     }
 
     pub fn create_writer(&self) -> SegmentWriter {
-        SegmentWriter::new(self.layout.clone(), self.fingerprint, &self.directory)
+        SegmentWriter::new(self.layout.clone(), *self.fingerprint.lock(), &self.directory)
     }
 
     /// `rows` are all the rows of the cell that have one of `row_ids`. Those that are covered already are ignored.

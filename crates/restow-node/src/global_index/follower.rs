@@ -13,7 +13,7 @@ use restow_partition::{IndexLayout, PartitionFingerprint, PartitionStore};
 use restow_protocol::messages::index_feed::ExtractionTarget;
 use restow_protocol::messages::placement::GetPlacement;
 use restow_protocol::{Backoff, TableHandle};
-use restow_state::table::{TableOutline, TableSnapshot};
+use restow_state::table::{Ancestor, TableOutline, TableSnapshot};
 use restow_types::{Error, GlobalIndex, GlobalIndexId, GroupId, PartitionId, Result, TableId};
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
@@ -227,7 +227,7 @@ impl IndexFollower {
         let snapshot = self.versions.get_cached_snapshot().filter(|_| !*is_stopped);
         let snapshot =
             snapshot.ok_or_else(|| Error::unavailable("the node has stopped following the table"))?;
-        let previous = self.get_state().filter(|state| snapshot.shares_history_with(&state.snapshot));
+        let previous = self.get_state().filter(|state| state.is_inherited_by(&snapshot));
         if let Some(state) = previous.clone().filter(|state| state.includes_snapshot(&snapshot)) {
             return Ok(state);
         }
@@ -278,9 +278,10 @@ impl IndexFollower {
         previous: Option<&FollowerState>,
     ) -> Result<FollowerState> {
         let outline = snapshot.to_outline();
-        if let Some(state) =
-            previous.filter(|it| it.outline.summary.indexes_version == outline.summary.indexes_version)
-        {
+        if let Some(state) = previous.filter(|it| {
+            it.snapshot.lineage == snapshot.lineage
+                && it.outline.summary.indexes_version == outline.summary.indexes_version
+        }) {
             return Ok(FollowerState {
                 snapshot,
                 outline,
@@ -291,11 +292,10 @@ impl IndexFollower {
         }
         let own_id = self.service.node.id;
         // Copies outlive an incarnation, unless this node has followed a version that it has lost.
-        let lineage = snapshot.get_root_lineage();
         let directory = match (previous, self.get_state()) {
             (Some(previous), _) => previous.directory.clone(),
             (None, Some(_)) => self.get_table_directory().join(snapshot.lineage.to_string()),
-            (None, None) => self.get_table_directory().join(lineage.to_string()),
+            (None, None) => self.get_table_directory().join(snapshot.get_root_lineage().to_string()),
         };
         let mut copies = HashMap::new();
         let mut layouts = HashMap::new();
@@ -303,16 +303,22 @@ impl IndexFollower {
             let layout = Arc::new(IndexLayout::new(&index.definition, &outline.schema)?);
             for partition in index.partitions.iter().filter(|partition| partition.nodes.contains(&own_id)) {
                 let existing = previous.and_then(|state| state.copies.get(&partition.id)).cloned();
+                let compute_fingerprint = |lineage| {
+                    PartitionFingerprint::compute(self.table, lineage, &index.definition, &partition.cell)
+                };
+                let fingerprint = compute_fingerprint(snapshot.lineage);
                 let create_copy = || {
                     let path = get_partition_directory(&directory, partition.id);
-                    let cell = partition.cell.clone();
-                    let fingerprint =
-                        PartitionFingerprint::compute(self.table, lineage, &index.definition, &cell);
-                    let store = PartitionStore::new(layout.clone(), cell, fingerprint, path);
+                    let store =
+                        PartitionStore::new(layout.clone(), partition.cell.clone(), fingerprint, path);
                     PartitionCopy::new(partition.id, index.id, store)
                 };
                 let copy = existing.unwrap_or_else(create_copy);
                 copy.is_primary.store(partition.get_primary_node() == own_id, Ordering::Relaxed);
+                let ancestors = snapshot.ancestors.iter();
+                let inherited =
+                    ancestors.map(|it| (compute_fingerprint(it.lineage), it.free_row_ids.clone()));
+                copy.store.set_fingerprints(fingerprint, inherited.collect());
                 copies.insert(partition.id, copy);
             }
             layouts.insert(index.id, (layout.clone(), layout.create_schema()));
@@ -335,6 +341,16 @@ impl IndexFollower {
 type IndexPartitions = (GlobalIndexId, Vec<PartitionId>);
 
 impl FollowerState {
+    /// A copy can be ahead of its state, since it takes segments from other nodes.
+    fn is_inherited_by(&self, snapshot: &TableSnapshot) -> bool {
+        let has_lost_rows = |ancestor: &Ancestor| {
+            let mut contents = self.copies.values().map(|copy| copy.store.get_contents());
+            contents.any(|it| it.get_coverage().overlaps_set(&ancestor.free_row_ids))
+        };
+        snapshot.shares_history_with(&self.snapshot)
+            && !snapshot.find_ancestor(self.snapshot.lineage).is_some_and(has_lost_rows)
+    }
+
     fn includes_snapshot(&self, snapshot: &TableSnapshot) -> bool {
         self.snapshot.lineage == snapshot.lineage && self.snapshot.version >= snapshot.version
     }

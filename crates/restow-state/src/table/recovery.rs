@@ -173,8 +173,7 @@ impl TableState {
             RecoveryCommand::ExpireContainer(container) => self.release_container(container),
             RecoveryCommand::StartIncarnation { id, lineage } => {
                 if self.incarnation_id.replace(id) != Some(id) {
-                    let parent = std::mem::replace(&mut self.snapshot.lineage, lineage);
-                    self.snapshot.ancestors.push((parent, self.snapshot.version));
+                    self.snapshot.branch_lineage(lineage);
                 }
             }
         }

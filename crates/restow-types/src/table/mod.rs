@@ -21,7 +21,7 @@ pub use outline::{TableOutline, VersionSummary};
 pub use recent_appends::{AppendedBlock, AppendedRows, PublishedAppend, RecentAppends};
 pub use segment::{ChunkLocation, Segment};
 pub use snapshot::{
-    ContainerEntry, MAX_WRITE_STREAMS, MIN_AUTOMATIC_ROWS, Publication, TableDelta, TableOptions,
+    Ancestor, ContainerEntry, MAX_WRITE_STREAMS, MIN_AUTOMATIC_ROWS, Publication, TableDelta, TableOptions,
     TableSnapshot, create_changed_table_error, create_dropped_table_error, create_expired_container_error,
 };
 pub use streams::{HashRange, hash_routing_key};

@@ -139,6 +139,16 @@ impl ContainerEntry {
     }
 }
 
+/// A lineage that an incarnation has ended. A lost history may have continued it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Ancestor {
+    pub lineage: Lineage,
+    /// The last version that the next lineage has inherited.
+    pub version: TableVersion,
+    /// The ids that were free in that version, and so can name other rows in the next lineage.
+    pub free_row_ids: RowIdSet,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableSnapshot {
     pub id: TableId,
@@ -158,10 +168,9 @@ pub struct TableSnapshot {
     pub containers: ContainerList,
     /// The table version in which a container last expired, or 0.
     pub expiry_version: TableVersion,
-    /// The lineages that incarnations have ended since the last forced recovery, oldest first, each with the last
-    /// version that its successor shares.
+    /// The lineages that incarnations have ended since the last forced recovery, oldest first.
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
-    pub ancestors: Vec<(Lineage, TableVersion)>,
+    pub ancestors: Vec<Ancestor>,
     #[serde(skip)]
     pub recent_appends: RecentAppends,
 }
@@ -211,14 +220,29 @@ impl TableSnapshot {
 
     /// Returns whether `other` is a version of this lineage, or one that this lineage has inherited.
     pub fn shares_history_with(&self, other: &Self) -> bool {
-        let is_inherited =
-            |(lineage, version): &(_, _)| other.lineage == *lineage && other.version <= *version;
-        self.lineage == other.lineage || self.ancestors.iter().any(is_inherited)
+        self.lineage == other.lineage
+            || self.find_ancestor(other.lineage).is_some_and(|ancestor| other.version <= ancestor.version)
+    }
+
+    pub fn find_ancestor(&self, lineage: Lineage) -> Option<&Ancestor> {
+        self.ancestors.iter().find(|ancestor| ancestor.lineage == lineage)
+    }
+
+    /// Starts `lineage`, which inherits every version so far.
+    pub fn branch_lineage(&mut self, lineage: Lineage) {
+        let open_entries = self.containers.iter().filter(|entry| !entry.publication.is_sealed);
+        let mut sets = Vec::from_iter(open_entries.map(|entry| {
+            RowIdSet::for_container(entry.definition.id, entry.publication.get_next_offset()..u64::MAX)
+        }));
+        let next_container = ContainerId(self.containers.get_id_count() as u32);
+        sets.push(std::iter::once(next_container.get_first_row_id() as u64..u64::MAX).collect());
+        let lineage = std::mem::replace(&mut self.lineage, lineage);
+        self.ancestors.push(Ancestor { lineage, version: self.version, free_row_ids: sets.iter().collect() });
     }
 
     /// Returns the first of the lineages that only incarnations separate from this one.
     pub fn get_root_lineage(&self) -> Lineage {
-        self.ancestors.first().map_or(self.lineage, |(lineage, _)| *lineage)
+        self.ancestors.first().map_or(self.lineage, |ancestor| ancestor.lineage)
     }
 
     /// Identifies the table's rows and columns. A reorganization or a seal keeps the hash, and no later version returns

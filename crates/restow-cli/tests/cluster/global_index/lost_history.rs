@@ -16,8 +16,8 @@ use crate::support::BINARY;
 /// One more than the replicas of the table's log and of its container, and the log's other observers.
 const NODE_COUNT: usize = 13;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_node_that_has_only_partitions_of_a_lost_history_gives_them_up() {
+/// Without `keeps_known_commits`, the node crashes before it has stored the position of any lost commit.
+async fn check_return_with_only_partitions(keeps_known_commits: bool) {
     let repair_delay = Some(Duration::from_secs(5));
     let options = ClusterOptions { node_count: NODE_COUNT, repair_delay, ..ClusterOptions::default() };
     let mut fixture = Fixture::start_with_fixed_layout(options).await;
@@ -39,6 +39,14 @@ async fn a_node_that_has_only_partitions_of_a_lost_history_gives_them_up() {
     let others = Vec::from_iter((0..NODE_COUNT).filter(|index| *index != returning));
     copy_disks(&fixture.cluster, &others);
 
+    if !keeps_known_commits {
+        fixture.append_ids(100_000..700_000).await;
+        let has_file = async || {
+            fixture.assert_copies_are_exact().await;
+            fixture.list_segment_files(returning).len() >= 4
+        };
+        wait_until("the node has lost rows in files", has_file).await;
+    }
     // The first record to reach the file can be from before the copies.
     let path = fixture.cluster.get_data_directory(returning).join("known-commits.json");
     for start in [50_000, 60_000, 70_000] {
@@ -53,10 +61,25 @@ async fn a_node_that_has_only_partitions_of_a_lost_history_gives_them_up() {
     wait_until("the table returns", async || fixture.client.get_table_snapshot(TABLE).await.is_ok()).await;
     fixture.append_ids(1000..31_000).await;
 
+    if !keeps_known_commits {
+        std::fs::remove_file(path).unwrap();
+    }
     fixture.cluster.spawn_node(returning).unwrap();
-    wait_for_quarantine(&fixture.cluster, returning).await;
+    if keeps_known_commits {
+        wait_for_quarantine(&fixture.cluster, returning).await;
+    }
     check_indexed_query(&fixture.client, RANGE).await;
     check_indexed_query(&fixture.client, LOOKUP).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_has_only_partitions_of_a_lost_history_gives_them_up() {
+    check_return_with_only_partitions(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_loads_no_index_file_with_lost_rows_although_it_knows_no_lost_commit() {
+    check_return_with_only_partitions(false).await;
 }
 
 /// The node resumes with its memory, and only clients reach it. A query of a given version needs no confirmation by it.
