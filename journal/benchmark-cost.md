@@ -32,8 +32,10 @@ change of status cannot be skipped. It was not built.
 
 On the 24 generators, the check of a trial took **13 to 17 s** for up to half a million answers and 20 s for 4.2 million, and 24 to 27 s for 2.2 million when hosts took a quarter of their CPU time.
 Twenty generators checked the 17.9 million answers of 5 minutes at 60,000 a second in **30 s**.
-The slowest generator sets that time, and the positions are most of it. So the goal of 15 s is missed. The next step would be to share the positions' work:
-each generator tests a 24th of the devices, and publishes the runs of rows that it selected.
+The slowest generator sets that time, and the positions are most of it. So the goal of 15 s was missed.
+
+So the third option was built after all, for old windows only. An answer whose window begins over 8 days before its trial, about one in twelve, goes to the generator that owns
+that period. By count, a generator then regenerates 19 of 46 days. Publishing the selected rows instead would move over 100 million row numbers to each generator.
 
 ## The load
 

@@ -6,15 +6,40 @@ use super::Generator;
 use crate::oracle::{History, Verification, count_scan_matches, verify_scan_counts};
 use crate::workload::QueryKind;
 
+/// Nine in ten windows begin within this many days before their trial. Sending those answers would cost more than it saves.
+const LOCAL_DAY_COUNT: u64 = 8;
+
 impl Generator {
-    /// Checks the answers since the last call, and returns the result of all generators.
-    pub(super) async fn verify_answers(&self, step: &str) -> Result<Verification> {
+    /// Checks the answers since the last call, when the table had `earlier_row_count` rows. Returns the result of all
+    /// generators.
+    pub(super) async fn verify_answers(&self, step: &str, earlier_row_count: u64) -> Result<Verification> {
+        self.distribute_old_answers(step, earlier_row_count).await?;
         let mut total = self.verify_table_scans(step).await?;
         let own = self.harness.verify_and_discard_answers().await?;
         for verification in self.exchange.gather(&format!("{step}/verification"), &own).await? {
             total.merge(verification);
         }
         Ok(total)
+    }
+
+    /// Gives each generator the answers about one period of the past, so that it regenerates no other old rows.
+    async fn distribute_old_answers(&self, step: &str, earlier_row_count: u64) -> Result<()> {
+        let generator = &self.harness.workload.generator;
+        let old_row_count = earlier_row_count.saturating_sub(LOCAL_DAY_COUNT * generator.get_rows_per_day());
+        let generator_count = self.options.generators as u64;
+        let end_times = Vec::from_iter(
+            (1..=generator_count)
+                .map(|count| generator.get_arrival_time(old_row_count * count / generator_count)),
+        );
+        let mut shares = vec![Vec::new(); end_times.len()];
+        self.harness.lock_history().answers.retain(|answer| {
+            let Some(window) = answer.query.get_window() else { return true };
+            let share = shares.get_mut(end_times.partition_point(|time| *time <= window.start_time));
+            share.map(|share| share.push(*answer)).is_none()
+        });
+        let answers = self.exchange.scatter(&format!("{step}/answers"), &shares).await?;
+        self.harness.lock_history().answers.extend(answers.into_iter().flatten());
+        Ok(())
     }
 
     /// A table scan needs every value of every row, so each generator counts the matches of some of the devices.

@@ -25,10 +25,11 @@ pub struct Exchange {
     timeout: Duration,
 }
 
-fn create_row(step: &str, value: &[u8]) -> Result<RecordBatch> {
+/// Each of `rows` is a step and a value.
+fn create_batch(rows: &[(String, Vec<u8>)]) -> Result<RecordBatch> {
     let columns: [(_, ArrayRef); 2] = [
-        ("step", Arc::new(StringArray::from(vec![step]))),
-        ("value", Arc::new(BinaryArray::from(vec![value]))),
+        ("step", Arc::new(StringArray::from_iter_values(rows.iter().map(|row| &row.0)))),
+        ("value", Arc::new(BinaryArray::from_iter_values(rows.iter().map(|row| &row.1)))),
     ];
     Ok(RecordBatch::try_from_iter(columns)?)
 }
@@ -36,7 +37,7 @@ fn create_row(step: &str, value: &[u8]) -> Result<RecordBatch> {
 impl Exchange {
     pub async fn open(client: Client, options: &Options) -> Result<Self> {
         let table = format!("{}_exchange", options.table);
-        let schema = TableSchema::from_arrow(&create_row("", &[])?.schema())?;
+        let schema = TableSchema::from_arrow(&create_batch(&[])?.schema())?;
         client.create_table_if_missing(&table, schema, TableOptions::default()).await?;
         let generator_index = options.generator_index;
         let generator_count = options.generators;
@@ -75,19 +76,36 @@ impl Exchange {
     /// Waits until every generator has reached `step` of this run, and returns their values in any order.
     pub async fn gather<T: Serialize + DeserializeOwned>(&self, step: &str, value: &T) -> Result<Vec<T>> {
         let step = format!("{}/{step}", self.run);
-        let row = create_row(&step, &serialize(value))?;
+        self.append_rows(&step, &[(step.clone(), serialize(value))]).await?;
+        self.wait_for_values(&step).await
+    }
+
+    /// Sends each generator the one of `values` that has its index. Returns what all have sent to this one.
+    pub async fn scatter<T: Serialize + DeserializeOwned>(&self, step: &str, values: &[T]) -> Result<Vec<T>> {
+        let step = format!("{}/{step}", self.run);
+        let rows =
+            values.iter().enumerate().map(|(index, value)| (format!("{step}/{index}"), serialize(value)));
+        self.append_rows(&step, &Vec::from_iter(rows)).await?;
+        self.wait_for_values(&format!("{step}/{}", self.generator_index)).await
+    }
+
+    async fn append_rows(&self, step: &str, rows: &[(String, Vec<u8>)]) -> Result<()> {
+        let batch = create_batch(rows)?;
         let options = AppendOptions::with_id(format!("{step}/{}", self.generator_index));
         let append = async || {
-            self.client.append(&self.table, stream::iter([Ok(row.clone())]), &options).await.map(Some)
+            self.client.append(&self.table, stream::iter([Ok(batch.clone())]), &options).await.map(Some)
         };
-        self.wait_for_value(&step, append).await?;
-        let filter = format!("step = {}", quote_string(&step));
+        self.wait_for_value(step, append).await.map(drop)
+    }
+
+    async fn wait_for_values<T: DeserializeOwned>(&self, step: &str) -> Result<Vec<T>> {
+        let filter = format!("step = {}", quote_string(step));
         let count_values = async || {
             let batches = self.select_rows("step", &filter).await?;
             Ok((batches.iter().map(RecordBatch::num_rows).sum::<usize>() >= self.generator_count)
                 .then_some(()))
         };
-        self.wait_for_value(&step, count_values).await?;
+        self.wait_for_value(step, count_values).await?;
         self.read_values(&filter).await
     }
 

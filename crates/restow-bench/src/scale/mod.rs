@@ -93,7 +93,7 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     };
     if generator.options.stress_delay.is_some() {
         report.stress = generator.exchange.gather("stress", &stress).await?.concat();
-        report.verification.merge(generator.verify_answers("stress").await?);
+        report.verification.merge(generator.verify_answers("stress", 0).await?);
     }
     Ok(report)
 }
@@ -221,7 +221,7 @@ impl Generator {
 
         let verification_start = Instant::now();
         self.share_receipts(step, append_plan.rows.start).await?;
-        let verification = self.verify_answers(step).await?;
+        let verification = self.verify_answers(step, append_plan.rows.start).await?;
         Ok(ClusterTrial::new(
             plan,
             options.duration,

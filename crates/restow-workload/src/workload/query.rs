@@ -78,6 +78,13 @@ impl Query {
         }
     }
 
+    pub fn get_window(&self) -> Option<&Window> {
+        match self {
+            Self::Region(window) | Self::Aggregate(window) | Self::Program { window, .. } => Some(window),
+            Self::Lookup { .. } | Self::TableScan { .. } => None,
+        }
+    }
+
     pub fn to_sql(self, table: &str) -> String {
         match self {
             Self::Region(window) => format!("SELECT {ROW_COLUMNS} FROM {table} WHERE {window}"),
