@@ -202,7 +202,7 @@ The same fault then averaged 530 calls a second over its trial, which is about t
 needs is also reconnected after an eighth of its outage, up to 1 s, and not every 50 ms. That was not measured by itself.
 
 Still wrong: nodes took 628 detours in that cluster's 10 minutes, 404 of them before any link was cut, and nearly all of those to five saturated nodes. The likely
-cause is that a connection to such a node times out while the asked node's ping succeeds. Requiring that no open connection has had a response was not tried.
+cause is that a connection to such a node times out while the asked node's ping succeeds. A detour now needs [a forwarded handshake](client-collapse.md).
 
 Three assumptions about the client's machine also failed:
 

@@ -169,3 +169,29 @@ alone. The earlier hedge was a wrong guess, and was not kept. A possible reason 
 5. **Scans without the index take more CPU time than the first build**, and nodes receive four requests for each page that they scan meanwhile.
 
 Not run: 1,000 machines or processes, a slow node, a rack at 70% of the peak, a higher append rate, and 100,000 queries a second.
+
+## Faults, ingest and 1,000 processes
+
+**The question.** What do a slow node, a lost node, the loss of the log's leader and a lost rack cost at 70% of the peak? Do the indexes keep up with 1.1 and 5 million rows a
+second? Where does the CPU time of 1,000 node processes go? None had been measured, and one machine has neither the cores for that load nor racks that can be cut off.
+
+The build was 750bf278. No answer of 10.7 million was wrong. Hosts took 7 to 14% of the servers' time, and over half of some server's and of one or two generators' in each trial; which
+ones changed within a minute. Bare calls reached 231,000 a second. Loading took 36 s, and both indexes served after 67 s: 90% of their copies were built after 52 s. At 60,000 queries a second,
+p50 was 28 ms and p99 207 ms.
+
+| At 42,000 queries/s, in one trial | p50; p99 of each 5 s, ms | Failed | Cause |
+|---|---|---|---|
+| Two generators with cold clients lose over half of their CPU time | The others: 24 to 30 | 36,000, and appends of up to 51 s | [Their clients took the nodes for dead](client-collapse.md), and never recovered. |
+| 100 ms of delay on one node | Hidden by the above | | |
+| 100 ms of delay on the table log's leader | 134 to 181 | | Every version read waited for it: 130 ms. |
+| Power loss of that leader | 31 to 33; 135 to 144 | 0 | |
+| One node cut off | 23 to 25; 97 to 183 | 0 | |
+| A rack cut off for 25 s | 70 to 85; timeout | 27,000 | It held the only copy of a tenth of the region partitions. The nodes received 120,000 pages a second, rejected 88,000, and answered 30,000 pings. |
+| The 5 s after that rack returned | Timeout | 131,000 | The clients' admission queues rejected them. Copies that were behind answered `Overloaded`, which lowers a client's limit for all nodes to as few as 4 scans. |
+
+| Load | Result | What limits it |
+|---|---|---|
+| 1.1 million rows/s beside 30,000 queries/s | All committed. After the first 10 s: query p99 124 to 168 ms, append p99 216 to 872 ms | |
+| 5 million rows/s beside 10,000 queries/s | 3.7 million committed; append p50 872 ms, query p50 209 ms | The table log's leader, the busiest node: a publication took 53 ms and a version 135 ms, with 49% of all cores idle |
+| Large queries beside 30,000 queries/s | 4.3 to 6.1 s, against 3.6 to 6.2 s alone. The main job's p99 was 148 to 218 ms. | |
+| 1,000 processes, 100 million rows, 240 concurrent | The indexes served after 42 and 52 s. Then 700 to 5,200 queries/s, and appends of up to 12 s | Network threads took 15% of the cores and waited for one during 52%. Each append made about 290 calls to push its rows. Nodes took 692 detours with no link cut. |

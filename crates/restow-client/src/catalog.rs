@@ -18,7 +18,8 @@ use crate::{Client, PublishedVersion, SchemaChange, TableCut, TableOptions, Tabl
 
 const MIN_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// While the log of a cached name does not answer, the directory is asked this often whether the name has moved.
+/// While the log of a cached name does not answer, a client asks the directory this often whether the name has moved,
+/// however many of its queries wait.
 const NAME_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A cached name is valid while its table's log shows the values that it had when the directory confirmed the name.
@@ -204,11 +205,25 @@ impl Client {
     async fn wait_until_name_moves(&self, name: &str, table: TableId) {
         loop {
             tokio::time::sleep(NAME_CHECK_INTERVAL).await;
+            if self.find_cached_table(name).is_none_or(|(handle, _)| handle.get_location().id != table) {
+                return;
+            }
+            if !self.claim_name_check(table) {
+                continue;
+            }
             let holder = Box::pin(self.look_up_table(name)).await;
             if holder.is_ok_and(|holder| holder.is_none_or(|handle| handle.get_location().id != table)) {
                 return;
             }
         }
+    }
+
+    fn claim_name_check(&self, table: TableId) -> bool {
+        let mut check_times = self.shared.name_check_times.lock();
+        check_times.retain(|(_, time)| time.elapsed() < NAME_CHECK_INTERVAL);
+        let is_due = check_times.iter().all(|(other, _)| *other != table);
+        check_times.extend(is_due.then(|| (table, Instant::now())));
+        is_due
     }
 
     /// Returns what `read` gives for the table that has `name`, and caches the name. `read` gives `None` for a dropped

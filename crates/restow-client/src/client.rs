@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use restow_protocol::{ClusterFile, ConnectionPool, Credentials, Request, TableHandle};
 use restow_types::{Error, ErrorKind, Result, TableId};
 
@@ -67,6 +67,8 @@ pub(crate) struct SharedState {
     /// By lowercase name. An entry is checked by each read of the table's log, which reports a drop.
     pub tables_by_name: RwLock<HashMap<String, (Arc<TableHandle>, NameValidator)>>,
     pub tables_by_id: RwLock<HashMap<TableId, Arc<TableHandle>>>,
+    /// The tables whose names were checked lately, because their logs did not answer.
+    pub name_check_times: Mutex<Vec<(TableId, Instant)>>,
     pub routes: RouteCache,
     pub scan_resources: ScanResources,
     pub stream_queues: crate::upload::StreamQueues,
@@ -126,6 +128,7 @@ impl Client {
             pool: Arc::new(pool),
             tables_by_name: RwLock::default(),
             tables_by_id: RwLock::default(),
+            name_check_times: Mutex::default(),
             routes: RouteCache::default(),
             stream_queues: Default::default(),
             backlogs: Default::default(),

@@ -12,7 +12,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 
-use crate::probe::Probe;
+use crate::failover::RateBudget;
+use crate::probe::{PingDurations, Probe};
 use crate::routing::{PollSchedule, Route};
 use crate::transport::{Connection, open_stream};
 use crate::{Channel, Credentials, NodeEntry};
@@ -23,6 +24,14 @@ const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 const OUTAGE_DIVISOR: u32 = 8;
 const MAX_CLIENT_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const MAX_NODE_RECONNECT_DELAY: Duration = Duration::from_millis(200);
+/// A client reconnects to one of its nodes that are down in each such interval, however many there are.
+const DOWN_PEER_RECONNECT_INTERVAL: Duration = Duration::from_millis(250);
+/// Bounds the connections that a process opens only for a ping while its scans' connection is open.
+const PING_CONNECTION_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_PING_CONNECTION_BURST: u32 = 4;
+/// Bounds the pings that follow late calls. Past it, a node is pinged once it has missed a heartbeat.
+const LATE_CALL_PING_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LATE_CALL_PING_BURST: u32 = 64;
 /// With glibc's defaults, each unresponsive name server adds 5 s to a lookup.
 const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// In a saturated cluster most nodes miss a ping now and then, and a search for each would add to the load.
@@ -41,6 +50,10 @@ pub(crate) struct Peers {
     /// Limits the searches for a forwarder.
     pub search_permits: Arc<Semaphore>,
     pub poll_schedule: Mutex<PollSchedule>,
+    down_peer_reconnect_budget: RateBudget,
+    ping_connection_budget: RateBudget,
+    pub late_call_ping_budget: RateBudget,
+    pub ping_durations: Arc<PingDurations>,
     pub consensus_failure_handler: OnceLock<Box<dyn Fn(NodeId) + Send + Sync>>,
 }
 
@@ -99,10 +112,14 @@ impl Peer {
     }
 
     /// A handshake costs more than many pings, so a ping shares the connection of a few scans if there is no other.
-    fn choose_ping_channel(&self) -> Channel {
-        let has_few_scans = (self.connections[Channel::Scan as usize].lock().as_ref())
-            .is_some_and(|(connection, _)| connection.count_running_calls() <= MAX_SCANS_BEFORE_PING);
-        if has_few_scans && !self.has_connection(Channel::Small) { Channel::Scan } else { Channel::Small }
+    fn choose_ping_channel(&self, connection_budget: &RateBudget) -> Channel {
+        let scan_count = (self.connections[Channel::Scan as usize].lock().as_ref())
+            .map(|(connection, _)| connection.count_running_calls());
+        let shares_connection = !self.has_connection(Channel::Small)
+            && scan_count.is_some_and(|count| {
+                count <= MAX_SCANS_BEFORE_PING || !connection_budget.try_spend(Instant::now())
+            });
+        if shares_connection { Channel::Scan } else { Channel::Small }
     }
 
     /// Counts the responses and heartbeats on the open connections.
@@ -139,6 +156,10 @@ impl Peers {
             new_failure: Notify::new(),
             search_permits: Arc::new(Semaphore::new(MAX_SEARCH_COUNT)),
             poll_schedule: Mutex::default(),
+            down_peer_reconnect_budget: RateBudget::new(DOWN_PEER_RECONNECT_INTERVAL, 1),
+            ping_connection_budget: RateBudget::new(PING_CONNECTION_INTERVAL, MAX_PING_CONNECTION_BURST),
+            late_call_ping_budget: RateBudget::new(LATE_CALL_PING_INTERVAL, MAX_LATE_CALL_PING_BURST),
+            ping_durations: Arc::default(),
             consensus_failure_handler: OnceLock::new(),
         })
     }
@@ -165,11 +186,12 @@ impl Peers {
         // connection fails long after they have been reopened.
         let max_delay =
             if self.credentials.is_client() { MAX_CLIENT_RECONNECT_DELAY } else { MAX_NODE_RECONNECT_DELAY };
-        self.reconnect_after(
-            peer,
-            channel,
-            (failure_time.elapsed() / OUTAGE_DIVISOR).clamp(RECONNECT_DELAY, max_delay),
-        );
+        let delay = (failure_time.elapsed() / OUTAGE_DIVISOR).clamp(RECONNECT_DELAY, max_delay);
+        let is_due = find_connection(&peer.connections[channel as usize].lock(), delay).is_none();
+        let is_paced = || self.credentials.is_client() && peer.route.lock().is_down;
+        if is_due && (!is_paced() || self.down_peer_reconnect_budget.try_spend(Instant::now())) {
+            self.reconnect_after(peer, channel, delay);
+        }
         true
     }
 
@@ -188,12 +210,14 @@ impl Peers {
     pub fn probe_node(self: &Arc<Self>, node: NodeId) -> Option<Arc<Peer>> {
         let peer = self.find_peer(node)?;
         if peer.probe.claim_ping() {
-            let connection = self.get_connection(&peer, peer.choose_ping_channel());
+            let connection =
+                self.get_connection(&peer, peer.choose_ping_channel(&self.ping_connection_budget));
             let peer = Arc::clone(&peer);
             let peers = Arc::downgrade(self);
+            let durations = Arc::clone(&self.ping_durations);
             self.runtime.spawn(async move {
                 let check_route = || drop(peers.upgrade().inspect(|peers| peers.request_route_check(&peer)));
-                peer.probe.send_ping(connection, check_route).await;
+                peer.send_ping(connection, &durations, check_route).await;
                 if !peer.has_failed() {
                     peer.route.lock().is_down = false;
                 }
@@ -214,9 +238,7 @@ impl Peers {
         delay: Duration,
     ) -> Arc<Connection> {
         let mut slot = peer.connections[channel as usize].lock();
-        if let Some((connection, _)) = &*slot
-            && connection.get_failure_time().is_none_or(|time| time.elapsed() < delay)
-        {
+        if let Some(connection) = find_connection(&slot, delay) {
             return Arc::clone(connection);
         }
         let connection = Arc::new(Connection::new());
@@ -231,6 +253,15 @@ impl Peers {
         *slot = Some((Arc::clone(&connection), self.runtime.spawn(task).abort_handle()));
         connection
     }
+}
+
+/// Returns the connection in `slot`, unless it failed at least `delay` ago.
+fn find_connection(
+    slot: &Option<(Arc<Connection>, AbortHandle)>,
+    delay: Duration,
+) -> Option<&Arc<Connection>> {
+    let (connection, _) = slot.as_ref()?;
+    connection.get_failure_time().is_none_or(|time| time.elapsed() < delay).then_some(connection)
 }
 
 async fn run_connection(
@@ -261,7 +292,10 @@ async fn run_connection(
         let mut slot = peer.connections[channel as usize].lock();
         Arc::strong_count(&connection) <= 2 && !connection.is_waiting() && slot.take().is_some()
     };
-    let Some(cause) = connection.run(connect, probe_peer, try_retire).await else { return };
+    let get_timeout_factor = || peers.upgrade().map_or(1, |peers| peers.ping_durations.get_timeout_factor());
+    let Some(cause) = connection.run(connect, probe_peer, try_retire, get_timeout_factor).await else {
+        return;
+    };
     if !is_established.into_inner()
         && let Ok(mut addresses) = first_hop.addresses.try_lock()
     {

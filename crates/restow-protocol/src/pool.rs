@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::RwLock;
+use restow_scheduler::LoadConfig;
 use restow_types::{Error, GroupId, NodeId};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -21,8 +22,8 @@ const PORT_CHECK_TIMEOUT: Duration = Duration::from_millis(100);
 /// One connection per node and [`Channel`], opened on demand and closed when it is idle.
 ///
 /// A call has no timeout of its own: it waits while the node is alive, and fails within about 2 seconds once
-/// the node is dead, paused or partitioned. Dropping its future cancels it. While only the direct link to a node is
-/// cut, its connections pass through another node.
+/// the node is dead, paused or partitioned, or 8 if all nodes answer late. Dropping its future cancels it. While only the
+/// direct link to a node is cut, its connections pass through another node.
 pub struct ConnectionPool {
     pub(crate) peers: Arc<Peers>,
     pub(crate) discovery: Discovery,
@@ -39,7 +40,7 @@ impl ConnectionPool {
             discovery: Discovery::new(nodes),
             leader_hints: RwLock::default(),
             scan_count: ScanCount::default(),
-            loads: NodeLoads::default(),
+            loads: NodeLoads::new(LoadConfig::for_node_count(nodes.len())),
         }
     }
 

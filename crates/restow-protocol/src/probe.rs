@@ -1,17 +1,22 @@
 //! Tells a paused or partitioned node from a busy one, long before its connections time out.
 //!
 //! A busy node answers a ping at once. One that does not is suspected until it does, by every user of the pool.
+//!
+//! If most pings are slow, the cause is this process or its network, and all its timeouts grow. Otherwise it would
+//! replace working connections, and the handshakes would keep it behind.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use restow_types::{Error, NodeId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
 use crate::ConnectionPool;
 use crate::messages::node::Ping;
+use crate::peers::Peer;
 use crate::transport::Connection;
 
 /// A call that takes this long is followed by a ping, and an answer to one stands for this long.
@@ -20,6 +25,41 @@ const PING_DELAY: Duration = Duration::from_millis(150);
 /// node.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const TIMEOUT_TICK_COUNT: u32 = 5;
+/// The timeout of a ping is about this many times the median of the recent ones.
+const MEDIAN_DURATION_FACTOR: u32 = 4;
+const MAX_TIMEOUT_FACTOR: u32 = 4;
+const DURATION_VALIDITY: Duration = Duration::from_secs(5);
+/// One or two nodes that were paused say nothing about this process.
+const MIN_DURATION_COUNT: usize = 3;
+const MAX_DURATION_COUNT: usize = 15;
+
+/// The duration and the end of the latest answered ping of each of a few nodes, the oldest first.
+#[derive(Default)]
+pub(crate) struct PingDurations(Mutex<Vec<(NodeId, Duration, Instant)>>);
+
+impl PingDurations {
+    fn record_duration(&self, node: NodeId, duration: Duration) {
+        let mut pings = self.0.lock();
+        pings.retain(|ping| ping.0 != node);
+        if pings.len() == MAX_DURATION_COUNT {
+            pings.remove(0);
+        }
+        pings.push((node, duration, Instant::now()));
+    }
+
+    /// Returns by how much this process extends its timeouts of pings and connections.
+    pub fn get_timeout_factor(&self) -> u32 {
+        let mut pings = self.0.lock();
+        pings.retain(|ping| ping.2.elapsed() < DURATION_VALIDITY);
+        if pings.len() < MIN_DURATION_COUNT {
+            return 1;
+        }
+        let mut durations = Vec::from_iter(pings.iter().map(|ping| ping.1));
+        durations.sort_unstable();
+        let timeout = durations[(durations.len() - 1) / 2] * MEDIAN_DURATION_FACTOR;
+        (timeout.div_duration_f64(TICK_INTERVAL * TIMEOUT_TICK_COUNT) as u32).clamp(1, MAX_TIMEOUT_FACTOR)
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ProbeState {
@@ -27,6 +67,12 @@ enum ProbeState {
     Idle(Option<Instant>),
     Running,
     Unresponsive,
+}
+
+impl ProbeState {
+    fn is_ping_due(self) -> bool {
+        matches!(self, Self::Idle(time) if time.is_none_or(|time| time.elapsed() >= PING_DELAY))
+    }
 }
 
 /// At most one ping is in flight per node.
@@ -43,11 +89,10 @@ impl Probe {
         *self.0.borrow() == ProbeState::Unresponsive
     }
 
-    /// Returns whether a ping is due, in which case the caller must run [`Self::send_ping`].
+    /// Returns whether a ping is due, in which case the caller must run [`Peer::send_ping`].
     pub fn claim_ping(&self) -> bool {
         self.0.send_if_modified(|state| {
-            let is_due =
-                matches!(state, ProbeState::Idle(time) if time.is_none_or(|time| time.elapsed() >= PING_DELAY));
+            let is_due = state.is_ping_due();
             if is_due {
                 *state = ProbeState::Running;
             }
@@ -63,27 +108,44 @@ impl Probe {
             .await
             .is_ok_and(|it| *it != ProbeState::Unresponsive)
     }
+}
 
-    /// A failure of `connection` ends that state too, since the pool then suspects the node for that.
-    pub async fn send_ping(&self, connection: Arc<Connection>, on_unresponsive: impl FnOnce()) {
+impl Peer {
+    /// A failure of `connection` ends the probe's state too, since the pool then suspects the node for that.
+    pub async fn send_ping(
+        &self,
+        connection: Arc<Connection>,
+        durations: &PingDurations,
+        on_unresponsive: impl FnOnce(),
+    ) {
+        let start_time = Instant::now();
         let ping = async {
             connection.wait_until_established().await?;
             connection.call(&Ping, Bytes::new()).await
         };
         let report_unresponsive = async {
-            for _ in 0..TIMEOUT_TICK_COUNT {
+            let mut response_count = connection.get_response_count();
+            let mut tick_count = 0;
+            while tick_count < TIMEOUT_TICK_COUNT
+                || tick_count < TIMEOUT_TICK_COUNT * durations.get_timeout_factor()
+            {
                 sleep(TICK_INTERVAL).await;
+                // The ping's response may be queued behind others.
+                let earlier_count = std::mem::replace(&mut response_count, connection.get_response_count());
+                tick_count = if response_count > earlier_count { 0 } else { tick_count + 1 };
             }
-            self.0.send_replace(ProbeState::Unresponsive);
+            self.probe.0.send_replace(ProbeState::Unresponsive);
             on_unresponsive();
             std::future::pending().await
         };
         tokio::select! {
             biased;
-            _ = ping => {}
+            result = ping => if result.is_ok() {
+                durations.record_duration(self.entry.id, start_time.elapsed());
+            },
             () = report_unresponsive => {}
         }
-        self.0.send_replace(ProbeState::Idle(Some(Instant::now())));
+        self.probe.0.send_replace(ProbeState::Idle(Some(Instant::now())));
     }
 }
 
@@ -110,7 +172,12 @@ impl ConnectionPool {
             if count_responses() > response_count {
                 continue;
             }
-            let peer = if sends_pings { self.peers.probe_node(node) } else { self.peers.find_peer(node) };
+            let has_recent_ping =
+                self.peers.find_peer(node).is_some_and(|peer| !peer.probe.0.borrow().is_ping_due());
+            let sends_ping = sends_pings
+                && !has_recent_ping
+                && self.peers.late_call_ping_budget.try_spend(Instant::now().into_std());
+            let peer = if sends_ping { self.peers.probe_node(node) } else { self.peers.find_peer(node) };
             let Some(peer) = peer else { continue };
             if !peer.probe.wait_for_answer().await {
                 let name = self.get_node_name(node);
@@ -118,5 +185,26 @@ impl ConnectionPool {
                 return Error::unavailable(format!("node {name} did not answer a ping within {timeout:?}"));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timeouts_grow_only_while_the_pings_of_most_nodes_are_slow() {
+        let durations = PingDurations::default();
+        let record_pings = |ids: &[u32], milliseconds| {
+            ids.iter()
+                .for_each(|id| durations.record_duration(NodeId(*id), Duration::from_millis(milliseconds)));
+            durations.get_timeout_factor()
+        };
+        assert_eq!(record_pings(&[1, 2, 1, 2], 1500), 1, "two paused nodes");
+        assert_eq!(record_pings(&[3, 4, 5], 1), 1);
+        assert_eq!(record_pings(&[3, 4, 5], 130), 2);
+        assert_eq!(record_pings(&[3], 1500), MAX_TIMEOUT_FACTOR);
+        durations.0.lock().iter_mut().for_each(|ping| ping.2 -= DURATION_VALIDITY);
+        assert_eq!(durations.get_timeout_factor(), 1);
     }
 }

@@ -1,8 +1,8 @@
 //! Routes the connections to a node through a third one while only the direct link is cut.
 //!
 //! Every call and every consensus message uses the route, so no layer above has to handle a partial partition.
-//! The route changes only if another node reaches the peer while neither a new direct connection nor any open one
-//! gets an answer. A dead, paused or overloaded peer therefore keeps its direct route.
+//! The route changes only if a handshake through another node succeeds while neither a new direct connection nor
+//! any open one gets an answer. A dead, paused or overloaded peer therefore keeps its direct route.
 //!
 //! A peer that no other node reaches either is down. It gets no further search until a node reports it as reachable,
 //! and one request asks that for all such peers. So a lost rack costs a process what one lost node does.
@@ -35,6 +35,8 @@ const FORWARDER_SEARCH_TIMEOUT: Duration = Duration::from_millis(700);
 /// A direct handshake gets this long, plus the next constant times as long as the forwarder's answer took.
 const MIN_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(400);
 const HANDSHAKE_TIMEOUT_FACTOR: u32 = 4;
+/// A connection that takes longer would fail anyway.
+const FORWARDED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 /// `CheckLinks` reports a peer that has answered no ping for this long.
 const LINK_CHECK_TIMEOUT: Duration = Duration::from_millis(1500);
 const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(50);
@@ -106,16 +108,18 @@ impl Peers {
         }
         if let Some(candidate) = &forwarder {
             let confirm_timeout = async {
-                sleep(MIN_HANDSHAKE_TIMEOUT + start_time.elapsed() * HANDSHAKE_TIMEOUT_FACTOR).await;
+                let min_timeout = MIN_HANDSHAKE_TIMEOUT * self.ping_durations.get_timeout_factor();
+                sleep(min_timeout + start_time.elapsed() * HANDSHAKE_TIMEOUT_FACTOR).await;
                 if current.is_some() {
                     return true;
                 }
-                // A saturated peer answers some connections much later than others, but not always the same ones.
-                let probe_time = Instant::now();
-                let is_reached = timeout(FORWARDER_SEARCH_TIMEOUT, self.ask_forwarder(candidate, peer)).await;
-                sleep(probe_time.elapsed() * HANDSHAKE_TIMEOUT_FACTOR).await;
-                let has_no_answer = peer.probe.is_unresponsive() && peer.count_responses() == response_count;
-                is_reached == Ok(true) && (has_no_answer || peer.failed_channel.lock().is_some())
+                let has_no_answer = || {
+                    peer.failed_channel.lock().is_some()
+                        || peer.probe.is_unresponsive() && peer.count_responses() == response_count
+                };
+                has_no_answer()
+                    && self.is_forwarded_handshake_faster(candidate, peer).await
+                    && has_no_answer()
             };
             let is_link_cut = tokio::select! {
                 biased;
@@ -141,6 +145,19 @@ impl Peers {
         }
         peer.route.lock().forwarder = forwarder;
         peer.reset_connections();
+    }
+
+    /// Runs beside a direct handshake that is late. A saturated peer answers a ping long before it completes a
+    /// handshake, so only another handshake shows that the link is the cause.
+    async fn is_forwarded_handshake_faster(&self, candidate: &Peer, peer: &Peer) -> bool {
+        let start_time = Instant::now();
+        let handshake = open_stream(peer, Some(candidate), &self.credentials, false);
+        if !matches!(timeout(FORWARDED_HANDSHAKE_TIMEOUT, handshake).await, Ok(Ok(_))) {
+            return false;
+        }
+        // A saturated peer answers some connections much later than others.
+        sleep(start_time.elapsed() * HANDSHAKE_TIMEOUT_FACTOR).await;
+        true
     }
 
     /// Returns whether `candidate` reaches `peer`.
@@ -229,10 +246,10 @@ async fn maintain_route(peers: Weak<Peers>, peer: Arc<Peer>) {
             }
             permit => permit.and_then(Result::ok),
         };
-        let next_check_time = Instant::now() + CHECK_INTERVAL;
         let is_listed =
             |peers: &Arc<Peers>| peers.find_peer(peer.entry.id).is_some_and(|it| Arc::ptr_eq(&it, &peer));
         let Some(peers) = peers.upgrade().filter(is_listed) else { return };
+        let next_check_time = Instant::now() + CHECK_INTERVAL * peers.ping_durations.get_timeout_factor();
         peers.check_route(&peer).await;
         peer.route.lock().is_check_running = false;
         drop(peers);

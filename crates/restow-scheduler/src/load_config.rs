@@ -113,10 +113,23 @@ pub struct HedgeConfig {
     pub queue_delay_factor: u32,
     /// Caps that usual duration, and so how much a slow period delays the detection of a failed node.
     pub max_usual_duration: Duration,
-    /// A process sends one hedge in each such interval.
+    /// A process may send one hedge in each such interval.
     pub interval: Duration,
+    /// It may send another for this many reads, which bounds what a stall of all nodes adds to their load.
+    pub reads_per_hedge: u32,
     /// The hedges that it may send at once after a pause.
     pub max_burst: u32,
+}
+
+impl LoadConfig {
+    /// In a large cluster, one node's rejections must not hold up a client's scans of all the others.
+    pub fn for_node_count(node_count: usize) -> Self {
+        let mut config = Self::default();
+        let throttle = &mut config.throttle;
+        throttle.min_limit =
+            (node_count as f64 / 4.0).clamp(throttle.min_limit, throttle.min_slot_count as f64 / 2.0);
+        config
+    }
 }
 
 impl Default for LoadConfig {
@@ -167,8 +180,9 @@ impl Default for LoadConfig {
                 page_timeout: Duration::from_millis(50),
                 queue_delay_factor: 3,
                 max_usual_duration: Duration::from_millis(400),
-                interval: Duration::from_millis(20),
-                max_burst: 64,
+                interval: Duration::from_millis(200),
+                reads_per_hedge: 10,
+                max_burst: 32,
             },
         }
     }

@@ -35,7 +35,7 @@ impl ConnectionPool {
                 Hedge::WithinBudget(delay) => {
                     let delay = delay + queue_delay.saturating_mul(queue_delay_factor);
                     sleep(delay.max(min_delay).max(start_time.elapsed())).await;
-                    while !self.loads.try_spend_hedge(Instant::now()) {
+                    while !self.loads.hedge_budget.try_spend(Instant::now()) {
                         sleep(start_time.elapsed()).await;
                     }
                 }

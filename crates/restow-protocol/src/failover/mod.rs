@@ -3,6 +3,7 @@
 mod backoff;
 mod hedge;
 mod node_load;
+mod rate_budget;
 mod replica_failures;
 mod rounds;
 
@@ -17,6 +18,7 @@ use restow_types::{Error, NodeId, Result};
 pub use self::backoff::Backoff;
 pub use self::hedge::Hedge;
 pub use self::node_load::{NodeLoad, NodeLoads};
+pub(crate) use self::rate_budget::RateBudget;
 pub use self::replica_failures::ReplicaFailures;
 pub use self::rounds::RetryState;
 use crate::{CallError, ConnectionPool, Request};
@@ -30,7 +32,7 @@ const MAX_LATE_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Among the candidates that are not suspected, which is asked first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeOrder {
-    /// The one with the lowest expected latency; see [`NodeLoads`].
+    /// The one with the lowest expected latency, unless its latest reads were late; see [`NodeLoads`].
     ByLoad,
     AsListed,
 }
@@ -85,10 +87,15 @@ impl ConnectionPool {
     /// Returns the best of `candidates` that has not failed in the current round of `retry`.
     pub fn choose_node(&self, candidates: &[NodeId], order: NodeOrder, retry: &RetryState) -> Option<NodeId> {
         let now = Instant::now();
-        candidates.iter().copied().filter(|node| !retry.has_failed(*node)).min_by_key(|node| {
-            let load = (order == NodeOrder::ByLoad)
-                .then(|| (self.loads.get_state(*node).estimate_latency(now), rand::random::<u32>()));
-            (self.is_suspected(*node), load)
+        let rank_by_load = |node: NodeId| {
+            let state = self.loads.get_state(node);
+            if state.is_skipped() && candidates.len() > 1 {
+                self.loads.record_skipped_turn(node, candidates.len());
+            }
+            (state.is_skipped(), state.estimate_latency(now), rand::random::<u32>())
+        };
+        (candidates.iter().copied().filter(|node| !retry.has_failed(*node))).min_by_key(|node| {
+            (self.is_suspected(*node), (order == NodeOrder::ByLoad).then(|| rank_by_load(*node)))
         })
     }
 

@@ -7,6 +7,8 @@ use parking_lot::Mutex;
 use restow_scheduler::LoadConfig;
 use restow_types::{ContainerKey, NodeId};
 
+use super::RateBudget;
+
 /// About what a page costs on an idle node. Differences well below it do not affect the choice of a node.
 const BASE_DELAY: Duration = Duration::from_millis(1);
 /// A report counts half at this age, so that a node that was avoided is tried again.
@@ -15,6 +17,9 @@ const REPORT_VALIDITY_FACTOR: u32 = 4;
 /// Each read moves the usual duration by this fraction of its difference. A client may make only a few a second.
 const USUAL_DURATION_DIVISOR: u32 = 4;
 const USUAL_DURATION_VALIDITY: Duration = Duration::from_secs(3);
+/// A node misses this many of its turns after a late read. Consecutive late reads multiply that, up to the limit.
+const SKIPPED_TURN_FACTOR: f32 = 6.0;
+const MAX_SKIPPED_TURN_COUNT: f32 = 216.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct NodeLoad {
@@ -26,6 +31,11 @@ pub struct NodeLoad {
     own_report: Option<(Duration, Instant)>,
     /// How long the last page took, less its scan. It includes the queues of the network, which the node cannot see.
     response_delay: Duration,
+    /// The turns that the latest late read has cost the node, or 0 if it has answered since.
+    penalty_turn_count: f32,
+    /// The part of them that remains. Time would be the wrong unit: one of many clients asks a node less than once a
+    /// second, and a gateway thousands of times.
+    skipped_turn_count: f32,
 }
 
 impl NodeLoad {
@@ -48,6 +58,10 @@ impl NodeLoad {
         self.own_report.filter(is_recent).map_or(Duration::ZERO, |(delay, _)| delay)
     }
 
+    pub(super) fn is_skipped(&self) -> bool {
+        self.skipped_turn_count > 0.0
+    }
+
     /// Grows with the load of all clients, known late, and with this client's own, known at once.
     pub fn estimate_cost(&self, now: Instant) -> Duration {
         self.estimate_queue_delay(now).saturating_add(BASE_DELAY).saturating_mul(self.read_count + 1)
@@ -58,14 +72,12 @@ fn decay_delay(delay: Duration, report_time: Instant, now: Instant) -> Duration 
     delay.div_f64(1.0 + now.saturating_duration_since(report_time).div_duration_f64(REPORT_HALF_VALUE_AGE))
 }
 
-#[derive(Default)]
 pub struct NodeLoads {
     pub(super) config: LoadConfig,
     nodes: Mutex<HashMap<NodeId, NodeLoad>>,
     /// When each container was last reported as hot.
     hot_containers: Mutex<HashMap<ContainerKey, Instant>>,
-    /// When the hedges so far will have been paid for.
-    hedge_budget_time: Mutex<Option<Instant>>,
+    pub(super) hedge_budget: RateBudget,
     /// The smoothed duration of short reads on any node, and the end of the latest.
     usual_duration: Mutex<Option<(Duration, Instant)>>,
 }
@@ -78,6 +90,16 @@ pub struct ReadGuard<'a> {
 }
 
 impl NodeLoads {
+    pub(crate) fn new(config: LoadConfig) -> Self {
+        Self {
+            config,
+            nodes: Mutex::default(),
+            hot_containers: Mutex::default(),
+            hedge_budget: RateBudget::new(config.hedge.interval, config.hedge.max_burst),
+            usual_duration: Mutex::default(),
+        }
+    }
+
     fn update_state<T>(&self, node: NodeId, update: impl FnOnce(&mut NodeLoad) -> T) -> T {
         update(self.nodes.lock().entry(node).or_default())
     }
@@ -101,15 +123,24 @@ impl NodeLoads {
             state.report = Some((queue_delay, now));
             state.own_report = state.report;
             state.response_delay = response_delay;
+            state.penalty_turn_count = 0.0;
         });
     }
 
     /// Gives `node` fewer reads for a while, after one that it has not answered within `duration`.
-    pub(super) fn record_late_read(&self, node: NodeId, duration: Duration, now: Instant) {
+    pub fn record_late_read(&self, node: NodeId, duration: Duration, now: Instant) {
         self.update_state(node, |state| {
             state.report = Some((duration, now));
             state.response_delay = duration;
+            state.penalty_turn_count =
+                (state.penalty_turn_count.max(1.0) * SKIPPED_TURN_FACTOR).min(MAX_SKIPPED_TURN_COUNT);
+            state.skipped_turn_count = state.penalty_turn_count;
         });
+    }
+
+    /// Notes that `node` was not chosen from `candidate_count` nodes.
+    pub(super) fn record_skipped_turn(&self, node: NodeId, candidate_count: usize) {
+        self.update_state(node, |state| state.skipped_turn_count -= 1.0 / candidate_count as f32);
     }
 
     /// Returns how long short reads have taken lately. A read that takes as long says nothing about its node.
@@ -118,20 +149,12 @@ impl NodeLoads {
         self.usual_duration.lock().filter(is_recent).map_or(Duration::ZERO, |(duration, _)| duration)
     }
 
+    /// Notes a read that has ended. It also earns a part of a hedge.
     pub fn record_duration(&self, duration: Duration, now: Instant) {
+        self.hedge_budget.add_fraction(self.config.hedge.reads_per_hedge);
         let sum = self.get_usual_duration(now) * (USUAL_DURATION_DIVISOR - 1) + duration;
         *self.usual_duration.lock() =
             Some(((sum / USUAL_DURATION_DIVISOR).min(self.config.hedge.max_usual_duration), now));
-    }
-
-    pub(super) fn try_spend_hedge(&self, now: Instant) -> bool {
-        let mut end_time = self.hedge_budget_time.lock();
-        let next_time = end_time.map_or(now, |time| time.max(now)) + self.config.hedge.interval;
-        let is_allowed = next_time <= now + self.config.hedge.interval * self.config.hedge.max_burst;
-        if is_allowed {
-            *end_time = Some(next_time);
-        }
-        is_allowed
     }
 
     pub fn record_hot_container(&self, key: ContainerKey, now: Instant) {
@@ -162,7 +185,7 @@ mod tests {
 
     #[test]
     fn a_late_read_does_not_delay_the_next_hedge() {
-        let loads = NodeLoads::default();
+        let loads = NodeLoads::new(LoadConfig::default());
         let now = Instant::now();
         let duration = Duration::from_secs(1);
         loads.record_late_read(NodeId(1), duration, now);
@@ -173,8 +196,22 @@ mod tests {
     }
 
     #[test]
+    fn the_budget_of_hedges_follows_the_reads() {
+        let loads = NodeLoads::new(LoadConfig::default());
+        let config = loads.config.hedge;
+        let now = Instant::now();
+        let spend_budget = |time| (0..).take_while(|_| loads.hedge_budget.try_spend(time)).count() as u32;
+        let record_reads = |count| (0..count).for_each(|_| loads.record_duration(Duration::ZERO, now));
+        record_reads(1000);
+        assert_eq!(spend_budget(now), config.max_burst);
+        record_reads(3 * config.reads_per_hedge);
+        assert_eq!(spend_budget(now), 3);
+        assert_eq!(spend_budget(now + config.interval), 1);
+    }
+
+    #[test]
     fn the_usual_duration_follows_recent_reads_up_to_its_limit() {
-        let loads = NodeLoads::default();
+        let loads = NodeLoads::new(LoadConfig::default());
         let now = Instant::now();
         let duration = Duration::from_millis(200);
         loads.record_duration(duration, now);

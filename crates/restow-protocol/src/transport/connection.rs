@@ -74,6 +74,7 @@ impl Connection {
         connect: impl Future<Output = Result<Stream, Error>>,
         on_suspicion: impl Fn(),
         try_retire: impl Fn() -> bool,
+        get_timeout_factor: impl Fn() -> u32,
     ) -> Option<Error> {
         let has_received = ActivityFlag::default();
         let transfer = async {
@@ -90,7 +91,7 @@ impl Connection {
         tokio::select! {
             biased;
             Err(error) = transfer => Some(error),
-            error = self.monitor_node(&has_received, on_suspicion, try_retire) => error,
+            error = self.monitor_node(&has_received, on_suspicion, try_retire, get_timeout_factor) => error,
         }
     }
 
@@ -232,6 +233,7 @@ impl Connection {
         has_received: &ActivityFlag,
         on_suspicion: impl Fn(),
         try_retire: impl Fn() -> bool,
+        get_timeout_factor: impl Fn() -> u32,
     ) -> Option<Error> {
         loop {
             let mut timer = create_heartbeat_timer();
@@ -247,8 +249,10 @@ impl Connection {
                 }
                 if !self.is_waiting() {
                     break;
-                } else if unresponsive_time >= UNRESPONSIVE_TIMEOUT {
-                    return Some(Error::unavailable(format!("no response for {UNRESPONSIVE_TIMEOUT:?}")));
+                } else if unresponsive_time >= UNRESPONSIVE_TIMEOUT
+                    && unresponsive_time >= UNRESPONSIVE_TIMEOUT * get_timeout_factor()
+                {
+                    return Some(Error::unavailable(format!("no response for {unresponsive_time:?}")));
                 } else if unresponsive_time >= SUSPICION_DELAY {
                     on_suspicion();
                 }

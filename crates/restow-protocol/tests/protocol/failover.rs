@@ -1,8 +1,8 @@
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use restow_protocol::{
-    Attempt, CallError, ConnectionPool, Credentials, FailoverPolicy, Hedge, NodeEntry, NodeOrder,
+    Attempt, CallError, ConnectionPool, Credentials, FailoverPolicy, Hedge, NodeEntry, NodeOrder, RetryState,
 };
 use restow_types::{Error, ErrorKind, NodeId, Result};
 
@@ -10,16 +10,20 @@ use crate::fixtures::{CONFIG, get_distant_deadline};
 
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
+/// No attempt connects, and a ping to a listener that accepts nothing stays in flight.
+async fn create_pool() -> (ConnectionPool, tokio::net::TcpListener) {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let entries = NODES.map(|id| NodeEntry { id, address: address.clone(), ..NodeEntry::default() });
+    (ConnectionPool::new(Credentials::for_client(&CONFIG.cluster), &entries), listener)
+}
+
 /// Runs a call whose attempts end as `script` says, given the node's id and the attempt's index. `None` never ends.
 async fn run_script(
     policy: FailoverPolicy,
     script: impl Fn(u32, usize) -> Option<Result<()>>,
 ) -> (Result<NodeId>, Vec<(u32, bool)>) {
-    // No attempt connects, and a ping to a listener that accepts nothing stays in flight.
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let address = listener.local_addr().unwrap().to_string();
-    let entries = NODES.map(|id| NodeEntry { id, address: address.clone(), ..NodeEntry::default() });
-    let pool = ConnectionPool::new(Credentials::for_client(&CONFIG.cluster), &entries);
+    let (pool, _listener) = create_pool().await;
     let attempts = Mutex::new(Vec::new());
     let run_attempt = |Attempt { node, is_hedge }| {
         let outcome = script(node.0, attempts.lock().len());
@@ -68,4 +72,23 @@ async fn every_kind_of_hedge_passes_a_node_that_never_answers() {
         let (result, attempts) = run_script(policy, |node, _| (node != 1).then_some(Ok(()))).await;
         assert_eq!((result, attempts), (Ok(NodeId(2)), vec![(1, false), (2, true)]), "{hedge:?}");
     }
+}
+
+#[tokio::test]
+async fn a_node_that_stays_late_gets_few_reads_at_any_rate_and_regains_its_share() {
+    let (pool, _listener) = create_pool().await;
+    let count_reads_of_first_node = |is_late: bool, read_count: usize| {
+        let read = |_: &usize| {
+            let node = pool.choose_node(&NODES, NodeOrder::ByLoad, &RetryState::default()).unwrap();
+            // All report the same delays, as they seem to after a long pause of the client.
+            match is_late && node == NODES[0] {
+                true => pool.get_loads().record_late_read(node, Duration::ZERO, Instant::now()),
+                false => pool.get_loads().record_delays(node, Duration::ZERO, Duration::ZERO, Instant::now()),
+            }
+            node == NODES[0]
+        };
+        (0..read_count).filter(read).count()
+    };
+    assert!((4..=8).contains(&count_reads_of_first_node(true, 3000)));
+    assert!(count_reads_of_first_node(false, 3000) > 500);
 }

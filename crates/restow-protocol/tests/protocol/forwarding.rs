@@ -3,12 +3,13 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use restow_protocol::messages::node::ProbePeer;
 use restow_protocol::{
     AccessSnapshot, CallError, ClusterConfig, ConnectionPool, Credentials, NodeEntry, Router, ServerIdentity,
     serve,
 };
 use restow_types::{ErrorKind, NodeId, Result};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::fixtures::{CONFIG, define_request, wait_until};
 
@@ -135,4 +136,41 @@ async fn the_search_for_a_route_to_a_dead_node_does_not_spread_to_the_nodes_that
     tokio::time::sleep(Duration::from_millis(1500)).await;
     assert_eq!(PROBE_COUNT.load(Ordering::Relaxed), 3);
     assert_eq!(pool.get_forwarder(dead_node.id), None);
+}
+
+/// A saturated node does the same: it answers on its open connections, and completes no handshake in time.
+#[tokio::test]
+async fn a_node_that_completes_no_handshake_with_anyone_keeps_its_direct_route() {
+    let target = NodeId(2);
+    let target_address = start_nodes(&CONFIG, 2, &[], Router::default).await.remove(1).address;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_entry = create_entry(2, proxy.local_addr().unwrap());
+    let entries = start_nodes(&CONFIG, 1, &[proxy_entry], Router::default).await;
+    let pool = ConnectionPool::new(Credentials::for_client(&CONFIG.cluster), &entries);
+    let pass_first_connection = async {
+        let (mut incoming, _) = proxy.accept().await.unwrap();
+        let mut outgoing = TcpStream::connect(target_address).await.unwrap();
+        tokio::spawn(async move { tokio::io::copy_bidirectional(&mut incoming, &mut outgoing).await });
+    };
+    let connect_nodes = async { while !pool.call(NodeId(1), &ProbePeer { node: target }).await.unwrap() {} };
+    tokio::join!(pass_first_connection, connect_nodes);
+
+    let call_target = async {
+        loop {
+            pool.call(target, &Echo(())).await.unwrap_err();
+            assert_eq!(pool.get_forwarder(target), None);
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    // Those of two calls, and of more than one check of the route.
+    let mut held_connections = Vec::new();
+    let hold_connections = async {
+        while held_connections.len() < 6 {
+            held_connections.push(proxy.accept().await.unwrap());
+        }
+    };
+    tokio::select! {
+        () = call_target => {}
+        () = hold_connections => assert_eq!(pool.get_forwarder(target), None),
+    }
 }

@@ -1,0 +1,35 @@
+# Clients that fall behind, and nodes that are slow
+
+## Problem
+
+At full size, a client process that fell behind its schedule stayed behind, and the nodes then saw 5,000 to 10,000 `directory.find_table` calls a second instead of 50.
+It happened again to two of 24 generators in the [third run](where-the-time-goes.md), this time with each machine's TCP counters and all nodes' metrics read every 5 s.
+
+| A generator with 25 clients | Healthy | Paused for 3 s | Collapsed |
+|---|---|---|---|
+| New connections a second | 3 | 250, for 5 s | 400 to 940, for 45 s |
+| Retransmitted segments a second | 2 | 1,300, for 5 s | 500 to 2,500 |
+| Open descriptors | 3,200 | 4,300 | 6,600, of 20,000 allowed |
+
+A first guess, that descriptors had run out, was wrong. The loop is inferred from these counters and the code:
+
+1. The process is short of CPU time, so calls and pings are late. A ping beside more than two scans opens a connection, and the TLS handshake counts toward its 250 ms.
+2. Nodes become suspected. Each gets a search for a forwarder, which opens up to four more connections, every 0.7 s. Handshakes that take 2 s fail and start again.
+3. A query whose only copy is suspected reads the container list, 6 MB for a cold client. A failed connection starts that read again.
+4. Every query that waits for that read asks the directory twice a second whether the table's name has moved. That was the flood.
+
+## Changes
+
+| Change | Why this one |
+|---|---|
+| Timeouts of pings and connections, and the interval of route checks, grow up to fourfold with the median of the latest pings of at least three nodes. | If most nodes look slow, the observer is. A fixed longer timeout would delay every real failover. The maximum instead of the median would follow the slowest host. |
+| A response on a ping's connection restarts its timeout, and a process opens two connections a second for pings. | A ping can then share the scans' connection. |
+| A process sends 10 pings a second for late calls, after a burst of 64. | During the loss of a rack, 600 clients sent 30,000 a second to healthy nodes. A missed heartbeat still causes one. |
+| Hedges are a tenth of the reads plus 5 a second, instead of 50 a second. | 50 was 70% of one client's rate, and 1% of a gateway's. |
+| A client checks a table's name twice a second, however many queries wait. | |
+| A client reconnects to four of its down nodes a second. | That rate grew with clients times dead nodes. |
+| Rejections lower a client's limit to no less than a quarter of the nodes. | One lagging copy of 120 nodes held up the scans of all. |
+| A detour needs a forwarded handshake that beats the direct one. | A saturated node answers a ping on an open connection in one turn, and a handshake in several, so the old comparison favored the forwarder. Testing whether TCP connects was rejected: a proxy that drops data passes it. |
+| A node that loses to a hedge misses 6, then 36, then 216 of its turns. | Its penalty used to halve in 100 ms, and one of 600 clients asks a node about once in 2 s. A penalty in seconds would take a third of a three-node cluster from a gateway for one late read. |
+
+Sharing suspicions between the clients of one process was rejected: only the benchmark has many clients in a process.
