@@ -10,7 +10,7 @@ use restow_protocol::messages::global_index::{
     ScanPartitionsResponse,
 };
 use restow_protocol::{Authenticated, Caller};
-use restow_types::{Error, ErrorKind, InjectedBug, ReadView, Result, RowIdSet};
+use restow_types::{Error, ErrorKind, InjectedBug, PartitionId, ReadView, Result, RowIdSet};
 
 use super::increments::list_increment_row_ids;
 use super::late_rows::LateRowFilter;
@@ -63,6 +63,9 @@ impl QueryService {
     ) -> Result<(PartitionOutcome, Bytes)> {
         let arrival_time = Instant::now();
         follower.record_query_arrival();
+        if let Some(id) = find_missing_copy(follower, &request) {
+            return Err(self.global_indexes.create_missing_copy_error(id));
+        }
         let accepts_increments =
             matches!(request.rows, RequestedRows::Current { accepts_increments: true, .. });
         let known_version =
@@ -192,6 +195,19 @@ fn record_stage(stage: &str, duration: Duration) {
         stage = stage
     )
     .observe(duration.as_secs_f64());
+}
+
+/// Returns a partition that no version read would make this node answer for, so that the client turns to another copy
+/// without that wait. Copies move all the time, and a client learns of it from such a failure.
+fn find_missing_copy(follower: &IndexFollower, request: &ScanPartitions) -> Option<PartitionId> {
+    let state = follower.get_state().filter(|state| {
+        let summary = &state.outline.summary;
+        matches!(request.rows, RequestedRows::Current { .. })
+            && summary.lineage == request.lineage
+            && summary.indexes_version >= request.indexes_version
+    })?;
+    let is_usable = |copy: &Arc<PartitionCopy>| copy.is_built() || request.accepts_unbuilt_copies;
+    request.partitions.iter().copied().find(|id| !state.copies.get(id).is_some_and(is_usable))
 }
 
 /// Returns the rows to read, and a state that is at least as new. Returns `None` if
