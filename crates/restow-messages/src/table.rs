@@ -43,11 +43,13 @@ impl Request for ReadTable {
 }
 
 /// Reads one replica of the table's log. A response is linearizable only if [`VoterLog::is_current`].
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ReadTableReplica {
     pub table: TableId,
     /// With a version, the response has the changes since it.
     pub known_version: Option<TableVersion>,
+    /// Lets a replica that has many readers reject this one, to which the leader then names relays.
+    pub accepts_relay: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -132,6 +132,12 @@ async fn checker_detects_a_node_that_confirms_versions_by_a_lease() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn checker_detects_a_reply_that_is_not_trimmed_to_the_version() {
+    assert_bug_is_detected(InjectedBug::MisstateIncrements, "--faults reset-connections", &[WrongAnswer])
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn checker_detects_a_skipped_conflict_check() {
     assert_bug_is_detected(
         InjectedBug::SkipConflictCheck,

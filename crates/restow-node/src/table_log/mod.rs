@@ -211,7 +211,7 @@ impl TableLogService {
         self: Arc<Self>,
         Authenticated { caller, request }: Authenticated<ReadTableReplica>,
     ) -> Result<Option<ReplicaRead>, HandlerError> {
-        if !self.direct_readers.admit_reader(&caller) {
+        if request.accepts_relay && !self.direct_readers.admit_reader(&caller) {
             return Ok(None);
         }
         self.read_replica(&caller, request)

@@ -126,7 +126,12 @@ impl TableLogService {
         let service = self.clone();
         let caller = Caller::for_node(node.id);
         let read_local_replica = Box::new(move |version| {
-            service.read_replica(&caller, ReadTableReplica { table, known_version: Some(version) }).ok()?
+            service
+                .read_replica(
+                    &caller,
+                    ReadTableReplica { table, known_version: Some(version), accepts_relay: true },
+                )
+                .ok()?
         });
         let handle = TableHandle::for_relay(node.pool.clone(), location, node.id, read_local_replica);
         let first_reader = handle.clone();

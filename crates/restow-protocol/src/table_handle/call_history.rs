@@ -143,3 +143,43 @@ impl Drop for CallGuard {
         node.latency = Some((sum / LATENCY_DIVISOR, now));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{ClusterConfig, Credentials};
+
+    /// Returns how many of 6,000 reads go first to each of four relays with these latencies and running calls.
+    fn count_first_choices(relays: [(u64, u32); 4]) -> [usize; 4] {
+        let config = ClusterConfig::generate(Vec::new()).unwrap();
+        let pool = ConnectionPool::new(Credentials::for_client(&config.cluster), &[]);
+        let history = CallHistory::new(Preference::LowLatency);
+        let now = Instant::now();
+        for (id, (latency_ms, running_count)) in (0..).zip(relays) {
+            let latency = Some((Duration::from_millis(latency_ms), now));
+            history
+                .state
+                .lock()
+                .nodes
+                .insert(NodeId(id), NodeHistory { penalty_end: None, latency, running_count });
+        }
+        let mut counts = [0; 4];
+        for _ in 0..6000 {
+            let mut nodes = [0, 1, 2, 3].map(NodeId);
+            history.spread_nodes(&pool, &mut nodes);
+            counts[nodes[0].0 as usize] += 1;
+        }
+        counts
+    }
+
+    #[tokio::test]
+    async fn the_slowest_relay_gets_no_read_and_the_fastest_twice_its_share() {
+        let counts = count_first_choices([(5, 0), (6, 0), (7, 0), (100, 0)]);
+        assert!(counts[3] == 0 && counts[0].abs_diff(3000) < 400, "{counts:?}");
+        assert_eq!(
+            count_first_choices([(5, 2), (6, 0), (7, 0), (8, 0)])[0],
+            0,
+            "the first relay has stalled"
+        );
+    }
+}

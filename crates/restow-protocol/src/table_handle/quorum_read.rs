@@ -7,7 +7,7 @@ use std::time::Instant;
 use futures::future::Either;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use restow_types::{NodeId, Result, TableId, TableVersion, VoterLog};
+use restow_types::{NodeId, Result, VoterLog};
 
 use super::call_history::{CallHistory, Preference};
 use super::hedged_calls::CallPlan;
@@ -40,7 +40,7 @@ struct Membership {
 impl Membership {
     fn set_leader(&mut self, leader: NodeId) {
         if self.leader.replace(leader) != Some(leader) {
-            self.slow_leader = SlowLeaderDetector::default();
+            self.slow_leader.record_new_leader();
         }
     }
 }
@@ -52,15 +52,15 @@ impl QuorumReader {
         reader
     }
 
-    /// Returns the changes since `known_version`. It polls `fallback` if the voters prove no version, or are late.
+    /// Returns the changes since the request's version. It polls `fallback` if the voters prove no version, or are late.
     pub async fn read_update(
         &self,
         pool: &Arc<ConnectionPool>,
-        table: TableId,
-        known_version: TableVersion,
+        request: ReadTableReplica,
         mut witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
         fallback: impl Future<Output = Result<Option<TableUpdate>>>,
     ) -> Result<Option<TableUpdate>> {
+        let table = request.table;
         let witness_node = witness.as_ref().map(|(node, _)| *node);
         if let Some((leader, successor)) = self.find_slow_leader(pool, witness_node) {
             let pool = pool.clone();
@@ -72,7 +72,6 @@ impl QuorumReader {
             Some((_, response)) => Either::Left(response),
             None => {
                 let pool = pool.clone();
-                let request = ReadTableReplica { table, known_version: Some(known_version) };
                 Either::Right(async move { pool.call(node, &request).await.ok().flatten() })
             }
         };

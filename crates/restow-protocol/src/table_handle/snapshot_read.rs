@@ -15,7 +15,7 @@ use super::relay_tree::RelayTree;
 use super::shared_reads::Pacing;
 use super::{TableHandle, TreeMember};
 use crate::ConnectionPool;
-use crate::messages::table::{ReadTable, RelayTableRead, ReplicaRead, TableUpdate};
+use crate::messages::table::{ReadTable, ReadTableReplica, RelayTableRead, ReplicaRead, TableUpdate};
 
 /// After this long a client asks the leader again, which may have become quiet.
 const CLIENT_RELAY_PERIOD: Duration = Duration::from_secs(30);
@@ -93,7 +93,7 @@ impl TableHandle {
         Ok(current.is_some_and(|it| (it.lineage, it.version) == (snapshot.lineage, snapshot.version)))
     }
 
-    /// Sends the next read to the leader. A relay delays its reads in order to batch them, most of all under load.
+    /// Sends the next read to the voters. A relay delays its reads in order to batch them, most of all under load.
     pub fn bypass_relays_once(&self) {
         self.is_next_read_direct.store(true, Ordering::Relaxed);
     }
@@ -270,8 +270,14 @@ impl TableHandle {
         deadline: Instant,
     ) -> Result<Option<TableUpdate>> {
         let is_node = self.tree_member.is_some();
+        let table = self.location.id;
         if self.is_next_read_direct.swap(false, Ordering::Relaxed) {
-            return Box::pin(self.read_from_leader(known_version, false, deadline)).await;
+            let fallback = Box::pin(self.read_from_leader(known_version, false, deadline));
+            let request = ReadTableReplica { table, known_version, accepts_relay: false };
+            return match known_version {
+                Some(_) => Box::pin(self.quorum.read_update(&self.pool, request, witness, fallback)).await,
+                None => fallback.await,
+            };
         }
         let is_direct = known_version.is_some()
             && self.tree_member.as_ref().is_some_and(|it| it.direct_reads.claim_read(Instant::now()))
@@ -292,8 +298,9 @@ impl TableHandle {
             }
         };
         match known_version.filter(|_| is_node || self.relays.is_empty()) {
-            Some(version) => {
-                self.quorum.read_update(&self.pool, self.location.id, version, witness, fallback).await
+            Some(_) => {
+                let request = ReadTableReplica { table, known_version, accepts_relay: true };
+                self.quorum.read_update(&self.pool, request, witness, fallback).await
             }
             None => fallback.await,
         }

@@ -269,7 +269,11 @@ async fn check_return_after_replacement(is_in_log: bool) {
         // A replica stores the commit index with the next entry.
         append_batches(&client, 10..40).await;
         let version = client.get_table_snapshot(TABLE).await.unwrap().version;
-        let request = ReadTableReplica { table: restow_types::TableId(0), known_version: Some(version) };
+        let request = ReadTableReplica {
+            table: restow_types::TableId(0),
+            known_version: Some(version),
+            accepts_relay: true,
+        };
         wait_until("the replica has the whole log", async || {
             let read = client.get_pool().call(cluster.get_nodes()[current].id, &request).await;
             read.is_ok_and(|read| read.is_some_and(|read| read.log.applied == read.log.last))
@@ -435,7 +439,7 @@ async fn a_node_that_knows_lost_entries_of_the_directory_learns_new_tables_and_t
         let reader = Client::connect(&cluster.get_directory().join(file)).await.unwrap();
         reader.get_pool().discover_nodes(&[node]).await;
         wait_until("the joined node accepts the token for the table", async || {
-            let request = ReadTableReplica { table, known_version: None };
+            let request = ReadTableReplica { table, known_version: None, accepts_relay: true };
             matches!(
                 reader.get_pool().call(node, &request).await,
                 Ok(_) | Err(restow_protocol::CallError::NotLeader { .. })
