@@ -6,12 +6,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use restow_client::{GlobalIndexChange, TableSnapshot};
-use restow_testkit::history::{Filter, Query, Reply, Request};
+use restow_testkit::history::{Filter, Output, Query, Reply, Request};
 use restow_types::{Error, ErrorKind, GlobalIndexDefinition, KeyAxis, PartitionState, Result};
 
 use super::load::{REQUEST_TIMEOUT, Worker};
 
 const MEAN_QUERY_INTERVAL_MS: u64 = 60;
+const MEAN_WIDE_QUERY_INTERVAL_MS: u64 = 2;
 const MEAN_CHANGE_INTERVAL_MS: u64 = 1500;
 /// Each index has these key columns, which are hashed or not.
 const INDEX_KEYS: [(&[&str], bool); 2] = [(&["position"], true), (&["position", "value"], false)];
@@ -111,6 +112,17 @@ pub(super) async fn run_queries(mut worker: Worker) {
         if worker.random.random_bool(0.02) {
             worker.client = worker.load.create_worker(&worker.name).client;
         }
+    }
+}
+
+pub(super) async fn run_wide_queries(mut worker: Worker) {
+    while worker.wait_for_next_request(MEAN_WIDE_QUERY_INTERVAL_MS).await {
+        let output = *[Output::Count, Output::Keys, Output::Groups]
+            .choose(&mut worker.random)
+            .unwrap_or(&Output::Count);
+        let filter = FILTERS[worker.random.random_range(FILTERS.len() - 2..FILTERS.len())];
+        let query = Query { filter, output, at_version: None, no_pushdown: false, no_index: false };
+        _ = worker.run_query(query, REQUEST_TIMEOUT, Duration::ZERO).await;
     }
 }
 

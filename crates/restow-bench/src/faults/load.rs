@@ -43,6 +43,7 @@ pub(super) struct Load {
     pub acknowledged_append_count: AtomicU64,
     pub has_changing_streams: bool,
     pub has_changing_rows: bool,
+    has_wide_index_queries: bool,
     pub acknowledged_offsets: Mutex<streams::AcknowledgedOffsets>,
     /// The greatest table version in any reply.
     pub known_version: AtomicU64,
@@ -79,6 +80,7 @@ impl Load {
             acknowledged_append_count: AtomicU64::new(0),
             has_changing_streams: options.changing_streams,
             has_changing_rows: options.changing_rows,
+            has_wide_index_queries: options.wide_index_queries,
             acknowledged_offsets: Mutex::default(),
             known_version: AtomicU64::new(0),
             progress_times: Mutex::default(),
@@ -164,6 +166,10 @@ impl Load {
             .for_each(|worker| _ = workers.spawn(global_indexes::run_changes(worker)));
         create_workers("coverage-change", 1)
             .for_each(|worker| _ = workers.spawn(index_coverage::run_changes(worker)));
+        if self.has_wide_index_queries {
+            create_workers("wide-partition-query", 4)
+                .for_each(|worker| _ = workers.spawn(global_indexes::run_wide_queries(worker)));
+        }
         if self.has_changing_streams {
             workers.spawn(streams::run_stream_changes(self.create_worker("stream-change")));
             for (index, worker) in create_workers("consumer", streams::CONSUMER_COUNT).enumerate() {

@@ -74,6 +74,9 @@ pub struct Options {
     /// Also delete, update and merge the rows of a second table
     #[arg(long)]
     pub changing_rows: bool,
+    /// Also keep querying several partitions, whose nodes then often confirm different versions
+    #[arg(long)]
+    pub wide_index_queries: bool,
     /// A client that has no success for this long is a violation. It counts from the recovery of the nodes or,
     /// with --cluster, at any time
     #[arg(long, value_name = "DURATION", default_value = "1m", value_parser = humantime::parse_duration)]

@@ -43,6 +43,16 @@ async fn history_is_clean_while_streams_split_and_merge_and_consumers_are_killed
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_while_the_nodes_of_a_query_confirm_different_versions() {
+    let arguments = "--seed 5 --nodes 7 --duration 12s --faults pause,isolate --wide-index-queries";
+    let report = run_faults(parse_options(arguments)).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert_eq!(report.verdict.unchecked_answer_count, 0, "{report}");
+    assert!(report.summary.coverage["replies trimmed to an earlier version"] > 0, "{report}");
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_is_clean_while_rows_are_deleted_updated_and_merged() {
     let report = run_faults(parse_options("--seed 3 --duration 20s --changing-rows")).await.unwrap();
     assert!(report.verdict.violations.is_empty(), "{report}");
@@ -94,8 +104,9 @@ const MAX_RUN_COUNT: usize = 4;
 /// If the nodes notice an injected loss themselves, they stop serving and no client can observe it. Only such a run is
 /// followed by another, on a new cluster.
 async fn assert_bug_is_detected(bug: InjectedBug, arguments: &str, expected_kinds: &[ViolationKind]) {
+    let nodes = if arguments.contains("--nodes") { "" } else { "--nodes 3" };
     for _ in 0..MAX_RUN_COUNT {
-        let mut options = parse_options(&format!("--nodes 3 --duration 5m --single-faults {arguments}"));
+        let mut options = parse_options(&format!("{nodes} --duration 5m --single-faults {arguments}"));
         options.node_environment = vec![(InjectedBug::VARIABLE.to_owned(), format!("{bug:?}"))];
         options.stopping_violations = expected_kinds.to_vec();
         let report = run_faults(options).await.unwrap();
@@ -133,8 +144,9 @@ async fn checker_detects_a_node_that_confirms_versions_by_a_lease() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn checker_detects_a_reply_that_is_not_trimmed_to_the_version() {
-    assert_bug_is_detected(InjectedBug::MisstateIncrements, "--faults reset-connections", &[WrongAnswer])
-        .await;
+    // On three nodes, one of them usually has all the partitions of a query.
+    let arguments = "--nodes 7 --faults reset-connections --wide-index-queries";
+    assert_bug_is_detected(InjectedBug::MisstateIncrements, arguments, &[WrongAnswer]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
