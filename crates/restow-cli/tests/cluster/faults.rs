@@ -8,7 +8,7 @@ use restow_types::InjectedBug;
 use crate::support::BINARY;
 
 fn parse_options(arguments: &str) -> Options {
-    Options::parse_from(["faults", "--restow-binary", BINARY].into_iter().chain(arguments.split(' ')))
+    Options::parse_from(["faults", "--restow-binary", BINARY].into_iter().chain(arguments.split_whitespace()))
 }
 
 #[tokio::test(flavor = "multi_thread")]
