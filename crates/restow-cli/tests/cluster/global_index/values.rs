@@ -114,3 +114,33 @@ async fn edge_values_on_hashed_and_ordered_axes_give_the_containers_answers() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_range_selects_exactly_its_rows_of_a_tail_after_each_append() {
+    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    fixture.create_table(1_000_000).await;
+    fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+    // Half of the rows share the key 5, some have none, and the others have any key.
+    let get_key = |id: i64| {
+        (id % 7 != 0)
+            .then(|| if id % 2 == 0 { 5 } else { restow_testkit::history::hash_cells([id as u64]) as i64 })
+    };
+    let mut end = 0;
+    // The tails stay too small for a flush, and hold single slices as well as joined ones.
+    for row_count in [300, 300, 300, 1, 2, 3, 5, 8, 13, 21] {
+        let rows = create_rows(end..end + row_count);
+        let mut columns = rows.columns().to_vec();
+        columns[1] = Arc::new(Int64Array::from_iter((end..end + row_count).map(get_key)));
+        append_batch(&fixture.client, RecordBatch::try_new(rows.schema(), columns).unwrap()).await;
+        end += row_count;
+        let last_key = get_key(end - 1).unwrap_or(0);
+        for (min, max) in [(6, 6), (6, i64::MAX), (5, 5), (i64::MIN + 1, 5), (last_key, last_key)] {
+            let statement = format!("SELECT id FROM events WHERE key BETWEEN {min} AND {max}");
+            let ids = (0..end).filter(|id| get_key(*id).is_some_and(|key| (min..=max).contains(&key)));
+            let mut expected = Vec::from_iter(ids.map(|id| id.to_string()));
+            expected.sort();
+            assert_eq!(expected.is_empty(), max == 6 || (min == 0 && max == 0));
+            assert_eq!(check_indexed_query(&fixture.client, &statement).await.rows, expected);
+        }
+    }
+}
