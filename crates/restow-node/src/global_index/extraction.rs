@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
+use rand::seq::IndexedRandom;
 use restow_format::{BlockStore, DataBlockReader};
 use restow_partition::{IndexLayout, RowExtractor, SourceBlock};
 use restow_protocol::messages::index_feed::{
@@ -56,7 +57,10 @@ impl GlobalIndexService {
         let manifest = source.manifest;
         let row_offsets = source.row_offsets.clone();
         let request = ExtractRows { table, manifest, row_offsets, targets: targets.clone(), cursor };
-        let policy = FailoverPolicy { hedge: Hedge::WithinBudget(HEDGE_DELAY), ..FailoverPolicy::default() };
+        // The first replica usually leads, and rows are late mostly because it is slow.
+        let preferred_node = source.replicas.get(1..).and_then(|it| it.choose(&mut rand::rng()).copied());
+        let hedge = Hedge::WithinBudget(HEDGE_DELAY);
+        let policy = FailoverPolicy { hedge, preferred_node, ..FailoverPolicy::default() };
         self.node.pool.discover_nodes(&source.replicas).await;
         let ((response, payload), _) =
             self.node.pool.call_any_node(&source.replicas, policy, &request).await?;

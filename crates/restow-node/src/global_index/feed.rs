@@ -157,7 +157,7 @@ impl GlobalIndexService {
         let routes = self.feed_routes.get_routes(&snapshot)?;
         let (links, workers) = match size {
             BlockSize::Bulk => (&self.bulk_links, &self.bulk_workers),
-            BlockSize::Small | BlockSize::Large => (&self.links, &self.urgent_workers),
+            BlockSize::Small | BlockSize::Large => (&self.links, &self.split_workers),
         };
         let turn = match size {
             BlockSize::Small => None,

@@ -355,7 +355,7 @@ impl FollowerState {
         self.snapshot.lineage == snapshot.lineage && self.snapshot.version >= snapshot.version
     }
 
-    fn needs_fill(&self) -> bool {
+    pub(super) fn needs_fill(&self) -> bool {
         let row_ids = &self.outline.summary.row_ids;
         self.copies.values().any(|copy| {
             let contents = copy.store.get_contents();

@@ -80,7 +80,9 @@ pub struct GlobalIndexService {
     staged_parts: Mutex<pushed_rows::StagedParts>,
     /// For the rows that queries wait for.
     urgent_workers: WorkerPool,
-    /// Splits the blocks of large appends, which would delay those.
+    /// A split that waited for fetches of late rows would cause more of them.
+    split_workers: WorkerPool,
+    /// For the blocks of large appends, which would delay both.
     bulk_workers: WorkerPool,
     /// A sample is small, and the index that it is for ends an overload. So it waits for no build and no scan.
     sample_workers: WorkerPool,
@@ -131,6 +133,7 @@ impl GlobalIndexService {
             key_searches: Default::default(),
             sample_workers: WorkerPool::new("index sample", Priority::Normal, thread_count),
             urgent_workers: WorkerPool::new("new rows", Priority::Normal, thread_count),
+            split_workers: WorkerPool::new("split", Priority::Normal, thread_count),
             bulk_workers: WorkerPool::new("bulk split", Priority::Low, thread_count),
             source_workers: WorkerPool::new("extraction", Priority::Low, thread_count)
                 .with_thread_setup(restow_format::lower_thread_read_priority),

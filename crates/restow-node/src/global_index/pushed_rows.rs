@@ -228,7 +228,8 @@ impl IndexFollower {
     fn stage_part(&self, part: BlockPart) {
         let _update_guard = self.is_stopped.lock();
         let state = self.get_state();
-        let publication = state.as_ref().and_then(|state| {
+        // A part that arrives before its publication finds every copy complete.
+        let publication = state.as_ref().filter(|state| state.needs_fill()).and_then(|state| {
             let appends = state.snapshot.recent_appends.iter();
             let mut blocks = appends.flat_map(|it| it.rows.blocks.iter().map(|block| (it.container, block)));
             // An earlier append may have had the same block.
