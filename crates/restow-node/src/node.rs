@@ -39,6 +39,7 @@ pub struct Node {
     pub(crate) known_commits: KnownCommits,
     /// How long each node took to answer this one's latest liveness probe, if it answered.
     pub(crate) probe_durations: RwLock<HashMap<NodeId, Duration>>,
+    pub(crate) probe_history: parking_lot::Mutex<crate::repair::slow_nodes::ProbeHistory>,
     /// The blocks that its replicas have copied while their groups had no leader.
     pub(crate) leaderless_copy_count: AtomicU64,
     /// The tables of which this node holds a replica of the log or of a container.

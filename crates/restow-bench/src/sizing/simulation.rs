@@ -136,6 +136,7 @@ fn fill_table(
             key,
             placement_group,
             unavailable_nodes: Vec::new(),
+            slow_nodes: Vec::new(),
         })?;
         cluster.announce_changes();
         cluster.plan_changes(&NodeHealth::default());

@@ -250,12 +250,15 @@ impl DirectoryService {
     ) -> Result<Vec<Placement>, HandlerError> {
         self.get_replica()?.check_leadership()?;
         let unavailable_nodes = self.find_unavailable_nodes().await?;
+        let active_nodes = self.get_replica()?.read_applied(list_active_nodes);
+        let slow_nodes = self.node.probe_history.lock().list_slow_nodes(&active_nodes);
         let place_container = async |(container, placement_group)| {
             let key = ContainerKey { table: request.table, container };
             let command = DirectoryCommand::PlaceContainer {
                 key,
                 placement_group,
                 unavailable_nodes: unavailable_nodes.clone(),
+                slow_nodes: slow_nodes.clone(),
             };
             self.get_replica()?.propose(&command).await?;
             let placement = self

@@ -112,6 +112,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         history,
         known_commits: KnownCommits::open(data_directory.known_commits_file.clone()),
         probe_durations: Default::default(),
+        probe_history: Default::default(),
         leaderless_copy_count: Default::default(),
         tables: Default::default(),
         versions: Default::default(),

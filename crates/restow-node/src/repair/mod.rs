@@ -6,6 +6,7 @@
 mod announcement;
 mod change;
 mod monitor;
+pub(crate) mod slow_nodes;
 mod throttle;
 mod topology;
 mod weights;

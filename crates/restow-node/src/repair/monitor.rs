@@ -48,6 +48,7 @@ async fn probe_peer(node: &Arc<Node>, peer: NodeId, usual_duration: Duration) ->
         let start_time = Instant::now();
         let condition =
             timeout(MAX_PROBE_TIMEOUT, node.pool.call(peer, &ProbeNode)).await.ok().and_then(Result::ok);
+        node.probe_history.lock().record_probe(peer, start_time.elapsed());
         match condition {
             Some(_) => node.probe_durations.write().insert(peer, start_time.elapsed()),
             None => node.probe_durations.write().remove(&peer),

@@ -78,6 +78,9 @@ pub enum DirectoryCommand {
         /// See [`find_placement_group`].
         placement_group: Vec<NodeId>,
         unavailable_nodes: Vec<NodeId>,
+        /// They would delay its appends.
+        #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+        slow_nodes: Vec<NodeId>,
     },
     /// Replaces [`Placement::weight`] of each container that is placed.
     SetContainerWeights {
@@ -228,15 +231,21 @@ impl DirectoryState {
                         is_dropped: false,
                     };
                     self.tables.add_entry(entry);
-                    self.place_group(GroupId::Table(id), &[], &unavailable_nodes, &absent_nodes);
+                    self.place_group(GroupId::Table(id), &[], &unavailable_nodes, &absent_nodes, &[]);
                 }
             }
-            DirectoryCommand::PlaceContainer { key, placement_group, unavailable_nodes } => {
+            DirectoryCommand::PlaceContainer { key, placement_group, unavailable_nodes, slow_nodes } => {
                 if self.get_table(key.table).is_none_or(|table| table.is_dropped) {
                     return Err(Error::invalid_input(format!("table {} does not exist", key.table)));
                 }
                 if !self.released_containers.contains(&key) {
-                    self.place_group(GroupId::Container(key), &placement_group, &unavailable_nodes, &[]);
+                    self.place_group(
+                        GroupId::Container(key),
+                        &placement_group,
+                        &unavailable_nodes,
+                        &[],
+                        &slow_nodes,
+                    );
                 }
             }
             DirectoryCommand::ReleaseContainer { key } => {

@@ -50,7 +50,7 @@ impl DirectoryState {
         self.changing_groups.iter().map(|group| (*group, &self.placements[group]))
     }
 
-    /// Prefers available nodes, then unused racks, then `placement_group`, then nodes with little load. The first
+    /// Prefers available nodes, then unused racks, then nodes that are not slow, then `placement_group`, then nodes with little load. The first
     /// replica is the available one that is first in the fewest groups.
     ///
     /// An unavailable node is chosen only when too few are available, so that the group has its full size and
@@ -61,6 +61,7 @@ impl DirectoryState {
         placement_group: &[NodeId],
         unavailable_nodes: &[NodeId],
         absent_nodes: &[NodeId],
+        slow_nodes: &[NodeId],
     ) {
         if self.placements.contains_key(&group) {
             return;
@@ -83,6 +84,7 @@ impl DirectoryState {
                 (
                     is_unavailable(node),
                     count_same_rack_nodes(node, &chosen),
+                    slow_nodes.contains(&node.info.id),
                     ends_placement_group,
                     load,
                     compute_tie_breaker(node),
@@ -94,7 +96,9 @@ impl DirectoryState {
         if chosen.iter().copied().filter(is_present).count() > chosen.len() / 2 {
             chosen.retain(is_present);
         }
-        chosen.sort_by_key(|node| (is_unavailable(node), node.load.first_replica_count));
+        chosen.sort_by_key(|node| {
+            (is_unavailable(node), slow_nodes.contains(&node.info.id), node.load.first_replica_count)
+        });
         let replicas =
             chosen.iter().map(|node| InitialReplica { node: node.info.id, boot_nonce: node.boot_nonce });
         let weight = if group.is_container() { self.compute_mean_weight() } else { 1 };

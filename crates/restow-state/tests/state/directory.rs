@@ -52,6 +52,7 @@ pub fn place_container(
             key,
             placement_group: Vec::new(),
             unavailable_nodes: unavailable_nodes.to_vec(),
+            slow_nodes: Vec::new(),
         })
         .unwrap();
     directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone()
@@ -70,6 +71,28 @@ fn replicas_are_balanced_and_on_distinct_racks() {
 }
 
 #[test]
+fn a_container_avoids_slow_nodes_unless_a_rack_has_no_other_and_then_does_not_start_there() {
+    let mut directory = create_directory(9);
+    let slow_nodes = Vec::from([0, 1, 4, 7].map(NodeId));
+    for container in (0..20).map(ContainerId) {
+        let key = ContainerKey { table: TableId(0), container };
+        let command = DirectoryCommand::PlaceContainer {
+            key,
+            placement_group: [0, 1, 2].map(NodeId).into(),
+            unavailable_nodes: Vec::new(),
+            slow_nodes: slow_nodes.clone(),
+        };
+        directory.apply(command).unwrap();
+        let replicas = &directory.get_placement(GroupId::Container(key)).unwrap().replicas;
+        assert_eq!(
+            Vec::from_iter(replicas.iter().map(|node| slow_nodes.contains(node))),
+            [false, false, true]
+        );
+        assert_eq!(replicas[2].0 % 3, 1);
+    }
+}
+
+#[test]
 fn a_stream_stays_on_its_nodes_for_placement_groups_that_need_no_balancing() {
     const STREAM_COUNT: usize = 4;
     let mut directory = create_directory(30);
@@ -80,7 +103,12 @@ fn a_stream_stays_on_its_nodes_for_placement_groups_that_need_no_balancing() {
         let key = ContainerKey { table: TableId(0), container };
         let placement_group = find_placement_group(&table, container);
         directory
-            .apply(DirectoryCommand::PlaceContainer { key, placement_group, unavailable_nodes: Vec::new() })
+            .apply(DirectoryCommand::PlaceContainer {
+                key,
+                placement_group,
+                unavailable_nodes: Vec::new(),
+                slow_nodes: Vec::new(),
+            })
             .unwrap();
         let replicas = directory.get_placement(GroupId::Container(key)).unwrap().replicas.clone();
         node_sets.push(BTreeSet::from_iter(replicas.clone()));
