@@ -73,6 +73,7 @@ pub(crate) struct SharedState {
     pub scan_resources: ScanResources,
     pub stream_queues: crate::upload::StreamQueues,
     pub backlogs: crate::upload::Backlogs,
+    pub route_read_permits: tokio::sync::Semaphore,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
 }
@@ -132,6 +133,7 @@ impl Client {
             routes: RouteCache::default(),
             stream_queues: Default::default(),
             backlogs: Default::default(),
+            route_read_permits: tokio::sync::Semaphore::new(crate::append::MAX_CONCURRENT_ROUTE_READS),
             organizer,
             use_filter_cache,
         };

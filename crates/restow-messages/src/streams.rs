@@ -1,10 +1,11 @@
-//! Requests by which a table's write streams follow its load, and reads of its source offsets.
+//! Requests by which a table's write streams follow its load, and reads of their routes and source offsets.
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
 use std::time::Duration;
 
-use restow_types::{ContainerKey, TableId};
+use restow_types::table::TableSnapshot;
+use restow_types::{ContainerId, ContainerKey, Lineage, NodeId, TableId, TableVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::table::TableUpdate;
@@ -111,6 +112,51 @@ impl Request for ReadSourceOffsets {
     const IS_READ_ONLY: bool = true;
     /// `None` for a dropped table.
     type Response = Option<SourceOffsets>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Reader)
+    }
+}
+
+/// A linearizable read of what an append needs to know of the current version.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadAppendRoute {
+    pub table: TableId,
+    pub routing_key: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppendRoute {
+    pub lineage: Lineage,
+    /// The versions that last changed the table's name, its schema and its layout.
+    pub definition_versions: [TableVersion; 3],
+    /// The open container of the routing key.
+    pub container: ContainerId,
+    pub replicas: Vec<NodeId>,
+}
+
+impl AppendRoute {
+    pub fn find(snapshot: &TableSnapshot, routing_key: &str) -> Option<Self> {
+        let entry = snapshot.route_append(routing_key).filter(|_| !snapshot.options.is_restoring)?;
+        Some(Self {
+            lineage: snapshot.lineage,
+            definition_versions: [snapshot.name_version, snapshot.schema_version, snapshot.layout_version],
+            container: entry.definition.id,
+            replicas: entry.replicas.clone(),
+        })
+    }
+
+    /// Returns whether an append would encode the same blocks for the same table.
+    pub fn has_same_definition(&self, other: &Self) -> bool {
+        (self.lineage, self.definition_versions) == (other.lineage, other.definition_versions)
+    }
+}
+
+impl Request for ReadAppendRoute {
+    const METHOD: &'static str = "table.read_append_route";
+    const IS_READ_ONLY: bool = true;
+    /// `None` if the table takes no appends.
+    type Response = Option<AppendRoute>;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.table, Right::Reader)

@@ -4,6 +4,7 @@ mod conversion;
 mod decoded_size;
 mod earlier_schemas;
 mod renamed_tables;
+mod route;
 mod segments;
 mod speculation;
 mod table_creation;
@@ -30,6 +31,7 @@ use self::decoded_size::choose_slice_rows;
 pub use self::renamed_tables::{
     StatedTable, create_dropped_retry_error, format_table_id, needs_retry_hint, parse_table_id,
 };
+pub(crate) use self::route::MAX_CONCURRENT_ROUTE_READS;
 use self::segments::{Segment, SegmentBuilder};
 pub use self::table_creation::TableCreation;
 use crate::change::MergeKeys;

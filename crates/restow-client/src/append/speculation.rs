@@ -1,17 +1,24 @@
 //! Uploads an append while the table's version is read, since that read almost always confirms the cached one.
 
+use std::time::Duration;
+
 use arrow::array::RecordBatch;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use restow_protocol::messages::streams::AppendRoute;
 use restow_types::Result;
 use tokio::sync::SetOnce;
+use tokio::time::timeout;
 
 use super::{AppendOptions, CommitTime};
+use crate::catalog::NameValidator;
 use crate::{Client, StatementCommit, TableSnapshot, Upload};
 
 /// The input is kept until the read returns, and is not encoded past this size meanwhile.
 const MAX_UNCONFIRMED_BYTES: usize = 2 << 20;
+/// Of an input below that size.
+const MAX_ENCODING_TIME: Duration = Duration::from_millis(30);
 
 impl Client {
     /// Uploads `batches` under a version of `table` that is current at some time during this call.
@@ -22,9 +29,14 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<Upload> {
         let handle = self.shared.tables_by_name.read().get(&table.to_ascii_lowercase()).cloned();
-        handle.iter().for_each(|(handle, _)| handle.bypass_relays_once());
-        let Some(cached) = handle.and_then(|(handle, _)| handle.get_cached_snapshot()) else {
-            let snapshot = self.get_table_snapshot(table).await?;
+        let read_snapshot = async || {
+            handle.iter().for_each(|(handle, _)| handle.bypass_relays_once());
+            self.get_table_snapshot(table).await
+        };
+        let Some((cached, validator)) =
+            handle.as_ref().and_then(|it| Some((it.0.get_cached_snapshot()?, it.1)))
+        else {
+            let snapshot = read_snapshot().await?;
             return self.upload_rows(table, &snapshot, batches, commit, CommitTime::Immediate).await;
         };
         let mut batches = batches.fuse();
@@ -48,18 +60,33 @@ impl Client {
             }
             batch
         };
+        // Returns a route that confirms the cached version as far as the append depends on it.
+        let confirm_by_route = async {
+            let routing_key = commit.get_options().get_routing_key();
+            let has_several_streams = cached.iter_open_containers().nth(1).is_some();
+            let is_usable = has_several_streams && NameValidator::from(&*cached) == validator;
+            let cached_route = is_usable.then(|| AppendRoute::find(&cached, routing_key))??;
+            let route = self.read_append_route(cached.id, routing_key).await?;
+            let is_valid = route.has_same_definition(&cached_route)
+                && (route == cached_route || timeout(MAX_ENCODING_TIME, is_unopened.wait()).await.is_ok());
+            is_valid.then_some(route)
+        };
         let confirm = async {
-            let current = self.get_table_snapshot(table).await;
-            let is_valid = |current: &TableSnapshot| {
-                have_same_blocks(&cached, current)
-                    && (is_unopened.initialized() || have_same_route(&cached, current, commit.get_options()))
-            };
-            if !current.as_deref().is_ok_and(is_valid) {
-                return Err(current);
+            let route = confirm_by_route.await;
+            if route.is_none() {
+                let current = read_snapshot().await;
+                let is_valid = |current: &TableSnapshot| {
+                    have_same_blocks(&cached, current)
+                        && (is_unopened.initialized()
+                            || have_same_route(&cached, current, commit.get_options()))
+                };
+                if !current.as_deref().is_ok_and(is_valid) {
+                    return Err(current);
+                }
             }
             let _ = is_confirmed.set(());
             consumed.lock().0.clear();
-            Ok(())
+            Ok(route)
         };
         let input = batches.by_ref().then(&record_batch).boxed();
         let upload =
@@ -69,7 +96,7 @@ impl Client {
                 }
             });
         match futures::future::try_join(confirm, upload.map(Ok)).await {
-            Ok(((), upload)) => upload,
+            Ok((route, upload)) => upload.map(|upload| upload.with_route(route)),
             Err(current) => {
                 let replayed = stream::iter(consumed.into_inner().0).chain(batches).boxed();
                 self.upload_rows(table, &current?, replayed, commit, CommitTime::Immediate).await

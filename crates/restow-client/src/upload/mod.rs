@@ -22,6 +22,7 @@ use restow_protocol::messages::container::{
     CommitUploadResponse, DeferSeal, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit,
     UploadPurpose,
 };
+use restow_protocol::messages::streams::AppendRoute;
 use restow_protocol::{Backoff, CallError};
 use restow_types::container::{CommitId, Rejection, SourceRange};
 use restow_types::table::hash_routing_key;
@@ -158,6 +159,8 @@ pub struct Upload {
     /// Until then, `write_block` only keeps its block.
     has_opened: bool,
     single_call_count: u32,
+    /// For a single call. It can be newer than `snapshot`.
+    route: Option<AppendRoute>,
     attempt: Option<Attempt>,
     /// The first attempt's id, which the block ids given to the caller contain.
     original_upload: Option<UploadId>,
@@ -261,6 +264,7 @@ impl Upload {
             timer: StageTimer::default(),
             has_opened: false,
             single_call_count: 0,
+            route: None,
             attempt: None,
             original_upload: None,
             sealed_container: None,
@@ -627,17 +631,24 @@ impl Upload {
             Target::Container(container) => return Ok(*container),
             Target::Stream(routing_key) => routing_key,
         };
+        let routing_key = routing_key.clone();
+        let sealed_container = self.sealed_container;
         let find_open_container = |snapshot: &TableSnapshot| {
-            let entry = snapshot.route_append(routing_key)?;
-            let is_open = Some(entry.definition.id) != self.sealed_container && !entry.replicas.is_empty();
+            let entry = snapshot.route_append(&routing_key)?;
+            let is_open = Some(entry.definition.id) != sealed_container && !entry.replicas.is_empty();
             is_open.then_some(entry.definition.id)
         };
         if find_open_container(&self.snapshot).is_none() {
-            self.client.get_table_handle(self.snapshot.id)?.bypass_relays_once();
-            self.snapshot = self.client.refresh_table_snapshot(self.snapshot.id).await?;
+            self.refresh_snapshot().await?;
         }
         find_open_container(&self.snapshot)
             .ok_or_else(|| Error::unavailable("the successor of a sealed container is not open yet; retry"))
+    }
+
+    async fn refresh_snapshot(&mut self) -> Result<()> {
+        self.client.get_table_handle(self.snapshot.id)?.bypass_relays_once();
+        self.snapshot = self.client.refresh_table_snapshot(self.snapshot.id).await?;
+        Ok(())
     }
 
     fn needs_seal_deferral(&self) -> bool {

@@ -113,6 +113,7 @@ impl TableLogService {
         router.register(self, Self::read_source_offsets);
         router.register(self, Self::claim_change_turn);
         router.register(self, Self::update_change_turn);
+        router.register(self, Self::read_append_route);
         router.register(self, Self::report_stream_load);
         router.register(self, Self::change_streams);
         router.register(self, segment_tasks::handle_copy_segment);

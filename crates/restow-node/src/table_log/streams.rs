@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use restow_protocol::messages::recovery::FollowSeal;
-use restow_protocol::messages::streams::{ChangeStreams, DrainAppends, ReportStreamLoad, StreamLoad};
+use restow_protocol::messages::streams::{
+    AppendRoute, ChangeStreams, DrainAppends, ReadAppendRoute, ReportStreamLoad, StreamLoad,
+};
 use restow_protocol::{HandlerError, Request};
 use restow_scheduler::get_core_count;
 use restow_state::table::{
@@ -49,6 +51,16 @@ impl TableLogService {
             replica.stream_loads.has_report.notify_one();
         }
         Ok(needs_reports)
+    }
+
+    pub(super) async fn read_append_route(
+        self: Arc<Self>,
+        ReadAppendRoute { table, routing_key }: ReadAppendRoute,
+    ) -> Result<Option<AppendRoute>, HandlerError> {
+        Ok(self
+            .read_version(table, |state| AppendRoute::find(state.get_snapshot(), &routing_key))
+            .await?
+            .flatten())
     }
 
     pub(super) async fn change_streams(self: Arc<Self>, request: ChangeStreams) -> Result<(), HandlerError> {

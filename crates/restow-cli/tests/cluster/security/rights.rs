@@ -136,7 +136,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         node::CheckLinks, node::ProbePeer, node::ListReachablePeers, node::TestDisk);
     check_requests!(Level::Table(Reader);
         query::ReadManifest, query::ReadBlockRanges, change::ReadDeletions, query::ListHeldContainers,
-        table::ReadTable, table::ReadTableCut, streams::ReadSourceOffsets, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
+        table::ReadTable, table::ReadTableCut, streams::ReadSourceOffsets, streams::ReadAppendRoute, table::ReadSchemas, table::FindTableVersion, table::ListPublications,
         table::ReadTableReplica,
         container::ReadHistory, container::GetReplicaStatus, container::ReportCorruption,
         table::RelayTableRead, global_index::RelayStaleOutline, global_index::ScanPartitions, global_index::ReadIndexReport);

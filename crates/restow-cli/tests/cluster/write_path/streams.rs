@@ -127,3 +127,29 @@ async fn a_small_append_takes_one_call_also_after_a_seal_and_a_large_one_opens_a
     assert_eq!(list_stages(end..600_000).await, [AppendStage::Encoding, AppendStage::Upload]);
     fixture.assert_rows(0..600_000).await;
 }
+
+#[tokio::test]
+async fn a_producer_of_several_streams_follows_seals_and_column_names_with_reads_of_its_route() {
+    let table_options = TableOptions { container_rows: 20, write_streams: 2, ..TableOptions::default() };
+    let fixture = Fixture::start_with(ClusterOptions::default(), table_options).await;
+    let other_client = fixture.cluster.create_client();
+    // Each producer's cached version falls many seals behind.
+    for (index, start) in (0..400).step_by(10).enumerate() {
+        let client = if index % 8 == 0 { &fixture.client } else { &other_client };
+        append_rows(client, &start.to_string(), start..start + 10).await.unwrap();
+    }
+    fixture.append_rows("large", 400..600_000).await;
+    let mut values = fixture.read_values(&fixture.get_view().await).await.unwrap();
+    let mut expected = generate_values(0..600_000);
+    values.sort_unstable();
+    expected.sort_unstable();
+    assert!(values == expected, "{} rows", values.len());
+    let statuses = other_client.get_status().await.into_iter().map(|report| report.status.unwrap());
+    assert!(
+        statuses.filter_map(|it| it.request_counts.get("table.read_append_route").copied()).sum::<u64>() > 0
+    );
+
+    let statement = format!("ALTER TABLE {TABLE} RENAME COLUMN value TO renamed");
+    fixture.client.sql(&statement, &Default::default()).await.unwrap();
+    assert_eq!(append_rows(&other_client, "late", 0..1).await.unwrap_err().kind, ErrorKind::InvalidInput);
+}
