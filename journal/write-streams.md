@@ -108,5 +108,3 @@ The batching of a node's calls to the table log has no measurement of its own. I
 - Streams are chosen by hash, so large appends collide: with as many in flight as streams, about a third of the streams are idle.
 - A merge leaves each idle stream's container sealed and possibly empty, and unused pending containers stay until later seals open them. Nothing removes
   an empty container but retention.
-- `purged_row_count` is always 0. `Manifest::row_count`, `ContainerPosition::row_count`, `is_sealed_against`, `RowSource` and a restore still treat the
-  row count as the next offset, which a purge must change.

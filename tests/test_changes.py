@@ -9,7 +9,7 @@ import pytest
 import restow
 from cluster import ACCESS_MODES, REPOSITORY
 from comparison import assert_same_bits, assert_same_values
-from gateway import create_token, start_gateway
+from gateway import create_token, get_root_token, start_gateway
 
 COLUMNS = ["id", "i16", "i32", "u8", "lon", "lat", "price", "label", "ts_us"]
 STATEMENTS = [
@@ -255,3 +255,24 @@ def test_only_an_editor_changes_rows(cluster, gateway, client, table):
             cursor.adbc_statement.set_sql_query(statement)
             assert cursor.adbc_statement.execute_update() == expected
     assert list_rows(client, table) == [(2, 0), (3, 0)]
+
+
+def test_a_transaction_commits_or_discards_its_change(cluster, gateway, client, table):
+    with gateway.connect_postgres(get_root_token(cluster)) as connection:
+        assert connection.execute(f"DELETE FROM {table} WHERE key < %s", [3]).statusmessage == "DELETE 2"
+        assert len(list_rows(client, table)) == 3
+        with pytest.raises(psycopg.Error, match="commit first"):
+            connection.execute(f"SELECT * FROM {table}")
+        connection.rollback()
+        cursor = connection.execute(f"UPDATE {table} SET value = %s WHERE key = %s", ["7", "1"], prepare=True)
+        assert cursor.statusmessage == "UPDATE 1"
+        connection.commit()
+        merge = f"MERGE INTO {table} USING (VALUES (2)) s (n) ON key = n WHEN MATCHED THEN DELETE"
+        assert connection.execute(merge).statusmessage == "MERGE 1"
+        connection.commit()
+        connection.execute(f"SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SELECT * FROM {table}")
+        client.sql(f"UPDATE {table} SET value = value + 1 WHERE key = 3")
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            connection.execute(f"UPDATE {table} SET value = 31 WHERE key = 3")
+        connection.rollback()
+    assert list_rows(client, table) == [(1, 7), (3, 31)]

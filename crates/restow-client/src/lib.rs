@@ -36,7 +36,7 @@ pub use organize::{
 };
 pub use reorganize::{
     BackupSummary, ContainerOutcome, ContainerSnapshot, ExportedContainer, ImportOutcome, Operation,
-    OutputDirectory, ReorganizeOptions, ReorganizeReport, get_container_path,
+    OutputDirectory, PurgeSummary, ReorganizeOptions, ReorganizeReport, get_container_path,
 };
 pub use restow_advisor::{LayoutMap, MapCell, convert_bounds, convert_key_interval, get_coordinate_scale};
 pub use restow_format::DeletedRows;

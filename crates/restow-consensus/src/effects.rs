@@ -18,6 +18,7 @@ pub enum Request {
     ReadBarrier,
     StoreCheckpoint,
     RewriteCheckpoint,
+    CompactLog,
     TransferLeadership(NodeId),
     ChangeMembership { voters: BTreeSet<NodeId>, learners: BTreeSet<NodeId> },
     PreviewForcedRecovery,

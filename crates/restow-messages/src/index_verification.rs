@@ -1,5 +1,6 @@
 //! Requests that compare the copies of partitions with the containers.
 
+use restow_types::table::DeletionView;
 use restow_types::{Lineage, PartitionId, RowIdSet, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,8 @@ pub struct DigestContainerCells {
     pub manifest: ManifestReference,
     pub row_ids: RowIdSet,
     pub target: ExtractionTarget,
+    /// These rows do not count.
+    pub purged_rows: Option<DeletionView>,
 }
 
 impl Request for DigestContainerCells {
@@ -51,6 +54,8 @@ pub struct DigestPartitionCopy {
     pub lineage: Lineage,
     pub partition: PartitionId,
     pub row_ids: RowIdSet,
+    /// These rows do not count.
+    pub purged_rows: Option<DeletionView>,
     /// A copy with another digest is discarded, and is built again.
     pub expected: RowDigest,
 }

@@ -12,6 +12,7 @@ pub mod index_shuffle;
 pub mod index_verification;
 pub mod node;
 pub mod placement;
+pub mod purge;
 pub mod query;
 pub mod recovery;
 mod request;

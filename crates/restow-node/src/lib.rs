@@ -18,7 +18,7 @@ mod table_log;
 
 pub use history::{QuarantinedContainer, read_quarantine};
 pub use node::{Node, check_leadership, convert_consensus_error};
-pub use organize::organizer::{OrganizerFactory, OrganizerResources};
+pub use organize::organizer::{OrganizerFactory, OrganizerResources, PurgeRunner};
 pub use process::log_writer::LogWriter;
 pub use process::memory::{read_machine_bytes, read_resident_bytes};
 pub use process::server::{NodeOptions, get_network_thread_count, run_node};

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::ops::Range;
 
-use restow_format::get_array_value;
+use restow_format::{DeletedRows, get_array_value};
 use restow_types::{BlockDescriptor, KeyAxis, KeyCell, Result};
 
 use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter, compute_keys};
@@ -80,6 +80,7 @@ pub(crate) fn write_merged_segment(
     mut writer: SegmentWriter,
     layout: &IndexLayout,
     inputs: &[Segment],
+    purged_rows: &DeletedRows,
     memory_bytes: u64,
 ) -> Result<Segment> {
     let cell = KeyCell::for_whole_space(layout.axes.len());
@@ -87,19 +88,16 @@ pub(crate) fn write_merged_segment(
     let blocks =
         inputs.iter().flat_map(|input| input.blocks.manifest.blocks.iter().map(move |it| (input, &**it)));
     if layout.order.is_none() && input_bytes > memory_bytes {
-        merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), memory_bytes)?;
+        merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), purged_rows, memory_bytes)?;
     } else {
         for (input, block) in blocks {
             if writer.get_pending_bytes() as u64 > memory_bytes {
                 writer.write_run()?;
                 writer.store_blocks()?;
             }
-            writer.add_rows(RowExtractor::read_cell(
-                layout,
-                &cell,
-                &input.blocks.open_block(block)?,
-                &input.row_ids,
-            )?);
+            let rows =
+                RowExtractor::read_cell(layout, &cell, &input.blocks.open_block(block)?, &input.row_ids)?;
+            writer.add_rows(purged_rows.filter_batch(rows, 0)?);
         }
     }
     writer.write_run()?;
@@ -114,6 +112,7 @@ fn merge_sorted_blocks(
     layout: &IndexLayout,
     cell: &KeyCell,
     blocks: &[(&Segment, &BlockDescriptor)],
+    purged_rows: &DeletedRows,
     memory_bytes: u64,
 ) -> Result<()> {
     // Each entry is a lower bound of a block's unread rows, the block's position and its next zone.
@@ -144,7 +143,7 @@ fn merge_sorted_blocks(
         if let Some(last_row) = rows.num_rows().checked_sub(1) {
             bound = layout.get_sort_value(&rows, last_row)?;
         }
-        writer.add_rows(rows);
+        writer.add_rows(purged_rows.filter_batch(rows, 0)?);
         if zones.end < zone_count {
             queue.push(Reverse((bound, position, zones.end)));
             open_blocks.insert(position, block);

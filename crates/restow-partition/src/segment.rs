@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Instant;
 
 use parking_lot::Mutex;
-use restow_format::{BlockStore, ContainerFile, DataBlockReader, EncodedBlock, prefetch_value};
+use restow_format::{BlockStore, ContainerFile, DataBlockReader, DeletedRows, EncodedBlock, prefetch_value};
 use restow_types::{
     BlockDescriptor, ContentHash, Error, ErrorKind, GlobalIndexDefinition, KeyCell, Lineage, Manifest,
     Result, RowIdSet, SegmentHeader, Statistics, TableId, deserialize, serialize,
@@ -202,6 +202,16 @@ impl Segment {
     /// A scan that has the segment open can still read it. A file that remains is found again at the next start.
     pub(crate) fn delete_file(&self) {
         self.blocks.path.iter().for_each(|path| _ = std::fs::remove_file(path));
+    }
+
+    pub(crate) fn has_any_row(&self, rows: &DeletedRows) -> Result<bool> {
+        for block in &self.blocks.manifest.blocks {
+            let SourceBlock { reader, row_id_base } = self.blocks.open_block(block)?;
+            if rows.overlaps_block(&reader, row_id_base)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn is_same_as(&self, other: &Self) -> bool {

@@ -161,7 +161,8 @@ impl SegmentWriter {
         let layout = self.layout.clone();
         let memory_bytes = self.max_run_bytes as u64;
         let inputs = [self.assemble_segment(row_ids)?];
-        let merged = write_merged_segment(writer, &layout, &inputs, memory_bytes);
+        let merged =
+            write_merged_segment(writer, &layout, &inputs, restow_format::DeletedRows::NONE, memory_bytes);
         inputs[0].delete_file();
         merged
     }

@@ -5,7 +5,7 @@
 
 use std::cmp::Reverse;
 use std::ops::{Range, RangeInclusive};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -14,7 +14,7 @@ use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::Int64Type;
 use parking_lot::Mutex;
-use restow_format::DEFAULT_ZONE_ROWS;
+use restow_format::{DEFAULT_ZONE_ROWS, DeletedRows};
 use restow_types::{
     ColumnStatistics, ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
 };
@@ -81,6 +81,10 @@ impl PartitionContents {
     /// Leaves out the tail.
     pub fn get_segments(&self) -> &[Segment] {
         &self.segments
+    }
+
+    pub fn iter_paths(&self) -> impl Iterator<Item = &Path> {
+        self.segments.iter().filter_map(|segment| segment.blocks.path.as_deref())
     }
 
     /// Returns at least the segments whose statistics pass `may_match`. It tests each group of them first.
@@ -421,7 +425,40 @@ impl PartitionStore {
     /// Replaces `inputs` by one segment, and holds about `memory_bytes` of rows at a time. After a failure the inputs
     /// are discarded, since one of them may be corrupt.
     pub fn merge_segments(&self, inputs: &[Segment], memory_bytes: u64) -> Result<()> {
-        let output = write_merged_segment(self.create_writer(), &self.layout, inputs, memory_bytes);
+        self.rewrite_segments(inputs, DeletedRows::NONE, memory_bytes)
+    }
+
+    /// Rewrites the segments that have any of `purged_rows` without them. Returns whether there was one.
+    pub fn purge_rows(&self, purged_rows: &DeletedRows, memory_bytes: u64) -> Result<bool> {
+        if !self.get_contents().tail_row_ids.is_empty() {
+            self.flush_tail()?;
+        }
+        let mut has_purged = false;
+        // A concurrent merge can replace a segment first.
+        loop {
+            let mut is_clean = true;
+            for segment in self.get_contents().get_segments() {
+                let segments = std::slice::from_ref(segment);
+                if segment.has_any_row(purged_rows).inspect_err(|_| self.remove_segments(segments))? {
+                    self.rewrite_segments(segments, purged_rows, memory_bytes)?;
+                    is_clean = false;
+                }
+            }
+            if is_clean {
+                return Ok(has_purged);
+            }
+            has_purged = true;
+        }
+    }
+
+    fn rewrite_segments(
+        &self,
+        inputs: &[Segment],
+        purged_rows: &DeletedRows,
+        memory_bytes: u64,
+    ) -> Result<()> {
+        let output =
+            write_merged_segment(self.create_writer(), &self.layout, inputs, purged_rows, memory_bytes);
         let output = output.inspect_err(|_| self.remove_segments(inputs))?;
         let is_replaced = self.update_contents(|contents| {
             let are_present =

@@ -140,6 +140,9 @@ pub struct ClusterConfig {
     /// How long a replaced version stays readable (invariant I9).
     #[serde(default = "get_default_version_retention", with = "human_duration")]
     pub version_retention: Duration,
+    /// How long deleted rows stay readable in earlier versions. Nodes start to purge them within twice this time.
+    #[serde(default = "get_default_purge_delay", with = "human_duration")]
+    pub purge_delay: Duration,
     /// How often each node reads all its stored bytes to find corruption.
     #[serde(default = "get_default_scrub_interval", with = "human_duration")]
     pub scrub_interval: Duration,
@@ -160,6 +163,8 @@ pub struct ClusterConfig {
 
 impl ClusterConfig {
     pub const DEFAULT_VERSION_RETENTION: Duration = Duration::from_secs(30 * 60);
+    /// Twice this leaves two hours of a day for the rewrites and the version retention.
+    pub const DEFAULT_PURGE_DELAY: Duration = Duration::from_hours(11);
     /// Longer than a reboot, which must not start the copy of a node's terabytes.
     pub const DEFAULT_REPAIR_DELAY: Duration = Duration::from_secs(5 * 60);
     /// A sixth of a 10 Gbit/s link.
@@ -176,6 +181,7 @@ impl ClusterConfig {
             is_initialized: false,
             node_token: Token::generate(),
             version_retention: Self::DEFAULT_VERSION_RETENTION,
+            purge_delay: Self::DEFAULT_PURGE_DELAY,
             scrub_interval: Self::DEFAULT_SCRUB_INTERVAL,
             no_merge: false,
             repair_delay: Self::DEFAULT_REPAIR_DELAY,
@@ -193,6 +199,10 @@ impl ClusterConfig {
 
 fn get_default_version_retention() -> Duration {
     ClusterConfig::DEFAULT_VERSION_RETENTION
+}
+
+fn get_default_purge_delay() -> Duration {
+    ClusterConfig::DEFAULT_PURGE_DELAY
 }
 
 fn get_default_scrub_interval() -> Duration {

@@ -16,12 +16,12 @@ use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 
 pub use execute::{
     BlockSink, RewriteOptions, concatenate_batches, convert_zone, list_rewritten_columns, read_rows_by_id,
-    truncate_values,
+    truncate_values, visit_row_offsets,
 };
 pub use parallel::map_in_parallel;
 pub use plan::{
-    BlockFilter, IndexStyle, LayoutChange, MergePolicy, Plan, Reorganization, RowOrder, plan_copy,
-    plan_layout_change, plan_layout_maintenance, plan_merge, plan_reorganization,
+    BlockFilter, IndexStyle, LayoutChange, MergePolicy, Plan, PurgedRows, Reorganization, RowOrder,
+    plan_copy, plan_layout_change, plan_layout_maintenance, plan_merge, plan_purge, plan_reorganization,
 };
 pub use tree::{QuadTree, read_quad_trees};
 pub use verify::{

@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use arrow::array::{AsArray, Int64Array};
+use arrow::compute::filter;
+use arrow::datatypes::Int64Type;
 use restow_format::quad_tree::validate_quad_tree_block;
 use restow_format::{
     BlockKind, BlockOrigin, BlockSource, CoveredBlock, DataBlockReader, EncodedBlock, MAX_BLOCK_BYTES,
@@ -17,7 +20,7 @@ use restow_types::{
     IndexDefinition, IndexPartInfo, Result, TableSchema,
 };
 
-use crate::{ContainerView, map_in_parallel};
+use crate::{ContainerView, PurgedRows, map_in_parallel};
 
 /// The most data blocks that one index block covers.
 pub const MAX_COVERED_BLOCKS: usize = 4096;
@@ -167,15 +170,17 @@ impl IndexChecker<'_> {
 
 /// Checks that replacing `removed` with `added` changes no answer, and derives the descriptors of `added`.
 ///
+/// If `added` has fewer rows, it must lack exactly those from `load_purged_rows`, which is not called otherwise.
 /// Conflicts with commits after the version of `view` are left to the state machine (invariant I4).
 pub fn verify_reorganization(
     view: &ContainerView,
     removed: &[BlockId],
     added: &[UploadedBlock],
     thread_count: usize,
+    load_purged_rows: impl FnOnce() -> Result<PurgedRows>,
 ) -> Result<Vec<BlockDescriptor>> {
     let verifier = Verifier::new(view, removed, added, thread_count)?;
-    let mut descriptors = verifier.verify_data_blocks()?;
+    let mut descriptors = verifier.verify_data_blocks(load_purged_rows)?;
     let mut indexes: BTreeMap<BlockId, Vec<&UploadedBlock>> = BTreeMap::new();
     for block in verifier.added.values().filter(|block| !block.covered_blocks.is_empty()) {
         match &block.covered_blocks[..] {
@@ -252,7 +257,10 @@ impl<'a> Verifier<'a> {
         })
     }
 
-    fn verify_data_blocks(&self) -> Result<Vec<BlockDescriptor>> {
+    fn verify_data_blocks(
+        &self,
+        load_purged_rows: impl FnOnce() -> Result<PurgedRows>,
+    ) -> Result<Vec<BlockDescriptor>> {
         let removed_data = || self.removed.values().filter_map(|block| Some((block, block.as_data()?)));
         let removed_row_count: u64 = removed_data().map(|(_, data)| data.statistics.row_count).sum();
         let describe_row_counts = |added: String| {
@@ -284,14 +292,20 @@ impl<'a> Verifier<'a> {
         })?;
         let mut added_digest = RowDigest::default();
         validated.iter().for_each(|(_, digest)| added_digest += *digest);
-        if added_digest.row_count != removed_row_count {
+        let missing_count = removed_row_count - added_digest.row_count;
+        let purged_rows = (missing_count > 0).then(load_purged_rows).transpose()?;
+        if purged_rows.as_ref().is_some_and(|rows| missing_count > rows.count_rows()) {
             return Err(describe_row_counts(added_digest.row_count.to_string()));
         }
 
         let mut removed_digest = RowDigest::default();
         let digests =
             map_in_parallel(self.thread_count, &Vec::from_iter(removed_data()), |(block, data)| {
-                self.hasher.digest_block(&self.view.open_data_block(block)?, data.row_offset_base)
+                let reader = self.view.open_data_block(block)?;
+                match &purged_rows {
+                    None => self.hasher.digest_block(&reader, data.row_offset_base),
+                    Some(purged_rows) => self.digest_kept_rows(&reader, data.row_offset_base, purged_rows),
+                }
             })?;
         digests.into_iter().for_each(|digest| removed_digest += digest);
         if added_digest != removed_digest {
@@ -301,6 +315,29 @@ impl<'a> Verifier<'a> {
             ));
         }
         Ok(validated.into_iter().map(|(descriptor, _)| descriptor).collect())
+    }
+
+    fn digest_kept_rows(
+        &self,
+        reader: &DataBlockReader,
+        row_offset_base: u64,
+        purged_rows: &PurgedRows,
+    ) -> Result<RowDigest> {
+        let row_id_base = purged_rows.container.get_first_row_id() + row_offset_base as i64;
+        let mut digest = RowDigest::default();
+        for zone in reader.iter_zones() {
+            let zone = zone?;
+            let is_kept = purged_rows.rows.create_live_filter(&zone.row_offsets, row_id_base);
+            let offsets = filter(&Int64Array::new(zone.row_offsets, None), &is_kept)?;
+            let columns = zone.columns.iter().map(|(id, array)| Ok((*id, filter(array, &is_kept)?)));
+            let columns = columns.collect::<Result<Vec<_>>>()?;
+            digest += self.hasher.digest_rows(
+                offsets.as_primitive::<Int64Type>().values(),
+                row_offset_base,
+                &columns,
+            )?;
+        }
+        Ok(digest)
     }
 
     /// Requires [`Self::verify_data_blocks`] to have passed, because it reads the added data blocks.

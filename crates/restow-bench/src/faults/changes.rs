@@ -1,4 +1,4 @@
-//! Deletes, updates and merges few keys of a table of accounts, while it is appended to, reorganized and indexed.
+//! Deletes, updates and merges few keys of a table of accounts, while it is appended to, reorganized, indexed and purged.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -92,6 +92,19 @@ pub(super) async fn run_reads(mut worker: Worker) {
         {
             earlier_version = Some(TableVersion(version));
         }
+    }
+}
+
+pub(super) async fn run_purges(mut worker: Worker) {
+    let table = worker.get_account_table();
+    while worker.wait_for_next_request(MEAN_MAINTENANCE_INTERVAL_MS).await {
+        let client = worker.client.with_timeout(REQUEST_TIMEOUT);
+        let call = async {
+            client.purge_table(&table, &Default::default()).await?;
+            worker.load.add_coverage("purges", 1);
+            Ok(Reply::Done)
+        };
+        _ = worker.record_operation(Request::PurgeAccounts, call).await;
     }
 }
 

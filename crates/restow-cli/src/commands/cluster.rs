@@ -37,6 +37,9 @@ pub struct Arguments {
     /// How long a replaced version stays readable [default: 30m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     version_retention: Option<Duration>,
+    /// How long deleted rows stay readable in earlier versions [default: 11h]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    purge_delay: Option<Duration>,
     /// Turn off the nodes' own merging of small blocks
     #[arg(long)]
     no_merge: bool,
@@ -62,6 +65,7 @@ async fn supervise_nodes(arguments: Arguments) -> Result<()> {
         data_dir,
         base_port,
         version_retention,
+        purge_delay,
         no_merge,
         repair_delay,
         repair_rate,
@@ -72,6 +76,7 @@ async fn supervise_nodes(arguments: Arguments) -> Result<()> {
         directory: Some(data_dir),
         base_port,
         version_retention,
+        purge_delay,
         no_merge,
         repair_delay,
         repair_rate,

@@ -15,6 +15,7 @@ mod membership;
 mod node;
 mod organize;
 mod program;
+mod purge;
 mod quarantine;
 mod recover;
 mod reorganize;
@@ -65,6 +66,8 @@ pub enum Command {
     /// Create, split and drop global indexes by hand
     #[command(subcommand)]
     GlobalIndex(global_index::Command),
+    /// Erase a table's deleted and overwritten rows from the files of all nodes now
+    Purge(purge::Arguments),
     /// Write each container of a table to a file
     Export(transfer::ExportArguments),
     /// Append the rows of exported files to a table, and restore their layout
@@ -114,6 +117,7 @@ impl Command {
             Self::Reorganize(command) => reorganize::run(command).await,
             Self::GlobalIndex(command) => global_index::run(command).await,
             Self::Export(arguments) => transfer::run_export(arguments).await,
+            Self::Purge(arguments) => purge::run(arguments).await,
             Self::Backup(arguments) => backup::run_backup(arguments).await,
             Self::Restore(arguments) => backup::run_restore(arguments).await,
             Self::ExportQuarantine(arguments) => quarantine::run(&arguments),

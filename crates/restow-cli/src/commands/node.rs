@@ -62,6 +62,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
         data_directory: arguments.data_dir,
         listen_address: arguments.listen,
         create_organizer,
+        run_purge,
         register_exchanges,
     };
     run_node(options).await
@@ -75,9 +76,25 @@ fn register_exchanges(resources: ExchangeResources, router: &mut restow_protocol
     register_worker(resources, router);
 }
 
-fn create_organizer(resources: OrganizerResources) -> Box<dyn Fn(TableLocation) + Send> {
+fn create_options(resources: &OrganizerResources) -> OrganizeOptions {
     let mut options = OrganizeOptions::default().with_memory_limit(resources.memory_bytes as usize);
-    options.rewrite.temporary_directory = resources.temporary_directory;
+    options.rewrite.temporary_directory = resources.temporary_directory.clone();
+    options
+}
+
+fn run_purge(
+    resources: OrganizerResources,
+    location: TableLocation,
+) -> futures::future::BoxFuture<'static, Result<()>> {
+    Box::pin(restow_client::Client::finish_purge(
+        (resources.create_pool)(),
+        location,
+        create_options(&resources).rewrite,
+    ))
+}
+
+fn create_organizer(resources: OrganizerResources) -> Box<dyn Fn(TableLocation) + Send> {
+    let options = create_options(&resources);
     let organizer = BackgroundOrganizer::new(resources.create_pool, options, resources.count_failure);
     Box::new(move |location| organizer.watch_table(location.id, || Some(location)))
 }

@@ -62,8 +62,14 @@ impl Client {
                     true => (row_ids.clone(), expected[position]),
                     false => (secondary_row_ids.clone(), secondary_expected[position]),
                 };
-                let request =
-                    DigestPartitionCopy { table, lineage, partition: partition.id, row_ids, expected };
+                let request = DigestPartitionCopy {
+                    table,
+                    lineage,
+                    partition: partition.id,
+                    row_ids,
+                    purged_rows: snapshot.get_purged_view(),
+                    expected,
+                };
                 calls.push(self.verify_copy(node, request));
             }
         }
@@ -90,6 +96,7 @@ impl Client {
             manifest: ManifestReference::for_published_version(entry),
             row_ids: row_ids.clone(),
             target: target.clone(),
+            purged_rows: snapshot.get_purged_view(),
         };
         let call = self.get_pool().call_any_node(&entry.replicas, FailoverPolicy::default(), &request);
         Ok(self.run_until_deadline(call).await?.0.0)

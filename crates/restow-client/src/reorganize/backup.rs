@@ -164,6 +164,7 @@ impl Client {
             let later = latest.get_container(id).map_or(&publication, |entry| &entry.publication);
             if later.version <= publication.version
                 || later.statistics.row_count != publication.statistics.row_count
+                || later.purged_row_count != publication.purged_row_count
                 || latest.schema != snapshot.schema
             {
                 return Err(error.with_context(format_args!("container {id}")));

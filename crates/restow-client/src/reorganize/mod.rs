@@ -5,6 +5,7 @@ mod cancellable_store;
 mod container;
 mod operations;
 mod output_directory;
+mod purge;
 mod restore;
 mod salvage;
 mod selection;
@@ -21,6 +22,7 @@ pub use backup::{BackupSummary, get_container_path};
 pub use container::{ContainerOutcome, ContainerSnapshot};
 pub use operations::Operation;
 pub use output_directory::OutputDirectory;
+pub use purge::PurgeSummary;
 pub use transfer::{ExportedContainer, ImportOutcome};
 
 use crate::{Client, OpenOutcome, Receipt, ReorganizationRequest, TableSnapshot};

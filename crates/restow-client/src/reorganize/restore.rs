@@ -3,7 +3,8 @@
 //!
 //! Each container is imported into the container with its id, so its rows get their old `_row_id`s. The copy of
 //! the layout then proves that: a node commits it only if the file and the container hold the same values under
-//! the same row ids (invariant I5). One change then deletes the rows that the files list as deleted.
+//! the same row ids (invariant I5). One change deletes the rows that the files list as deleted or lack, and
+//! the copy of such a container's layout is a purge.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -14,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use restow_format::{BlockStreamWriter, DeletedRows, RowIdBitmap, StoredColumn, StreamOptions};
 use restow_protocol::messages::directory::PublishTable;
 use restow_protocol::messages::table::RestoreTable;
-use restow_rewrite::{BlockSink, ContainerView, RewriteOptions, read_rows_by_id};
+use restow_rewrite::{BlockSink, ContainerView, PurgedRows, RewriteOptions, visit_row_offsets};
 use restow_types::directory::create_duplicate_name_error;
 use restow_types::table::{CHANGE_SOURCE, RestoreStep, RestoredContainer};
 use restow_types::{
@@ -32,6 +33,15 @@ use crate::{Client, ContainerSnapshot, SchemaChange, StatementCommit, TableOptio
 /// A node's merge of the appended blocks can conflict with the copy of the layout.
 const MAX_LAYOUT_ATTEMPTS: usize = 5;
 const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+struct RestoredFile {
+    container: ContainerId,
+    byte_count: u64,
+    /// The number of rows that the file lists as deleted.
+    listed_count: u64,
+    /// Those, and the purged ones.
+    deleted_rows: RowIdBitmap,
+}
 
 fn report_incomplete_table(name: &str, cause: &Error) -> Error {
     Error::outcome_unknown(format!(
@@ -142,81 +152,117 @@ impl Client {
 
         let ids = (0..backup.containers.len() as u32).map(ContainerId);
         let ids: Vec<_> = ids.filter(|id| backup.containers[id.0 as usize].row_count > 0).collect();
-        let files: Vec<(u64, RowIdBitmap)> = stream::iter(ids)
+        let files: Vec<RestoredFile> = stream::iter(ids)
             .map(|id| self.restore_container(&snapshot, backup, id, get_container_path(directory, id)))
             .buffer_unordered(CONCURRENT_CONTAINER_COUNT)
             .try_collect()
             .await?;
-        let byte_count = files.iter().map(|(byte_count, _)| byte_count).sum();
-        let deleted_rows = files.into_iter().fold(RowIdBitmap::new(), |all, (_, row_ids)| all | row_ids);
-        let row_count = deleted_rows.len();
-        if row_count != backup.deleted_row_count {
+        let listed_count: u64 = files.iter().map(|file| file.listed_count).sum();
+        if listed_count != backup.deleted_row_count {
             return Err(Error::corruption(format!(
-                "the files list {row_count} deleted rows, and the backup {}, so some belong to another backup",
+                "the files list {listed_count} deleted rows, and the backup {}, so some belong to another backup",
                 backup.deleted_row_count
             )));
         }
-        if row_count > 0 {
-            let turn = ChangeTurn::claim(self, table).await?;
-            let snapshot = self.refresh_table_snapshot(table).await?;
-            let mut change = RowChange::new(self, name, snapshot, &StatementCommit::new(None), turn);
-            change.upload_rows(stream::empty().boxed()).await?;
-            change.commit_change(deleted_rows, row_count).await?;
+        let byte_count = files.iter().map(|file| file.byte_count).sum();
+        let deleted_rows = files.iter().fold(RowIdBitmap::new(), |all, file| all | &file.deleted_rows);
+        if deleted_rows.is_empty() {
+            return Ok(byte_count);
         }
+        let turn = ChangeTurn::claim(self, table).await?;
+        let snapshot = self.refresh_table_snapshot(table).await?;
+        let mut change = RowChange::new(self, name, snapshot, &StatementCommit::new(None), turn);
+        change.upload_rows(stream::empty().boxed()).await?;
+        let row_count = deleted_rows.len();
+        change.commit_change(deleted_rows, row_count).await?;
+        self.start_purge(table).await?;
+        let layouts = Vec::from_iter(files.into_iter().filter(|file| !file.deleted_rows.is_empty()).map(
+            |file| async move {
+                let source = self
+                    .open_backup_file(backup, file.container, get_container_path(directory, file.container))
+                    .await?;
+                self.restore_backup_layout(table, source, (&file.deleted_rows).into()).await
+            },
+        ));
+        stream::iter(layouts).buffer_unordered(CONCURRENT_CONTAINER_COUNT).try_collect::<()>().await?;
         Ok(byte_count)
     }
 
-    /// Returns the size of the file's blocks, and its deleted rows.
+    /// Appends the file's rows. Unless some are deleted, it also restores their layout.
     async fn restore_container(
         &self,
         snapshot: &Arc<TableSnapshot>,
         backup: &Backup,
-        id: ContainerId,
+        container: ContainerId,
         path: PathBuf,
-    ) -> Result<(u64, RowIdBitmap)> {
-        let expected = &backup.containers[id.0 as usize];
+    ) -> Result<RestoredFile> {
         let name = path.display().to_string();
         let restore = async {
-            let source =
-                self.run_until_deadline(run_blocking(move || ExportedFile::open_verified(&path))).await?;
-            let source = Arc::new(source);
-            let container = id;
+            let source = self.open_backup_file(backup, container, path).await?;
             let exported = &source.exported;
-            let manifest = &source.exported.manifest;
-            if (exported.container, manifest.row_count) != (container, expected.row_count)
-                || manifest.hash.to_string() != expected.manifest_hash
-                || exported.schema != backup.schema
-            {
-                return Err(Error::corruption("the file belongs to another backup or container"));
+            let deleted_rows =
+                self.append_to_container(snapshot, container, source.clone()).await? | &exported.deleted_rows;
+            if deleted_rows.is_empty() {
+                self.restore_backup_layout(snapshot.id, source.clone(), DeletedRows::default()).await?;
             }
-            self.append_to_container(snapshot, id, source.clone()).await?;
-            let mut attempt_count = 0;
-            loop {
-                let base = self.open_filled_container(snapshot.id, id).await?;
-                let blocks = base.manifest.blocks.iter().map(|block| block.id).collect();
-                attempt_count += 1;
-                match self
-                    .copy_layout(&base, &format!("restore-{attempt_count}"), blocks, source.clone())
-                    .await
-                {
-                    Err(error)
-                        if error.kind == ErrorKind::Conflict && attempt_count < MAX_LAYOUT_ATTEMPTS => {}
-                    result => {
-                        let byte_count = manifest.blocks.iter().map(|it| it.fingerprint.length).sum();
-                        return result.map(|_| (byte_count, exported.deleted_rows.clone()));
-                    }
-                }
-            }
+            let byte_count = exported.manifest.blocks.iter().map(|it| it.fingerprint.length).sum();
+            Ok(RestoredFile {
+                container,
+                byte_count,
+                listed_count: exported.deleted_rows.len(),
+                deleted_rows,
+            })
         };
         restore.await.map_err(|error: Error| error.with_context(name))
     }
 
+    async fn open_backup_file(
+        &self,
+        backup: &Backup,
+        container: ContainerId,
+        path: PathBuf,
+    ) -> Result<Arc<ExportedFile>> {
+        let expected = &backup.containers[container.0 as usize];
+        let source =
+            self.run_until_deadline(run_blocking(move || ExportedFile::open_verified(&path))).await?;
+        let exported = &source.exported;
+        if (exported.container, exported.manifest.row_count) != (container, expected.row_count)
+            || exported.manifest.hash.to_string() != expected.manifest_hash
+            || exported.schema != backup.schema
+        {
+            return Err(Error::corruption("the file belongs to another backup or container"));
+        }
+        Ok(Arc::new(source))
+    }
+
+    async fn restore_backup_layout(
+        &self,
+        table: TableId,
+        source: Arc<ExportedFile>,
+        rows: DeletedRows,
+    ) -> Result<()> {
+        let purged_rows = PurgedRows { container: source.exported.container, rows };
+        let mut attempt_count = 0;
+        loop {
+            let base = self.open_filled_container(table, purged_rows.container).await?;
+            let blocks = base.manifest.blocks.iter().map(|block| block.id).collect();
+            attempt_count += 1;
+            let id = format!("restore-{attempt_count}");
+            match self.copy_layout(&base, &id, blocks, source.clone(), purged_rows.clone()).await {
+                Err(error) if error.kind == ErrorKind::Conflict && attempt_count < MAX_LAYOUT_ATTEMPTS => {}
+                result => return result.map(drop),
+            }
+        }
+    }
+
+    /// Returns the ids of the purged rows, which it appends as nulls.
     async fn append_to_container(
         &self,
         snapshot: &Arc<TableSnapshot>,
         id: ContainerId,
         source: Arc<ExportedFile>,
-    ) -> Result<()> {
+    ) -> Result<RowIdBitmap> {
+        let (sender, purged_rows) = tokio::sync::oneshot::channel();
         let base = self.open_container(snapshot, id, ContainerVersion(0)).await?;
         let mut upload = self.open_container_append(snapshot, id, &format!("restore/{id}")).await?;
         let write_blocks = move |_: &ContainerView, sink: &mut dyn BlockSink| {
@@ -225,11 +271,13 @@ impl Client {
             let mut send_blocks = |blocks: Vec<_>| {
                 blocks.into_iter().try_for_each(|block| sink.write_block(block, Vec::new()).map(drop))
             };
-            for batch in
-                read_rows_by_id(&source.get_view(), id, DeletedRows::default(), &RewriteOptions::default())?
-            {
-                send_blocks(writer.write_batch(batch?.columns())?)?;
-            }
+            let write_rows = |columns: &[_]| send_blocks(writer.write_batch(columns)?);
+            _ = sender.send(visit_row_offsets(
+                &source.get_view(),
+                id,
+                &RewriteOptions::default(),
+                write_rows,
+            )?);
             send_blocks(writer.flush_blocks()?)
         };
         self.run_until_deadline(upload_blocks(
@@ -241,9 +289,10 @@ impl Client {
         .await?;
         match upload.commit(Vec::new()).await {
             // Only this append can have sealed the container, so its retry has found an earlier attempt's commit.
-            Err(error) if error.kind == ErrorKind::Conflict => Ok(()),
-            result => result.map(drop),
+            Err(error) if error.kind == ErrorKind::Conflict => {}
+            result => _ = result?,
         }
+        purged_rows.await.map_err(Error::internal)
     }
 
     /// Opens the container's latest version, once its append is published.

@@ -11,7 +11,7 @@ use restow_format::{
     BlockStore, ContainerFile, DeletedRows, RowIdBitmap, decode_deletion_block, encode_deletion_blocks,
 };
 use restow_rewrite::{
-    ContainerView, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
+    ContainerView, PurgedRows, RewriteOptions, plan_copy, read_block, read_rows_by_id, verify_committed_block,
 };
 use restow_types::{
     BlockContent, BlockId, ColumnId, ContainerId, ContainerVersion, Error, Manifest, Result, TableSchema,
@@ -228,7 +228,7 @@ impl Client {
                 data.row_offset_base += previous.row_count;
             }
         }
-        self.copy_layout(&base, id, appended_blocks, Arc::new(source)).await
+        self.copy_layout(&base, id, appended_blocks, Arc::new(source), PurgedRows::default()).await
     }
 
     /// Replaces `appended_blocks`, which hold the rows of `source`, with the blocks and indexes of `source`.
@@ -238,6 +238,7 @@ impl Client {
         id: &str,
         appended_blocks: Vec<BlockId>,
         source: Arc<ExportedFile>,
+        purged_rows: PurgedRows,
     ) -> Result<Receipt> {
         let request = ReorganizationRequest {
             id: format!("{id}/layout"),
@@ -248,7 +249,9 @@ impl Client {
         };
         let outcome = self.rewrite_container(base, request, appended_blocks, move |_, sink| {
             let view = source.get_view();
-            plan_copy(&view)?.map_or(Ok(()), |plan| plan.execute(&view, &RewriteOptions::default(), sink))
+            plan_copy(&view)?.map_or(Ok(()), |plan| {
+                plan.without_rows(purged_rows).execute(&view, &RewriteOptions::default(), sink)
+            })
         });
         outcome.await.result
     }

@@ -54,6 +54,11 @@ impl From<Arc<TableSnapshot>> for TableView {
 }
 
 impl TableView {
+    /// Returns a view whose deleted rows are only those of the latest purge. It is not for queries.
+    pub(crate) fn for_purged_rows(snapshot: Arc<TableSnapshot>) -> Self {
+        Self { deletions: snapshot.get_purged_view(), ..snapshot.into() }
+    }
+
     pub fn get_version(&self) -> TableVersion {
         self.cut.as_ref().map_or(self.snapshot.version, |cut| cut.version)
     }

@@ -141,7 +141,9 @@ impl<M: StateMachine> Replica<M> {
 
     pub(super) fn compact_log(&mut self) {
         let log = &mut self.raft.raft_log;
-        let index = self.checkpoints.durable_index.saturating_sub(self.limits.retained_entry_count);
+        let durable_index = self.checkpoints.durable_index;
+        let requested_index = self.requests.get_compaction_index().min(durable_index);
+        let index = durable_index.saturating_sub(self.limits.retained_entry_count).max(requested_index);
         // The receiver of a snapshot continues from the entries after it.
         let transfer_index = self.snapshots.get_outgoing_index(log.store.get_byte_count());
         log.store.compact_entries(index.min(log.persisted).min(transfer_index.unwrap_or(u64::MAX)));

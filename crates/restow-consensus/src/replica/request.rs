@@ -22,6 +22,7 @@ struct Proposal {
 
 enum Condition {
     Checkpoint { index: u64 },
+    Compaction { index: u64 },
     Leader(NodeId),
     Membership(Membership),
 }
@@ -47,6 +48,15 @@ impl Requests {
     pub fn has_checkpoint_request(&self) -> bool {
         self.waiters.iter().any(|waiter| matches!(waiter.condition, Condition::Checkpoint { .. }))
     }
+
+    /// Returns the index up to which the log should be compacted, whatever followers then need a snapshot.
+    pub fn get_compaction_index(&self) -> u64 {
+        let get_index = |waiter: &Waiter| match waiter.condition {
+            Condition::Compaction { index } => index,
+            _ => 0,
+        };
+        self.waiters.iter().map(get_index).max().unwrap_or(0)
+    }
 }
 
 impl<M: StateMachine> Replica<M> {
@@ -63,6 +73,9 @@ impl<M: StateMachine> Replica<M> {
             Request::RewriteCheckpoint => {
                 self.checkpoints.durable_index = 0;
                 self.add_waiter(request_id, Condition::Checkpoint { index: self.applied.index })
+            }
+            Request::CompactLog => {
+                self.add_waiter(request_id, Condition::Compaction { index: self.checkpoints.durable_index })
             }
             Request::TransferLeadership(target) => self.submit_transfer(request_id, target),
             Request::PreviewForcedRecovery => self.preview_forced_recovery(request_id),
@@ -227,6 +240,7 @@ impl<M: StateMachine> Replica<M> {
     fn check_condition(&mut self, condition: &Condition) -> Result<bool, ConsensusError> {
         match condition {
             Condition::Checkpoint { index } => Ok(self.checkpoints.durable_index >= *index),
+            Condition::Compaction { index } => Ok(self.raft.raft_log.store.get_start().index >= *index),
             Condition::Leader(target) => match self.get_leader() {
                 Some(leader) if leader == *target => Ok(true),
                 Some(_) if self.raft.lead_transferee.is_none() => {

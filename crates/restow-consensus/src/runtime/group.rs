@@ -115,6 +115,13 @@ impl GroupHandle {
         Ok(())
     }
 
+    /// Replaces every applied entry with a checkpoint. [`Consensus::rewrite_log`](crate::Consensus) then erases them.
+    pub async fn compact_log(&self) -> Result<()> {
+        self.store_checkpoint().await?;
+        self.submit_request(Request::CompactLog).await?;
+        Ok(())
+    }
+
     /// Reports that the witness rejected a publication. The group then elects a leader that can publish.
     pub fn observe_fence(&self, fence_term: u64) {
         let _ = self.inputs.send(Input::FenceObserved { group_id: self.key.group_id, fence_term });

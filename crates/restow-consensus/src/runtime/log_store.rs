@@ -236,6 +236,16 @@ impl LogStore {
         Ok(false)
     }
 
+    /// Copies the live records to new files, and deletes all others.
+    pub fn rewrite_files(&mut self) -> Result<()> {
+        let directory = self.directory.join("engine");
+        self.change_engine(|engine| {
+            engine.purge_manager().must_rewrite_append_queue(None, None);
+            engine.purge_manager().must_rewrite_rewrite_queue();
+            Ok(File::open(directory)?.sync_all()?)
+        })
+    }
+
     /// Rewrites the live records of old files and deletes those files, if enough was written since the last time.
     pub fn purge_obsolete_files(&mut self) {
         if self.bytes_since_purge >= PURGE_INTERVAL_BYTES {

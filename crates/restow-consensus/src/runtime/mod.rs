@@ -400,6 +400,13 @@ impl Consensus {
         call_thread(&self.threads.log_tasks, LogTask::Verify).await?
     }
 
+    /// Erases the compacted entries, the replaced checkpoints and the removed groups from the log store's files.
+    ///
+    /// Writes wait meanwhile.
+    pub async fn rewrite_log(&self) -> Result<()> {
+        call_thread(&self.threads.log_tasks, LogTask::Rewrite).await?
+    }
+
     /// Stops the threads and closes the log store. Pending requests fail.
     pub fn shut_down(&self) {
         self.threads.request_stop();

@@ -24,6 +24,7 @@ pub enum LogTask {
     Load(GroupId, oneshot::Sender<Result<StoredGroup>>),
     Remove(GroupId, oneshot::Sender<Result<()>>),
     Verify(oneshot::Sender<Result<bool>>),
+    Rewrite(oneshot::Sender<Result<()>>),
     Stop,
 }
 
@@ -88,6 +89,7 @@ pub fn run_log_tasks(
             LogTask::Load(group_id, reply) => drop(reply.send(store.load_group(group_id))),
             LogTask::Remove(group_id, reply) => drop(reply.send(store.remove_group(group_id))),
             LogTask::Verify(reply) => drop(reply.send(store.verify_files())),
+            LogTask::Rewrite(reply) => drop(reply.send(store.rewrite_files())),
             LogTask::Stop => return,
         }
         activity.lock().write_time = None;
@@ -118,7 +120,7 @@ fn wait_before_retry(
                 let _ =
                     reply.send(if is_unwritten { Err(error.clone()) } else { store.load_group(group_id) });
             }
-            LogTask::Remove(_, reply) => drop(reply.send(Err(error.clone()))),
+            LogTask::Remove(_, reply) | LogTask::Rewrite(reply) => drop(reply.send(Err(error.clone()))),
             LogTask::Verify(reply) => drop(reply.send(Err(error.clone()))),
             LogTask::Stop => return false,
         }

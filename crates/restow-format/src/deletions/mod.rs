@@ -1,5 +1,6 @@
 //! The ids of deleted rows: as blocks, and as the set that scans subtract.
 
+mod block_rows;
 mod deleted_rows;
 
 use std::collections::BTreeMap;

@@ -91,6 +91,7 @@ pub fn prepare_config(
         options.voter_timeout_seconds.unwrap_or(config.settings.voter_timeout_seconds);
     config.no_merge = options.no_merge;
     config.cluster.tls.tls_on_loopback |= options.tls_on_loopback;
+    config.purge_delay = options.purge_delay.unwrap_or(ClusterConfig::DEFAULT_PURGE_DELAY);
     config.repair_delay = options.repair_delay.unwrap_or(ClusterConfig::DEFAULT_REPAIR_DELAY);
     config.repair_megabytes_per_second = options.repair_rate.unwrap_or(ClusterConfig::DEFAULT_REPAIR_RATE);
     write_private_json_file(&path, &config)?;

@@ -36,6 +36,7 @@ pub struct ClusterOptions {
     /// Gives an existing cluster free ports too.
     pub renew_ports: bool,
     pub version_retention: Option<Duration>,
+    pub purge_delay: Option<Duration>,
     pub no_merge: bool,
     pub repair_delay: Option<Duration>,
     pub voter_timeout_seconds: Option<u64>,
@@ -57,6 +58,7 @@ impl Default for ClusterOptions {
             base_port: None,
             renew_ports: false,
             version_retention: None,
+            purge_delay: None,
             no_merge: false,
             repair_delay: None,
             voter_timeout_seconds: None,

@@ -97,6 +97,7 @@ impl Leadership {
             ));
         }
         let mut change = None;
+        let mut is_purge = false;
         let mut checked_version = None;
         let mut fence_count = None;
         let mut source_check = None;
@@ -141,7 +142,8 @@ impl Leadership {
                     return Ok(decision);
                 }
                 match self.verify_reorganization(removed_blocks.clone(), blocks, &author).await {
-                    Ok(added) => {
+                    Ok((added, has_purged)) => {
+                        is_purge = has_purged;
                         (CommitKind::Reorganization { base_version, removed_blocks }, request_digest, added)
                     }
                     // A new leader has closed the upload, so its blocks were freed while they were being read.
@@ -175,6 +177,7 @@ impl Leadership {
             Some(checked_version) => {
                 ContainerCommand::CommitAppend { commit, checked_version, source: source_check }
             }
+            None if is_purge => ContainerCommand::CommitPurge(commit),
             None => ContainerCommand::Commit(commit),
         };
         let (stages, command) = match block_count <= MAX_INLINE_SPLIT_BLOCK_COUNT {
@@ -253,16 +256,19 @@ impl Leadership {
 
     /// Verifies against the latest version. Blocks are immutable, so if the commit rule accepts the
     /// reorganization, its blocks are the same at the base version, which may have expired.
+    ///
+    /// Returns the added blocks, and whether they lack purged rows.
     async fn verify_reorganization(
         &self,
         removed_blocks: Vec<BlockId>,
         blocks: Vec<(BlockId, StagedBlock)>,
         author: &Author,
-    ) -> Result<Vec<BlockDescriptor>> {
+    ) -> Result<(Vec<BlockDescriptor>, bool)> {
         let replica = self.replica.clone();
         let manifest = replica.get_latest_manifest()?;
         let schema = replica.read_schema().await?;
         let byte_count = blocks.iter().map(|(_, block)| block.fingerprint.length).sum();
+        let runtime = tokio::runtime::Handle::current();
         let verify = move |thread_count| {
             let open_block = |(id, block): (BlockId, StagedBlock)| {
                 // The block is gone only if its upload has been closed.
@@ -276,7 +282,13 @@ impl Leadership {
             };
             let added_blocks = blocks.into_iter().map(open_block).collect::<Result<Vec<_>>>()?;
             let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
-            verify_reorganization(&view, &removed_blocks, &added_blocks, thread_count)
+            let mut is_purge = false;
+            let descriptors =
+                verify_reorganization(&view, &removed_blocks, &added_blocks, thread_count, || {
+                    is_purge = true;
+                    runtime.block_on(replica.load_purged_rows())
+                })?;
+            Ok((descriptors, is_purge))
         };
         let suspect_blocks = &self.replica.storage.suspect_blocks;
         let report_count = suspect_blocks.get_report_count();

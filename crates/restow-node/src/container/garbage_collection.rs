@@ -222,7 +222,7 @@ impl ContainerReplica {
     }
 
     /// Returns whether the file still differs from the live blocks.
-    async fn sweep_once(&self) -> Result<bool> {
+    pub(super) async fn sweep_once(&self) -> Result<bool> {
         let stored_blocks = self.storage.file.list_blocks();
         let (garbage, retained_blocks, has_only_live_blocks) = {
             let state = self.storage.state.read();

@@ -71,8 +71,9 @@ pub(super) async fn handle_verify_replica(
         problems: Vec::new(),
     };
     let stored_row_count: u64 = manifest.iter_data_blocks().map(|(_, data)| data.statistics.row_count).sum();
-    if stored_row_count != manifest.row_count {
-        let expected = manifest.row_count;
+    let purged_row_count = replica.storage.state.read().find_purged_row_count(manifest.version);
+    let expected = manifest.row_count - purged_row_count.unwrap_or(0);
+    if stored_row_count > expected || (purged_row_count.is_some() && stored_row_count < expected) {
         verification
             .problems
             .push(format!("the data blocks hold {stored_row_count} rows, expected {expected}"));

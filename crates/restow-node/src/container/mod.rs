@@ -23,6 +23,7 @@ mod lost_blocks;
 mod merge;
 mod merge_backlog;
 mod publication;
+mod purge;
 mod quotas;
 mod recovery;
 mod replica;

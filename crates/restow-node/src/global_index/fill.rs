@@ -230,6 +230,8 @@ impl Fill {
         row_ids: &RowIdSet,
     ) -> Result<()> {
         self.check_writable(writers.iter().map(SegmentWriter::get_pending_bytes).sum())?;
+        // The rows can come from a node that has purged some, so scans must first know of that purge.
+        self.follower.read_current_state().await?;
         let jobs =
             copies.iter().cloned().zip(writers).filter(|_| !row_ids.is_empty()).map(|(copy, writer)| {
                 let row_ids = row_ids.clone();

@@ -20,6 +20,7 @@ mod key_search;
 mod merge;
 mod new_rows;
 mod pacing;
+mod purge;
 mod pushed_rows;
 mod sample;
 mod shared_page;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::row::{RowConverter, SortField};
-use restow_format::DataBlockReader;
+use restow_format::{DataBlockReader, DeletedRows};
 use restow_partition::{IndexLayout, RowExtractor, SourceBlock};
 use restow_protocol::messages::index_feed::ExtractionTarget;
 use restow_protocol::messages::index_verification::{DigestContainerCells, DigestPartitionCopy, RowDigest};
@@ -22,7 +22,7 @@ impl GlobalIndexService {
         self: Arc<Self>,
         request: DigestContainerCells,
     ) -> Result<Vec<RowDigest>> {
-        let DigestContainerCells { table, manifest: reference, row_ids, target } = request;
+        let DigestContainerCells { table, manifest: reference, row_ids, target, purged_rows } = request;
         let ExtractionTarget { axes, columns, cells } = target;
         if columns.first().is_none_or(|first| *first != restow_types::Column::for_row_id())
             || cells.iter().any(|cell| cell.0.len() != axes.len())
@@ -34,6 +34,7 @@ impl GlobalIndexService {
         let replica = self.containers.get_replica(ContainerKey { table, container: reference.container })?;
         let deadline = Instant::now() + MAX_LAG_WAIT;
         let manifest = replica.wait_for_manifest(reference.version, reference.hash, deadline).await?;
+        let purged_rows = self.node.load_deleted_rows(table, purged_rows).await?;
         let compute_digests = move || {
             let layout = IndexLayout { axes, columns, order: None };
             let mut digests = vec![RowDigest::default(); cells.len()];
@@ -44,7 +45,7 @@ impl GlobalIndexService {
                     reader: DataBlockReader::open(bytes, &block.fingerprint)?,
                     row_id_base: reference.container.get_first_row_id() + data.row_offset_base as i64,
                 };
-                add_block(&mut digests, &layout, &cells, &source, &row_ids)?;
+                add_block(&mut digests, &layout, &cells, &source, &row_ids, &purged_rows)?;
             }
             Ok(digests)
         };
@@ -55,10 +56,15 @@ impl GlobalIndexService {
         self: Arc<Self>,
         request: DigestPartitionCopy,
     ) -> Result<Option<RowDigest>> {
-        let DigestPartitionCopy { table, lineage, partition, row_ids, expected } = request;
+        let DigestPartitionCopy { table, lineage, partition, row_ids, purged_rows, expected } = request;
         let follower = self.get_follower(table);
         let mut changes = follower.subscribe_to_coverage();
         let state = follower.read_current_state().await?.filter(|it| it.outline.summary.lineage == lineage);
+        let latest_view = state.as_ref().and_then(|state| state.snapshot.get_purged_view());
+        if latest_view.map(|view| view.position) > purged_rows.map(|view| view.position) {
+            return Err(Error::version_expired("a purge has begun during the verification; retry"));
+        }
+        let purged_rows = self.node.load_deleted_rows(table, purged_rows).await?;
         let Some(copy) = state.and_then(|state| state.copies.get(&partition).cloned()) else {
             return Ok(None);
         };
@@ -68,14 +74,20 @@ impl GlobalIndexService {
                 break;
             }
         }
-        let result = self.source_workers.run_job(move || check_copy(&copy, &row_ids, expected)).await;
+        let result =
+            self.source_workers.run_job(move || check_copy(&copy, &row_ids, &purged_rows, expected)).await;
         // Whatever was discarded is filled again.
         follower.fill_wakeup.notify_one();
         result
     }
 }
 
-fn check_copy(copy: &PartitionCopy, row_ids: &RowIdSet, expected: RowDigest) -> Result<Option<RowDigest>> {
+fn check_copy(
+    copy: &PartitionCopy,
+    row_ids: &RowIdSet,
+    purged_rows: &DeletedRows,
+    expected: RowDigest,
+) -> Result<Option<RowDigest>> {
     let store = &copy.store;
     if let count @ 1.. = store.remove_corrupt_segments() {
         return Err(Error::corruption(format!("{count} segments were corrupt, and are being built again")));
@@ -89,7 +101,14 @@ fn check_copy(copy: &PartitionCopy, row_ids: &RowIdSet, expected: RowDigest) -> 
     let mut digests = [RowDigest::default()];
     for segment in contents.get_segments().iter().chain([&store.encode_tail(&contents)?]) {
         for block in &segment.blocks.manifest.blocks {
-            add_block(&mut digests, &store.layout, &cells, &segment.blocks.open_block(block)?, row_ids)?;
+            add_block(
+                &mut digests,
+                &store.layout,
+                &cells,
+                &segment.blocks.open_block(block)?,
+                row_ids,
+                purged_rows,
+            )?;
         }
     }
     if digests[0] != expected {
@@ -105,12 +124,13 @@ fn add_block(
     cells: &[KeyCell],
     block: &SourceBlock,
     row_ids: &RowIdSet,
+    purged_rows: &DeletedRows,
 ) -> Result<()> {
     for zones in block.iter_zone_groups(0) {
         let mut extractor = RowExtractor::new(layout, cells);
         extractor.add_zones(block, zones, row_ids)?;
         for (digest, rows) in digests.iter_mut().zip(extractor.finish()?) {
-            *digest += digest_rows(&rows)?;
+            *digest += digest_rows(&purged_rows.filter_batch(rows, 0)?)?;
         }
     }
     Ok(())

@@ -21,7 +21,7 @@ use crate::container::ContainerService;
 use crate::directory::DirectoryService;
 use crate::directory::token_synchronization::{read_access_snapshot, read_peer_access, synchronize_access};
 use crate::history::{History, KnownCommits};
-use crate::organize::organizer::{OrganizerFactory, organize_unclaimed_tables};
+use crate::organize::organizer::{OrganizerFactory, PurgeRunner, finish_purges, organize_unclaimed_tables};
 use crate::process::data_directory::DataDirectory;
 use crate::process::disk::Disk;
 use crate::process::http::HttpService;
@@ -48,6 +48,7 @@ pub struct NodeOptions {
     pub data_directory: Option<PathBuf>,
     pub listen_address: Option<String>,
     pub create_organizer: OrganizerFactory,
+    pub run_purge: PurgeRunner,
     pub register_exchanges: ExchangeRegistrar,
 }
 
@@ -63,8 +64,15 @@ pub fn get_network_thread_count(config: &ClusterConfig, name: &str) -> usize {
 ///
 /// A node has no shutdown step: everything that it acknowledges is already durable, so the process just exits.
 pub async fn run_node(options: NodeOptions) -> Result<()> {
-    let NodeOptions { config, name, data_directory, listen_address, create_organizer, register_exchanges } =
-        options;
+    let NodeOptions {
+        config,
+        name,
+        data_directory,
+        listen_address,
+        create_organizer,
+        run_purge,
+        register_exchanges,
+    } = options;
     let entry = config.cluster.nodes.iter().find(|entry| entry.name == name).ok_or_else(|| {
         let names: Vec<_> = config.cluster.nodes.iter().map(|entry| entry.name.as_str()).collect();
         Error::invalid_input(format!("--name is {name:?}; the configured nodes are {}", names.join(", ")))
@@ -130,6 +138,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         &data_directory,
         authenticator,
         create_organizer,
+        run_purge,
         register_exchanges,
     )
     .await?;
@@ -160,6 +169,7 @@ async fn start_services(
     data_directory: &DataDirectory,
     authenticator: Arc<Authenticator>,
     create_organizer: OrganizerFactory,
+    run_purge: PurgeRunner,
     register_exchanges: ExchangeRegistrar,
 ) -> Result<Router> {
     let mut router = Router::default();
@@ -191,6 +201,7 @@ async fn start_services(
     queries.register_handlers(&mut router);
     register_exchanges(queries.create_exchange_resources(&node), &mut router);
     if !node.config.no_merge {
+        tokio::spawn(finish_purges(Arc::clone(&node), Arc::clone(&table_logs), run_purge));
         tokio::spawn(organize_unclaimed_tables(
             Arc::clone(&node),
             Arc::clone(&queries.workload),

@@ -96,6 +96,10 @@ impl QueryService {
                 return Ok((PartitionOutcome::NeedsContainers, Bytes::new()));
             }
         }
+        // This state is at least as new as the contents of the copies.
+        if follower.get_state().is_none_or(|latest| latest.snapshot.is_purged_since(view.version)) {
+            return Ok((PartitionOutcome::Outdated, Bytes::new()));
+        }
         let deletions = view.deletions.filter(|_| !InjectedBug::PartitionReadsDeletedRows.is_active());
         let deleted_rows = match self.node.load_deleted_rows(request.table, deletions).await {
             Err(error) if error.kind == ErrorKind::VersionExpired => {

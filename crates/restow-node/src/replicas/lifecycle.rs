@@ -62,7 +62,8 @@ impl ReplicaManager {
     async fn delete_dropped_replica(&self, group: GroupId) {
         // The wait starts when this process learns of the drop, so a restart only lengthens it (invariant I9).
         let retention = self.node.config.version_retention;
-        tokio::time::sleep(retention.saturating_add(retention / 16)).await;
+        let erasure = self.replicas.lock().get(&group).map(|slot| slot.erasure.clone()).unwrap_or_default();
+        _ = tokio::time::timeout(retention.saturating_add(retention / 16), erasure.removal.notified()).await;
         if let GroupId::Container(key) = group {
             self.containers.mark_expired(key);
         }

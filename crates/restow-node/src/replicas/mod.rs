@@ -6,6 +6,7 @@
 //! container, or a later placement without it, and never because it is not listed.
 
 mod dropped_tables;
+mod erasure;
 mod forced_recovery;
 mod handover;
 mod health;
@@ -72,6 +73,7 @@ struct ReplicaSlot {
     replica: watch::Sender<Result<OpenReplica>>,
     /// Whether the drop of its table or the release of its container is known.
     drop_signal: watch::Sender<bool>,
+    erasure: Arc<erasure::ReplicaErasure>,
 }
 
 #[derive(Clone)]
@@ -135,6 +137,7 @@ impl ReplicaManager {
         router.register(self, Self::read_inventory);
         router.register(self, Self::force_recovery);
         router.register(self, Self::resynchronize);
+        router.register(self, Self::erase_purged_rows);
         self.register_history_handlers(router);
     }
 
@@ -222,7 +225,12 @@ impl ReplicaManager {
         let drop_signal = watch::Sender::new(false);
         replicas.insert(
             group,
-            ReplicaSlot { assignment, replica: replica.clone(), drop_signal: drop_signal.clone() },
+            ReplicaSlot {
+                assignment,
+                replica: replica.clone(),
+                drop_signal: drop_signal.clone(),
+                erasure: Arc::default(),
+            },
         );
         tokio::spawn(Arc::clone(self).run_replica(record, assignments, replica, drop_signal.subscribe()));
     }

@@ -8,6 +8,7 @@ mod id_run;
 mod log_space;
 mod lookups;
 pub(crate) mod observers;
+mod purges;
 mod recovery;
 mod rename;
 mod retention;
@@ -114,6 +115,8 @@ impl TableLogService {
         router.register(self, Self::claim_change_turn);
         router.register(self, Self::update_change_turn);
         router.register(self, Self::read_append_route);
+        router.register(self, Self::start_purge);
+        router.register(self, Self::finish_purge);
         router.register(self, Self::report_stream_load);
         router.register(self, Self::change_streams);
         router.register(self, segment_tasks::handle_copy_segment);

@@ -18,14 +18,15 @@ const MIN_CLOCK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CLOCK_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-fn get_clock_interval(state: &TableState) -> Duration {
+fn get_clock_interval(node: &Node, state: &TableState) -> Duration {
     let retention_ms = state
         .get_snapshot()
         .options
         .retention_ms
         .filter(|_| state.has_sealed_container())
         .unwrap_or(u64::MAX);
-    Duration::from_millis(retention_ms / CLOCK_INTERVALS_PER_RETENTION)
+    let purge_delay_ms = if state.has_planned_purge() { node.get_purge_delay_ms() } else { u64::MAX };
+    Duration::from_millis(retention_ms.min(purge_delay_ms) / CLOCK_INTERVALS_PER_RETENTION)
         .clamp(MIN_CLOCK_INTERVAL, MAX_CLOCK_INTERVAL)
 }
 
@@ -35,18 +36,23 @@ pub async fn apply_retention(
     table: TableId,
     log: Arc<Replicated<TableState>>,
 ) -> Result<()> {
-    tokio::try_join!(advance_clock(&log), release_containers(&node, table, &log)).map(drop)
+    tokio::try_join!(
+        advance_clock(&node, &log),
+        super::purges::schedule_purges(&node, &log),
+        release_containers(&node, table, &log)
+    )
+    .map(drop)
 }
 
 /// The clock also runs without a retention, so that one that is set later applies to the existing containers.
-async fn advance_clock(log: &Replicated<TableState>) -> Result<()> {
+async fn advance_clock(node: &Node, log: &Replicated<TableState>) -> Result<()> {
     loop {
         log.wait_until(|state| state.get_running_clock_ms().is_some()).await?;
         let (clock_ms, interval) =
-            log.read_applied(|state| (state.get_running_clock_ms(), get_clock_interval(state)));
+            log.read_applied(|state| (state.get_running_clock_ms(), get_clock_interval(node, state)));
         let (Some(start_ms), start_time) = (clock_ms, Instant::now()) else { continue };
         let change = log.wait_until(|state| {
-            state.get_running_clock_ms() != clock_ms || get_clock_interval(state) != interval
+            state.get_running_clock_ms() != clock_ms || get_clock_interval(node, state) != interval
         });
         tokio::time::timeout(interval, change).await.unwrap_or(Ok(()))?;
         if log.read_applied(TableState::get_running_clock_ms) == clock_ms {

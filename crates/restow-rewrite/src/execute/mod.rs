@@ -20,13 +20,13 @@ use restow_format::{DEFAULT_ZONE_ROWS, EncodedBlock, MAX_BLOCK_ROWS, MAX_ZONE_RO
 use restow_types::{BlockId, Error, IndexDefinition, Result};
 
 use crate::plan::{Layout, LeafRule, Rewrite};
-use crate::{ContainerView, IndexStyle, Plan};
+use crate::{ContainerView, IndexStyle, Plan, PurgedRows};
 pub use buckets::concatenate_batches;
 use distribute::InputBlock;
 use index::IndexWriter;
 use input::InputRows;
 pub use input::{convert_zone, list_rewritten_columns, truncate_values};
-pub use order::read_rows_by_id;
+pub use order::{read_rows_by_id, visit_row_offsets};
 use output::OutputWriter;
 
 const MAX_THREAD_COUNT: usize = 256;
@@ -95,7 +95,7 @@ impl Plan {
         options.validate_limits()?;
         let mut output = OutputWriter::new(view.schema, !self.index_definitions.is_empty(), options, sink);
         for rewrite in &self.rewrites {
-            execute_rewrite(view, rewrite, options, &mut output)?;
+            execute_rewrite(view, rewrite, &self.purged_rows, options, &mut output)?;
         }
         let written_blocks = output.finish()?;
         self.write_indexes(view, &written_blocks, options, sink)
@@ -141,6 +141,7 @@ impl Plan {
 fn execute_rewrite(
     view: &ContainerView,
     rewrite: &Rewrite,
+    purged_rows: &PurgedRows,
     options: &RewriteOptions,
     output: &mut OutputWriter,
 ) -> Result<()> {
@@ -151,8 +152,13 @@ fn execute_rewrite(
             if let Some((grid, cell)) = leaf {
                 output.start_cell(grid, *cell)?;
             }
-            input
-                .for_each_batch(|zone| output.write_rows(zone.columns()).and_then(|()| output.end_zone()))?;
+            input.for_each_batch(|zone| {
+                let zone = purged_rows.rows.filter_batch(zone, purged_rows.container.get_first_row_id())?;
+                match zone.num_rows() {
+                    0 => Ok(()),
+                    _ => output.write_rows(zone.columns()).and_then(|()| output.end_zone()),
+                }
+            })?;
         }
         Layout::Sorted(order) => order::write_sorted_rows(&input, order, options, output)?,
         Layout::KdTree(layout) => kd_tree_rows::write_kd_tree_rows(&input, layout, options, output)?,

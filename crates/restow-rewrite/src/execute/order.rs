@@ -1,10 +1,10 @@
 //! Sort keys for a recluster: by columns, or along a Hilbert curve.
 
-use arrow::array::{ArrayRef, AsArray, BinaryArray, BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::Int64Type;
 use arrow::row::{RowConverter, Rows, SortField};
-use restow_format::DeletedRows;
+use restow_format::{DeletedRows, MAX_ZONE_ROWS, RowIdBitmap};
 use restow_types::{ColumnId, ContainerId, Result};
 
 use super::RewriteOptions;
@@ -44,20 +44,63 @@ pub fn read_rows_by_id(
     deleted_rows: DeletedRows,
     options: &RewriteOptions,
 ) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send + use<>> {
+    let schema = view.schema.to_stored_arrow();
+    Ok(sort_by_offset(view, options)?.map(move |rows| {
+        let rows = deleted_rows.filter_batch(rows?, container.get_first_row_id())?;
+        Ok(RecordBatch::try_new(schema.clone(), rows.columns()[1..].to_vec())?)
+    }))
+}
+
+/// Passes the table's columns for each row offset of the container to `visit_rows`, in order, with nulls for a purged
+/// row. Returns the ids of those.
+pub fn visit_row_offsets(
+    view: &ContainerView,
+    container: ContainerId,
+    options: &RewriteOptions,
+    mut visit_rows: impl FnMut(&[ArrayRef]) -> Result<()>,
+) -> Result<RowIdBitmap> {
+    let first_row_id = container.get_first_row_id() as u64;
+    let mut purged_rows = RowIdBitmap::new();
+    let mut next_offset = 0;
+    let mut visit_offsets = |rows: &RecordBatch, end_offset: u64| {
+        let offsets = rows.column(0).as_primitive::<Int64Type>().values();
+        let mut stored_rows = offsets.iter().zip(0..).peekable();
+        while next_offset < end_offset {
+            let step = next_offset..end_offset.min(next_offset + MAX_ZONE_ROWS as u64);
+            next_offset = step.end;
+            let indexes = UInt32Array::from_iter(step.map(|offset| {
+                let row = stored_rows.next_if(|(stored, _)| **stored as u64 == offset).map(|(_, row)| row);
+                if row.is_none() {
+                    purged_rows.insert(first_row_id + offset);
+                }
+                row
+            }));
+            visit_rows(&take_arrays(&rows.columns()[1..], &indexes, None)?)?;
+        }
+        Result::<()>::Ok(())
+    };
+    for rows in sort_by_offset(view, options)? {
+        let rows = rows?;
+        let last_offset = rows.column(0).as_primitive::<Int64Type>().values().last().copied();
+        visit_offsets(&rows, last_offset.map_or(0, |offset| offset as u64 + 1).min(view.manifest.row_count))?;
+    }
+    visit_offsets(&RecordBatch::new_empty(InputRows::new(view, &[]).arrow_schema), view.manifest.row_count)?;
+    Ok(purged_rows)
+}
+
+/// The batches have the columns of `list_rewritten_columns`.
+fn sort_by_offset(
+    view: &ContainerView,
+    options: &RewriteOptions,
+) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send + use<>> {
     let blocks: Vec<_> = view.manifest.iter_data_blocks().map(|(block, _)| block.clone()).collect();
     let input = InputRows::new(view, &blocks);
     let mut sorter = Sorter::new(&input.arrow_schema, options);
     push_by_columns(&input, &[], &mut sorter)?;
-    let schema = view.schema.to_stored_arrow();
-    Ok(sorter.finish()?.map(move |rows| {
-        let rows = rows?;
-        let (offsets, columns) =
-            rows.get_columns().split_first().expect("the first column has the row offsets");
-        let offsets = offsets.as_primitive::<Int64Type>().values();
-        let row_ids = Vec::from_iter(offsets.iter().map(|offset| container.get_first_row_id() + offset));
-        let is_live = BooleanArray::from(deleted_rows.mark_live_rows(&row_ids).into_buffer());
-        Ok(filter_record_batch(&RecordBatch::try_new(schema.clone(), columns.to_vec())?, &is_live)?)
-    }))
+    let schema = input.arrow_schema;
+    Ok(sorter
+        .finish()?
+        .map(move |rows| Ok(RecordBatch::try_new(schema.clone(), rows?.get_columns().to_vec())?)))
 }
 
 fn push_by_columns(input: &InputRows, columns: &[ColumnId], sorter: &mut Sorter) -> Result<()> {

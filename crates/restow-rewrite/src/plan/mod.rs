@@ -3,6 +3,7 @@
 mod index;
 mod learned;
 mod merge;
+mod purge;
 mod split;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use serde::Serialize;
 
 pub use learned::{IndexStyle, LayoutChange, plan_layout_change, plan_layout_maintenance};
 pub use merge::{MergePolicy, plan_merge};
+pub use purge::{PurgedRows, plan_purge};
 
 use crate::{ContainerView, QuadTree, read_quad_trees};
 
@@ -67,6 +69,8 @@ pub struct Plan {
     /// See [`LayoutChange::max_index_share`].
     pub(crate) max_index_share: Option<f64>,
     pub(crate) indexed_blocks: Vec<Arc<BlockDescriptor>>,
+    /// Only [`Layout::Copy`] leaves them out.
+    pub(crate) purged_rows: PurgedRows,
     removed_indexes: Vec<BlockId>,
     touched_blocks: BTreeSet<BlockId>,
 }
@@ -200,17 +204,21 @@ pub fn plan_reorganization(
 /// Plans to write every data block again with its zones, its leaf and the container's indexes, but with whole
 /// row offsets. The result can replace the same rows in another container.
 pub fn plan_copy(view: &ContainerView) -> Result<Option<Plan>> {
+    plan_block_copies(view, view.manifest.iter_data_blocks().map(|(block, _)| block).collect())
+}
+
+fn plan_block_copies(view: &ContainerView, blocks: Vec<&Arc<BlockDescriptor>>) -> Result<Option<Plan>> {
     let mut leaves = BTreeMap::new();
     for tree in read_quad_trees(view)? {
         for (cell, blocks) in &tree.leaves {
             leaves.extend(blocks.iter().map(|block| (block.id, (tree.grid, *cell))));
         }
     }
-    let plan_block = |(block, _): (&Arc<BlockDescriptor>, _)| Rewrite {
+    let plan_block = |block: &Arc<BlockDescriptor>| Rewrite {
         inputs: vec![block.clone()],
         layout: Layout::Copy(leaves.get(&block.id).copied()),
     };
-    Ok(Plan::from_rewrites(view.manifest, view.manifest.iter_data_blocks().map(plan_block).collect()))
+    Ok(Plan::from_rewrites(view.manifest, blocks.into_iter().map(plan_block).collect()))
 }
 
 pub(crate) fn get_column(schema: &TableSchema, id: ColumnId) -> Result<&Column> {

@@ -165,7 +165,9 @@ impl TestContainer {
         upload: &Upload,
     ) -> Result<()> {
         let descriptors =
-            verify_reorganization(&self.get_view(base), &removed_blocks, &upload.list_blocks(), 2)?;
+            verify_reorganization(&self.get_view(base), &removed_blocks, &upload.list_blocks(), 2, || {
+                Ok(Default::default())
+            })?;
         self.apply_commit(
             upload,
             CommitKind::Reorganization { base_version: base.version, removed_blocks },

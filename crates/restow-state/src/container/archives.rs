@@ -25,7 +25,7 @@ pub struct Archive {
     pub id: BlockId,
     pub fingerprint: BlockFingerprint,
     /// Contains each version whose record or blocks it holds.
-    versions: Range<ContainerVersion>,
+    pub(super) versions: Range<ContainerVersion>,
     /// Contains the id of each block that it holds.
     block_ids: Option<RangeInclusive<BlockId>>,
 }

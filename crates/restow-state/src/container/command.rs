@@ -53,6 +53,8 @@ pub enum ContainerCommand {
     SetSealDeferred(bool),
     /// Replaces consecutive, published deletion blocks with one that has their contents.
     MergeDeletions { block: DeletionBlock, replaced_blocks: Vec<BlockId> },
+    /// [`Self::Commit`], whose added blocks may lack rows. The leader has verified that those are deleted.
+    CommitPurge(Box<Commit>),
 }
 
 /// `version` was published at least `age_ms` before the log entry that says so was proposed.
@@ -66,7 +68,10 @@ impl ContainerCommand {
     /// Returns the blocks that a replica must hold before it acknowledges this entry (invariant I1).
     pub fn list_added_blocks(&self) -> Vec<(BlockId, ContentHash)> {
         match self {
-            Self::Commit(commit) | Self::CommitV1(commit) | Self::CommitAppend { commit, .. } => {
+            Self::Commit(commit)
+            | Self::CommitPurge(commit)
+            | Self::CommitV1(commit)
+            | Self::CommitAppend { commit, .. } => {
                 let deletions =
                     commit.get_deletion_blocks().iter().map(|block| (block.id, block.fingerprint.hash));
                 commit

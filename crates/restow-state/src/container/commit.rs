@@ -15,8 +15,17 @@ const MAX_HISTORY_LENGTH: usize = 1000;
 const MAX_PINNED_SUMMARY_COUNT: usize = 100;
 
 impl ContainerState {
-    /// Closes the commit's upload whatever the outcome, and changes nothing else unless it commits.
     pub(super) fn apply_commit(&mut self, term: u64, commit: Commit) -> Result<CommitReceipt, Rejection> {
+        self.apply_commit_or_purge(term, commit, false)
+    }
+
+    /// Closes the commit's upload whatever the outcome, and changes nothing else unless it commits.
+    pub(super) fn apply_commit_or_purge(
+        &mut self,
+        term: u64,
+        commit: Commit,
+        is_purge: bool,
+    ) -> Result<CommitReceipt, Rejection> {
         let was_upload_open = self.closed_uploads.close(commit.upload);
         if let Some(receipt) = self.find_receipt(commit.id, commit.content_digest)? {
             return Ok(receipt);
@@ -35,7 +44,7 @@ impl ContainerState {
             CommitKind::Reorganization { base_version, removed_blocks } => {
                 let named_blocks = removed_blocks.iter().chain(&covered_blocks).copied();
                 let touched = self.check_reorganization(named_blocks, *base_version)?;
-                self.check_removed_blocks(removed_blocks, &covered_blocks, row_count)?;
+                self.check_removed_blocks(removed_blocks, &covered_blocks, row_count, is_purge)?;
                 (touched, &removed_blocks[..])
             }
         };
@@ -83,6 +92,9 @@ impl ContainerState {
         }
         self.versions.push_back(VersionRecord { manifest_hash, row_count: self.get_row_count() });
         self.version_term = term;
+        if is_purge {
+            self.record_purge();
+        }
 
         self.advance_clock(commit.clock_ms);
         let record = CommitRecord {
@@ -118,6 +130,7 @@ impl ContainerState {
         removed_blocks: &[BlockId],
         covered_blocks: &BTreeSet<BlockId>,
         added_row_count: u64,
+        is_purge: bool,
     ) -> Result<(), Rejection> {
         let removed: BTreeSet<_> = removed_blocks.iter().collect();
         if removed.len() != removed_blocks.len() {
@@ -137,7 +150,7 @@ impl ContainerState {
         }
         let removed_entries = removed_blocks.iter().filter_map(|id| self.get_block(*id));
         let removed_row_count = count_rows(removed_entries.map(|entry| &*entry.descriptor));
-        if removed_row_count != added_row_count {
+        if removed_row_count != added_row_count && !(is_purge && removed_row_count > added_row_count) {
             return Err(Rejection::Invalid(format!(
                 "the removed blocks hold {removed_row_count} rows, but the added blocks hold {added_row_count}"
             )));

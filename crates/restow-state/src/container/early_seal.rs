@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use restow_types::{ContainerVersion, ContentHash, Result, Statistics};
+use restow_types::{ContainerVersion, ContentHash, Result};
 
 use crate::table::Publication;
 
+use super::purge::compute_statistics;
 use super::{COMMIT_ID_RETENTION_MS, ContainerState, Rejection};
 
 impl ContainerState {
@@ -39,10 +40,14 @@ impl ContainerState {
     /// Describes a seal at `version`, which must be from [`Self::get_first_recent_version`] to the current one.
     pub fn describe_early_seal(&self, version: ContainerVersion) -> Result<Publication> {
         let manifest = self.get_manifest(version)?;
-        let mut statistics = Statistics::default();
-        manifest.iter_data_blocks().for_each(|(_, data)| statistics.merge(&data.statistics));
-        let seal =
-            Publication { version, manifest_hash: manifest.hash, statistics, ..self.get_publication() };
+        let (statistics, purged_row_count) = compute_statistics(&manifest);
+        let seal = Publication {
+            version,
+            manifest_hash: manifest.hash,
+            statistics,
+            purged_row_count,
+            ..self.get_publication()
+        };
         let mut state = self.clone();
         state.seal_at_publication(seal)?;
         Ok(state.get_publication())
@@ -72,6 +77,7 @@ impl ContainerState {
         self.is_seal_deferred = false;
         self.statistics = statistics;
         self.purged_row_count = purged_row_count;
+        self.purge_version = self.purge_version.min(version);
         self.definition.row_limit = self.get_next_offset();
         self.source_appends.retain(|append| append.version <= version);
         self.deletion_blocks.retain(|block| *block.versions.start() <= version);

@@ -35,7 +35,9 @@ impl ContainerCommand {
 
     fn get_commit_mut(&mut self) -> Option<&mut Commit> {
         match self {
-            Self::Commit(commit) | Self::CommitAppend { commit, .. } => Some(commit),
+            Self::Commit(commit) | Self::CommitPurge(commit) | Self::CommitAppend { commit, .. } => {
+                Some(commit)
+            }
             _ => None,
         }
     }

@@ -67,6 +67,7 @@ impl From<ContainerStateV2> for ContainerState {
             purged_row_count: 0,
             source_appends: Vec::new(),
             deletion_blocks: Vec::new(),
+            purge_version: Default::default(),
         }
     }
 }
@@ -109,6 +110,7 @@ impl From<v1::ContainerState> for ContainerState {
             purged_row_count: 0,
             source_appends: Vec::new(),
             deletion_blocks: Vec::new(),
+            purge_version: Default::default(),
         }
     }
 }

@@ -13,6 +13,7 @@ mod id_archives;
 mod large_commits;
 mod manifest_hash;
 mod migration;
+mod purge;
 mod source_offsets;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -62,7 +63,7 @@ pub struct ContainerState {
     archives: Vec<Archive>,
     /// The term of the log entry that made the current version.
     version_term: u64,
-    /// Describes every appended row. Reorganizations keep the rows, so they keep the statistics.
+    /// Describes every appended row, and a purged one as nulls. Other reorganizations keep the statistics.
     statistics: Statistics,
     blocks: RetainedBlocks,
     closed_uploads: ClosedUploads,
@@ -85,6 +86,9 @@ pub struct ContainerState {
     source_appends: Vec<SourceAppend>,
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     deletion_blocks: Vec<DeletionBlock>,
+    /// That of the latest purge, or 0.
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    purge_version: ContainerVersion,
 }
 
 impl ContainerState {
@@ -111,6 +115,7 @@ impl ContainerState {
             purged_row_count: 0,
             source_appends: Vec::new(),
             deletion_blocks: Vec::new(),
+            purge_version: ContainerVersion(0),
         }
     }
 
@@ -123,6 +128,9 @@ impl ContainerState {
         self.closed_uploads.close_earlier_terms(term);
         match command {
             ContainerCommand::Commit(commit) => return self.apply_commit(term, *commit).map(Some),
+            ContainerCommand::CommitPurge(commit) => {
+                return self.apply_commit_or_purge(term, *commit, true).map(Some);
+            }
             ContainerCommand::CommitV1(commit) => {
                 let receipt = self.apply_commit(term, *commit)?;
                 // A converted checkpoint has none. No early seal precedes the publication of this commit.
@@ -222,7 +230,7 @@ impl ContainerState {
 
     /// See [`Publication::get_next_offset`].
     pub fn get_next_offset(&self) -> u64 {
-        self.get_row_count() + self.purged_row_count
+        self.get_row_count()
     }
 
     /// Returns the clock that the next leader continues; see [`Commit::clock_ms`].

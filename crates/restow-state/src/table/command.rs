@@ -4,8 +4,8 @@ use restow_types::{ContainerId, ContentHash, Lineage, LogPosition, NodeId, Table
 use serde::{Deserialize, Serialize};
 
 use super::{
-    GlobalIndexChange, Publication, RecoveryCommand, RecoveryStep, RestoreStep, SchemaChange, Segment,
-    SegmentContents, StreamCommand, WitnessUpdate,
+    GlobalIndexChange, Publication, PurgeStep, RecoveryCommand, RecoveryStep, RestoreStep, SchemaChange,
+    Segment, SegmentContents, StreamCommand, WitnessUpdate,
 };
 use crate::container::AppendRecord;
 
@@ -128,4 +128,5 @@ pub enum TableCommand {
     ChangeStreams(StreamCommand),
     /// Precedes the table's first change. From then on, a container that loses rows is sealed.
     EnableChanges,
+    Purge(PurgeStep),
 }

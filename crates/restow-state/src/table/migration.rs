@@ -72,6 +72,7 @@ impl From<TableStateV2> for TableState {
             salvages: BTreeMap::new(),
             streams: Default::default(),
             source_offsets: Default::default(),
+            purges: Default::default(),
             incarnation_id: None,
         }
     }
@@ -93,6 +94,7 @@ impl From<TableSnapshotV2> for TableSnapshot {
             containers: old.containers,
             expiry_version: old.expiry_version,
             ancestors: Vec::new(),
+            purge: None,
             recent_appends: Default::default(),
         }
     }
@@ -156,6 +158,7 @@ impl From<v1::TableState> for TableState {
             salvages: BTreeMap::new(),
             streams: Default::default(),
             source_offsets: Default::default(),
+            purges: Default::default(),
             incarnation_id: None,
         };
         (0..state.snapshot.options.write_streams).for_each(|stream| state.require_import(stream));
@@ -181,6 +184,7 @@ impl From<v1::TableSnapshot> for TableSnapshot {
             containers,
             expiry_version: Default::default(),
             ancestors: Vec::new(),
+            purge: None,
             recent_appends: Default::default(),
         }
     }

@@ -9,6 +9,7 @@ mod history;
 mod migration;
 mod preconditions;
 mod publication;
+mod purges;
 mod recovery;
 mod restore;
 mod retention;
@@ -33,6 +34,8 @@ pub use command::TableCommand;
 pub use global_indexes::MAX_PARTITION_COPY_COUNT;
 use history::PositionChange;
 pub use history::{HistoryPage, PageLoader, TableHistory};
+use purges::PurgeSchedule;
+pub use purges::PurgeStep;
 pub use recovery::{RECOVERED_COLUMN_PREFIX, Recovery, RecoveryCommand, RecoveryStep, TableInventory};
 pub use restow_types::table::*;
 use retention::Retention;
@@ -77,6 +80,8 @@ pub struct TableState {
     streams: Streams,
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     source_offsets: SourceOffsets,
+    #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
+    purges: PurgeSchedule,
     /// See [`RecoveryCommand::StartIncarnation`].
     #[serde(default, deserialize_with = "restow_types::deserialize_since_v4")]
     incarnation_id: Option<u64>,
@@ -101,6 +106,7 @@ impl TableState {
             salvages: BTreeMap::new(),
             streams: Streams::default(),
             source_offsets: SourceOffsets::default(),
+            purges: PurgeSchedule::default(),
             incarnation_id: None,
         };
         for stream in (0..options.get_initial_stream_count()).filter(|_| !options.is_restoring) {
@@ -212,6 +218,7 @@ impl TableState {
                 self.check_early_seal(container)?;
                 self.seal_stalled_container(container)?;
             }
+            TableCommand::Purge(step) => self.apply_purge_step(step),
             TableCommand::EnableChanges => self.enable_changes(),
             TableCommand::ChangeStreams(command) => self.apply_stream_command(command)?,
             TableCommand::StartRecovery { lineage, lost_nodes } => self.start_recovery(lineage, lost_nodes),
@@ -363,6 +370,7 @@ impl TableState {
         container: ContainerId,
         mut publication: Publication,
     ) -> PositionChange {
+        self.recover_purge(container, &publication);
         self.record_source_appends(container, std::mem::take(&mut publication.source_appends));
         let position =
             ContainerPosition { version: publication.version, row_count: publication.get_next_offset() };

@@ -45,7 +45,10 @@ impl TableState {
     /// Returns the table's clock, or `None` while nothing could expire.
     pub fn get_running_clock_ms(&self) -> Option<u64> {
         let Retention { seal_times_ms, expired_entries, .. } = &self.retention;
-        let is_empty = seal_times_ms.is_empty() && expired_entries.is_empty() && self.append_ids.is_empty();
+        let is_empty = seal_times_ms.is_empty()
+            && expired_entries.is_empty()
+            && self.append_ids.is_empty()
+            && !self.has_planned_purge();
         let is_stopped = self.is_dropped || self.snapshot.options.is_restoring || is_empty;
         (!is_stopped).then_some(self.retention.clock_ms)
     }
@@ -76,6 +79,9 @@ impl TableState {
         let clock_ms = start_ms.saturating_add(elapsed_ms);
         let retention_ms = self.snapshot.options.retention_ms;
         self.retention.clock_ms = clock_ms;
+        if let Some((_, plan_time_ms)) = &mut self.purges.plan {
+            plan_time_ms.get_or_insert(clock_ms);
+        }
         let due_containers =
             self.retention.seal_times_ms.iter_mut().filter_map(|(container, seal_time_ms)| {
                 let age_ms = clock_ms - *seal_time_ms.get_or_insert(clock_ms);

@@ -113,6 +113,7 @@ pub enum Request {
     },
     /// Reorganizes or purges that table.
     MaintainAccounts,
+    PurgeAccounts,
     /// Makes every replica check its blocks. `expects_corruption` follows a fault that flipped bytes.
     Verify {
         expects_corruption: bool,

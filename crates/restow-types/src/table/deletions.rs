@@ -74,3 +74,25 @@ impl TableSnapshot {
         DeletionView { lineage: self.lineage, expiry_version: self.expiry_version, position }
     }
 }
+
+/// Rows that were deleted up to `position` may be missing from any later container version and from any partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Purge {
+    /// A table version that has those deletions. No earlier one can be read through a later layout.
+    pub version: TableVersion,
+    pub position: DeletionPosition,
+}
+
+impl TableSnapshot {
+    /// Returns the rows that a reorganization may leave out.
+    pub fn get_purged_view(&self) -> Option<DeletionView> {
+        let position = self.purge?.position;
+        // A forced recovery or an expiry can have removed the latest deletions.
+        self.get_deletion_view().map(|view| DeletionView { position: view.position.min(position), ..view })
+    }
+
+    /// Returns whether rows of `version` may have been purged.
+    pub fn is_purged_since(&self, version: TableVersion) -> bool {
+        self.purge.is_some_and(|purge| version < purge.version)
+    }
+}

@@ -15,7 +15,7 @@ pub use changes::{
     RestoredContainer, SchemaChange, WitnessUpdate,
 };
 pub use container_list::ContainerList;
-pub use deletions::{CHANGE_SOURCE, DeletionPosition, DeletionSummary, DeletionView};
+pub use deletions::{CHANGE_SOURCE, DeletionPosition, DeletionSummary, DeletionView, Purge};
 pub use history::{ContainerFork, ContainerPosition, PublishedVersion, TableCut};
 pub use outline::{TableOutline, VersionSummary};
 pub use recent_appends::{AppendedBlock, AppendedRows, PublishedAppend, RecentAppends};

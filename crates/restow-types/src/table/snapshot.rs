@@ -10,7 +10,7 @@ use crate::{
     NodeId, Result, RowIdSet, Statistics, StoredSize, TableId, TableLayout, TableSchema, TableVersion,
 };
 
-use super::{AppendedRows, ContainerList, DeletionSummary, PublishedAppend, RecentAppends};
+use super::{AppendedRows, ContainerList, DeletionSummary, PublishedAppend, Purge, RecentAppends};
 use crate::container::{ContainerDefinition, SourceAppend};
 
 pub const MAX_WRITE_STREAMS: u32 = 1024;
@@ -89,7 +89,7 @@ pub struct Publication {
     pub statistics: Statistics,
     pub is_sealed: bool,
     pub size: StoredSize,
-    /// The row offsets below [`Self::get_next_offset`] that no block holds any more.
+    /// The deleted rows that no block holds any more. `statistics` count them as rows of nulls.
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
     pub purged_row_count: u64,
     /// In order of version. The table log takes them out, so they are empty in a [`ContainerEntry`].
@@ -106,7 +106,7 @@ pub struct Publication {
 impl Publication {
     /// Returns the row offset that the next appended row gets. No offset is used twice.
     pub fn get_next_offset(&self) -> u64 {
-        self.statistics.row_count + self.purged_row_count
+        self.statistics.row_count
     }
 }
 
@@ -171,6 +171,9 @@ pub struct TableSnapshot {
     /// The lineages that incarnations have ended since the last forced recovery, oldest first.
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
     pub ancestors: Vec<Ancestor>,
+    /// The latest that has begun.
+    #[serde(default, deserialize_with = "crate::deserialize_since_v4")]
+    pub purge: Option<Purge>,
     #[serde(skip)]
     pub recent_appends: RecentAppends,
 }
@@ -190,6 +193,7 @@ pub struct TableDelta {
     /// The changed and the new entries, by id.
     pub containers: Vec<Arc<ContainerEntry>>,
     pub expiry_version: TableVersion,
+    pub purge: Option<Purge>,
     /// If a container has expired, the ids of those that have not, as sorted ranges.
     pub live_ids: Option<Vec<Range<u32>>>,
     /// The newest first. Only nodes get them.
@@ -213,6 +217,7 @@ impl TableSnapshot {
             global_indexes: Arc::default(),
             containers: ContainerList::default(),
             expiry_version: version,
+            purge: None,
             ancestors: Vec::new(),
             recent_appends: RecentAppends::default(),
         }
@@ -267,8 +272,15 @@ impl TableSnapshot {
         self.containers.get(id)
     }
 
-    /// Fails with `VersionExpired` if a container has expired since `version`.
+    /// Fails with `VersionExpired` if a container has expired, or a purge has begun, since `version`.
     pub fn check_unexpired(&self, version: TableVersion) -> Result<()> {
+        if let Some(purge) = self.purge.filter(|_| self.is_purged_since(version)) {
+            return Err(Error::version_expired(format!(
+                "version expired: deleted rows have been purged since version {version}; read version {} or a later \
+                 one",
+                purge.version
+            )));
+        }
         if version < self.expiry_version {
             return Err(Error::version_expired(format!(
                 "version expired: a container has passed the table's retention since version {version}; read \
@@ -309,6 +321,7 @@ impl TableSnapshot {
             name_version: self.name_version,
             containers: self.containers.iter_changed_after(known_version).cloned().collect(),
             expiry_version: self.expiry_version,
+            purge: self.purge,
             live_ids: (self.expiry_version > known_version).then(|| self.containers.list_id_ranges()),
             appends: self.recent_appends.iter_after(known_version).cloned().collect(),
         }
@@ -340,6 +353,7 @@ impl TableSnapshot {
         }
         delta.containers.into_iter().for_each(|entry| self.containers.insert(entry));
         self.expiry_version = delta.expiry_version;
+        self.purge = delta.purge;
         if let Some(live_ids) = delta.live_ids {
             self.containers.retain_ids(&live_ids);
         }

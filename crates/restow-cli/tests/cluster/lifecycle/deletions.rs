@@ -2,11 +2,13 @@
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use restow_client::{ErrorKind, ScanOptions, SqlOptions, TableOptions, TableView};
+use restow_client::{ErrorKind, ReorganizationRequest, ScanOptions, SqlOptions, TableOptions, TableView};
 use restow_format::{RowIdBitmap, encode_deletion_blocks};
 use restow_protocol::messages::container::{
     AppendPurpose, OpenUpload, OpenUploadResponse, UploadPurpose, WriteBlock,
 };
+use restow_protocol::messages::purge::StartPurge;
+use restow_rewrite::{PurgedRows, plan_copy};
 use restow_scan::{ScanOutput, ScanPlan};
 use restow_types::container::{CommitId, SourceRange};
 use restow_types::table::CHANGE_SOURCE;
@@ -102,4 +104,55 @@ async fn a_deletion_block_needs_a_change_and_names_only_published_rows() {
     assert_eq!(write_deletion(change(), 10).await, Err(ErrorKind::Conflict));
     assert_eq!(write_deletion(change(), 1 << 40).await, Err(ErrorKind::Conflict));
     assert_eq!(write_deletion(None, 9).await, Err(ErrorKind::InvalidInput));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reorganization_can_leave_out_only_the_rows_of_a_purge_that_has_begun() {
+    let cluster = start_cluster().await;
+    let client = cluster.create_client();
+    create_table(&client, 1000).await;
+    let options = restow_client::AppendOptions::with_id("rows");
+    client
+        .append_reader(TABLE, [Ok(crate::values::create_batch(0..10))].into_iter(), &options)
+        .await
+        .unwrap();
+    let drop_rows = async |row_ids: &[u64]| {
+        let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+        let base_version = snapshot.containers[0].publication.version;
+        let base = client.open_container(&snapshot, ContainerId(0), base_version).await.unwrap();
+        let purged_rows = PurgedRows {
+            container: base.id,
+            rows: (&RowIdBitmap::from_iter(row_ids.iter().copied())).into(),
+        };
+        let id = format!("{row_ids:?} {}", snapshot.version);
+        let request = ReorganizationRequest {
+            description: id.clone(),
+            id,
+            request_digest: 0,
+            base_version,
+            reserved_blocks: Vec::new(),
+        };
+        let blocks = base.manifest.blocks.iter().map(|block| block.id).collect();
+        let outcome = client.rewrite_container(&base, request, blocks, |view, sink| {
+            plan_copy(view)?.unwrap().without_rows(purged_rows).execute(view, &Default::default(), sink)
+        });
+        outcome.await.result.map(drop).map_err(|error| error.kind)
+    };
+    run_sql(&cluster, "DELETE FROM events WHERE value IN (0, 3)", &[]).await;
+    assert_eq!(drop_rows(&[0, 3]).await, Err(ErrorKind::InvalidInput));
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let request = StartPurge { table: snapshot.id };
+    client
+        .get_pool()
+        .call_leader(GroupId::Table(snapshot.id), &[], &request, client.get_call_deadline())
+        .await
+        .unwrap();
+    run_sql(&cluster, "DELETE FROM events WHERE value = 5", &[]).await;
+    for row_ids in [&[0, 4][..], &[4], &[0, 5], &[0, 3, 5], &[0, 1, 2, 3, 4, 5, 6, 7, 8, 9]] {
+        assert_eq!(drop_rows(row_ids).await, Err(ErrorKind::InvalidInput), "{row_ids:?}");
+    }
+    assert_eq!(drop_rows(&[0, 3]).await, Ok(()));
+    assert_eq!(run_sql(&cluster, "SELECT count(*), sum(value) FROM events", &[]).await, "7,37");
+    let publication = client.get_table_snapshot(TABLE).await.unwrap().containers[0].publication.clone();
+    assert_eq!((publication.purged_row_count, publication.get_next_offset()), (2, 10));
 }

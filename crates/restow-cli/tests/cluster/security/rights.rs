@@ -1,6 +1,6 @@
 use restow_protocol::messages::{
     change, container, directory, global_index, history, index_feed, index_shuffle, index_verification, node,
-    placement, query, recovery, streams, table, token, view, workload,
+    placement, purge, query, recovery, streams, table, token, view, workload,
 };
 use restow_protocol::{CallError, Request};
 use restow_scan::{ScanOutput, ScanPlan};
@@ -160,7 +160,8 @@ async fn check_every_request(callers: &[(Level, Client)]) {
     let append: container::OpenUpload = create_zeroed_request();
     assert!(matches!(append.purpose, container::UploadPurpose::Append { .. }));
     check_request(callers, Level::Table(Appender), &append).await;
-    check_requests!(Level::Table(Right::Editor); change::ClaimChangeTurn, change::UpdateChangeTurn);
+    check_requests!(Level::Table(Right::Editor); change::ClaimChangeTurn, change::UpdateChangeTurn, purge::StartPurge, purge::ErasePurgedRows);
+    check_requests!(Level::Node; purge::FinishPurge);
     let source = Some(restow_client::SourceRange::for_change(0));
     let purpose = container::UploadPurpose::Append(container::AppendPurpose { source, ..Default::default() });
     check_request(callers, Level::Table(Right::Editor), &container::OpenUpload { purpose, ..append.clone() })

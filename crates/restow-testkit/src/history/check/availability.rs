@@ -22,6 +22,7 @@ pub(super) fn check_availability(entries: &[Entry], operations: &[Operation], ve
                     | Request::Organize
                     | Request::ChangePartitions
                     | Request::MaintainAccounts
+                    | Request::PurgeAccounts
             );
         if may_fail || !periods.iter().any(|it| it.start <= operation.start_us && operation.end_us < it.end) {
             continue;

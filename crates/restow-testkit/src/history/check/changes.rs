@@ -78,6 +78,21 @@ pub(super) fn check_changes(operations: &[Operation], verdict: &mut Verdict) {
     }
 }
 
+/// Returns whether a purge can have ended the retention of the version that `operation` read.
+pub(super) fn is_expired_by_purge(operation: &Operation, operations: &[Operation]) -> bool {
+    let reads_earlier_version = match operation.request {
+        Request::ReadAccounts { at_version, .. } => at_version.is_some(),
+        Request::Change { .. } | Request::MaintainAccounts | Request::PurgeAccounts => false,
+        _ => return false,
+    };
+    operations.iter().any(|purge| {
+        // The nodes can go on with a purge that has failed.
+        matches!(purge.request, Request::PurgeAccounts)
+            && purge.start_us < operation.end_us
+            && (reads_earlier_version || purge.end_us > operation.start_us || purge.get_error().is_some())
+    })
+}
+
 /// A read has the version that it names, or else every commit that was acknowledged before it began (promise P3).
 fn check_versions(events: &[(u64, bool, &Operation)], verdict: &mut Verdict) {
     let mut replies =

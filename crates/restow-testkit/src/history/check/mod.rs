@@ -132,6 +132,10 @@ fn check_error(operation: &Operation, operations: &[Operation], retention_us: u6
             true
         }
         ErrorKind::Unavailable | ErrorKind::Overloaded => true,
+        // A node has set a corrupt file or a lost history aside.
+        ErrorKind::InvalidInput if matches!(request, Request::PurgeAccounts) => {
+            error.message.contains("set aside")
+        }
         ErrorKind::OutcomeUnknown => {
             is_append
                 || is_reorganization
@@ -151,7 +155,10 @@ fn check_error(operation: &Operation, operations: &[Operation], retention_us: u6
     let read_time_us =
         if let Request::Reorganize(request) = request { request.plan_time_us } else { operation.start_us };
     let age_us = operation.end_us.saturating_sub(read_time_us);
-    if error.kind == ErrorKind::VersionExpired && age_us < retention_us {
+    if error.kind == ErrorKind::VersionExpired
+        && age_us < retention_us
+        && !changes::is_expired_by_purge(operation, operations)
+    {
         let message = format!("expired after {age_us} µs of a retention of {retention_us} µs: {error}");
         verdict.add_violation(ViolationKind::EarlyExpiry, operation, message);
     }
