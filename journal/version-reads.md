@@ -130,10 +130,108 @@ The version is still two thirds of a scan's time on its node. What to try next:
 - A relay that also holds a hot partition answers late, since its network threads run scans. In a step to 40,000 a second, the version took 137 ms. Hot copies
   should avoid the roots, or readers should prefer relays by their measured latency.
 
-### What stays
+### What stayed then
 
 - **Predicted versions.** A lone client's scan still carries one voter's response, now as an ordinary input of the one quorum read. If the
   scan's node confirmed instead, several Python processes would share its paced reads, and wait 2 ms for a query of 0.3 ms. That is reasoned, not measured.
 - **A query over several cells asks one first.** Asking all at once saves a hop only if they confirm the same version. With 58 appends a
   second and reads 10 ms apart, about 45% would not, and would scan again. That adds about a tenth to the scans of the mix, and leaves its p99 at two hops.
 - Reads are no longer spaced by the wait of scans. On 120 nodes they take about 3% of a core on a node that is no relay.
+
+## Shorter confirmations
+
+### Problem
+
+At 60,000 queries a second on 120 machines, a scan stayed 22 to 27 ms on its node, 17 to 23.5 of them for the version, while two fifths of the cores were idle.
+The p99 was 174 to 207 ms. With 100 ms of delay on the table log's leader, the median of all queries was 134 to 181 ms, for as long as the delay lasted. A fifth of the
+queries had several cells, and took two hops in sequence. One request in twenty waited for its version and then failed, because its copy had moved or was not built yet.
+
+### Options
+
+`experiments/confirmation-simulation.rs` models 120 machines with random stalls (15% of the time at the median machine, 5 ms each on average), a queue for messages,
+and a delay that grows with the scans. It was adjusted only until it ran without overload, and leaves out late rows, uneven load and failed requests. So its medians are near the
+worst measured ones, and its p99 is too low. Each row changes one thing in the first. The figures are means of 40 and of 8 draws of the machines; p99s within 10 ms are ties.
+
+| Design | 2,000/s: p50; p99, ms | 60,000/s: p50; p99 | Calls/s for versions at 60,000 | Verdict |
+|---|---|---|---|---|
+| Before | 19.3; 77 | 37.3; 103 | 16,500 | |
+| 2,500 calls a second at each relay, from 1,500 | 17.7; 73 | 38.3; 132 | 26,500 | Chosen, with the choice by latency. Alone, it saturates a root that has a bad host. |
+| A spare voter | 17.3; 71 | 34.5; 101 | 18,100 | Chosen |
+| Relays and voters by latency | 18.4; 71 | 36.0; 103 | 16,600 | Chosen |
+| Two relays at once | 18.1; 70 | 39.3; 152 | 28,600 | The same calls buy more as a shorter interval. |
+| The fastest voter leads | 19.0; 74 | 36.3; 99 | 16,600 | Chosen only for a leader that is much slower |
+| Quiet nodes ask the voters | 16.2; 73 | 38.1; 110 | 16,700 | Chosen |
+| No scans on roots and voters | 19.4; 74 | 31.7; 93 | 16,100 | Tried on real machines, and gained nothing there |
+| Scanning during the confirmation | 18.2; 74 | 34.9; 99 | 16,500 | Not built. By estimate, most scans would meet a new append and need a second, small one. |
+| All cells at once, asking again if versions differ | 19.8; 75 | 37.7; 97 | 16,400 | Repeats scans |
+| All cells at once, with trimming | 19.1; 73 | 37.5; 114 | 16,500 | Chosen |
+| Groups of three: a reader asks all, and a writer waits for one | 11.2; 65 | 22.7; 89 | 46,700 | Rejected. Three nodes that are cut off together would stop all appends, and no clock-free step can revoke their group. |
+| **All that were chosen** | **11.1; 59** | **31.0; 88** | 29,200 | |
+
+Two more were only computed. If the client confirms beside its scan, 60,000 more calls a second need about 30 relays, whose reads are then 12 to 20 ms apart: that costs what the
+saved hop gains. A subscription sends the same two messages for each read as a call does, and a root that reads back to back is paced by its round trip, which is longer than today's interval.
+
+**Without the leader.** A read could take the latest version of any majority if a commit were acknowledged only once a majority had applied it. But two reads could then go backward
+in time, and each append would take one more round trip. So a slow leader hands over instead. A reader that has reported one leader spares its successor for a minute: at 5 million rows
+a second, any leader is slow because it leads.
+
+### Trimming
+
+Every reply is current, so the least version is too. Bounds cannot show that two versions have the same matches, since 62% of the region queries include the newest rows. A row id on each
+row would serve only plain rows, and cost bytes. So a node scans each of its newest appends as a page of its own, which works for aggregates and top-k too. Those are the appends that it learned of
+after the request arrived: the other nodes got theirs at the same time, and rarely confirm less.
+
+The client's rule compares only sets of row ids and the deletions. `trimming_model` checks it, and finds a wrong answer for each of four weaker rules. The fault harness finds `MisstateIncrements`
+with `--wide-index-queries`. On three nodes that took 40 s, since one node usually has all the cells of a query: 3 replies were trimmed, against 73 in 12 s on seven nodes.
+
+### Result
+
+One build with [switches](../experiments/confirmation-switches.patch), on 120 two-core machines that passed 273,000 bare calls a second. It also had that day's changes to scans, second copies, hedges and the row feed,
+in every row. The switches changed every 10 s within one trial, so each figure is of one 5 s window, in order.
+
+| At 60,000 queries a second | p50; p99, ms |
+|---|---|
+| Every change of this section off, twice | 20; 84, 20; 90, and 20; 63, 19; 65 |
+| **All on**, three times | **17; 59, 16; 63**, and 17; 62, 15; 53, and 16; 54 |
+| 1,500 calls a second at each relay | 18; 56, 19; 58 |
+| 12 roots, from 8 | 17; 96, 16; 68 |
+| One cell first | 17; 66, 17; 61 |
+| No spare voter, and no choice by latency | 20; 64, 18; 66 |
+| The balancer counts 0.3 ms more for each call to a root or a voter, for 50 s | 16 to 17; 49 to 85 |
+
+| At 2,000 queries a second | p50; p99, ms |
+|---|---|
+| All on, first in the trial | 13; 99, 13; 122 |
+| All off | 18; 91, 19; 91 |
+| No direct reads | 15; 68, 12; 48 |
+
+Together the changes take 3 to 4 ms off the median under load, and 5 ms at 2,000 a second. The shorter interval gains about 2 ms, and the spare voter with the choice by latency about 2.5. Asking all cells
+at once gains under 1 ms of the median, which few such queries move. No single change's effect on the p99 exceeds the noise of these windows, and neither does that of direct reads on the median. Most of the p99's fall
+from 207 to 68 ms is not from these changes, since it is 63 to 90 ms without them.
+
+With 100 ms of delay on the leader for 15 s, at 70,000 queries a second, the log did change its leader, but not at once: the three windows had a p99 of 151, 218 and 204 ms, and the second a
+median of 53. The detector needs one whole window of 2 s after the delay begins, so up to 4 s. The rest was not traced. The same delay on an ordinary node left the p99 at 53 to 66 ms.
+
+Wrong guesses: that TLS handshakes set the median at 2,000 a second (a server accepts 1 or 2 connections a second), and that hot copies on the roots matter most (the balancer already counts a relay's CPU time).
+
+### Pacing by load
+
+On 6 saturated node processes, version reads made 1.95 calls a query, against 0.4 in f1f3d9e, and network threads took 38% of the nodes' CPU time. A node whose scans wait for a core therefore spaces its
+reads by half of that wait again, up to 10 ms. This change was not timed alone.
+
+### Predicted versions stay
+
+Nothing here replaces them: they serve tables without a global index. Python processes each ran 1,000 queries of a 1,000-row table on 3 nodes, with the prediction on and off in turn, on an overloaded 32-core machine.
+
+| Processes | CPU µs a query, client and nodes: on | Off | Median, ms: on | Off |
+|---|---|---|---|---|
+| 1 | 1,936; 1,515; 1,877 | 2,257; 2,207; 2,619 | 1.8; 1.1; 1.9 | 2.4; 2.3; 2.6 |
+| 8 | 3,149; 2,676; 2,835 | 3,358; 2,363; 3,207 | 10.4; 7.9; 8.8 | 11.6; 8.2; 11.8 |
+
+A lone process would use a third more CPU time without them. With eight, the difference is within the noise.
+
+### Next
+
+- Direct reads have no successor to hedge them. Alternate them with relayed reads in a longer trial at 2,000 a second, and remove them if they gain nothing.
+- A stall of the leader that is too short for a handover still delays every read that meets an entry in flight.
+- 1,000 nodes have three levels, 3, 8 and 2 ms apart. That is computed; the new pacing has not run there.
