@@ -37,6 +37,9 @@ The slowest generator sets that time, and the positions are most of it. So the g
 So the third option was built after all, for old windows only. An answer whose window begins over 8 days before its trial, about one in twelve, goes to the generator that owns
 that period. By count, a generator then regenerates 19 of 46 days. Publishing the selected rows instead would move over 100 million row numbers to each generator.
 
+Trials of up to 9.5 million answers then took **7 to 16 s**, against 16 to 38 s for up to 7 million in the run before, whose hosts took more CPU time. The 19.1 million of 5 minutes took **20 s**, which still misses
+the goal. It grows by about 0.7 s for each million answers, so the evaluation is now most of it.
+
 ## The load
 
 The generators took turns at one write stream, because an append that met a seal was uploaded again. They now send 96 plain appends at once, each

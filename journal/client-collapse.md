@@ -33,3 +33,23 @@ A first guess, that descriptors had run out, was wrong. The loop is inferred fro
 | A node that loses to a hedge misses 6, then 36, then 216 of its turns. | Its penalty used to halve in 100 ms, and one of 600 clients asks a node about once in 2 s. A penalty in seconds would take a third of a three-node cluster from a gateway for one late read. |
 
 Sharing suspicions between the clients of one process was rejected: only the benchmark has many clients in a process.
+
+## Results
+
+These are from the [next run](where-the-time-goes.md), at 70,000 queries a second instead of 42,000. All the changes above were in it together, with second copies of the partitions, so none has a gain of its own.
+
+| | Before | After |
+|---|---|---|
+| `directory.find_table` a second, while a generator is behind | 8,000 to 10,000, from two | At most 120, from one |
+| New connections a second of such a generator | 400 to 940 | 150 to 270 |
+| Pings a second while a rack is cut off | 30,000 | 700 |
+| Detours on 1,000 processes, with no link cut | 692 | 0 |
+| p99 with 100 ms of delay on one node | Not measured | 52 to 66 ms |
+| A generator beside 36 busy processes for 6 s | Not measured | No failure, and no new connections |
+
+**The collapse is not gone.** Two generators recovered by themselves after 10 to 15 s at 2,500 queries a second each. At 2,900 and 4,200, four did not before their schedule ended or gave up. Retransmissions, 1,000 to 2,400 a
+second, came first, and new connections after them. So the first cause is that the machine's tunnel lacks the CPU time for the responses, and no client could keep the schedule. What a client can still do better:
+
+- It should reject queries sooner. Thousands time out after 10 s instead. Late scans lower its limit only to an eighth, which is 48 scans for each of 25 clients.
+- It still opens connections. Which kind is not known, since clients count none.
+- A producer in the same process has no priority over the scans' responses.

@@ -44,6 +44,8 @@ On 120 two-core machines and 1.09 billion rows, by `EXPLAIN ANALYZE`, one run ea
 | Top 10 of device and hour | | 5.1 s | 0.8 MB | 3.6 GB |
 | `lag` over all rows | Over 50 s | 8.9 s: 2.2 s for the scan's stage, 6.5 s for the window's, whose median task took 4.3 s | | 14.6 GB |
 
+A [later run](where-the-time-goes.md#with-two-copies-of-each-partition-and-budgets-for-faults), with smaller pages and backups of slow tasks, took 2.7, 2.4, 1.6, 2.9 and 4.7 s for the five.
+
 The aims were 3 s and, for `lag`, 15 s. Nothing was measured beside interactive queries.
 
 Twenty analytical queries on one busy machine: a release build, 8 million rows in one container, 6 nodes on 12 cores, the better of two runs. CPU time is that of the

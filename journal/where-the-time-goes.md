@@ -175,7 +175,7 @@ Not run: 1,000 machines or processes, a slow node, a rack at 70% of the peak, a 
 **The question.** What do a slow node, a lost node, the loss of the log's leader and a lost rack cost at 70% of the peak? Do the indexes keep up with 1.1 and 5 million rows a
 second? Where does the CPU time of 1,000 node processes go? None had been measured, and one machine has neither the cores for that load nor racks that can be cut off.
 
-The build was 750bf278. No answer of 10.7 million was wrong. Hosts took 7 to 14% of the servers' time, and over half of some server's and of one or two generators' in each trial; which
+The build was 750bf278. No answer of 11.7 million was wrong. Hosts took 7 to 14% of the servers' time, and over half of some server's and of one or two generators' in each trial; which
 ones changed within a minute. Bare calls reached 231,000 a second. Loading took 36 s, and both indexes served after 67 s: 90% of their copies were built after 52 s. At 60,000 queries a second,
 p50 was 28 ms and p99 207 ms.
 
@@ -195,3 +195,72 @@ p50 was 28 ms and p99 207 ms.
 | 5 million rows/s beside 10,000 queries/s | 3.7 million committed; append p50 872 ms, query p50 209 ms | The table log's leader, the busiest node: a publication took 53 ms and a version 135 ms, with 49% of all cores idle |
 | Large queries beside 30,000 queries/s | 4.3 to 6.1 s, against 3.6 to 6.2 s alone. The main job's p99 was 148 to 218 ms. | |
 | 1,000 processes, 100 million rows, 240 concurrent | The indexes served after 42 and 52 s. Then 700 to 5,200 queries/s, and appends of up to 12 s | Network threads took 15% of the cores and waited for one during 52%. Each append made about 290 calls to push its rows. Nodes took 692 detours with no link cut. |
+
+## With two copies of each partition, and budgets for faults
+
+**The question.** The version reads, the copies of partitions, appends, the cost of a scan and the clients' reactions to late nodes had all been changed. Do 60,000 queries a second now hold
+p99 within 100 ms for 5 minutes? What is the peak, and what do faults cost at 70% of it?
+
+The build merged 664e8bf5, 780ae235, 2e03be35, 4c072b48, 64d92bb9, de034645 and 116c0062, with switches for the version reads and the patch that adds deletions to the benchmark. It lacks JSON columns, purges and everything later.
+**No answer of 56 million was wrong.** Hosts took 5 to 10% of the servers' time, less than in the previous run, and bare calls reached **273,000** a second (p50 4.2 ms, p99 25 ms), so part of each gain is the machines'.
+No server was left out. Of 26 generator machines, the two with the most stolen time were spares; one was exchanged before the 5-minute trial. That predicted little, since the stolen time moves within a minute.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 240 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | **26 s** | 8.4 s, for 64 GB at the bare calls' 7.6 GB/s | Generators: 23.7; 24.3; 25.5 s | Nodes 11%, tunnel and kernel 18%, disk wait 2%, stolen 7%, idle 62% | All waited for the 96 appends in flight: a block took 90 ms to replicate. |
+| First index builds, beside 600 concurrent queries | Created within 6 and 9 s, serving after **34 s**. Until then 73 queries failed, and appends took up to 4.2 s. | 4.5 s, for the 1,075 core-seconds of building and extracting, second copies included | Copies built: 28; 31; over 34 s | Over the whole 70 s: scans 9%, builds 6%, network threads 11%, tunnel and kernel 23%, stolen 7%, idle 42% | Six copies of the region index were still missing when it began to serve; their nodes were not identified. |
+| 60,000 queries/s for 5 minutes | **59,916 answered a second**; 204 failed | 273,000 | A query: p50 16.6 ms, **p99 83 ms** | Network threads with their scans 15%, scan threads 8%, tunnel and kernel 17%, disk wait 0.3%, stolen 7%, **idle 51%** | Two generators stalled for 10 to 15 s each, had all the failures, and recovered. The median generator's p99 was 55 ms. |
+| Checking that trial | 20 s for 19.1 million answers; 7 to 16 s for the others | Goal: 15 s | Not recorded | | [The evaluation](benchmark-cost.md) |
+
+The 5-minute trial came after the ingest and deletion trials, so the table had 1.3 billion rows, 5,100 containers and 20 deleted shipments.
+
+| Stage on the node, mean ms | 2,000/s | 60,000/s | 100,000/s | 60,000/s at 750bf278 |
+|---|---|---|---|---|
+| Confirming the version | 3.9 | **11.9** | 14.3 | 16.7 |
+| Within that, on the relay | 2.5, for the few reads that use one | 5.7 | 7.7 | 9.0 |
+| Waiting for new rows | 0.5 | 0.2 | 0.04 | 1.7 |
+| Waiting for a core | Not printed | 0.8 | 1.4 | 3.4 |
+| Scanning | 0.56 | 0.45; 0.34 before the deletions | 0.30 | 0.48 |
+
+| Load | Answered/s | p50; p99, ms | Failed | Append p50; p99, ms | Node CPU per query, ms |
+|---|---|---|---|---|---|
+| Appends and table scans alone | | | | 41; 168 | |
+| 2,000/s | 1,998 | **12.5**; 76 | 0 | 37; 983, and 93 to 166 after the first 5 s | 7.0 |
+| 60,000/s for 2 minutes, while the switches changed | 59,968 | 17; 68 | 0 | 38; 259 | 0.88 |
+| 60,000/s for 5 minutes | 59,916 | 17; 83 | 204 | 42; 750, and 65 to 375 in 48 of 60 windows | 1.0 |
+| 60,000/s with a `DELETE` a second, which took 96 ms | 59,890 | 19; 98 | 0 | 57; 476 | 1.0 |
+| 90,000/s | 89,323 | 19; 1,234, and 69 to 156 on 23 generators | 101, on the other | 53; 4,828 | 0.82 |
+| 100,000/s | 94,947 | 20; 8,855, and 44 to 101 on 20 generators | 19,046, on two | 52; 21,523 | 0.72 |
+| 1,500 concurrent, from cold clients | 69,368 | 19; 72 | 0 | 65; 379 | |
+| 30,000/s, and 1.1 million rows/s | 29,944 | 18; 166 | 0 | 46; 1,234 | 1.7 |
+| 10,000/s, and 5 million rows/s | 9,926 | 25; 165 | 0 | 99; 872 | 5.7 |
+| 30,000/s, and large queries in turn | 29,976 | 17; 97 | 0 | 53; 251 | 1.8 |
+
+The distinct count, the top 10 shipments, each device's latest row and the top 10 of device and hour took 4.3, 3.6, 2.0 and 3.8 s there. Alone they took 2.7, 2.4, 1.6 and 2.9 s, and `lag` 4.7 s.
+
+The servers were 55% idle at 100,000 a second, so the peak is unknown; the generators set it. Two trials at 70,000 a second had these faults:
+
+| Fault | p99 of each 5 s, ms | Append p99 of each 5 s, ms | Failed |
+|---|---|---|---|
+| 100 ms of delay on one node | 52 to 66 | 114 to 548 | 0 |
+| 100 ms of delay on the table log's leader, for 15 s | **218, 204**, 68 | 1,345, 766, 209 | 0 |
+| Power loss of that leader | 64, 59 | 508, 207 | 0 |
+| 36 busy processes on one generator for 6 s | 81, 66 | 176, 216 | 0 |
+| The busiest node cut off, in each trial | Hidden by a generator that collapsed | | None on the other generators |
+| A rack cut off for 20 s | After that generator had stopped: 54 to 58; and 97, 71 on its return | 289 and 921, after one window with that generator's appends | None on the other generators |
+| Another rack, in the second trial | After that generator had stopped: 151, 61, 98 | 387, 144, 235 | 57, on a second generator, which stalled within 10 s of the rack's return |
+
+**So neither trial was free of failures**: 32,005 and 11,440, nearly all on one generator each. The first collapse began 5 s before its node was cut off, and the second within 5 s after, so the cut may have contributed to that one.
+
+On 1,000 processes, both indexes served after 38 s. Then 240 concurrent queries reached 8,300 to 9,400 a second, at a p99 of 75 to 131 ms. No query failed, the longest append took 5.5 s, and no node took a detour.
+
+### What stands in the way
+
+1. **A generator that loses half of its CPU time cannot receive its 70 to 110 MB/s**, and its clients then [waste what remains](client-collapse.md#results). Every failure after the first build was on a generator that stalled, and the three that were examined had lost that much. Its producer's appends take
+   10 to 37 s, in `Upload`, `VersionRead` and `Seal`, which sets the append p99. A higher rate needs more generators: at 100,000 a second, 36 would give each the load that 67,000 a second does now.
+2. **The version is still nine tenths of a scan's time on its node**, with half of the cores idle.
+3. **A slow leader of the table log gives a p99 of over 200 ms for 10 s**, although its leadership moves.
+4. **The first 5 s of most trials have appends of 0.5 to 1.5 s.** Cold producers and write streams that merged while idle are the candidates; that was not traced.
+5. **On 1,000 processes an append makes about 370 calls to push its rows**, and network threads wait for a core for twice as long as they run.
+
+Not run: 1,000 machines; a day of 30 minutes; a rack that is powered off or destroyed; lossy and one-way links; a slow disk; growth to 160 nodes.
