@@ -105,6 +105,15 @@ def test_arrays_of_every_type_survive_appends_copies_and_backups(cluster, client
         assert read_table(cluster, f"{table_name}_{suffix}") == expected
 
 
+def test_the_text_of_an_array_casts_back(client, table_name):
+    client.append(table_name, EDGE_ROWS, create=True)
+    types = [name + "(6)" * name.startswith("TIMESTAMP") for name in ELEMENTS]
+    casts = ", ".join(f"c{index}::TEXT::{name}[] AS c{index}" for index, name in enumerate(types))
+    assert client.sql(f"SELECT {casts} FROM {table_name} ORDER BY _row_id").to_arrow() == EDGE_ROWS
+    texts = client.sql("SELECT ['x, y', 'z', NULL, '']::TEXT AS a, [[1, NULL], []]::TEXT AS b").to_arrow()
+    assert texts.to_pylist() == [{"a": "['x, y', z, NULL, '']", "b": "[[1, NULL], []]"}]
+
+
 @pytest.mark.parametrize("file_format", ["arrow", "parquet", "jsonl", "csv"])
 def test_each_output_format_loads_again(cluster, client, table_name, file_format):
     rows = EDGE_ROWS.append_column("doc", pa.array(['{"a": [1, "x"]}', '"s"', None, "5"], pa.json_()))

@@ -1,4 +1,4 @@
-//! Splits the text of an array of one dimension, as PostgreSQL, JSON, Python or DuckDB writes it.
+//! The text of an array of one dimension, as PostgreSQL, JSON, Python or DuckDB writes it.
 
 use std::borrow::Cow;
 
@@ -47,6 +47,18 @@ pub fn split_arrays(texts: &StringArray) -> ListArray {
     let mut lists = ListBuilder::new(StringBuilder::new());
     lists.extend(texts.iter().map(|text| split_array(text?)));
     lists.finish()
+}
+
+/// Returns `element` as [`split_array`] reads it between brackets.
+pub fn quote_element(element: &str) -> Cow<'_, str> {
+    let is_plain = !element.contains(['[', ']', '{', '}', ',', '\'', '"', '\\'])
+        && element.trim_ascii().len() == element.len()
+        && !["", "null", "none"].iter().any(|word| element.eq_ignore_ascii_case(word));
+    if is_plain {
+        element.into()
+    } else {
+        format!("'{}'", element.replace('\\', r"\\").replace('\'', r"\'")).into()
+    }
 }
 
 fn find_unescaped(text: &str, expected: char) -> Option<usize> {

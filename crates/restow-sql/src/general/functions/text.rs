@@ -2,10 +2,12 @@
 
 use std::fmt::{Debug, Write};
 
-use arrow::array::{Array, AsArray, Int32Array, StringArray};
+use arrow::array::{Array, AsArray, Int32Array, ListArray, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, TimeUnit};
+use arrow::util::display::ArrayFormatter;
 use datafusion::common::Result;
+use restow_nested::quote_element;
 
 use super::time::{Calendar, convert_to_intervals, get_counts};
 
@@ -33,8 +35,35 @@ pub(super) fn format_values(array: &dyn Array) -> Result<Option<StringArray>> {
         DataType::Duration(_) | DataType::Interval(_) => {
             convert_to_intervals(array)?.iter().map(|value| value.map(format_interval)).collect()
         }
+        DataType::List(_) => format_lists(array.as_list())?,
         _ => return Ok(None),
     }))
+}
+
+/// Arrow's text has no quotes and shows no null element, so different lists would have the same one.
+fn format_lists(lists: &ListArray) -> Result<StringArray> {
+    let elements = lists.values();
+    let texts = match format_values(elements)? {
+        Some(texts) => texts,
+        None if elements.data_type().is_binary() => {
+            let digits = ArrayFormatter::try_new(elements, &Default::default())?;
+            (0..elements.len())
+                .map(|index| elements.is_valid(index).then(|| format!("\\x{}", digits.value(index))))
+                .collect()
+        }
+        None => cast(elements, &DataType::Utf8)?.as_string().clone(),
+    };
+    let nulls = elements.logical_nulls();
+    let format_element = |index: usize| match texts.is_valid(index).then(|| texts.value(index)) {
+        Some(text) if elements.data_type().is_nested() => Some(text.into()),
+        Some(text) => Some(quote_element(text)),
+        None => nulls.as_ref().is_some_and(|nulls| nulls.is_null(index)).then_some("NULL".into()),
+    };
+    let format_list = |(row, bounds): (usize, &[i32])| {
+        let indexes = lists.is_valid(row).then_some(bounds[0] as usize..bounds[1] as usize)?;
+        Some(format!("[{}]", indexes.map(format_element).collect::<Option<Vec<_>>>()?.join(", ")))
+    };
+    Ok(lists.value_offsets().windows(2).enumerate().map(format_list).collect())
 }
 
 /// Returns the shortest digits that identify `value`, with a sign and two digits in any exponent.
