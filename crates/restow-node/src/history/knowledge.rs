@@ -15,6 +15,15 @@ impl ReplicaManager {
         self: Arc<Self>,
         request: ReadKnownCommits,
     ) -> Result<NodeKnowledge> {
+        // Otherwise the nodes mostly notice that loss and stop, so that no client can observe it.
+        if restow_types::InjectedBug::AcknowledgeBeforeSync.is_active() {
+            let run_id = self.node.history.run_id;
+            return Ok(NodeKnowledge {
+                run_id,
+                logs: BTreeMap::new(),
+                directory_versions: Default::default(),
+            });
+        }
         let mut logs = self.describe_logs(request.logs).await?;
         logs.retain(|_, log| log.position.index > 0 || log.max_epoch > 0);
         Ok(NodeKnowledge {
