@@ -42,6 +42,8 @@ use crate::work_limits::get_query_limit_bytes;
 
 /// The size of an entry of a top-k's heap, without its key.
 const HEAP_ENTRY_BYTES: usize = 40;
+/// A larger heap, as for a large `OFFSET`, is slower than sorting all rows on several cores.
+const MAX_TOP_K_ROWS: usize = 1 << 20;
 
 type Plan = Arc<dyn ExecutionPlan>;
 
@@ -140,10 +142,10 @@ fn stabilize_sort(plan: Plan) -> Result<Plan> {
     let mut keys = sort.expr().clone();
     keys.push(PhysicalSortExpr::new_default(ordinal_column));
     let numbered: Plan = Arc::new(numbered);
-    // A top-k that cannot fit in the query's memory becomes a full sort and a limit. Any other starts as a top-k.
+    // A top-k that is huge or cannot fit in memory becomes a full sort and a limit. Any other starts as a top-k.
     let min_row_bytes: usize =
         schema.fields().iter().filter_map(|field| field.data_type().primitive_width()).sum();
-    let max_top_k_rows = get_query_limit_bytes() / (HEAP_ENTRY_BYTES + min_row_bytes);
+    let max_top_k_rows = MAX_TOP_K_ROWS.min(get_query_limit_bytes() / (HEAP_ENTRY_BYTES + min_row_bytes));
     let fetch = sort.fetch().filter(|row_count| *row_count <= max_top_k_rows);
     let is_parallel =
         fetch.is_none() && is_large(&numbered) && numbered.output_partitioning().partition_count() == 1;
