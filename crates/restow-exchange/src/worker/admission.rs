@@ -45,7 +45,8 @@ impl TaskQueue {
     /// An exchange that need not wait for a permit is always admitted.
     pub fn admit_exchange(&self, exchange_count: usize, timeout: Duration) -> Result<()> {
         let mean_task_time = self.mean_task_time.lock().unwrap_or_default();
-        let delay = mean_task_time.mul_f64(exchange_count as f64 / MAX_RUNNING_TASKS as f64);
+        let waiting_count = (exchange_count + 1).saturating_sub(MAX_RUNNING_TASKS);
+        let delay = mean_task_time.mul_f64(waiting_count as f64 / MAX_RUNNING_TASKS as f64);
         if self.permits.available_permits() == 0
             && delay.as_secs_f64() > timeout.as_secs_f64() * MAX_TIMEOUT_FRACTION
         {
@@ -99,9 +100,9 @@ mod tests {
         let timeout = Duration::from_secs(10);
         assert!(queue.admit_exchange(100, timeout).is_ok(), "a permit is free");
         let _permits = acquire_all_permits(&queue, &task_time);
-        assert!(queue.admit_exchange(7, timeout).is_ok());
-        assert!(queue.admit_exchange(9, timeout).is_err());
-        assert!(queue.admit_exchange(9, 2 * timeout).is_ok());
+        assert!(queue.admit_exchange(10, timeout).is_ok());
+        assert!(queue.admit_exchange(12, timeout).is_err());
+        assert!(queue.admit_exchange(12, 2 * timeout).is_ok());
     }
 
     #[test]
