@@ -48,33 +48,69 @@ A [later run](where-the-time-goes.md#with-two-copies-of-each-partition-and-budge
 
 The aims were 3 s and, for `lag`, 15 s. Nothing was measured beside interactive queries.
 
-Twenty analytical queries on one busy machine: a release build, 8 million rows in one container, 6 nodes on 12 cores, the better of two runs. CPU time is that of the
-nodes and the command. All answers equal DuckDB's. The geometric mean is 2.4 times its wall time and 2.0 times its CPU time; the aim was 1.0.
+Beside the main job at 30,000 queries a second, the same groupings took 4.3 to 6.1 s. The job's p99 was 734 ms: 1,582 ms in the first 5 s, and then 148 to 218 ms. The aim
+was 100 ms, which the job alone just missed at that rate. The cause is not traced. All these full-size figures predate the changes below.
 
-| Query | CPU time over DuckDB's | Largest part of the profile |
-|---|---|---|
-| Deduplication by `row_number()`, with 8 million partitions | 9.8 | Not profiled |
-| A moving average; `lag` and running sums | 4.5; 1.2 to 1.5 | Not profiled |
-| A join on a key and a period | 6.1 | DataFusion's hash join, and an `IN` list that every row passes |
-| A join with 20,000 customers, as a lookup table; with three tables | 4.4; 5.0 | `intern_rows`, and decoding the lookup table and the key list for each page |
-| `arg_max` of 8 million groups; of 4,000 | 5.6; 4.8 | Copying and comparing its encoded rows |
-| Top 10 of shipment and hour; of device and time | 4.3; 1.9 | `intern_rows`, page faults |
-| Distinct counts: 8 million values; by day | 3.9; 0.8 | |
-| A self-join; an ASOF join | 2.8; 2.7 | |
-| Percentiles | 1.3 to 1.5 | |
-| `DISTINCT ON`; ASOF and `LATERAL` with a selective side | 0.4; 0.2 | |
+### Twenty analytical queries
 
-On those rows, a polygon of 4,000 vertices takes 0.35 CPU seconds, and one of 8 takes 0.22.
+20 million rows of telemetry, 6 nodes, and DuckDB 2.0.1 on the same 8 cores; the median of three runs, and all answers equal. "Before" is CPU time over DuckDB's on a
+machine with three times as many busy threads as cores. "After" is on a machine that ran three other such benchmarks on other cores. So the columns
+compare only roughly. Each row names the change that its profile called for; no change was measured alone.
+
+| Query | CPU before | CPU after | Wall time after | Change |
+|---|---|---|---|---|
+| Deduplication by `row_number()` | 13.1 | 1.4 | 1.4 | The batch path of windows, below |
+| A moving average | 4.7 | 0.9 | 0.9 | The same |
+| `lag` with a running sum; with trigonometry | 1.5; 2.0 | | 0.5; 1.05 | The same |
+| An ASOF join | 2.3 | | 0.4 | Left rows are looked up in a broadcast right input. DataFusion read the clock for each row, which was a third of the time. |
+| A join with 20,000 customers | 8.9 | 2.8 | 4.4 | Consecutive keys become a range (the `IN` list was 46%), and dense keys are found by position (13%) |
+| A join on a key and a period | 5.2 | 2.4 | 3.3 | The range (24%); the client's scan waits while the query moves (it went on for 40% of the table) |
+| A join of four tables | 3.7 | 2.8 | 3.05 | It had run in the client, probably because each thread's copy of the broadcast input exceeded the node's memory |
+| A self-join on a shifted time | 3.4 | 2.2 | 2.3 | Fixed intervals are added as integers (over 18%) |
+| Top 10 of 20 million groups; of shipment and hour | 2.2; 2.4 | 1.5 | 1.5; 2.8 | Pages of 1 MiB, which grow only if their groups repeat |
+| 20 million distinct values; distinct counts by day | 3.2; 1.5 | | 2.6; 1.2 | The same |
+| `arg_max` of 20 million groups | 6.0 | 4.5 | 4.9 | The same, and one buffer for all states |
+| `arg_max` of 10,000 groups; `DISTINCT ON` | 4.5; 0.6 | | 2.6; 0.4 | Rows are encoded only if they are still the latest 4 MiB later |
+| Percentiles of 12 groups; of 820,000 | 2.0; 1.2 | | 2.3; 1.0 | One accumulator for all groups |
+| ASOF and `LATERAL` with a selective side | 0.04; 0.02 | | 0.14; 0.08 | |
+| Geometric mean | 1.83 | | 1.22 | The aim was 1.0, and at most 2.5 for each query. Seven are over that. |
+
+**The batch path of windows had never run on a large input.** It asked DataFusion's operator for its partition keys, which are empty in a session of one target
+partition. The whole input then counted as one partition, and passed the size at which DataFusion takes over. Small test inputs stayed below that size.
+`parallelize_operator` asks the same method, so the client still runs every window on one core.
+
+Ten other queries, wall time over DuckDB's: `RANGE` of an hour 0.5, `ROLLUP` 0.7, `ntile` 0.7, `rank` with one partition of 4% of the rows 1.3, a join with
+an aggregate 1.8, the top 3 of each shipment 2.0, `IN` with a subquery 2.3, `lag` over 12 partitions 2.4, and `rank` without `PARTITION BY` 10.4. A sort with
+an `OFFSET` of 19 million did not finish in 30 s, as a top-k. It is now a full sort, which has not been timed.
+
+On 60 million rows and 12 nodes, CPU time over DuckDB's:
+
+| Query | Ratio |
+|---|---|
+| Each of 28,000 devices' latest time; latest row | 1.1; 2.1 |
+| Top 10 of 248,000 shipments | 2.8 |
+| A percentile of 8 groups; of 19,000 | 2.0; 1.3 |
+| A join with 99,000 keys; with 101,000; with one geofence | 1.1; 2.3; 0.06 |
+| A polygon of 4,000 vertices, over one of 8 (not DuckDB's) | 1.5 |
 
 With exchanges forced on, all 22 TPC-H and 99 TPC-DS queries at scale factor 0.1 equal DuckDB's answers.
 
+### Slow nodes
+
+A task that takes twice the median and 0.3 s more is divided between the idle nodes, and either it or all of its backups count. Before, a node whose disk hung
+stalled the query for good, since it still answered pings. A slow node's stored outputs are still read from it.
+
 ## Next steps
 
-1. Profile the two slow windows. `arg_max` with a fixed-width state in place of an encoded row. Drop a join's key filter that excludes nothing, and keep a page's compiled lookup tables.
-2. At scale: time the stages of a grouping that the scan driver moves, which `EXPLAIN ANALYZE` does not list. Its first run also opens the connections between all nodes.
-   A slow task is not run again elsewhere, and the last one took 1.5 times the median.
-3. Exchanges have no admission by work: tasks wait in order. They do not read [cached aggregates](cached-aggregates.md).
-4. A range exchange for the result's sort; `INSERT ... SELECT` without the client; joins with a table of polygons.
+1. Copying is the largest cost that remains: `memmove` has 20% of a window and of `arg_max`, and `take` 20% of a window. A row is copied about 14 times from the scan to its
+   operator. Scatter rows straight into per-partition buffers, and keep strings as dictionary codes through the exchange and the sort.
+2. Groups that do not reduce should be exchanged as rows. The state of `arg_max` is 23 bytes that do not pack, for columns of about 6.
+3. Joins with a dimension: one hash table for each task in place of one for each thread; lookups of over 100,000 keys; grouping by the lookup's index and not by its string.
+4. A range exchange for sorts and for windows without `PARTITION BY`. One partition of a stage's output is a random sample, from which the client can take split points. It
+   was not built because the client must still download a sorted result, so only such windows and `OFFSET` gain much.
+5. `INSERT ... SELECT` without the client. It needs one commit over uploads from many nodes, which the table log lacks.
+6. A join with a column of polygons runs in the client, and tests each point against each box. A grid of the boxes would give it a key.
+7. Exchanges do not read [cached aggregates](cached-aggregates.md).
 
 Anything new that planning reads must go into `stages/recording.rs`. Otherwise nodes cannot repeat the plan, and the query silently runs in the client.
 `RESTOW_EXCHANGES=always` turns that into an error.

@@ -25,13 +25,23 @@ Four nodes of a debug build on a busy machine, 20 containers, 0.55 CPU seconds a
 
 The aim was 90% of the closed loop's rate. The machine's load differed between the rows, so only their ratios compare.
 
+Two changes followed, whose effect has not been measured: a scan counts as contended if most of its first pages say so, and for 5 s after a rejection a
+client admits only up to an eighth of the timeout, so that an estimate that is four times too low still finishes.
+
+## Exchanges
+
+A node rejects the first task of a query if the exchanges that wait for one of its four permits, times the mean time for which recent ones held a permit, exceed 40% of the
+timeout. All nodes have about the same exchanges, so they agree; dropping tasks after a wait would drop different queries on each. Tasks of started queries go first.
+The first version also counted the running exchanges. In a closed loop of six queries of 6 CPU seconds on 8 cores, one then failed; its error was not kept, but that rule would have
+rejected it. The rate in an overload has not been measured.
+
 ## Next steps
 
-These causes come from reading, and none has been confirmed.
+Measure both rules at 1.5 and 5 times the capacity. These causes come from reading, and none has been confirmed.
 
 - Rejections named about 33 competitors where the rule allows 20. Of many noisy estimates, the lowest are admitted. Average the load over nodes and time, and the cost over a
   statement's runs.
-- One page from a node with an idle thread admits a scan. Replicas are chosen without regard to the long queue, and one of three nodes was often idle. Use the majority.
+- A sampled scan decides after one page, so one node with an idle thread admits it. Replicas are chosen without regard to the long queue.
 - A new query overtakes admitted ones of its client, and its first pages those of all clients.
 - A slow program's scan is divided before it has 256 rows, and each empty stripe then counts as a finished share of the rows.
   `experiments/work-admission-test.patch` has a test of that case, which fails. The tests have only the rule itself, and no cluster in overload.
