@@ -112,3 +112,9 @@ def test_filters_and_aggregates_run_on_the_nodes(client, table_name):
     result = client.sql(query)
     result.to_arrow()
     assert result.stats.bytes_received < 20_000
+
+
+@pytest.mark.parametrize("expression", ["json_array_length({})", "{} -> 0", "jsonb_exists({}, 'a')"])
+def test_deep_nesting_is_rejected(client, expression):
+    with pytest.raises(restow.InvalidInputError, match="200 levels"):
+        fetch_rows(client, "SELECT " + expression.format("(repeat('[', 1000000) || repeat(']', 1000000))"))

@@ -191,7 +191,7 @@ fn the_followers_share_the_announcements_of_a_large_cluster() {
 }
 
 #[test]
-fn a_placement_and_its_release_reach_only_the_nodes_that_hold_the_container() {
+fn a_placement_reaches_the_nodes_that_hold_the_container_and_its_release_every_node() {
     let mut directory = create_directory(30);
     let mut announcer = Announcer::default();
     announcer.take_assigned_nodes(&directory);

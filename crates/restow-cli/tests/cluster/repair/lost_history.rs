@@ -379,11 +379,24 @@ async fn a_returning_node_keeps_the_sealed_containers_of_both_histories() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_misses_the_restart_of_current_disks_quarantines_nothing() {
-    // After a reboot, the directory waits this long for the first late node, and then starts an incarnation.
-    let (mut cluster, client) = start_with_table(8, Some(Duration::from_secs(5))).await;
+    check_late_restarts(None, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_misses_the_reboot_of_current_disks_quarantines_nothing() {
+    // The directory waits this long for the first late node, and then starts an incarnation.
+    check_late_restarts(Some(Duration::from_secs(5)), true).await;
+}
+
+async fn check_late_restarts(repair_delay: Option<Duration>, is_reboot: bool) {
+    let (mut cluster, client) = start_with_table(8, repair_delay).await;
     let late_nodes = [0, 6, 7];
     for round in 0..2 {
-        cluster.kill_all_nodes();
+        if is_reboot {
+            cluster.kill_all_nodes()
+        } else {
+            cluster.kill_all_processes()
+        }
         (0..8)
             .filter(|index| !late_nodes.contains(index))
             .for_each(|index| cluster.spawn_node(index).unwrap());
