@@ -8,7 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, BooleanArray, RecordBatch};
 use arrow::compute::filter_record_batch;
@@ -28,6 +28,8 @@ use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
 /// A tail that queries seldom read grows to a size in this range, which spares its rows the smallest merges. The
 /// largest flushes straight into a file.
 const FULL_TAIL_BYTES: RangeInclusive<usize> = 1 << 20..=4 << 20;
+/// It grows past the least of those sizes only for this long, since a restart must fetch its rows again.
+const MAX_TAIL_GROWTH_TIME: Duration = Duration::from_secs(5);
 /// A query tests this many rows of a tail in the time that it needs for one more segment.
 const SEGMENT_QUERY_COST_ROWS: usize = 4096;
 /// Testing a string takes as long as testing this many numbers.
@@ -166,6 +168,8 @@ pub struct PartitionStore {
     /// The tests of rows that a flush would have spared the queries since the last one.
     tail_query_cost: AtomicUsize,
     full_tail_bytes: AtomicUsize,
+    /// When the tail was first seen with the least of [`FULL_TAIL_BYTES`], since the last flush.
+    tail_growth_time: Mutex<Option<Instant>>,
 }
 
 impl PartitionStore {
@@ -185,6 +189,7 @@ impl PartitionStore {
             contents: Mutex::default(),
             flush_lock: Mutex::default(),
             tail_query_cost: AtomicUsize::new(0),
+            tail_growth_time: Mutex::default(),
             full_tail_bytes: AtomicUsize::new(*FULL_TAIL_BYTES.start()),
         }
     }
@@ -359,7 +364,7 @@ impl PartitionStore {
     pub fn choose_prepared_merge(&self, max_bytes: u64) -> Option<Vec<Segment>> {
         let contents = self.get_contents();
         let segments =
-            contents.segments.iter().filter(|_| contents.prepared_bytes >= self.get_full_tail_bytes());
+            contents.segments.iter().filter(|_| contents.prepared_bytes >= *FULL_TAIL_BYTES.start());
         let mut total_bytes = 0;
         let run = segments.skip_while(|it| !it.blocks.is_prepared).take_while(|it| {
             let has_room = total_bytes < max_bytes;
@@ -372,7 +377,9 @@ impl PartitionStore {
     pub fn is_flush_due(&self) -> bool {
         let tail = self.get_contents().tail.clone();
         let byte_count = tail.estimate_bytes();
+        let get_growth_duration = || self.tail_growth_time.lock().get_or_insert_with(Instant::now).elapsed();
         byte_count >= self.get_full_tail_bytes()
+            || (byte_count >= *FULL_TAIL_BYTES.start() && get_growth_duration() >= MAX_TAIL_GROWTH_TIME)
             || (byte_count >= MIN_TAIL_BATCH_BYTES
                 && self.tail_query_cost.load(Ordering::Relaxed) >= tail.count_rows() * ROW_FLUSH_COST)
     }
@@ -392,6 +399,7 @@ impl PartitionStore {
             contents.replace_segments(&[], segment.as_ref().ok().cloned());
         });
         self.tail_query_cost.store(0, Ordering::Relaxed);
+        *self.tail_growth_time.lock() = None;
         segment.map(drop)
     }
 

@@ -185,6 +185,7 @@ impl IndexFollower {
                 Ok(None) => return,
                 Ok(Some(state)) => {
                     self.suspend_workload_record(&state);
+                    state.copies.values().for_each(|copy| self.flush_tail_if_due(copy));
                     if previous_version.replace(state.snapshot.version) != Some(state.snapshot.version) {
                         backoff.reset_delay();
                     }
