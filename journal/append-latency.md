@@ -190,3 +190,47 @@ Wrong guess: that fewer reads would relieve the appends. The herd is a closed lo
 and threads at nice 0 then used 52% of the cores. The cache was not taken, and is
 [`experiments/quad-tree-cache.patch`](../experiments/quad-tree-cache.patch). Not tried: sending a manifest as the changes since the client's
 last one, and encoding it at nice 10.
+
+## On 120 machines
+
+Beside 60,000 queries a second, append p99 was 1.6 to 2.5 s, against 257 ms idle. The nodes' metrics gave three causes:
+
+1. One leader had 35 to 60% of the appends' time in each 5 s. It was a saturated machine, or one whose host took half of its time. Containers move from machine to machine,
+   so the p99 is that of the worst few.
+2. [A late split](row-feed.md#late-splits) made all nodes fetch from that leader.
+3. An append made three calls on two connections, each of which a producer opens anew for a new leader.
+
+| Change | Its own gain |
+|---|---|
+| An append of one block of up to 1 MiB opens, stages and commits in one call. Anything unusual falls back to three, so admission, seals and failovers have one implementation. | Two round trips and one connection fewer; not isolated |
+| After a term's first id check, the table log's leader answers without a read barrier, unless it finds the id or a fence has passed | Two hops fewer, beside the push of the block; not isolated |
+| New containers avoid the nodes whose probes vary most | Not isolated. The slowest 1% still had one leader in 41 of 70 appends. |
+| With several streams, a producer reads only its route, and not the changes of all streams | Not in the run below. The table log's leader had sent 17 MB/s at 5 million rows a second. |
+
+Thread priorities were not changed. On the table log's leader, network threads waited for a core 2.6 times as long as they ran, but scans, builds and merges used about a tenth of its cores,
+and the tunnel and the host far more.
+
+One trial each, before and after, on other machines. The second build also has the shorter version reads and cheaper queries.
+
+| Append p50; p99, ms | Before | After |
+|---|---|---|
+| No queries | 57; 257 | 41; 168 |
+| 60,000 queries/s, for 20 s before and 120 s after | 119; 1,635 | 38; 259 |
+| The same for 5 minutes; generators stalled in both | 100; 2,467 | 42; 750, and 161 in the median 5 s |
+| 1.1 million rows/s beside 30,000 queries/s, from one stream | 89; 3,414 | 46; 1,234, and 166 to 566 after the first 5 s |
+| 5 million rows/s beside 10,000 queries/s | 872; 3,097, with 3.7 million committed | 99; 872, with all committed for 25 s, and a query p99 of 165 |
+
+| Mean ms at 60,000 queries/s | All | The slowest 1% |
+|---|---|---|
+| In the generator, before the call | 3.7 | 71 |
+| Encoding; the rest of the version read | 1.7; 4.1 | 9; 16 |
+| A new connection; the network | 4.7; 8.0 | 38; 65 |
+| Staging; commit; publication | 11.7; 7.3; 8.2 | 83; 34; 61 |
+| Seals and retries | 0.3 | 19 |
+
+So the slowest appends are slow in every stage on one machine, and no stage is left to remove. Next:
+
+- A leader that becomes slow after its placement should hand over. Probes once a second, seconds ahead, miss that.
+- A step of load takes seconds to split the stream, and meanwhile one leader takes all.
+- A producer could connect to the next container's leader ahead of the seal.
+- Three times the capacity was not run on these machines.

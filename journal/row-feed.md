@@ -32,8 +32,22 @@ A batch for each partition would have 13 rows, and one for each group would make
 ## Backpressure
 
 The first design delayed the acknowledgement of a congested node. That also delays the parts behind it, whose rows may be published already, so queries
-would wait and then fetch, in an overload. A node now answers at once with a flag, and its sender asks again every 50 ms until that clears. A forwarder passes on only its
-receivers' own flags, since two nodes that forward for each other would otherwise stay congested for ever.
+would wait and then fetch, in an overload. A node now answers at once with the congested nodes, and its sender asks again every 50 ms until none is left. A forwarder
+passes on only what its receivers say of themselves, since two nodes that forward for each other would otherwise stay congested for ever.
+
+| Appends wait while | Verdict |
+|---|---|
+| Any node is congested, or the sum of unacknowledged bytes is high | The second design. One slow disk delayed every append by 2 s, which broke I12. |
+| The congested nodes have most of the bytes | Not built. A slow only copy of a hot partition would do the same. |
+| A third of the nodes are behind | Not built. Two paused nodes of five would count until they were suspected. |
+| **More than half are behind** | Chosen. A node reports at half the earlier threshold, which leaves the busiest ones room. With skewed keys, the few hot copies are bypassed instead. |
+
+A destination may queue as many bytes as are still free, so one stalled node takes at most half of the memory, and N take N/(N+1).
+
+**The wait ends after 2 s, and that is too weak for a lasting overload.** On 12 node processes of a machine with four times as many runnable threads as cores, where a sync took
+up to 0.6 s, 1.3 million rows a second were offered and 0.6 million committed, before and after this change. Blocks then passed their admission by timeout, committed
+before their split, and were fetched by every node; queries had a p99 of 1 s before and 8 s after, in one run each under different load. The next step is one queue for openings and
+large blocks, whose timeout admits only if that queue has not moved, and otherwise answers `Busy`.
 
 ## Large appends
 
@@ -54,8 +68,45 @@ A query skips missing rows by the bounds of their publication, or else of their 
 | The same: parts that were late and fetched | 0.05% at 2,000 queries a second, and 2 to 3% under load |
 | 12 node processes on a busy machine, 300 queries a second, one append of 5 million rows; one run | The append took 5.7 s. Queries had a p50 of 7 ms throughout, and a p99 of 71 and 114 ms in its two 5 s windows, against 17 and 22 afterwards. None failed. The wait for rows had a p99 under 0.1 ms, so the rest is contention for cores. |
 
-The changes were not timed one by one, and the old release was not run beside them. Sustained ingest beyond the indexes' capacity was not measured.
+The changes were not timed one by one, and the old release was not run beside them.
 
-**The split is now the feed's bottleneck.** An append of 4,560 rows takes about 4 ms of CPU time on 6 nodes, with no function above a tenth of it. On 120 machines
-it takes 9 ms on an idle leader and 19 to 67 ms under queries, which uses up the head start and slows the append itself. I first blamed the 240 small batches, but 24 took as long.
-The next step is to split on a follower of the container, which also has the block, and to take each node's rows straight from the decoded zones, which saves two copies.
+## Late splits
+
+On 120 machines a split of 4,560 rows took 9 ms on an idle leader and 41 ms beside 60,000 queries a second. I first blamed the 240 small batches, but 24 took as long.
+Most of it was a queue: once a split was late, all 120 nodes fetched the rows, each fetch decoded the block again, and those ran in the splits' pool on the same leader. In one
+5 s window the replicas served 1,834 fetches a second, at 95 ms each.
+
+| Change | Its own gain |
+|---|---|
+| A small block waits up to 50 ms for its split, so that its publication cannot overtake it. Splits have their own pool, and fetches ask a follower first. | Not isolated |
+| The routes are built once for each version of the indexes, each column is decoded once, and a large partition is encoded once for all its copies. | Not isolated |
+| The parts of a forwarder that has not answered in 15 ms go through another. | Not isolated |
+| A part that arrives in time skips the search of 1,024 recent appends. | That was the top symbol of the network threads, with 5% of their own code's time at 1.1 million rows a second. |
+| Versions of a snapshot share that list in chunks of 16. | Not measured; it was 2,048 atomic operations for each version, on every node and client. |
+
+Together, with the choice of [fast leaders](append-latency.md#on-120-machines) and beside 60,000 queries a second, a split takes 8 ms in place of 41, nodes make 13 to 28 fetches a second
+in place of 126, and a scan waits 0.07 to 0.18 ms for rows in place of 1.7. At 1.1 and 5 million rows a second there are still 280 and 430 fetches a second, and
+scans wait 3 to 4 ms. A second forwarder gets 10 to 15% of the parts there, so the feed sends 189 and 832 MB/s. With the replicas of blocks and merges, that is about 3 times the Arrow input.
+
+Splitting on a follower was not built: it adds a hop to the rows' path, and the leader's CPU time was not the cause.
+
+## The cost of upkeep
+
+The goal is 1 µs of node CPU time a row for two indexes with two copies, and it is not met. On 120 machines that were offered 5 million rows a second, the threads that
+split, flush, merge and move partitions took **3.2 µs** a row with 1,634 copies, against 6.2 µs with 1,178. That is one run each, on other machines, and also has the faster
+float encoding. The servers wrote 22 bytes for each compressed byte appended, against 20, with the balancer's copies.
+
+On the oversubscribed machine, all node threads together took 4.2 and 4.7 µs a row before, and 5.4 and 5.9 after. The later build made more second copies during the
+trials, so those runs compare nothing. Their profiles are flat:
+
+| Share of node CPU time, appends of 45,600 rows | Before | After |
+|---|---|---|
+| Flushes and small merges | 30% | 21% |
+| Splits, fetches and adding to tails | 25% | 20% |
+| Network threads | 26% | 33% |
+
+A tail that fills quickly now grows to 4 MiB, which saves each row one of three or four encodings, and joins its slices by ranges. At first such a tail stayed in memory once
+appends stopped, so it grows for at most 5 s. Sorts compare one word for each row; the ties of a key with many rows still cost as much as the rest of the sort.
+
+What stands in the way: each of four copies orders and encodes a row two or three times, and only one encoding would fit in its 250 ns. Second copies could take the first's
+segments instead. Likewise three replicas write each container row twice, which is 6 of the 8 bytes that may be written for each byte appended.

@@ -103,8 +103,7 @@ The batching of a node's calls to the table log has no measurement of its own. I
 
 ## Next steps
 
-- Measure small appends on 120 machines, also at three times the capacity. The table log's leader is the likely limit: each
-  append still reads the table's version from it.
+- Measure three times the capacity on 120 machines. [Small appends](append-latency.md#on-120-machines) were measured up to 5 million rows a second.
 - Streams are chosen by hash, so large appends collide: with as many in flight as streams, about a third of the streams are idle.
 - A merge leaves each idle stream's container sealed and possibly empty, and unused pending containers stay until later seals open them. Nothing removes
   an empty container but retention.
