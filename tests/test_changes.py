@@ -47,6 +47,10 @@ INVALID_STATEMENTS = {
     "UPDATE {t} SET value = 'text'": "value",
     "UPDATE {t} SET value = 10 / (key - 2)": "zero",
     "UPDATE {t} SET value = b.n FROM (VALUES (1), (2)) b (n)": "twice",
+    "UPDATE {t} SET value = unnest([key])": "several rows",
+    "UPDATE {t} SET value = 1 + row_number() OVER ()": "several rows",
+    "MERGE INTO {t} USING (SELECT 9 AS n) b ON key = n "
+    "WHEN NOT MATCHED THEN INSERT VALUES (count(*), 1)": "several rows",
     "DELETE FROM {t} RETURNING key": "only supported form",
     "DELETE FROM {t} LIMIT 1": "only supported form",
     "DELETE FROM missing_table": "missing_table",
@@ -173,6 +177,8 @@ def test_a_retry_returns_the_first_count_and_changes_nothing(cluster, client, ta
     assert list_rows(client, table) == [(1, 11), (2, 21), (3, 200), (9, 0)]
     with pytest.raises(restow.InvalidInputError, match="different contents"):
         client.sql(f"DELETE FROM {table}", id="update")
+    with pytest.raises(restow.InvalidInputError, match="different contents"):
+        client.append(table, pa.table({"key": [3], "value": [0]}), id="merge", merge_on="value")
     assert client.get_offsets(table) == {}
 
 

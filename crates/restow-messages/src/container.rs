@@ -214,6 +214,8 @@ pub struct ChangeCommit {
     pub change_count: u64,
     /// For the receipt: the rows inserted, updated or deleted.
     pub row_count: u64,
+    /// Identifies the columns of `merge_on`, or is 0. A retry with another one has different contents.
+    pub key_digest: u64,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -1,7 +1,7 @@
 //! An append that merges on a key: it deletes the stored rows that have the key of one of its own.
 
 use std::collections::hash_map::Entry;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch};
@@ -13,7 +13,9 @@ use futures::stream::BoxStream;
 use restow_format::{RowIdBitmap, find_min_max, get_array_value};
 use restow_scan::{ComparisonOperator, Expression, ScanOutput, ScanPlan, canonicalize_floats};
 use restow_sql::measure_batch;
-use restow_types::{Column, ColumnId, Error, Result, TableSchema, Value, measure_serialized};
+use restow_types::{
+    Column, ColumnId, ContentHash, Error, Result, TableSchema, Value, measure_serialized, serialize,
+};
 
 use crate::append::convert_columns;
 use crate::{Client, ScanOptions, TableSnapshot};
@@ -147,6 +149,13 @@ impl MergeKeys {
         };
         let batches = batches.iter().map(filter_batch).collect::<Result<_, _>>()?;
         Ok((Self { filter: create_filter(&columns, &arrays)?, columns, converter, keys }, batches))
+    }
+
+    /// Identifies the key's columns, whatever their names and their order.
+    pub fn compute_digest(&self) -> u64 {
+        let ids = BTreeSet::from_iter(self.columns.iter().map(|column| column.id));
+        let hash = ContentHash::compute(&serialize(&ids));
+        u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
     }
 
     /// Returns the rows of `snapshot` that have one of the keys.

@@ -90,7 +90,7 @@ impl RowChange {
     async fn finish_upload(self, deleted_rows: RowIdBitmap, row_count: u64) -> Result<Upload> {
         let mut upload =
             self.upload.ok_or_else(|| Error::internal("the change has not uploaded its rows"))?;
-        upload.write_deletions(self.turn, deleted_rows, row_count).await?;
+        upload.write_deletions(self.turn, deleted_rows, row_count, 0).await?;
         Ok(upload)
     }
 

@@ -20,8 +20,9 @@ impl Upload {
         turn: ChangeTurn,
         deleted_rows: RowIdBitmap,
         row_count: u64,
+        key_digest: u64,
     ) -> Result<()> {
-        self.change = Some(ChangeCommit { change_count: turn.change_count, row_count });
+        self.change = Some(ChangeCommit { change_count: turn.change_count, row_count, key_digest });
         self.change_turn = Some(turn);
         let encode = tokio::task::spawn_blocking(move || encode_deletion_blocks(deleted_rows));
         for block in encode.await.map_err(Error::internal)?? {
@@ -51,7 +52,10 @@ impl Upload {
             client.get_table_handle(table)?.bypass_relays_once();
             let lookup = async { keys.find_rows(&client, client.refresh_table_snapshot(table).await?).await };
             let deleted_rows = client.run_until_deadline(lookup).await?;
-            let result = match self.write_deletions(turn, deleted_rows, self.get_appended_row_count()).await {
+            let result = match self
+                .write_deletions(turn, deleted_rows, self.get_appended_row_count(), keys.compute_digest())
+                .await
+            {
                 Ok(()) => commit.submit_upload(self).await,
                 Err(error) => Err(error),
             };

@@ -114,6 +114,7 @@ impl Leadership {
                 change = change_commit.map(|it| Change { deletion_blocks, row_count: it.row_count });
                 // The retry of a change has other offsets, and may delete other rows.
                 let content_digest = statement_digest.unwrap_or(row_digest)
+                    ^ change_commit.map_or(0, |it| it.key_digest.into())
                     ^ opening
                         .purpose
                         .get_source()

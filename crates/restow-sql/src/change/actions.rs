@@ -9,10 +9,11 @@ use datafusion::sql::sqlparser::ast::{
     Assignment, AssignmentTarget, BinaryOperator, Delete, Expr, FromTable, Ident, Join, JoinConstraint,
     JoinOperator, Merge, MergeAction, MergeClauseKind, MergeInsertExpr, MergeInsertKind, MergeUpdateExpr,
     MergeUpdateKind, ObjectName, Query, SelectItem, SetExpr, Statement, TableFactor, TableWithJoins, Update,
-    UpdateTableFromKind, Value, Visit, visit_expressions,
+    UpdateTableFromKind, Value, Visit, Visitor, visit_expressions,
 };
 use restow_types::{Column, Error, ROW_ID_COLUMN_NAME, Result, TableSchema};
 
+use crate::general::is_aggregate_function;
 use crate::insert::list_targets;
 use crate::parse::{get_single_identifier, get_table_name, parse_statement};
 
@@ -244,6 +245,37 @@ fn calls_random(node: &impl Visit) -> bool {
     flow.is_break()
 }
 
+/// Finds an aggregate, a window function or `unnest` outside subqueries. It would change which rows the action has.
+#[derive(Default)]
+struct SetFunctionFinder {
+    query_depth: usize,
+}
+
+impl Visitor for SetFunctionFinder {
+    type Break = String;
+
+    fn pre_visit_query(&mut self, _: &Query) -> ControlFlow<String> {
+        self.query_depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &Query) -> ControlFlow<String> {
+        self.query_depth -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<String> {
+        if let (Expr::Function(call), 0) = (expr, self.query_depth)
+            && let Some(name) = call.name.0.last().and_then(|part| part.as_ident())
+            && let name = name.value.to_ascii_lowercase()
+            && (call.over.is_some() || name == "unnest" || is_aggregate_function(&name))
+        {
+            return ControlFlow::Break(name);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
 /// Returns the new value of each column of `schema`.
 fn list_updated_values(
     target: &Target,
@@ -312,6 +344,11 @@ impl Selection {
         targets: Option<Vec<Column>>,
         values: Vec<Expr>,
     ) -> Result<Action> {
+        if let ControlFlow::Break(name) = values.visit(&mut SetFunctionFinder::default()) {
+            return Err(Error::invalid_input(format!(
+                "a new value cannot call {name}, which takes or returns several rows; use a subquery"
+            )));
+        }
         let row_id = deleted_table.map(|target| create_reference(&target.qualifier, ROW_ID_COLUMN_NAME));
         let query = self.create_query(row_id.into_iter().chain(values.clone()).collect())?;
         Ok(Action { query, deletes_rows: deleted_table.is_some(), targets, values })

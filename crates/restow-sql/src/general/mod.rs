@@ -425,6 +425,11 @@ pub fn cast_values(values: &ArrayRef, data_type: &DataType, zone: Option<&Sessio
 }
 
 /// `name` is in lowercase.
+pub(crate) fn is_aggregate_function(name: &str) -> bool {
+    SESSION.aggregate_functions().contains_key(name)
+}
+
+/// `name` is in lowercase.
 pub(super) fn is_function(name: &str) -> bool {
     SESSION.scalar_functions().contains_key(name) || SESSION.aggregate_functions().contains_key(name)
 }

@@ -305,6 +305,38 @@ async fn a_forced_recovery_gives_up_a_block_that_is_corrupt_on_every_replica() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_salvage_copies_no_deleted_row_and_keeps_the_deletions_that_its_container_holds() {
+    let options = ClusterOptions { no_merge: true, ..ClusterOptions::default() };
+    let mut fixture =
+        Fixture::start_with(options, TableOptions { container_rows: 30_000, ..TableOptions::default() })
+            .await;
+    fixture.append_rows("sealed", -30_000..0).await;
+    let snapshot = fixture.client.wait_for_placement(fixture.key.table).await.unwrap();
+    fixture.key.container = snapshot.iter_open_containers().next().unwrap().definition.id;
+    let mut upload = fixture.client.open_append(&snapshot, "id", "id").await.unwrap();
+    upload.write_block(encode_block(0..ROW_COUNT), Vec::new()).await.unwrap();
+    upload.commit(Vec::new()).await.unwrap();
+    fixture.append_rows("intact", ROW_COUNT..ROW_COUNT + 100).await;
+    let first_kept_id = fixture.key.container.get_first_row_id() + ROW_COUNT + 40;
+    let statement = format!("DELETE FROM {TABLE} WHERE _row_id < {first_kept_id}");
+    assert_exit_code(&run_restow(&fixture.cluster, &["sql", &statement]).await, 0);
+    super::replication::verify_containers(&fixture, 2).await;
+    (0..3).for_each(|index| flip_byte(&fixture.get_file_path(index), find_block_offset(&fixture, index)));
+    assert!(!run_restow(&fixture.cluster, &["verify", TABLE]).await.status.success());
+    run_restow_json(&fixture.cluster, &["cluster", "recover", "--accept-data-loss"]).await;
+    assert!(
+        fixture
+            .client
+            .get_table_snapshot(TABLE)
+            .await
+            .unwrap()
+            .get_container(fixture.key.container)
+            .is_none()
+    );
+    fixture.assert_rows(ROW_COUNT + 40..ROW_COUNT + 100).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_forced_recovery_keeps_a_block_that_one_replica_has_intact() {
     let fixture = start_fixture(None).await;
     for index in 0..2 {
