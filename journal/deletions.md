@@ -49,8 +49,29 @@ their unchanged pages. The two were not timed against each other.
 | Salvage copies deleted rows under new ids | It is a change, and subtracts deletions. |
 | A self-replacement misses a deletion | The contents hash includes the position. |
 
+## Measurements
+
+`bench/measure_changes.py`: 12 node processes, 10 million rows, one Python client, medians in ms. Other work kept the load average of the 32 cores at 75 and at 105,
+so only ratios within a run mean much. No run on an idle machine has been made.
+
+| | Build at `opt-level = 1` | Release build | Target |
+|---|---|---|---|
+| Lookup of 1,000 rows; append of 1,000 | 0.35; 15.3 | 1.5; 25.0 | |
+| Delete of those rows; update | 19.6; 25.0 | 34.2; 56.6 | 3 times the sum: met |
+| Scan of a tenth's ids; delete of it | 57; 100 | 111; 166 | 3 times: met |
+| Merge of 10,000 rows, half of them new | 49, or 205,000 rows/s | 98, or 102,000 rows/s | 200,000 rows/s: met in one run |
+| Purge of 11% of the rows, from every block | 7,900, with a wait of 2,000 | | |
+
+On 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a query took 17 ms and an append 38. No answer was wrong.
+A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25%.
+
+The target of 90% of the main job's rate with 1% deleted and 20 changes a second **is unmeasured**, because the load generator's checker does not know of deletions. The
+script's node CPU time per query with 1% deleted ranged from 0.6 to 2.3 times that without, which is mostly noise. The known costs are that a lookup must now read
+`_row_id`, and that any deletion in a block's range of ids turns off its statistics and both caches.
+
 ## Left to do
 
+- Measure that target. A mask of live rows that is cached for each block and position would restore the caches.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - An exchange task with a cold cache gets `VersionExpired` if a container expires during its query. So changes, which cannot fall back, do not use exchanges.
 - A forced recovery does not look for a deletion block that is corrupt on all replicas.
