@@ -345,3 +345,27 @@ fn short_secondary_copies_give_each_partition_two_racks_and_keep_the_primaries_i
     let change_count = simulation.run_reviews(40);
     assert!(change_count <= 10, "{change_count}");
 }
+
+#[test]
+fn a_new_index_is_activated_without_its_last_partitions_unless_it_replaces_another() {
+    for (late_count, is_replacement, is_expected) in
+        [(15, false, true), (16, false, false), (1, true, false), (0, true, true)]
+    {
+        let mut simulation = Simulation::start(0.0);
+        let [index, other] = &mut simulation.indexes.indexes[..] else { panic!("there are two indexes") };
+        let change = index.partitions[0].id;
+        index.partitions.iter_mut().for_each(|it| it.state = PartitionState::Building(change));
+        if is_replacement {
+            other.definition = index.definition.clone();
+            other.excluded_row_ids = restow_types::RowIdSet::for_containers([restow_types::ContainerId(0)]);
+        }
+        let late_ids = Vec::from_iter(index.partitions[..late_count].iter().map(|it| it.id));
+        simulation.built_copies.retain(|(id, _)| !late_ids.contains(id));
+        let create_report =
+            |node| NodeIndexReport { copies: simulation.list_copies(node), ..Default::default() };
+        let reports = (0..NODE_COUNT).map(NodeId).map(|node| (node, Some(create_report(node)))).collect();
+        let plan = Balancer::default().plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
+        let is_activated = plan.changes.contains(&GlobalIndexChange::Activate { partition: change });
+        assert_eq!(is_activated, is_expected, "{late_count} late partitions");
+    }
+}

@@ -144,8 +144,14 @@ impl CreationPlanner {
             let choose_coverage = |design: IndexDesign| {
                 let replaced =
                     indexes.indexes.iter().filter(|it| it.definition.axes == design.definition.axes);
-                let freed_bytes: f64 = replaced.map(&measure_bytes).sum();
-                let byte_count = estimate_bytes(snapshot, &design.definition);
+                let freed_bytes: f64 = replaced.clone().map(&measure_bytes).sum();
+                // An index with the same keys shows how well their order compresses.
+                let estimate_index = |it: &GlobalIndex| {
+                    estimate_bytes(snapshot, &it.definition) * compute_covered_share(snapshot, it)
+                };
+                let estimated_bytes: f64 = replaced.map(estimate_index).sum();
+                let size_factor = if estimated_bytes > 0.0 { freed_bytes / estimated_bytes } else { 1.0 };
+                let byte_count = estimate_bytes(snapshot, &design.definition) * size_factor.min(1.0);
                 let fit_index = |evicted_bytes: f64| {
                     let max_share =
                         (space.first_copy_budget - space.used_bytes + freed_bytes + evicted_bytes)

@@ -13,7 +13,7 @@ use crate::{Client, TableSnapshot};
 const MIN_SEARCHED_CONTAINER_COUNT: usize = 16;
 
 /// Returns the values to which `scan` limits the only axis of `index`, if they are few.
-fn list_keys(index: &GlobalIndex, scan: &CompiledScan) -> Option<Vec<Value>> {
+pub(crate) fn list_keys(index: &GlobalIndex, scan: &CompiledScan) -> Option<Vec<Value>> {
     let [axis] = index.definition.axes[..] else { return None };
     let ranges = scan.find_column_ranges(axis.column).filter(|ranges| ranges.len() <= MAX_SEARCHED_KEYS)?;
     let keys = ranges.iter().map(|range| match range {

@@ -15,6 +15,7 @@ mod unversioned_table;
 mod verification;
 
 pub use changes::GlobalIndexStatus;
+pub(crate) use key_search::list_keys;
 pub(crate) use review::IndexReviewer;
 pub(crate) use routes::{RouteCache, TableRoutes};
 pub(crate) use scan::{CoverageGap, IndexScan, IndexScanOutcome, IndexUse};

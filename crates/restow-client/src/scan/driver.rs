@@ -211,8 +211,19 @@ impl ScanDriver {
     }
 
     async fn start_scan(&mut self) -> Result<()> {
-        let routes = self.routes.take().filter(|it| it.choose_partitions(&self.reader.compiled).is_some());
-        let tasks = match routes {
+        let mut routes = self.routes.take();
+        let partitions = routes.as_ref().and_then(|routes| routes.choose_partitions(&self.reader.compiled));
+        let is_readable = partitions.map(|partitions| partitions[0].is_readable());
+        if let Some(table_routes) = routes.as_ref().filter(|_| is_readable != Some(true))
+            && let Some(scan) =
+                Box::pin(self.reader.narrow_to_indexed_rows(table_routes, &self.summary)).await?
+        {
+            let reader = Arc::get_mut(&mut self.reader).expect("no page has been requested");
+            reader.compiled = scan.compiled;
+            reader.plan = scan.plan;
+            routes = None;
+        }
+        let tasks = match routes.filter(|_| is_readable.is_some()) {
             Some(routes) => Box::pin(self.scan_global_index(routes)).await?,
             None => Some(select_containers(&self.reader.view, &self.reader.compiled)),
         };

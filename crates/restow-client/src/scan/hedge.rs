@@ -138,3 +138,21 @@ impl PageReader {
         Some(assignments).filter(|assignments| !assignments.is_empty())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_of_a_wide_scan_is_a_straggler_only_once_the_others_have_overtaken_it() {
+        let is_straggling = |started_count: u64, ended_count: u64, duration| {
+            let counts = PageCounts { started: started_count.into(), ended: ended_count.into() };
+            counts.is_straggling(0, Instant::now() - duration)
+        };
+        assert!(is_straggling(8, 0, Duration::ZERO), "a narrow scan");
+        assert!(!is_straggling(120, 100, Duration::ZERO));
+        assert!(is_straggling(120, 107, Duration::ZERO));
+        assert!(is_straggling(1080, 960, Duration::ZERO), "after 8 rounds of the other pages");
+        assert!(is_straggling(120, 0, MAX_STRAGGLER_WAIT));
+    }
+}

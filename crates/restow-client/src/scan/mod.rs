@@ -10,6 +10,7 @@ mod predicted_table;
 mod remote_store;
 mod replica_choice;
 mod replica_lookup;
+mod row_lookup;
 mod table_view;
 mod throttle;
 mod work_admission;

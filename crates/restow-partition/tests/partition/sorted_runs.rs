@@ -72,3 +72,33 @@ fn overlapping_runs_and_segments_merge_into_one_run_in_a_sixth_of_their_size() {
     let [merged] = contents.get_segments() else { panic!("the segments were not merged") };
     assert_one_sorted_run(&store, merged);
 }
+
+#[test]
+fn the_rows_of_a_key_are_in_the_order_of_their_timestamps() {
+    let time_type = DataType::Timestamp(arrow::datatypes::TimeUnit::Microsecond, None);
+    let fields = vec![Field::new("key", DataType::Int64, true), Field::new("time", time_type.clone(), true)];
+    let schema = TableSchema::from_arrow(&Schema::new(fields)).unwrap();
+    let axes = vec![KeyAxis { column: ColumnId(1), is_hashed: true }];
+    let definition = GlobalIndexDefinition { axes, columns: vec![ColumnId(1), ColumnId(2)], order: None };
+    let directory = tempfile::tempdir().unwrap();
+    let cell = KeyCell::for_whole_space(1);
+    let fingerprint = PartitionFingerprint::compute(TableId(1), Lineage(1), &definition, &cell);
+    let layout = Arc::new(IndexLayout::new(&definition, &schema).unwrap());
+    let store = PartitionStore::new(layout, cell, fingerprint, directory.path().to_owned());
+
+    let ids = 0..RUN_ROWS as i64;
+    let times = Int64Array::from_iter_values(ids.clone().map(|id| id * 7919 % RUN_ROWS as i64));
+    let arrays: Vec<ArrayRef> = vec![
+        Arc::new(Int64Array::from_iter_values(ids.clone())),
+        Arc::new(Int64Array::from_iter_values(ids.map(|id| id % 10))),
+        arrow::compute::cast(&times, &time_type).unwrap(),
+    ];
+    let mut writer = store.create_writer();
+    writer.add_rows(RecordBatch::try_new(store.layout.create_schema(), arrays).unwrap());
+    let segment = writer.finish(RowIdSet::from_iter(std::iter::once(0..RUN_ROWS))).unwrap();
+    let block = segment.blocks.open_block(&segment.blocks.manifest.blocks[0]).unwrap();
+    let rows = RowExtractor::read_cell(&store.layout, &store.cell, &block, &segment.row_ids).unwrap();
+    let times = arrow::compute::cast(rows.column(2), &DataType::Int64).unwrap();
+    let [keys, times] = [rows.column(1), &times].map(|array| array.as_primitive::<Int64Type>().values());
+    assert!(keys.len() == RUN_ROWS as usize && keys.iter().zip(times).is_sorted());
+}

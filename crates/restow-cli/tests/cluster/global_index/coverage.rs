@@ -274,3 +274,40 @@ async fn an_or_of_boxes_reads_only_the_partitions_of_its_terms() {
             .await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lookup_of_a_column_that_the_index_lacks_reads_only_the_containers_of_its_rows() {
+    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    // Each key is in two of the first ten containers.
+    fixture.create_table(200).await;
+    for part in 0..10 {
+        fixture.append_ids(part * 200..(part + 1) * 200).await;
+    }
+    let mut change = fixture.plan_index([1, 2, 3, 4].map(|id| vec![NodeId(id)])).await;
+    let GlobalIndexChange::Create { definition, .. } = &mut change else { panic!("{change:?}") };
+    definition.columns = vec![definition.axes[0].column];
+    fixture.apply_changes(vec![change]).await;
+    let old_version = fixture.get_snapshot().await.version;
+    for (filter, expected_counts) in [
+        ("key = 350", (1, 2)),
+        ("key IN (350, 450) AND 10 / (id - 51) <> 7", (1, 4)),
+        ("key = 350 AND id > 500", (1, 1)),
+        ("key = 5000", (1, 0)),
+    ] {
+        for output in ["*", "count(*), sum(id)"] {
+            let statement = format!("SELECT {output} FROM events WHERE {filter}");
+            wait_for_access_path(&fixture, &statement, expected_counts).await;
+        }
+    }
+    let statement = "SELECT * FROM events WHERE key = 350";
+    fixture.run_statement("DELETE FROM events WHERE id = 50").await;
+    wait_for_access_path(&fixture, statement, (1, 1)).await;
+    assert_eq!(check_indexed_query_at(&fixture.client, statement, Some(old_version)).await.rows.len(), 2);
+
+    // These are more rows than a narrowed plan lists.
+    let rows = create_rows(2000..12_000);
+    let columns =
+        vec![rows["id"].clone(), Arc::new(Int64Array::from_value(350, 10_000)), rows["noise"].clone()];
+    append_batch(&fixture.client, RecordBatch::try_new(rows.schema(), columns).unwrap()).await;
+    assert_eq!(check_indexed_query(&fixture.client, statement).await.rows.len(), 10_001);
+}

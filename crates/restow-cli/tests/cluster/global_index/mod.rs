@@ -5,6 +5,7 @@ mod changes;
 mod command;
 mod confirmation;
 mod coverage;
+mod coverage_faults;
 mod deletions;
 mod disk_faults;
 mod failures;
