@@ -43,16 +43,60 @@ That costs a second compilation of the scan while anything is uncovered.
 
 ## Two copies, fewer days, or more space
 
-Two copies of both indexes take 2.24 times the table's data at full size, and 2.42 to 2.49 times for 20 million rows. The budget was 2.25, of
-which second copies filled 94%, after the copies that load needs. So about half of the region partitions had one copy.
+The budget is 2.25 times one copy of the table's data, which is 21.5 GB at full size. Second copies may fill 94% of it, 45.5 GB. One run had:
+
+| | One copy, GB | All copies, GB | Partitions with one copy |
+|---|---|---|---|
+| Regions | 14.7 | 23.6, with up to 43 copies of a partition | 310 of 348 |
+| Lookups | 15.9 | 23.0 | 201 of 360 |
+
+A rack that was cut off at 42,000 queries a second then failed 158,000 of them.
+
+### Where the bytes go
+
+Bits for each row, in segments of 300,000 rows at the full size's density, for 12 cells and one hash range. The rows were in arrival order.
+
+| | `_row_id` | `ts` | `shipment_id` | `lat`, `lon` | Other columns | Directories, dictionaries | Sum |
+|---|---|---|---|---|---|---|---|
+| Regions | 18.7 | 20.8 | 11.8 | 30.9 | 20.6 | 4.9 | 108 |
+| Lookups | 14.3 | 13.6 | 0.4 | 36.5 | 8.5 | 1.8 | 75 |
+
+No column stands out, and the shared dictionary has already taken `shipment_id` from 44 bits. But the lookup index had 124 bits at full size, not 75. The load uses many write
+streams, so row ids follow time only to about a day, and a shipment's rows in the order of their ids had no small deltas. They are now sorted by their timestamp.
+
+### Options
 
 | Option | Cost |
 |---|---|
-| Leave out the oldest quarter to third of the days | By the workload's Zipf law, 0.5 to 0.7% of region queries read containers, at about 100 ms of CPU time each. That is more than all other queries together, and most of the slowest 1%. Computed, not run. |
-| Keep single copies | Killing a node failed 21% of the later queries on cold data. |
+| The index leaves out the oldest third of the days, and has two copies of the rest | By the workload's Zipf law, 0.7% of region queries and 1.3% of the aggregates read containers, always, at about 100 ms of CPU time each. That is more than all other queries together, and most of the slowest 1%. Computed, not run. |
+| Single copies of the least-read partitions | The failures above. It remains the last resort. |
 | Further copies may add a third of the budget | The table takes up to 6 times its data in place of 5.25, and `--max-index-share` no longer bounds it. Kept as [a patch](../experiments/README.md). |
+| Split the hot cells until their copies are small | It saves at most the 7.6 GB of the third and later copies, which is not enough. |
+| **The first copy keeps all days, and the others the newest that fit** | Chosen. No query reads containers while the nodes are up. Without a rack, a tenth of the queries of old days do. Hot copies shrink too, and are made sooner. |
 
-The budget is unchanged for now, and `--max-index-share 1` has about the effect of that patch. When space is short, an index for ranges gives up the days that no query has read for an hour. If all are read, the least-read partitions keep one copy.
+- The definition has the merged bounds of the containers that only primaries hold. So the client sends a query of old rows straight to the primary, and tells
+  the other copies that they may lack those containers. A redirect by the node would cost those queries a hop, and all others a second compilation.
+- Those bounds decide an answer, unlike the rest of a definition. They name their lineage, in which a sealed container gains no row.
+- Queries with no time bound would all go to the primary, however many copies there are. So copies sample the oldest container of their queries, and that distribution limits how short secondaries get.
+- A primary does not move for load, since its replacement needs a pass over the old containers.
+
+## Scans that wait for a build
+
+In the run above, nodes received up to 170,000 requests for pages a second during the build, and rejected two thirds. Builds had 8% of the cores, and the network and the kernel 37%.
+
+| Cause | Change |
+|---|---|
+| A late page was hedged on all the other replicas of its containers, about 20 nodes, and each rejected the hedge. In an overload every page is late. | A wide scan hedges only the pages that its others have overtaken. |
+| Each lookup read the key column of every container, on every node. They were 1,116 of the 1,262 failed queries. | One node collects the keys of all waiting lookups, and scans for them in one pass. |
+| The sample for the second index queued behind the first one's extractions, container by container, and then waited 6 s for one slow machine. | Samples have threads of their own, and go without the latest sixteenth of the nodes. |
+| No partition got a further copy until the last was built, 12 s after nine tenths were. | The index is activated at 39 of every 40. |
+
+| Option for lookups | Verdict |
+|---|---|
+| Each node batches the pages that wait in its queue | Each lookup still calls every node, and 72,000 waiting connections cost a heartbeat each twice a second. |
+| Hold lookups until their partition is built | They would time out. |
+| Delay all scans that wait for the index | It only slows a closed loop. An open one sends the same work. |
+| **One pass for the cluster, which names each key's containers** | Chosen: one call for each lookup, and one for each node and pass. It uses the ordinary pages, so container indexes still apply. |
 
 ## The advisor
 
@@ -87,10 +131,10 @@ Workloads that used to get no index, on 6 nodes and 20 million rows, which is le
 
 ## Not done
 
-- An index does not give up days that are read in order to have two copies of the rest.
 - The queries of a partition whose only copy is suspected go to the containers, even if it is merely overloaded.
-- Space goes to the classes of one review in the order of their savings, but no index is evicted for a better one. That needs each index's savings,
-  which nodes do not measure.
-- Lookups that wait for a first build do not share a pass over the containers.
+- A new index's first copy still takes the space of other indexes' second copies. Its size is estimated from its number of columns, which was up to 30% off, too much for a stricter rule.
+- An index's savings are estimated from its rate of queries and their oldest containers, not measured. Only unit tests cover an eviction.
+- `shipment_id = 1 OR device_id = 2` uses no index, even if both columns have one.
+- A copy that is seconds behind lets each query wait 300 ms for its rows. Only the hedge reaches another copy sooner.
 - A slice of containers that exceed the memory has one k-d run for each fill of that memory, and each run spans the slice's period.
 - An open container is shared only by the nodes that list it at the same row count. With 22 GB containers, the others' passes are minutes of one node.

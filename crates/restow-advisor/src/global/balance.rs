@@ -12,6 +12,7 @@ use restow_types::{
 use super::design::{MIN_PARTITION_ROWS, count_partitions};
 use super::excess_load::ExcessLoads;
 use super::node_load::NodeLoads;
+use super::selection::BUILD_SECONDS_PER_ROW;
 
 /// One copy may be lost without a fallback to the containers.
 pub const MIN_COPY_COUNT: usize = 2;
@@ -42,7 +43,10 @@ const MAX_SIZE_FACTOR: u64 = 4;
 /// A hot partition is split if its further copies take this share of its index's rows.
 const MIN_ISOLATED_SHARE: f64 = 0.01;
 const RECENT_USE_TIME: Duration = Duration::from_mins(10);
-const UNUSED_INDEX_TIME: Duration = Duration::from_hours(3);
+/// An unused index stays for this many times each node's share of its build, within these limits.
+const UNUSED_TIME_FACTOR: f64 = 100.0;
+const MIN_UNUSED_TIME: Duration = Duration::from_hours(3);
+const MAX_UNUSED_TIME: Duration = Duration::from_hours(30 * 24);
 
 /// The nodes that are not removed, with the reports of those that answered.
 pub type ClusterReport = BTreeMap<NodeId, Option<NodeIndexReport>>;
@@ -265,9 +269,11 @@ impl Review<'_> {
             });
             let mut partitions =
                 Vec::from_iter(self.partitions.iter_mut().filter(|it| it.index.id == index.id));
-            if is_replaced
-                || partitions.iter().all(|it| it.has_all_reports && it.idle_time >= UNUSED_INDEX_TIME)
-            {
+            let row_count: u64 = partitions.iter().map(|partition| partition.row_count).sum();
+            let build_seconds = row_count as f64 * BUILD_SECONDS_PER_ROW / self.nodes.len().max(1) as f64;
+            let unused_time = Duration::from_secs_f64(UNUSED_TIME_FACTOR * build_seconds)
+                .clamp(MIN_UNUSED_TIME, MAX_UNUSED_TIME);
+            if is_replaced || partitions.iter().all(|it| it.has_all_reports && it.idle_time >= unused_time) {
                 partitions.iter_mut().for_each(|partition| partition.is_taken = true);
                 self.plan.changes.push(GlobalIndexChange::Drop { index: index.id });
             }

@@ -10,7 +10,7 @@ use super::{CALL_SECONDS, INDEX_SCAN_SECONDS, MATCH_SECONDS_PER_ROW, can_serve_q
 use crate::workload::Query;
 
 /// The CPU time of copying a row into an index and ordering it.
-const BUILD_SECONDS_PER_ROW: f64 = 200e-9;
+pub(super) const BUILD_SECONDS_PER_ROW: f64 = 200e-9;
 /// A build starts with the newest rows, so it pays once it has this many times the rows that a query reads.
 const FIRST_SLICES_FACTOR: f64 = 4.0;
 /// Savings decay within hours, so a large table's never reach the cost of its index. This much on each node is 2% of
@@ -144,7 +144,7 @@ pub fn count_covered_rows(table: &TableSnapshot, excluded_row_ids: &RowIdSet) ->
 impl IndexCandidate {
     /// Returns the oldest container that its index should cover, or `None` if no useful part of the index fits.
     ///
-    /// `max_share` is the space for its first copy, and `duplicated_share` that for each of two, both relative to one
+    /// `max_share` is the space for its first copy, and `duplicated_share` that if it is to have a second, both relative to one
     /// copy of the whole table's index.
     pub fn choose_first_container(
         &self,

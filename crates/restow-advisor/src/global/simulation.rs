@@ -369,3 +369,21 @@ fn a_new_index_is_activated_without_its_last_partitions_unless_it_replaces_anoth
         assert_eq!(is_activated, is_expected, "{late_count} late partitions");
     }
 }
+
+#[test]
+fn an_index_of_trillions_of_rows_outlasts_an_idle_weekend() {
+    let simulation = Simulation::start(0.0);
+    for (idle_day_count, is_expected) in [(3, false), (30, true)] {
+        let create_report = |node| {
+            let mut copies = simulation.list_copies(node);
+            for copy in &mut copies {
+                copy.idle_time = Duration::from_hours(24 * idle_day_count);
+                copy.size.row_count = 30_000_000_000;
+            }
+            NodeIndexReport { copies, ..Default::default() }
+        };
+        let reports = (0..NODE_COUNT).map(NodeId).map(|node| (node, Some(create_report(node)))).collect();
+        let plan = Balancer::default().plan_changes(&simulation.indexes, &reports, MAX_BYTES, simulation.now);
+        assert_eq!(plan.changes.contains(&GlobalIndexChange::Drop { index: GlobalIndexId(1) }), is_expected);
+    }
+}

@@ -10,7 +10,9 @@ use restow_advisor::global::{
     find_first_container, list_candidates, order_by_copy_count, place_index, sum_classes,
 };
 use restow_types::table::{GlobalIndexChange, MAX_GLOBAL_INDEX_COUNT};
-use restow_types::{ColumnId, ContainerId, ErrorKind, GlobalIndex, GlobalIndexId, Result};
+use restow_types::{
+    ColumnId, ContainerId, ErrorKind, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, Result,
+};
 
 use super::changes::list_target_nodes;
 use super::space::{compute_copy_budget, compute_covered_share, compute_first_copy_budget, estimate_bytes};
@@ -38,16 +40,29 @@ pub(super) struct CreationPlanner {
 /// The bytes of one copy of the table's indexes, and their limits.
 struct IndexSpace {
     used_bytes: f64,
+    /// Those of the second copies that the indexes need.
+    second_copy_bytes: f64,
     /// A first copy may take the space of container indexes, and of other indexes' further copies.
     first_copy_budget: f64,
     copy_budget: f64,
 }
 
 impl IndexSpace {
-    /// Returns the bytes that each of two copies of further rows may take.
-    fn get_duplicable_bytes(&self) -> f64 {
-        FILLED_BUDGET_SHARE * self.copy_budget / MIN_COPY_COUNT as f64 - self.used_bytes
+    /// Returns the bytes of further rows that an index may take, if they are to have second copies too.
+    fn get_duplicable_bytes(&self, definition: &GlobalIndexDefinition) -> f64 {
+        let free_bytes = FILLED_BUDGET_SHARE * self.copy_budget - self.used_bytes - self.second_copy_bytes;
+        free_bytes / (1.0 + get_second_copy_share(definition))
     }
+
+    fn add_bytes(&mut self, definition: &GlobalIndexDefinition, byte_count: f64) {
+        self.used_bytes += byte_count;
+        self.second_copy_bytes += get_second_copy_share(definition) * byte_count;
+    }
+}
+
+/// Returns the size of a second copy relative to the first. One for ranges needs only the rows that most queries read.
+fn get_second_copy_share(definition: &GlobalIndexDefinition) -> f64 {
+    if definition.order.is_some() { 1.0 / 3.0 } else { 1.0 }
 }
 
 impl CreationPlanner {
@@ -71,10 +86,12 @@ impl CreationPlanner {
             None => estimate_bytes(snapshot, &index.definition) * compute_covered_share(snapshot, index),
         };
         let mut space = IndexSpace {
-            used_bytes: indexes.indexes.iter().map(measure_bytes).sum(),
+            used_bytes: 0.0,
+            second_copy_bytes: 0.0,
             first_copy_budget: compute_first_copy_budget(snapshot, options.max_index_share),
             copy_budget: compute_copy_budget(snapshot, options.max_index_share),
         };
+        indexes.indexes.iter().for_each(|index| space.add_bytes(&index.definition, measure_bytes(index)));
         let mut candidates = list_candidates(&classes, snapshot, reports.len(), options.recurrence);
         candidates.retain(|IndexCandidate { class, .. }| {
             self.rejected_classes.get(&class.tested_columns).is_none_or(|(cpu_seconds, time)| {
@@ -98,14 +115,14 @@ impl CreationPlanner {
             self.secondary_coverage.plan_changes(snapshot, reports, plan, max_bytes, Instant::now());
         for index in indexes.indexes.iter().filter(|it| it.is_readable() && !it.excluded_row_ids.is_empty()) {
             let row_count = compute_covered_share(snapshot, index) * snapshot.get_row_count() as f64;
-            let max_row_count =
-                row_count * (1.0 + space.get_duplicable_bytes() / measure_bytes(index).max(1.0));
+            let max_row_count = row_count
+                * (1.0 + space.get_duplicable_bytes(&index.definition) / measure_bytes(index).max(1.0));
             let extension =
                 choose_extension(&classes, snapshot, index, reports.len(), options.recurrence, max_row_count);
             if let Some(first_container) = extension {
                 changes.push(GlobalIndexChange::SetCoverage { index: index.id, first_container });
                 // It at most doubles.
-                space.used_bytes += measure_bytes(index);
+                space.add_bytes(&index.definition, measure_bytes(index));
             }
         }
         Ok(changes)
@@ -156,7 +173,8 @@ impl CreationPlanner {
                     let max_share =
                         (space.first_copy_budget - space.used_bytes + freed_bytes + evicted_bytes)
                             / byte_count;
-                    let duplicated_share = (space.get_duplicable_bytes() + evicted_bytes) / byte_count;
+                    let duplicated_share =
+                        (space.get_duplicable_bytes(&design.definition) + evicted_bytes) / byte_count;
                     let first_container = candidate.choose_first_container(
                         snapshot,
                         node_count,
@@ -190,7 +208,7 @@ impl CreationPlanner {
                     && evicted.iter().all(|value| value.id != index.id)
             });
             index_count = index_count + 1 - evicted.len();
-            space.used_bytes += added_bytes;
+            space.add_bytes(&design.definition, added_bytes);
             created_axes.push(design.definition.axes.clone());
             let index = GlobalIndexId(next_id);
             next_id += 1 + design.count_partitions() as u64;
@@ -204,7 +222,7 @@ impl CreationPlanner {
     }
 }
 
-/// Makes room for two copies of each partition by giving up the oldest containers of an index for ranges, as far as no
+/// Makes room for second copies by giving up the oldest containers of an index for ranges, as far as no
 /// query reads them. It gives up others too if even the first copies do not fit.
 fn plan_reduction(
     snapshot: &TableSnapshot,
@@ -225,7 +243,7 @@ fn plan_reduction(
             (share < MAX_KEPT_SHARE).then(|| find_first_container(snapshot, share * row_count))
         };
         let uses = index.partitions.iter().map(|it| oldest_uses.get(&it.id).copied().unwrap_or_default());
-        let cold_end = find_container(-space.get_duplicable_bytes()).min(uses.min());
+        let cold_end = find_container(-space.get_duplicable_bytes(&index.definition)).min(uses.min());
         let first_container = cold_end.max(find_container(space.used_bytes - space.first_copy_budget))?;
         let entries = snapshot.containers.iter().filter(|entry| entry.definition.id >= first_container);
         let kept_count: u64 = entries.map(|entry| entry.publication.statistics.row_count).sum();

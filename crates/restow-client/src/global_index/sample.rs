@@ -10,7 +10,8 @@ use arrow::array::RecordBatch;
 use arrow::compute::{concat_batches, sort_to_indices, take_record_batch};
 use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use restow_advisor::global::TableSample;
 use restow_protocol::messages::global_index::{ContainerSample, ROWS_PER_SAMPLE_POINT, SampleContainers};
 use restow_protocol::messages::query::ManifestReference;
@@ -24,6 +25,9 @@ use crate::{Client, TableSnapshot};
 const POINT_COUNT: u64 = 4096;
 /// After this, a node's containers are sampled on their next replicas.
 const SAMPLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Once all but this share of the nodes have sent their rows, the others get as long again. The sample then goes without.
+const LATE_NODE_DIVISOR: usize = 16;
+const MIN_LATE_DELAY: Duration = Duration::from_millis(250);
 /// The delay before the replicas of a container are asked again, after each has failed.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(100), Duration::from_secs(1));
 
@@ -64,6 +68,16 @@ fn assign_samples<'a>(
     Ok(groups)
 }
 
+/// Leaves out the last few results if they are late, since one slow machine would delay the whole index.
+async fn collect_timely_results<F: Future>(mut calls: FuturesUnordered<F>) -> Vec<F::Output> {
+    let start_time = Instant::now();
+    let required_count = calls.len() - calls.len() / LATE_NODE_DIVISOR;
+    let mut results: Vec<_> = calls.by_ref().take(required_count).collect().await;
+    let timeout = tokio::time::sleep(start_time.elapsed().max(MIN_LATE_DELAY));
+    results.extend(calls.take_until(timeout).collect::<Vec<_>>().await);
+    results
+}
+
 impl Client {
     pub(super) async fn sample_table(
         &self,
@@ -92,15 +106,14 @@ impl Client {
                     continue;
                 }
             };
-            let calls = groups.iter().map(|(node, group)| {
+            let calls = groups.into_iter().map(|(node, group)| {
                 let containers = group.iter().map(|(sample, _)| sample.clone()).collect();
                 let request = SampleContainers { table: snapshot.id, columns: columns.clone(), containers };
-                self.sample_node(*node, request, &schema)
+                self.sample_node(node, request, &schema).map(move |result| (result, node, group))
             });
-            let results =
-                self.run_until_deadline(async { Ok(join_all(Vec::from_iter(calls)).await) }).await?;
+            let results = self.run_until_deadline(collect_timely_results(calls.collect()).map(Ok)).await?;
             pending.clear();
-            for (result, (node, group)) in results.into_iter().zip(groups) {
+            for (result, node, group) in results {
                 let mut sampled_count = 0;
                 match result {
                     Ok((count, rows)) => {
