@@ -76,6 +76,8 @@ impl UnversionedTable {
                 self.client.note_indexed_query(self.routes.table);
                 return Ok(batches);
             }
+            // An index may still give the ids of its rows.
+            IndexScanOutcome::Unsuitable if self.routes.choose_partitions(compiled).is_none() => {}
             IndexScanOutcome::Unsuitable => _ = self.index_use.set(IndexUse::None),
             IndexScanOutcome::TooLarge => _ = self.index_use.set(IndexUse::InParts),
             IndexScanOutcome::Outdated => self.client.shared.routes.remove_routes(self.routes.table),
