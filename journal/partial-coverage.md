@@ -110,24 +110,41 @@ In the run above, nodes received up to 170,000 requests for pages a second durin
 
 ## At full size
 
-One run on 120 machines with a billion rows, of a release build with the sliced builds:
+120 machines and a billion rows, with 600 concurrent queries during the build. Each column is one run, on other machines.
 
-- The two indexes were created after 6 and 19 s, and both were complete at 53 s. The longest append meanwhile took 3.5 s.
-- 332 of the 345 region partitions had one copy, since the budget was full. Every day was read, so the index gave up none.
-- A step to 30,000 queries a second overloaded the hot partitions, which had lost copies in a pause. The balancer now removes second copies
-  first. Only its simulation has tested that.
-- While a rack was cut off for 30 s at 10,000 queries a second, about 550 queries failed, and no lost region partition was rebuilt in that time.
+| | Sliced builds | With short secondary copies, shared passes and fewer hedges |
+|---|---|---|
+| Both indexes serve after | 64 and 67 s | 31 and 34 s |
+| Queries that failed meanwhile | 1,262 | 73 |
+| A rack is cut off | 158,000 failures at 42,000 queries a second | None at 70,000; p99 54 to 97 ms |
+| Bare calls a second | 231,000 | 273,000 |
+
+The second build also had the earlier activation, the smaller lookup index, and faster version reads, appends and scans. No change was run alone at this size. It lacked the
+rule for late samples. On 1,000 node processes, the first build's indexes of 100 million rows served after 42 and 52 s.
 
 ## Cliffs
 
-Workloads that used to get no index, on 6 nodes and 20 million rows, which is less than when they were found:
+A release build with the sliced builds, on 12 nodes with 30 million rows, and a loaded host. The figures are the CPU time of the nodes and the client for one query, in one run. Answers were compared with DuckDB's.
 
-| Cliff | Result |
-|---|---|
-| Lookups of all columns | A wider index served within 15 s. `SELECT *` then scanned 7,800 rows, from 14 million. |
-| Regions, 3% of them continents | The region index appeared, and a region query scanned 26,000 rows. |
-| A region's rows of a week | 2.9 MB, so one reply. Only a cluster test, of 51 MB, reads a result in parts. |
-| Seven more query shapes | Not solved. After 120 s two had an index, and five scanned 4 to 22 million rows. The machine's load average was over 200, so the nodes were overloaded throughout, and 6% of the last such queries failed. |
+| Query | ms | Nearest good case, ms |
+|---|---|---|
+| `ts::DATE = ...`; `date_trunc('hour', ts) = ...` | 28; 10 | A range: 32; 11 |
+| An `OR` of two boxes; of three keys with periods | 7.6; 3.4 | One box: 4.3; one key: 2.6 |
+| 570,000 rows, in parts | 66 | 244,000 rows in one reply: 15 |
+| 1,000 keys | 35, and 1,450 rows scanned for each | One key: 2.7, and 3,970 rows |
+
+Those were within their limits, but three variants were not. Cluster tests show their new access paths, whose times are not measured.
+
+| Variant | Cause | Change |
+|---|---|---|
+| An `OR` of many boxes | Each side of one box was combined with each of the others. | A cell must overlap one of the terms. |
+| A large result within one container, which by default has 50 million rows | Parts were whole containers. | They are ranges of row ids. |
+| `SELECT *` by key, when no wider index fits | It scanned 24 million rows. | The narrow index gives the row ids, which select the zones. |
+
+With seven more query shapes, the same build added a region index of all columns and one of `device_id`. In the builds, no shape's median of 10 s was over twice that of the first 10 s. But the host's load
+average passed 120, and after the builds half of those queries timed out with the nodes at 3 cores, so that run shows little. The new indexes took the space of all the region index's second copies, and of two thirds of the lookup index's.
+
+An earlier run, on 6 nodes with 20 million rows, had a wider index for `SELECT *` by key within 15 s, and a region index beside 3% of continent-wide queries.
 
 ## Not done
 
