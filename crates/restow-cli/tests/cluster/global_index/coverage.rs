@@ -311,3 +311,32 @@ async fn a_lookup_of_a_column_that_the_index_lacks_reads_only_the_containers_of_
     append_batch(&fixture.client, RecordBatch::try_new(rows.schema(), columns).unwrap()).await;
     assert_eq!(check_indexed_query(&fixture.client, statement).await.rows.len(), 10_001);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_container_returns_the_rows_that_are_too_large_for_any_part_with_no_row_twice() {
+    const ROW_COUNT: i64 = 48_000;
+    let fixture = Fixture::start_with_fixed_layout(ClusterOptions::default()).await;
+    fixture.create_table(1 << 24).await;
+    fixture.run_statement("ALTER TABLE events ADD COLUMN note TEXT").await;
+    // The oldest quarter of the rows has 24 MB.
+    let notes = (0..ROW_COUNT).map(|id| (id < ROW_COUNT / 4).then(|| format!("{id:02000}")));
+    let rows = create_rows(0..ROW_COUNT);
+    let columns = ["id", "key", "noise"].map(|name| (name, rows[name].clone()));
+    let notes: ArrayRef = Arc::new(arrow::array::StringArray::from_iter(notes));
+    let rows = RecordBatch::try_from_iter(columns.into_iter().chain([("note", notes)])).unwrap();
+    append_batch(&fixture.client, rows).await;
+    fixture.create_index([1, 1, 1, 1].map(|id| vec![NodeId(id)])).await;
+    wait_until("the index returns the newest rows, and the container the others", async || {
+        let statement = "SELECT id, note FROM events WHERE key >= 0";
+        let mut result = fixture.client.sql(statement, &SqlOptions::default()).await.unwrap();
+        let mut ids = Vec::new();
+        for batch in result.collect_batches().await.unwrap() {
+            ids.extend_from_slice(batch.column(0).as_primitive::<Int64Type>().values());
+        }
+        ids.sort_unstable();
+        assert!(ids.into_iter().eq(0..ROW_COUNT));
+        let summary = result.get_scan_summary();
+        summary.partitions_scanned > 0 && summary.containers_scanned == 1
+    })
+    .await;
+}
