@@ -114,10 +114,17 @@ In the run above, nodes received up to 170,000 requests for pages a second durin
 
 | | Sliced builds | With short secondary copies, shared passes and fewer hedges |
 |---|---|---|
-| Both indexes serve after | 64 and 67 s | 31 and 34 s |
+| Both indexes exist after | 9 and 16 s | 6 and 9 s |
+| They are activated after | 67 s | 31 and 34 s |
+| The p99 of each 5 s is within 100 ms from | Not in 80 s | 35 s |
+| The longest append | 3.3 s | 4.2 s |
+| One copy of the lookup index | 15.9 GB | 11.3 GB |
+| Partitions with one copy, at the end of the build's trial | 511 of 708 | 69 of 714, and none at the peak rate |
 | Queries that failed meanwhile | 1,262 | 73 |
 | A rack is cut off | 158,000 failures at 42,000 queries a second | None at 70,000; p99 54 to 97 ms |
 | Bare calls a second | 231,000 | 273,000 |
+
+In the second run only the first 5 s, before any index existed, had an append p99 over 0.5 s. That is not traced. Which query first used an index was not recorded.
 
 The second build also had the earlier activation, the smaller lookup index, and faster version reads, appends and scans. No change was run alone at this size. It lacked the
 rule for late samples. On 1,000 node processes, the first build's indexes of 100 million rows served after 42 and 52 s.
