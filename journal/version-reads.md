@@ -209,8 +209,12 @@ Together the changes take 3 to 4 ms off the median under load, and 5 ms at 2,000
 at once gains under 1 ms of the median, which few such queries move. No single change's effect on the p99 exceeds the noise of these windows, and neither does that of direct reads on the median. Most of the p99's fall
 from 207 to 68 ms is not from these changes, since it is 63 to 90 ms without them.
 
-With 100 ms of delay on the leader for 15 s, at 70,000 queries a second, the log did change its leader, but not at once: the three windows had a p99 of 151, 218 and 204 ms, and the second a
-median of 53. The detector needs one whole window of 2 s after the delay begins, so up to 4 s. The rest was not traced. The same delay on an ordinary node left the p99 at 53 to 66 ms.
+**The version is still nine tenths of a scan's time on its node.** Its mean wait was 12.7 to 13.6 ms with everything off, and 11.1 to 12.2 with everything on. It was 13.1 to 13.6 at 1,500 calls a second, 10.5 with one cell
+first, and 14.0 to 15.4 at 2,500 calls without the spare voter and the choice by latency, as the simulation had warned. A later trial at 2,000 a second had a median of 12.5 ms, a p99 of 76 and a wait of 3.9 ms, against 11.8 before.
+Up to 7% of the requests in a window named a missing copy, and now fail without that wait.
+
+With 100 ms of delay on the leader for 15 s, at 70,000 queries a second, the log changed its leader. The scans that waited over 50 ms amount to 2.6 s of the load, which fell into windows with a p99 of 151, 218 and 204 ms. The mean
+wait was then 13 ms again. The same delay on an ordinary node left the p99 at 53 to 66 ms. Six more handovers in that run of over 20 minutes had no injected delay, and four of them came within one minute early in the run.
 
 Wrong guesses: that TLS handshakes set the median at 2,000 a second (a server accepts 1 or 2 connections a second), and that hot copies on the roots matter most (the balancer already counts a relay's CPU time).
 
@@ -233,5 +237,6 @@ A lone process would use a third more CPU time without them. With eight, the dif
 ### Next
 
 - Direct reads have no successor to hedge them. Alternate them with relayed reads in a longer trial at 2,000 a second, and remove them if they gain nothing.
+- A node that has not reported a leader itself may report its successor at once, so a log can still move several times in a minute. The leader should keep that grace period.
 - A stall of the leader that is too short for a handover still delays every read that meets an entry in flight.
 - 1,000 nodes have three levels, 3, 8 and 2 ms apart. That is computed; the new pacing has not run there.
