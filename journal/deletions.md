@@ -62,7 +62,7 @@ so only ratios within a run mean much. No run on an idle machine has been made.
 | Merge of 10,000 rows, half of them new | 49, or 205,000 rows/s | 98, or 102,000 rows/s | 200,000 rows/s: met in one run |
 | Purge of 11% of the rows, from every block | 7,900, with a wait of 2,000 | | |
 
-On 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a query took 17 ms and an append 38. No answer was wrong.
+On 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a lookup took 18 ms and an append 57. No answer was wrong.
 A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25%.
 
 The target of 90% of the main job's rate with 1% deleted and 20 changes a second **is unmeasured**, because the load generator's checker does not know of deletions. The
