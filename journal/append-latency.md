@@ -234,3 +234,9 @@ So the slowest appends are slow in every stage on one machine, and no stage is l
 - A step of load takes seconds to split the stream, and meanwhile one leader takes all.
 - A producer could connect to the next container's leader ahead of the seal.
 - Three times the capacity was not run on these machines.
+
+## Small segments behind a hung merge
+
+The test of a congested majority passed on a loaded machine and timed out on a quiet one, with 210 MiB in each of the two nodes whose writes hung. A segment
+below 512 KiB stays in memory, so creating one needs no write. Only the merge of several then hung, and the backlog counted tails and prepared segments, but not these.
+It now counts them beyond 16 MiB for each copy.

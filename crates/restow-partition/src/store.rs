@@ -30,6 +30,8 @@ use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
 const FULL_TAIL_BYTES: RangeInclusive<usize> = 1 << 20..=4 << 20;
 /// It grows past the least of those sizes only for this long, since a restart must fetch its rows again.
 const MAX_TAIL_GROWTH_TIME: Duration = Duration::from_secs(5);
+/// The segments without a file exceed this in all only while their merges are behind.
+const MAX_SMALL_SEGMENT_BYTES: usize = 16 << 20;
 /// A query tests this many rows of a tail in the time that it needs for one more segment.
 const SEGMENT_QUERY_COST_ROWS: usize = 4096;
 /// Testing a string takes as long as testing this many numbers.
@@ -58,6 +60,8 @@ pub struct PartitionContents {
     coverage: RowIdSet,
     /// The size of the segments that were prepared before their publication.
     prepared_bytes: usize,
+    /// The size of the other segments without a file.
+    small_segment_bytes: usize,
 }
 
 impl PartitionContents {
@@ -139,6 +143,8 @@ impl PartitionContents {
         segments.sort_by_key(|segment| segment.row_ids.get_ranges().first().map(|range| range.start));
         self.coverage = segments.iter().map(|segment| &segment.row_ids).chain([&self.tail_row_ids]).collect();
         self.prepared_bytes = segments.iter().map(|it| it.blocks.get_prepared_bytes() as usize).sum();
+        let small_segments = segments.iter().filter(|it| it.blocks.path.is_none() && !it.blocks.is_prepared);
+        self.small_segment_bytes = small_segments.map(|it| it.blocks.sum_encoded_bytes() as usize).sum();
         let mut old_groups = self.segments.chunks_exact(SEGMENT_GROUP_LENGTH).zip(&*self.group_statistics);
         let describe_group = |group: &[Segment]| match old_groups.next() {
             Some((old, statistics)) if old.iter().zip(group).all(|(left, right)| left.is_same_as(right)) => {
@@ -357,7 +363,8 @@ impl PartitionStore {
     pub fn get_backlog_bytes(&self) -> usize {
         let contents = self.get_contents();
         let byte_counts = [contents.tail.estimate_bytes(), contents.prepared_bytes];
-        byte_counts.iter().map(|count| count.saturating_sub(self.get_full_tail_bytes())).sum()
+        byte_counts.iter().map(|count| count.saturating_sub(self.get_full_tail_bytes())).sum::<usize>()
+            + contents.small_segment_bytes.saturating_sub(MAX_SMALL_SEGMENT_BYTES)
     }
 
     /// Returns adjacent prepared segments of about `max_bytes` decoded, once they have the size of a full tail in all.

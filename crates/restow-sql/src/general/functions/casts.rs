@@ -163,6 +163,7 @@ fn is_exact_in_arrow(source: &DataType, target: &DataType) -> bool {
     match (source, target) {
         _ if source == target => true,
         _ if parses_arrays(source, target) => false,
+        (DataType::List(_), _) if target.is_string() => false,
         _ if source.is_nested() || target.is_nested() => pair_children(source, target)
             .into_iter()
             .flatten()
