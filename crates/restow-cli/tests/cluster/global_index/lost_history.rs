@@ -21,7 +21,7 @@ async fn check_return_with_only_partitions(keeps_known_commits: bool) {
     let repair_delay = Some(Duration::from_secs(5));
     let options = ClusterOptions { node_count: NODE_COUNT, repair_delay, ..ClusterOptions::default() };
     let mut fixture = Fixture::start_with_fixed_layout(options).await;
-    fixture.create_table(1_000_000).await;
+    fixture.create_table(1 << 30).await;
     fixture.append_ids(0..1000).await;
     let config = ClusterConfig::read(&fixture.cluster.get_directory().join("nodes.json")).unwrap();
     let pool = ConnectionPool::new(Credentials::for_node(&config, NodeId(1)), &config.cluster.nodes);
@@ -40,8 +40,10 @@ async fn check_return_with_only_partitions(keeps_known_commits: bool) {
     copy_disks(&fixture.cluster, &others);
 
     if !keeps_known_commits {
-        fixture.append_ids(100_000..700_000).await;
+        let next_id = std::cell::Cell::new(100_000);
+        // The rows of one append can be divided between a tail and prepared segments, neither of which is full.
         let has_file = async || {
+            fixture.append_ids(next_id.replace(next_id.get() + 600_000)..next_id.get()).await;
             fixture.assert_copies_are_exact().await;
             fixture.list_segment_files(returning).len() >= 4
         };
