@@ -239,4 +239,4 @@ So the slowest appends are slow in every stage on one machine, and no stage is l
 
 The test of a congested majority passed on a loaded machine and timed out on a quiet one, with 210 MiB in each of the two nodes whose writes hung. A segment
 below 512 KiB stays in memory, so creating one needs no write. Only the merge of several then hung, and the backlog counted tails and prepared segments, but not these.
-It now counts them beyond 16 MiB for each copy.
+It now counts them beyond 4 MiB for each copy. With 16 MiB, the test took over 100 s.

@@ -31,7 +31,7 @@ const FULL_TAIL_BYTES: RangeInclusive<usize> = 1 << 20..=4 << 20;
 /// It grows past the least of those sizes only for this long, since a restart must fetch its rows again.
 const MAX_TAIL_GROWTH_TIME: Duration = Duration::from_secs(5);
 /// The segments without a file exceed this in all only while their merges are behind.
-const MAX_SMALL_SEGMENT_BYTES: usize = 16 << 20;
+const MAX_SMALL_SEGMENT_BYTES: usize = 4 << 20;
 /// A query tests this many rows of a tail in the time that it needs for one more segment.
 const SEGMENT_QUERY_COST_ROWS: usize = 4096;
 /// Testing a string takes as long as testing this many numbers.
