@@ -125,7 +125,7 @@ impl Client {
         restow_format::raise_open_file_limit();
         let allows_node_organizing = organizer.is_some();
         let shared = SharedState {
-            scan_resources: ScanResources::new(pool.get_load_config()),
+            scan_resources: ScanResources::new(&pool),
             pool: Arc::new(pool),
             tables_by_name: RwLock::default(),
             tables_by_id: RwLock::default(),

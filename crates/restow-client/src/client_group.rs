@@ -37,7 +37,7 @@ impl ClientGroup {
     /// A request that is not a scan can be sent with any member's token. So the caller uses another client for
     /// changes, which have an author, and stops using this one once [`Client::describe_token`] fails.
     pub fn add_member(&self, token: Token) -> Client {
-        let throttle = Throttle::new(self.client.get_pool().get_load_config().throttle);
+        let throttle = Throttle::for_pool(self.client.get_pool());
         let mut client = self.client.clone();
         client.member = Some(Arc::new(GroupMember { delegate: Delegate::new(&token), throttle }));
         self.credentials.add_token(token);

@@ -74,7 +74,7 @@ impl Client {
         options: &SqlOptions,
         commit: &Arc<StatementCommit>,
     ) -> Result<SqlResult> {
-        let (client, _permit) = self.admit_query().await?;
+        let (client, _permit) = self.admit_statement(statement).await?;
         let database = ClusterDatabase::new(client, commit.clone());
         self.delegate_future(restow_sql::run_statement(Box::new(database), statement, options)).await
     }

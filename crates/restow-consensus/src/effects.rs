@@ -16,6 +16,7 @@ pub type RequestId = u64;
 pub enum Request {
     Propose { command: Bytes, required_term: Option<u64> },
     ReadBarrier,
+    CommitWithPeers,
     StoreCheckpoint,
     RewriteCheckpoint,
     CompactLog,

@@ -61,7 +61,13 @@ pub enum Body {
     Wake,
     /// Asks a follower to confirm that it has seen no later term.
     ReadProbe(ReadContext),
-    ReadProbeResponse(ReadContext),
+    ReadProbeResponse {
+        context: ReadContext,
+        peer_commit_bound: LogPosition,
+    },
+    /// Asks another follower to answer once it has synced this entry, in the entry's term.
+    CommitProbe(LogPosition),
+    CommitProbeResponse(LogPosition),
     ReadIndexRequest(ReadContext),
     ReadIndexResponse {
         context: ReadContext,

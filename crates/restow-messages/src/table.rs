@@ -50,10 +50,13 @@ pub struct ReadTableReplica {
     pub known_version: Option<TableVersion>,
     /// Lets a replica that has many readers reject this one, to which the leader then names relays.
     pub accepts_relay: bool,
+    /// Makes a follower first commit its entries with the other followers, because the leader is late.
+    pub commits_with_peers: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReplicaRead {
+    /// Its `last` may be the one at the request's arrival.
     pub log: VoterLog,
     /// Includes every entry up to `log.applied`.
     pub update: Option<TableUpdate>,
@@ -71,6 +74,7 @@ impl Request for ReadTableReplica {
 }
 
 /// Tells the leader of the table's log that the voter `successor` answers the caller's version reads much sooner.
+/// The leader passes it on to `successor` when it hands over.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReportSlowLeader {
     pub table: TableId,

@@ -6,6 +6,7 @@
 
 mod checksummed_file;
 mod cluster_file;
+mod congestion;
 mod deletion_cache;
 mod discovery;
 mod failover;
@@ -27,6 +28,7 @@ pub use cluster_file::{
     ClusterConfig, ClusterFile, NodeEntry, get_log_marker_path, get_next_node_id, read_json_file,
     write_private_json_file,
 };
+pub use congestion::{Congestion, CountedScan};
 pub use deletion_cache::DeletionCache;
 pub use failover::{
     Attempt, Backoff, FailoverPolicy, Hedge, NodeLoad, NodeLoads, NodeOrder, ReplicaFailures, RetryState,

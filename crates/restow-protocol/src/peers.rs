@@ -16,7 +16,7 @@ use crate::failover::RateBudget;
 use crate::probe::{PingDurations, Probe};
 use crate::routing::{PollSchedule, Route};
 use crate::transport::{Connection, open_stream};
-use crate::{Channel, Credentials, NodeEntry};
+use crate::{Channel, Congestion, Credentials, NodeEntry};
 
 /// Calls fail at once for this long after their connection failed.
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
@@ -44,6 +44,7 @@ const CHANNEL_COUNT: usize = Channel::Bulk as usize + 1;
 pub(crate) struct Peers {
     pub credentials: Arc<Credentials>,
     pub runtime: Handle,
+    pub congestion: Arc<Congestion>,
     by_id: RwLock<HashMap<NodeId, Arc<Peer>>>,
     /// Notified when a connection fails to a node whose last one worked.
     pub new_failure: Notify,
@@ -149,6 +150,7 @@ impl Peer {
 
 impl Peers {
     pub fn new(credentials: Credentials, nodes: &[NodeEntry]) -> Arc<Self> {
+        let congestion = Congestion::for_current_runtime();
         Arc::new(Self {
             credentials: Arc::new(credentials),
             runtime: Handle::current(),
@@ -159,7 +161,8 @@ impl Peers {
             down_peer_reconnect_budget: RateBudget::new(DOWN_PEER_RECONNECT_INTERVAL, 1),
             ping_connection_budget: RateBudget::new(PING_CONNECTION_INTERVAL, MAX_PING_CONNECTION_BURST),
             late_call_ping_budget: RateBudget::new(LATE_CALL_PING_INTERVAL, MAX_LATE_CALL_PING_BURST),
-            ping_durations: Arc::default(),
+            ping_durations: Arc::new(PingDurations::new(Arc::clone(&congestion))),
+            congestion,
             consensus_failure_handler: OnceLock::new(),
         })
     }
@@ -241,7 +244,8 @@ impl Peers {
         if let Some(connection) = find_connection(&slot, delay) {
             return Arc::clone(connection);
         }
-        let connection = Arc::new(Connection::new());
+        let is_measured = channel == Channel::Scan && self.credentials.is_client();
+        let connection = Arc::new(Connection::new(is_measured.then(|| Arc::clone(&self.congestion))));
         let credentials = Arc::clone(&self.credentials);
         let task = run_connection(
             Arc::clone(&connection),

@@ -15,7 +15,7 @@ use crate::discovery::Discovery;
 use crate::peers::{Peer, Peers};
 use crate::table_handle::ScanCount;
 use crate::transport::Connection;
-use crate::{CallError, Channel, Credentials, Delivery, NodeEntry, NodeLoads, Request};
+use crate::{CallError, Channel, Congestion, Credentials, Delivery, NodeEntry, NodeLoads, Request};
 
 const PORT_CHECK_TIMEOUT: Duration = Duration::from_millis(100);
 
@@ -61,6 +61,10 @@ impl ConnectionPool {
     /// Counts a short scan as in flight until the guard is dropped. Version reads wait for more callers meanwhile.
     pub fn track_short_scan(&self) -> impl Drop {
         self.scan_count.add_scan()
+    }
+
+    pub fn get_congestion(&self) -> &Arc<Congestion> {
+        &self.peers.congestion
     }
 
     /// Queues a one-way message without blocking, from any thread. Returns `false` if it was dropped because

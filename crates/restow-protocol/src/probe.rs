@@ -2,7 +2,7 @@
 //!
 //! A busy node answers a ping at once. One that does not is suspected until it does, by every user of the pool.
 //!
-//! If most pings are slow, the cause is this process or its network, and all its timeouts grow. Otherwise it would
+//! If most pings or responses are slow, the cause is this process or its network, and all its timeouts grow. Otherwise it would
 //! replace working connections, and the handshakes would keep it behind.
 
 use std::sync::Arc;
@@ -14,10 +14,10 @@ use restow_types::{Error, NodeId};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
-use crate::ConnectionPool;
 use crate::messages::node::Ping;
 use crate::peers::Peer;
 use crate::transport::Connection;
+use crate::{Congestion, ConnectionPool};
 
 /// A call that takes this long is followed by a ping, and an answer to one stands for this long.
 const PING_DELAY: Duration = Duration::from_millis(150);
@@ -34,12 +34,18 @@ const MIN_DURATION_COUNT: usize = 3;
 const MAX_DURATION_COUNT: usize = 15;
 
 /// The duration and the end of the latest answered ping of each of a few nodes, the oldest first.
-#[derive(Default)]
-pub(crate) struct PingDurations(Mutex<Vec<(NodeId, Duration, Instant)>>);
+pub(crate) struct PingDurations {
+    pings: Mutex<Vec<(NodeId, Duration, Instant)>>,
+    congestion: Arc<Congestion>,
+}
 
 impl PingDurations {
+    pub fn new(congestion: Arc<Congestion>) -> Self {
+        Self { pings: Mutex::default(), congestion }
+    }
+
     fn record_duration(&self, node: NodeId, duration: Duration) {
-        let mut pings = self.0.lock();
+        let mut pings = self.pings.lock();
         pings.retain(|ping| ping.0 != node);
         if pings.len() == MAX_DURATION_COUNT {
             pings.remove(0);
@@ -49,7 +55,10 @@ impl PingDurations {
 
     /// Returns by how much this process extends its timeouts of pings and connections.
     pub fn get_timeout_factor(&self) -> u32 {
-        let mut pings = self.0.lock();
+        if self.congestion.is_congested() {
+            return MAX_TIMEOUT_FACTOR;
+        }
+        let mut pings = self.pings.lock();
         pings.retain(|ping| ping.2.elapsed() < DURATION_VALIDITY);
         if pings.len() < MIN_DURATION_COUNT {
             return 1;
@@ -192,9 +201,9 @@ impl ConnectionPool {
 mod tests {
     use super::*;
 
-    #[test]
-    fn timeouts_grow_only_while_the_pings_of_most_nodes_are_slow() {
-        let durations = PingDurations::default();
+    #[tokio::test]
+    async fn timeouts_grow_only_while_the_pings_of_most_nodes_are_slow() {
+        let durations = PingDurations::new(Congestion::for_current_runtime());
         let record_pings = |ids: &[u32], milliseconds| {
             ids.iter()
                 .for_each(|id| durations.record_duration(NodeId(*id), Duration::from_millis(milliseconds)));
@@ -204,7 +213,7 @@ mod tests {
         assert_eq!(record_pings(&[3, 4, 5], 1), 1);
         assert_eq!(record_pings(&[3, 4, 5], 130), 2);
         assert_eq!(record_pings(&[3], 1500), MAX_TIMEOUT_FACTOR);
-        durations.0.lock().iter_mut().for_each(|ping| ping.2 -= DURATION_VALIDITY);
+        durations.pings.lock().iter_mut().for_each(|ping| ping.2 -= DURATION_VALIDITY);
         assert_eq!(durations.get_timeout_factor(), 1);
     }
 }

@@ -64,13 +64,6 @@ pub struct ThrottleConfig {
     pub min_limit: f64,
     /// Each answered scan raises a lowered limit by this much, which is thus the share of scans that nodes reject.
     pub limit_gain: f64,
-    /// A scan is late after this long with its slot, or half of its longest queue delay. That detects the queues that
-    /// no node sees, such as the client's own.
-    pub max_slot_time: Duration,
-    /// A late scan lowers the limit by this much.
-    pub late_scan_loss: f64,
-    /// The share of the slots that late scans leave, since their cause may be a slow network.
-    pub late_scan_min_share: f64,
     /// A lowered limit, and the state of overload, end this long after the last rejection.
     pub rejection_period: Duration,
     /// A growing queue is an overload once a scan has waited this long.
@@ -158,9 +151,6 @@ impl Default for LoadConfig {
                 min_slot_count: 128,
                 min_limit: 4.0,
                 limit_gain: 0.05,
-                max_slot_time: Duration::from_millis(125),
-                late_scan_loss: 0.25,
-                late_scan_min_share: 0.125,
                 rejection_period: Duration::from_secs(1),
                 max_queue_delay: Duration::from_secs(2),
                 timeout_divisor: 4,

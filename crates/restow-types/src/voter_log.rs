@@ -4,8 +4,8 @@
 //! every majority. So a voter's state is current if a majority proves either of these:
 //!
 //! - No log ends after that state.
-//! - The state is a leader's, at its commit index, and no log has an entry of a later term. A later leader commits
-//!   nothing before a majority has such an entry.
+//! - The state is a leader's, at its commit index, no log has an entry of a later term, and no
+//!   [`VoterLog::peer_commit_bound`] is later. Nobody else commits an entry before a majority has one of these.
 //!
 //! The first needs no leader, and the second does not wait for entries that are in flight. See journal/version-reads.md.
 
@@ -18,6 +18,8 @@ use crate::{LogPosition, NodeId};
 pub struct VoterLog {
     pub applied: LogPosition,
     pub last: LogPosition,
+    /// With this voter's help, followers may have committed up to here without their leader.
+    pub peer_commit_bound: LogPosition,
     /// Whether the voter leads the term of `applied`, which is its commit index.
     pub is_leader: bool,
     /// The voters at `applied`, which include this one.
@@ -30,8 +32,8 @@ impl VoterLog {
     /// `logs` are of distinct nodes, and include this one.
     pub fn is_current<'a>(&self, logs: impl IntoIterator<Item = &'a Self>) -> bool {
         let is_confirmation = |log: &&Self| {
-            log.voters == self.voters
-                && (log.last <= self.applied || (self.is_leader && log.last.term <= self.applied.term))
+            let follows_leader = log.last.term <= self.applied.term && log.peer_commit_bound <= self.applied;
+            log.voters == self.voters && (log.last <= self.applied || (self.is_leader && follows_leader))
         };
         logs.into_iter().filter(is_confirmation).count() > self.voters.len() / 2
     }
@@ -44,7 +46,8 @@ mod tests {
     /// Each position is a term and an index.
     fn create_log(applied: (u64, u64), last: (u64, u64), voters: &[u32]) -> VoterLog {
         let [applied, last] = [applied, last].map(|(term, index)| LogPosition { term, index });
-        VoterLog { applied, last, is_leader: false, voters: voters.iter().copied().map(NodeId).collect() }
+        let voters = voters.iter().copied().map(NodeId).collect();
+        VoterLog { applied, last, peer_commit_bound: LogPosition::default(), is_leader: false, voters }
     }
 
     fn create_idle_log(index: u64, voters: &[u32]) -> VoterLog {
@@ -76,5 +79,7 @@ mod tests {
         assert!(leader.is_current([&leader, &create_log((1, 6), (1, 9), voters)]));
         assert!(!leader.is_current([&leader]));
         assert!(!leader.is_current([&leader, &create_log((1, 6), (2, 8), voters)]));
+        let follower = VoterLog { peer_commit_bound: leader.last, ..create_log((1, 7), (1, 9), voters) };
+        assert!(!leader.is_current([&leader, &follower]), "another follower may have applied entry 9");
     }
 }

@@ -27,10 +27,9 @@ use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use restow_format::BlockCache;
-use restow_protocol::DeletionCache;
+use restow_protocol::{ConnectionPool, DeletionCache};
 use restow_sandbox::Program;
 use restow_scan::{CompiledScan, ScanCache, ScanPlan};
-use restow_scheduler::LoadConfig;
 use restow_types::{ContentHash, Manifest, Result, serialize};
 use tokio::sync::Semaphore;
 
@@ -84,9 +83,9 @@ pub(crate) struct ScanResources {
 }
 
 impl ScanResources {
-    pub fn new(config: &LoadConfig) -> Self {
+    pub fn new(pool: &ConnectionPool) -> Self {
         Self {
-            throttle: Throttle::new(config.throttle),
+            throttle: Throttle::for_pool(pool),
             index_fallback: Arc::new(Semaphore::new(1)),
             replica_searches: ReplicaSearches::default(),
             last_rejection: Default::default(),

@@ -373,6 +373,7 @@ impl<M: StateMachine> Replica<M> {
         if self.persistence.durable_header.is_corrupt {
             return;
         }
+        self.peer_commit.bound = self.get_peer_commit_bound();
         self.gate = None;
         if self.get_leader().is_none() {
             self.schedule_early_election();

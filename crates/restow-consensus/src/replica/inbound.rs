@@ -83,9 +83,14 @@ impl<M: StateMachine> Replica<M> {
             Body::Wake => self.receive_wake(from),
             Body::ReadProbe(context) => {
                 self.accept_leader(sender);
-                self.send_request(from, Body::ReadProbeResponse(context));
+                let peer_commit_bound = self.get_peer_commit_bound();
+                self.send_request(from, Body::ReadProbeResponse { context, peer_commit_bound });
             }
-            Body::ReadProbeResponse(context) => self.receive_read_confirmation(sender, context),
+            Body::ReadProbeResponse { context, peer_commit_bound } => {
+                self.receive_read_confirmation(sender, context, peer_commit_bound)
+            }
+            Body::CommitProbe(position) => self.receive_commit_probe(sender, position),
+            Body::CommitProbeResponse(position) => self.receive_commit_confirmation(sender, position),
             Body::ReadIndexRequest(context) => self.receive_read_index_request(from, context),
             Body::ReadIndexResponse { context, commit } => self.receive_read_index(context, commit),
             Body::CopyResponse { last, segment } => self.receive_copy(sender, last, segment),

@@ -18,6 +18,7 @@ mod membership;
 mod open;
 mod outbound;
 mod payload;
+mod peer_commit;
 mod persistence;
 mod read;
 mod request;
@@ -59,6 +60,8 @@ struct Peer {
     idle_index: Option<u64>,
     /// The latest read round that the peer confirmed.
     read_round: u64,
+    /// The peer's bound in that round. It counts once this leader has committed as far.
+    read_bound: LogPosition,
     /// The ticks since the peer asked for a snapshot chunk.
     snapshot_ticks: u32,
     lag: slow_replicas::Lag,
@@ -97,6 +100,7 @@ pub struct Replica<M: StateMachine> {
     idleness: idle::Idleness,
     slowness: slow_replicas::Slowness,
     reads: read::Reads,
+    peer_commit: peer_commit::PeerCommit,
     requests: request::Requests,
     snapshots: snapshot::Snapshots,
     checkpoints: checkpoint::Checkpoints,
@@ -118,6 +122,7 @@ impl<M: StateMachine> Replica<M> {
         self.tick_count += 1;
         self.expire_requests();
         self.tick_reads();
+        self.peer_commit.allow_probe();
         if self.fatal_failure.is_some() {
             return;
         }
@@ -136,6 +141,7 @@ impl<M: StateMachine> Replica<M> {
     /// Acts on the inputs since the last call. The returned write belongs to the batch `write_sequence`.
     pub fn flush(&mut self, write_sequence: u64, effects: &mut Effects<M::Output>) -> Option<GroupWrite> {
         if self.fatal_failure.is_none() {
+            self.advance_peer_commit();
             self.apply_committed_entries();
             self.open_gate_if_caught_up();
             self.campaign_if_due();

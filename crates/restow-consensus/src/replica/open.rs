@@ -137,6 +137,7 @@ impl<M: StateMachine> Replica<M> {
             slowness: Default::default(),
             idleness: Default::default(),
             reads: Reads::new(&mut random),
+            peer_commit: Default::default(),
             requests: Default::default(),
             snapshots: Default::default(),
             checkpoints: Checkpoints::new(&options, checkpoint),

@@ -105,10 +105,18 @@ impl<M: StateMachine> Replica<M> {
         }
     }
 
-    pub(super) fn receive_read_confirmation(&mut self, sender: Sender, context: ReadContext) {
+    pub(super) fn receive_read_confirmation(
+        &mut self,
+        sender: Sender,
+        context: ReadContext,
+        bound: LogPosition,
+    ) {
         if self.accept_response(sender) && self.reads.is_own_context(context) {
             let peer = self.peers.entry(sender.node).or_default();
-            peer.read_round = peer.read_round.max(context.round);
+            if context.round > peer.read_round {
+                peer.read_round = context.round;
+                peer.read_bound = bound;
+            }
         }
     }
 
@@ -137,10 +145,13 @@ impl<M: StateMachine> Replica<M> {
     /// arrived, and the current commit index covers all that had committed by then.
     fn confirm_leader_rounds(&mut self) {
         let rounds = self.reads.confirmed_round + 1..=self.reads.started_round;
+        let commit = self.get_commit_position();
+        let is_confirmed =
+            |round: &u64| self.has_quorum(|peer| peer.read_round >= *round && peer.read_bound <= commit);
         if self.is_ready_leader()
-            && let Some(round) = rounds.rev().find(|&round| self.has_quorum(|peer| peer.read_round >= round))
+            && let Some(round) = rounds.rev().find(is_confirmed)
         {
-            self.confirm_rounds(round, self.get_commit_position());
+            self.confirm_rounds(round, commit);
         }
     }
 
@@ -184,15 +195,19 @@ impl<M: StateMachine> Replica<M> {
     }
 
     /// A replica counts in a quorum read only while it would count in a commit.
-    pub(super) fn publish_voter_log(&mut self, effects: &mut Effects<M::Output>) {
-        let is_eligible = self.gate.is_none()
+    pub(super) fn counts_in_quorum_read(&self) -> bool {
+        self.gate.is_none()
             && self.fatal_failure.is_none()
             && !self.is_restoring()
             && !self.membership.is_joint()
-            && self.membership.is_voter(self.node_id);
-        let log = is_eligible.then(|| VoterLog {
+            && self.membership.is_voter(self.node_id)
+    }
+
+    pub(super) fn publish_voter_log(&mut self, effects: &mut Effects<M::Output>) {
+        let log = self.counts_in_quorum_read().then(|| VoterLog {
             applied: self.applied,
             last: self.get_last_position(),
+            peer_commit_bound: self.get_peer_commit_bound(),
             is_leader: self.is_ready_leader() && self.raft.raft_log.committed == self.applied.index,
             voters: self.membership.voters.iter().copied().collect(),
         });

@@ -67,6 +67,11 @@ impl<M: StateMachine> Replica<M> {
                 self.submit_proposal(request_id, command, required_term)
             }
             Request::ReadBarrier => self.submit_read(request_id),
+            Request::CommitWithPeers => {
+                self.request_peer_commit();
+                self.complete_request(request_id, None);
+                Ok(())
+            }
             Request::StoreCheckpoint => {
                 self.add_waiter(request_id, Condition::Checkpoint { index: self.applied.index })
             }

@@ -42,6 +42,7 @@ impl<M: StateMachine> Replica<M> {
             return;
         }
         self.session.challenge = self.random.random();
+        self.peer_commit.discard_confirmations();
         match self.raft.state {
             StateRole::Leader => self.discard_acknowledgements(),
             StateRole::Candidate => self.discard_votes(),

@@ -171,6 +171,15 @@ impl GroupHandle {
         self.watches.voter_log.borrow().clone()
     }
 
+    /// Waits until this replica has applied the entry at `position`, or counts in no quorum read. A follower commits it
+    /// with the other followers. The caller sets the timeout.
+    pub async fn commit_with_peers(&self, position: LogPosition) {
+        let is_applied = |log: &Option<VoterLog>| log.as_ref().is_none_or(|log| log.applied >= position);
+        if self.submit_request(Request::CommitWithPeers).await.is_ok() {
+            _ = self.watches.voter_log.clone().wait_for(is_applied).await;
+        }
+    }
+
     pub fn get_status(&self) -> GroupStatus {
         self.watches.status.borrow().clone()
     }

@@ -62,7 +62,10 @@ impl<W: Workload> World<W> {
                 self.submit_request(index, Request::TransferLeadership(target))
             }
             4..18 if self.config.has_membership_changes => self.change_membership(index),
-            4..45 => self.submit_request(index, Request::ReadBarrier),
+            4..45 => {
+                self.submit_request(index, Request::CommitWithPeers)?;
+                self.submit_request(index, Request::ReadBarrier)
+            }
             _ => self.submit_proposal(index),
         }
     }

@@ -572,3 +572,50 @@ fn restarted_replicas_neither_vote_nor_follow_a_leader_before_their_incarnation(
     }
     script.elect_among(&nodes);
 }
+
+#[test]
+fn followers_commit_without_their_leader_whose_reads_then_wait_for_that_commit() {
+    let mut script = Script::start(5);
+    let old_state = script.read_state(0);
+    script.propose(0, 1);
+    for follower in [1, 2, 3] {
+        let append = script.take_messages(0, follower);
+        script.deliver(append);
+    }
+    let acknowledgements = [1, 2, 3].map(|follower| script.take_messages(follower, 0)).concat();
+    script.submit(1, 2, Request::CommitWithPeers);
+    script.deliver_among(&[1, 2]);
+    assert_eq!(script.read_state(1), old_state, "two of five voters have confirmed the entry");
+    script.deliver_among(&[1, 3]);
+    assert_ne!(script.read_state(1), old_state);
+
+    script.submit(0, 3, Request::ReadBarrier);
+    script.deliver_among(&[0, 2]);
+    script.deliver_among(&[0, 3]);
+    assert!(!script.has_succeeded(3), "the leader's state is behind that of node 1");
+    script.deliver(acknowledgements);
+    assert!(script.has_succeeded(1) && script.has_succeeded(3));
+}
+
+#[test]
+fn confirmation_from_before_a_wipe_does_not_count_toward_a_commit_of_followers() {
+    let mut script = Script::start(5);
+    let old_state = script.read_state(0);
+    script.propose(0, 1);
+    for follower in [1, 2] {
+        let append = script.take_messages(0, follower);
+        script.deliver(append);
+    }
+    script.submit(1, 2, Request::CommitWithPeers);
+    script.deliver_among(&[1, 2]);
+    script.start_with_empty_disk(2, false);
+    script.deliver_among(&[2, 3, 4]);
+    let append = script.take_messages(0, 3);
+    script.deliver(append);
+    script.deliver_among(&[1, 3]);
+    assert_eq!(script.read_state(1), old_state, "of the followers, only nodes 1 and 3 hold the entry");
+    let append = script.take_messages(0, 4);
+    script.deliver(append);
+    script.deliver_among(&[1, 3, 4]);
+    assert_ne!(script.read_state(1), old_state);
+}

@@ -1,7 +1,8 @@
 //! A model of the quorum read (`VoterLog::is_current`) beside elections and commits, checked in every interleaving.
 //!
 //! Three voters run Raft, with atomic elections and whole logs as messages. The reader gets each voter's report at any
-//! time after it has started, so a report can be arbitrarily old when it is used, as after a pause. The simulation
+//! time after it has started, so a report can be arbitrarily old when it is used, as after a pause. Followers also commit
+//! without their leader, and a read must then not go back behind them. The simulation
 //! checks the same rule on the real replicas, with membership changes, but only for simultaneous reports.
 
 use restow_types::{LogPosition, NodeId, VoterLog};
@@ -20,6 +21,8 @@ enum Bug {
     TrustLeaderBeforeItsFirstCommit,
     TrustFollowerLikeLeader,
     KeepEarlierReport,
+    IgnorePeerCommitBound,
+    OmitOwnPeerCommitBound,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -29,6 +32,8 @@ struct Voter {
     /// The term of each entry, and 0 after the last.
     log: [u8; MAX_LOG_LENGTH],
     commit_index: u8,
+    /// A term and an index.
+    peer_commit_bound: (u8, u8),
 }
 
 impl Voter {
@@ -44,6 +49,12 @@ impl Voter {
     fn get_last_position(&self) -> LogPosition {
         self.get_position(self.count_entries())
     }
+
+    /// Returns a follower's last entry, if that is of its current term.
+    fn find_confirmable_entry(&self) -> Option<(u8, u8)> {
+        (!self.is_leader && self.term > 0 && self.get_last_position().term == u64::from(self.term))
+            .then(|| (self.term, self.count_entries()))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -51,7 +62,8 @@ struct State {
     voters: [Voter; VOTER_COUNT],
     /// The greatest commit index of any voter when the read started.
     min_index: Option<u8>,
-    reports: [Option<Voter>; VOTER_COUNT],
+    /// The log that each voter had when the request arrived, and its state when it answered.
+    reports: [Option<(LogPosition, Voter)>; VOTER_COUNT],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -60,8 +72,11 @@ enum Action {
     Propose(usize),
     Replicate { leader: usize, follower: usize },
     Commit { leader: usize, follower: usize },
+    ConfirmToPeer(usize),
+    CommitWithPeer { follower: usize, peer: usize },
     StartRead,
     Report(usize),
+    ReportLaterState(usize),
 }
 
 struct QuorumReadModel(Option<Bug>);
@@ -71,13 +86,16 @@ impl QuorumReadModel {
         self.0 == Some(bug)
     }
 
-    fn create_log(&self, voter: &Voter) -> VoterLog {
+    fn create_log(&self, (last, voter): &(LogPosition, Voter)) -> VoterLog {
+        let (term, index) =
+            if self.has_bug(Bug::IgnorePeerCommitBound) { (0, 0) } else { voter.peer_commit_bound };
         let applied = voter.get_position(voter.commit_index);
         let is_ready =
             applied.term == u64::from(voter.term) || self.has_bug(Bug::TrustLeaderBeforeItsFirstCommit);
         VoterLog {
             applied,
-            last: if self.has_bug(Bug::IgnoreUnappliedEntries) { applied } else { voter.get_last_position() },
+            last: if self.has_bug(Bug::IgnoreUnappliedEntries) { applied } else { *last },
+            peer_commit_bound: LogPosition { term: term.into(), index: index.into() },
             is_leader: is_ready && (voter.is_leader || self.has_bug(Bug::TrustFollowerLikeLeader)),
             voters: (0..VOTER_COUNT as u32).map(NodeId).collect(),
         }
@@ -104,12 +122,18 @@ impl Model for QuorumReadModel {
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         actions.push(Action::StartRead);
         for node in 0..VOTER_COUNT {
-            actions.extend([Action::Propose(node), Action::Report(node)]);
+            actions.extend([
+                Action::Propose(node),
+                Action::ConfirmToPeer(node),
+                Action::Report(node),
+                Action::ReportLaterState(node),
+            ]);
             for other in (0..VOTER_COUNT).filter(|other| *other != node) {
                 actions.extend([
                     Action::Elect { candidate: node, voter: other },
                     Action::Replicate { leader: node, follower: other },
                     Action::Commit { leader: node, follower: other },
+                    Action::CommitWithPeer { follower: node, peer: other },
                 ]);
             }
         }
@@ -140,7 +164,9 @@ impl Model for QuorumReadModel {
                     && voters[leader].get_last_position().term == u64::from(voters[leader].term) =>
             {
                 let commit_index = voters[leader].commit_index.max(voters[follower].commit_index);
-                next.voters[follower] = Voter { is_leader: false, commit_index, ..voters[leader] };
+                let peer_commit_bound = voters[follower].peer_commit_bound;
+                next.voters[follower] =
+                    Voter { is_leader: false, commit_index, peer_commit_bound, ..voters[leader] };
             }
             // The follower may have voted in a later term since it acknowledged the entry.
             Action::Commit { leader, follower } if voters[leader].is_leader => {
@@ -150,6 +176,19 @@ impl Model for QuorumReadModel {
                 }
                 next.voters[leader].commit_index = voters[leader].commit_index.max(last.index as u8);
             }
+            Action::ConfirmToPeer(node) => {
+                next.voters[node].peer_commit_bound = voters[node].find_confirmable_entry()?
+            }
+            // The peer may have voted in a later term since it confirmed the entry.
+            Action::CommitWithPeer { follower, peer } => {
+                let entry = voters[follower]
+                    .find_confirmable_entry()
+                    .filter(|it| *it == voters[peer].peer_commit_bound)?;
+                next.voters[follower].commit_index = entry.1;
+                if !self.has_bug(Bug::OmitOwnPeerCommitBound) {
+                    next.voters[follower].peer_commit_bound = entry;
+                }
+            }
             Action::StartRead if state.min_index.is_none() => {
                 next.min_index = voters.iter().map(|voter| voter.commit_index).max();
             }
@@ -157,7 +196,16 @@ impl Model for QuorumReadModel {
                 if state.reports[node].is_none()
                     && (state.min_index.is_some() || self.has_bug(Bug::KeepEarlierReport)) =>
             {
-                next.reports[node] = Some(voters[node]);
+                next.reports[node] = Some((voters[node].get_last_position(), voters[node]));
+            }
+            Action::ReportLaterState(node) if !voters[node].is_leader => {
+                let (last, voter) = next.reports[node].as_mut()?;
+                if voters[node].get_position(voters[node].commit_index) < *last
+                    || voter.commit_index == voter.count_entries()
+                {
+                    return None;
+                }
+                *voter = voters[node];
             }
             _ => return None,
         }
@@ -170,17 +218,36 @@ impl Model for QuorumReadModel {
                 let min_index = u64::from(state.min_index.unwrap_or(0));
                 model.list_accepted_logs(state).iter().all(|log| log.applied.index >= min_index)
             }),
+            Property::always("all voters commit the same entries", |_, state: &State| {
+                let agree = |left: &Voter, right: &Voter| {
+                    let count = left.commit_index.min(right.commit_index) as usize;
+                    left.log[..count] == right.log[..count]
+                };
+                state.voters.iter().all(|left| state.voters.iter().all(|right| agree(left, right)))
+            }),
+            Property::sometimes(
+                "followers answer with an entry that no leader has committed",
+                |model: &Self, state: &State| {
+                    let leaders = state.voters.iter().filter(|voter| voter.is_leader);
+                    let leader_index = leaders.map(|voter| u64::from(voter.commit_index)).max();
+                    state.voters.iter().all(|voter| voter.term == 1)
+                        && model
+                            .list_accepted_logs(state)
+                            .iter()
+                            .any(|log| Some(log.applied.index) > leader_index)
+                },
+            ),
             Property::sometimes(
                 "a leader answers beside an entry in flight",
                 |model: &Self, state: &State| {
                     let are_in_flight =
-                        state.reports.iter().flatten().all(|it| it.commit_index < it.count_entries());
+                        state.reports.iter().flatten().all(|(_, it)| it.commit_index < it.count_entries());
                     are_in_flight && !model.list_accepted_logs(state).is_empty()
                 },
             ),
             Property::sometimes("followers answer without their leader", |model: &Self, state: &State| {
                 state.min_index > Some(0)
-                    && state.reports.iter().flatten().all(|voter| !voter.is_leader)
+                    && state.reports.iter().flatten().all(|(_, voter)| !voter.is_leader)
                     && !model.list_accepted_logs(state).is_empty()
             }),
         ]
@@ -202,6 +269,8 @@ fn each_condition_of_a_quorum_read_is_needed() {
         Bug::TrustLeaderBeforeItsFirstCommit,
         Bug::TrustFollowerLikeLeader,
         Bug::KeepEarlierReport,
+        Bug::IgnorePeerCommitBound,
+        Bug::OmitOwnPeerCommitBound,
     ] {
         let checker = QuorumReadModel(Some(bug)).checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();

@@ -54,6 +54,8 @@ use crate::replicas::replicated::{Replicated, ReplicatedState};
 use crate::table_log::version_relay::DirectReaders;
 
 const MAX_PLACEMENT_BATCH: usize = 64;
+/// After this long a follower answers a quorum read with the entries that it has applied.
+const PEER_COMMIT_TIMEOUT: Duration = Duration::from_millis(200);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 impl ReplicatedState for TableState {
@@ -218,7 +220,20 @@ impl TableLogService {
         if request.accepts_relay && !self.direct_readers.admit_reader(&caller) {
             return Ok(None);
         }
-        self.read_replica(&caller, request)
+        let group = self.get_log(request.table)?.get_group();
+        let has_uncommitted_entries = |log: &VoterLog| !log.is_leader && log.applied < log.last;
+        let Some(earlier) =
+            group.get_voter_log().filter(|log| request.commits_with_peers && has_uncommitted_entries(log))
+        else {
+            return self.read_replica(&caller, request);
+        };
+        _ = Box::pin(tokio::time::timeout(PEER_COMMIT_TIMEOUT, group.commit_with_peers(earlier.last))).await;
+        let mut read = self.read_replica(&caller, request)?;
+        // The entries that have arrived since cannot have committed before the read began.
+        if let Some(read) = read.as_mut().filter(|read| read.log.voters == earlier.voters) {
+            read.log.last = earlier.last;
+        }
+        Ok(read)
     }
 
     /// Returns this replica's response in a quorum read.

@@ -16,7 +16,8 @@ use super::TableLogService;
 /// One reader's report may be due to its own link.
 const MIN_REPORTER_COUNT: usize = 2;
 const REPORT_LIFETIME: Duration = Duration::from_secs(5);
-/// A node tries to hand over one log at most this often, which bounds the cost if every leader is slow.
+/// A node hands over no log for this long after it has tried to, or has got it that way. If the successor is slow too,
+/// the cause is probably its work as the leader.
 const HANDOVER_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -29,6 +30,10 @@ struct ReportState {
 }
 
 impl SlowLeaderReports {
+    fn record_succession(&self, now: Instant) {
+        self.0.lock().handover_time = Some(now);
+    }
+
     /// Returns whether the leader should hand over now.
     fn add_report(&self, reporter: NodeId, now: Instant) -> bool {
         let state = &mut *self.0.lock();
@@ -50,6 +55,10 @@ impl TableLogService {
     ) -> Result<(), HandlerError> {
         let ReportSlowLeader { table, successor } = request;
         let replica = self.get_replica(table)?;
+        if successor == self.node.id {
+            replica.slow_leader_reports.record_succession(Instant::now());
+            return Ok(());
+        }
         replica.log.check_leadership()?;
         if !caller
             .node
@@ -58,7 +67,10 @@ impl TableLogService {
             return Ok(());
         }
         let group = GroupId::Table(table);
-        let is_healthy = self.node.pool.call(successor, &ProbeNode).await.is_ok_and(|condition| {
+        let pool = &self.node.pool;
+        let report = ReportSlowLeader { table, successor };
+        let (condition, _) = tokio::join!(pool.call(successor, &ProbeNode), pool.call(successor, &report));
+        let is_healthy = condition.is_ok_and(|condition| {
             condition.health.level == HealthLevel::Healthy && !condition.lagging_groups.contains(&group)
         });
         if is_healthy && replica.log.get_group().transfer_leadership(successor).await.is_ok() {
@@ -81,5 +93,7 @@ mod tests {
         };
         let outcomes = [(1, 0), (1, 2), (2, 10), (3, 11), (2, 12), (1, 70), (2, 71)].map(add_report);
         assert_eq!(outcomes, [false, false, false, true, false, false, true]);
+        reports.record_succession(start_time + Duration::from_secs(200));
+        assert_eq!([(1, 201), (2, 202), (1, 260), (2, 261)].map(add_report), [false, false, false, true]);
     }
 }

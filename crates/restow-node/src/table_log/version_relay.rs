@@ -129,7 +129,12 @@ impl TableLogService {
             service
                 .read_replica(
                     &caller,
-                    ReadTableReplica { table, known_version: Some(version), accepts_relay: true },
+                    ReadTableReplica {
+                        table,
+                        known_version: Some(version),
+                        accepts_relay: true,
+                        commits_with_peers: false,
+                    },
                 )
                 .ok()?
         });

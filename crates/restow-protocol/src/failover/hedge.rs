@@ -52,7 +52,9 @@ impl ConnectionPool {
 
     /// Notes that a hedge has answered before `node`, whose read has taken `duration` so far.
     pub fn report_late_node(&self, node: NodeId, duration: Duration) {
-        self.loads.record_late_read(node, duration, Instant::now());
-        self.peers.probe_node(node);
+        if !self.peers.congestion.is_congested() {
+            self.loads.record_late_read(node, duration, Instant::now());
+            self.peers.probe_node(node);
+        }
     }
 }

@@ -48,6 +48,9 @@ struct NodeHistory {
     /// The smoothed duration of its calls, and the end of the latest.
     latency: Option<(Duration, Instant)>,
     running_count: u32,
+    last_duration: Duration,
+    /// Since when it has had running calls and has answered none.
+    waiting_time: Option<Instant>,
 }
 
 impl NodeHistory {
@@ -73,6 +76,13 @@ impl CallHistory {
 
     pub fn is_penalized(&self, node: NodeId) -> bool {
         self.state.lock().nodes.get(&node).is_some_and(|it| it.penalty_end > Some(Instant::now()))
+    }
+
+    /// Returns whether the latest call to `node` outlasted the hedge delay, or its running ones do.
+    pub fn is_late(&self, node: NodeId) -> bool {
+        let history = self.state.lock().nodes.get(&node).copied().unwrap_or_default();
+        let wait = history.waiting_time.map_or(Duration::ZERO, |time| time.elapsed());
+        wait.max(history.last_duration) > self.get_hedge_delay()
     }
 
     pub fn estimate_latency(&self, node: NodeId) -> Option<Duration> {
@@ -112,8 +122,12 @@ impl CallHistory {
 
     /// Counts a call to `node` as running until the guard is dropped.
     pub fn start_call(self: &Arc<Self>, node: NodeId) -> CallGuard {
-        self.state.lock().nodes.entry(node).or_default().running_count += 1;
-        CallGuard { history: self.clone(), node, start_time: Instant::now() }
+        let start_time = Instant::now();
+        let mut state = self.state.lock();
+        let history = state.nodes.entry(node).or_default();
+        history.running_count += 1;
+        history.waiting_time.get_or_insert(start_time);
+        CallGuard { history: self.clone(), node, start_time }
     }
 
     /// One stall of all nodes must not postpone the hedges of many later reads.
@@ -138,6 +152,8 @@ impl Drop for CallGuard {
         let default_latency = state.mean_duration;
         let node = state.nodes.entry(self.node).or_default();
         node.running_count -= 1;
+        node.waiting_time = (node.running_count > 0).then_some(now);
+        node.last_duration = now - self.start_time;
         let latency = node.decay_latency(now).unwrap_or(default_latency);
         let sum = latency * (LATENCY_DIVISOR - 1) + (now - self.start_time);
         node.latency = Some((sum / LATENCY_DIVISOR, now));
@@ -161,7 +177,7 @@ mod tests {
                 .state
                 .lock()
                 .nodes
-                .insert(NodeId(id), NodeHistory { penalty_end: None, latency, running_count });
+                .insert(NodeId(id), NodeHistory { latency, running_count, ..NodeHistory::default() });
         }
         let mut counts = [0; 4];
         for _ in 0..6000 {

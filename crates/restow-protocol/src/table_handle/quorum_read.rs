@@ -2,8 +2,9 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use futures::FutureExt;
 use futures::future::Either;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -57,7 +58,7 @@ impl QuorumReader {
         &self,
         pool: &Arc<ConnectionPool>,
         request: ReadTableReplica,
-        mut witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
+        witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
         fallback: impl Future<Output = Result<Option<TableUpdate>>>,
     ) -> Result<Option<TableUpdate>> {
         let table = request.table;
@@ -66,8 +67,33 @@ impl QuorumReader {
             let pool = pool.clone();
             tokio::spawn(async move { pool.call(leader, &ReportSlowLeader { table, successor }).await });
         }
-        let plan = self.plan_calls(pool, witness_node);
-        let fallback_delay = plan.hedge_delay * FALLBACK_DELAY_FACTOR;
+        let leader = self.membership.lock().leader;
+        let is_leader_late = leader.is_some_and(|it| self.history.is_late(it) || pool.is_suspected(it));
+        let hedge_delay = self.history.get_hedge_delay();
+        let request = ReadTableReplica { commits_with_peers: is_leader_late, ..request };
+        // A witness that is a follower would answer without its uncommitted entries.
+        let first_round = self.ask_voters(pool, request, witness.filter(|_| !is_leader_late));
+        let second_round = async {
+            if is_leader_late {
+                return None;
+            }
+            let request = ReadTableReplica { commits_with_peers: true, ..request };
+            Box::pin(self.ask_voters(pool, request, None::<(_, std::future::Pending<_>)>)).await
+        };
+        let read_quorum =
+            run_with_backup(first_round, hedge_delay, second_round).map(|it| it.map(|it| Ok(Some(it))));
+        let result =
+            run_with_backup(read_quorum, hedge_delay * FALLBACK_DELAY_FACTOR, fallback.map(Some)).await;
+        result.expect("the fallback always has a result")
+    }
+
+    async fn ask_voters(
+        &self,
+        pool: &Arc<ConnectionPool>,
+        request: ReadTableReplica,
+        mut witness: Witness<impl Future<Output = Option<ReplicaRead>> + Send + 'static>,
+    ) -> Option<TableUpdate> {
+        let plan = self.plan_calls(pool, witness.as_ref().map(|(node, _)| *node), request.commits_with_peers);
         let call_node = |node| match witness.take_if(|(witness_node, _)| *witness_node == node) {
             Some((_, response)) => Either::Left(response),
             None => {
@@ -85,24 +111,11 @@ impl QuorumReader {
             let index = responses.iter().position(is_current)?;
             responses[index].update.take()
         };
-        let mut fallback = pin!(fallback);
-        let late_fallback = async {
-            tokio::time::sleep(fallback_delay).await;
-            fallback.as_mut().await
-        };
-        let update = tokio::select! {
-            biased;
-            update = plan.call_nodes(pool, &self.history, call_node, decide) => update,
-            result = late_fallback => return result,
-        };
-        match update {
-            Some(update) => Ok(Some(update)),
-            None => fallback.await,
-        }
+        plan.call_nodes(pool, &self.history, call_node, decide).await
     }
 
-    /// Only the leader can answer while an entry is in flight, so it is asked even if it was late, with one voter more.
-    fn plan_calls(&self, pool: &ConnectionPool, witness: Option<NodeId>) -> CallPlan {
+    /// The leader answers soonest while an entry is in flight, so it is asked even if it was late, with one voter more.
+    fn plan_calls(&self, pool: &ConnectionPool, witness: Option<NodeId>, is_leader_late: bool) -> CallPlan {
         let (mut nodes, leader) = {
             let membership = self.membership.lock();
             (membership.voters.clone(), membership.leader)
@@ -114,8 +127,9 @@ impl QuorumReader {
         first_nodes.append(&mut nodes);
         let has_spare = self.asks_spare_voter(first_nodes.len())
             || leader.is_some_and(|leader| self.history.is_penalized(leader));
+        let spare_count = usize::from(has_spare) + usize::from(is_leader_late && leader.is_some());
         CallPlan {
-            first_count: first_nodes.len() / 2 + 1 + usize::from(has_spare),
+            first_count: first_nodes.len() / 2 + 1 + spare_count,
             hedge_count: first_nodes.len(),
             hedge_delay: self.history.get_hedge_delay(),
             nodes: first_nodes,
@@ -173,5 +187,29 @@ impl QuorumReader {
 
     pub fn list_voters(&self) -> Vec<NodeId> {
         self.membership.lock().voters.clone()
+    }
+}
+
+/// Returns the first result that is not `None`. `backup` starts after `delay`, or once `primary` has failed.
+async fn run_with_backup<T>(
+    primary: impl Future<Output = Option<T>>,
+    delay: Duration,
+    backup: impl Future<Output = Option<T>>,
+) -> Option<T> {
+    let mut primary = pin!(primary);
+    let mut backup = pin!(backup);
+    let late_backup = async {
+        tokio::time::sleep(delay).await;
+        backup.as_mut().await
+    };
+    let (result, has_primary_ended) = tokio::select! {
+        biased;
+        result = &mut primary => (result, true),
+        result = late_backup => (result, false),
+    };
+    match result {
+        None if has_primary_ended => backup.await,
+        None => primary.await,
+        result => result,
     }
 }

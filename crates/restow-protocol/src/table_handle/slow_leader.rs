@@ -1,6 +1,6 @@
 //! Notices that the leader of a table's log answers much later than one of its followers.
 //!
-//! While an entry is in flight, only the leader can confirm a version. So a slow one delays every query of the table.
+//! A slow leader delays every commit of the table, and makes the followers exchange messages for its version reads.
 
 use std::time::{Duration, Instant};
 
@@ -11,15 +11,10 @@ const MIN_EXCESS_LATENCY: Duration = Duration::from_millis(5);
 const WINDOW: Duration = Duration::from_secs(2);
 const MIN_READ_COUNT: u32 = 16;
 const FAST_READ_DIVISOR: u32 = 4;
-/// A reader that has reported one leader reports no other for this long. If that is slow too, the cause is probably
-/// its work as the leader.
-const SUCCESSOR_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct SlowLeaderDetector {
     window: ReadWindow,
-    report_time: Option<Instant>,
-    grace_end: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -32,7 +27,6 @@ struct ReadWindow {
 impl SlowLeaderDetector {
     pub fn record_new_leader(&mut self) {
         self.window = ReadWindow::default();
-        self.grace_end = self.report_time.map(|time| time + SUCCESSOR_GRACE_PERIOD);
     }
 
     /// Returns true at the end of a window in which the leader was slow.
@@ -49,13 +43,7 @@ impl SlowLeaderDetector {
             return false;
         }
         let window = std::mem::take(&mut self.window);
-        let is_reported = window.read_count >= MIN_READ_COUNT
-            && window.fast_read_count * FAST_READ_DIVISOR <= window.read_count
-            && self.grace_end <= Some(now);
-        if is_reported {
-            self.report_time = Some(now);
-        }
-        is_reported
+        window.read_count >= MIN_READ_COUNT && window.fast_read_count * FAST_READ_DIVISOR <= window.read_count
     }
 }
 
@@ -80,19 +68,5 @@ mod tests {
         assert_eq!(count_reports(5, |_| 10), 0);
         assert_eq!(count_reports(5, |ms| if ms % 2000 < 1000 { 100 } else { 3 }), 0);
         assert_eq!(count_reports(500, |_| 100), 0);
-    }
-
-    #[test]
-    fn the_successor_of_a_reported_leader_is_not_reported_soon() {
-        let mut detector = SlowLeaderDetector::default();
-        let start_time = Instant::now();
-        let mut report_seconds = Vec::new();
-        for elapsed in (0..100_000).step_by(10).map(Duration::from_millis) {
-            if detector.record_read(Duration::from_millis(100), Duration::ZERO, start_time + elapsed) {
-                report_seconds.push(elapsed.as_secs());
-                detector.record_new_leader();
-            }
-        }
-        assert_eq!(report_seconds, [2, 62]);
     }
 }

@@ -273,7 +273,8 @@ impl TableHandle {
         let table = self.location.id;
         if self.is_next_read_direct.swap(false, Ordering::Relaxed) {
             let fallback = Box::pin(self.read_from_leader(known_version, false, deadline));
-            let request = ReadTableReplica { table, known_version, accepts_relay: false };
+            let request =
+                ReadTableReplica { table, known_version, accepts_relay: false, commits_with_peers: false };
             return match known_version {
                 Some(_) => Box::pin(self.quorum.read_update(&self.pool, request, witness, fallback)).await,
                 None => fallback.await,
@@ -299,7 +300,8 @@ impl TableHandle {
         };
         match known_version.filter(|_| is_node || self.relays.is_empty()) {
             Some(_) => {
-                let request = ReadTableReplica { table, known_version, accepts_relay: true };
+                let request =
+                    ReadTableReplica { table, known_version, accepts_relay: true, commits_with_peers: false };
                 self.quorum.read_update(&self.pool, request, witness, fallback).await
             }
             None => fallback.await,

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use super::handshake::Stream;
 use super::outbox::{Delivery, Outbox};
 use super::{HEARTBEAT_INTERVAL, IDLE_TIMEOUT, MAX_CALLS_IN_FLIGHT, create_heartbeat_timer};
 use crate::messages::compute_method_id;
-use crate::{CallError, HandlerError, Request};
+use crate::{CallError, Congestion, HandlerError, Request};
 
 /// A node that owes a handshake, a response or a heartbeat and sends nothing for this long is disconnected.
 const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -41,17 +42,20 @@ pub struct Connection {
     /// Whether the handshake succeeded.
     is_established: SetOnce<bool>,
     failure: SetOnce<(Error, Instant)>,
+    /// Learns the transit delay of each response.
+    congestion: Option<Arc<Congestion>>,
 }
 
 struct Waiter {
     sender: oneshot::Sender<(Vec<Bytes>, Frame)>,
     /// The parts of the response's message that have arrived.
     parts: Vec<Bytes>,
+    send_time: std::time::Instant,
 }
 
 impl Connection {
     /// Creates a connection that queues frames until [`Self::run`] has established it.
-    pub fn new() -> Self {
+    pub fn new(congestion: Option<Arc<Congestion>>) -> Self {
         Self {
             outbox: Outbox::new(),
             waiters: Mutex::new(Some(HashMap::new())),
@@ -62,6 +66,7 @@ impl Connection {
             has_sent: ActivityFlag::default(),
             is_established: SetOnce::new(),
             failure: SetOnce::new(),
+            congestion,
         }
     }
 
@@ -148,7 +153,8 @@ impl Connection {
         let delivery = {
             let mut waiters = self.waiters.lock();
             let waiters = waiters.as_mut().ok_or_else(|| self.create_unreachable_error())?;
-            waiters.insert(call_id, Waiter { sender, parts: Vec::new() });
+            waiters
+                .insert(call_id, Waiter { sender, parts: Vec::new(), send_time: std::time::Instant::now() });
             Delivery::choose(waiters.len() == 1, &frame)
         };
         let cancel_guard = CancelGuard { connection: self, call_id };
@@ -194,6 +200,9 @@ impl Connection {
                 FrameKind::Response | FrameKind::Failure => {
                     self.response_count.fetch_add(1, Ordering::Relaxed);
                     if let Some(waiter) = self.remove_waiter(frame.call_id) {
+                        if let Some(congestion) = &self.congestion {
+                            congestion.record_response(waiter.send_time, frame.get_node_time());
+                        }
                         let _ = waiter.sender.send((waiter.parts, frame));
                     }
                 }

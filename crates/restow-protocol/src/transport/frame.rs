@@ -1,6 +1,7 @@
 //! The wire format: a fixed header, a postcard message and a raw payload.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use restow_types::{Error, Result};
@@ -51,6 +52,7 @@ impl FrameKind {
 pub struct Frame {
     pub kind: FrameKind,
     pub call_id: u64,
+    /// A response has [`Self::get_node_time`] here.
     pub method_id: u32,
     pub message: Vec<u8>,
     pub payload: Bytes,
@@ -60,6 +62,15 @@ impl Frame {
     /// Creates a frame with no method, message or payload.
     pub fn new(kind: FrameKind, call_id: u64) -> Self {
         Self { kind, call_id, method_id: 0, message: Vec::new(), payload: Bytes::new() }
+    }
+
+    /// Returns how long the node took to produce this response.
+    pub fn get_node_time(&self) -> Duration {
+        Duration::from_micros(self.method_id.into())
+    }
+
+    pub fn set_node_time(&mut self, duration: Duration) {
+        self.method_id = duration.as_micros().try_into().unwrap_or(u32::MAX);
     }
 
     pub fn get_byte_count(&self) -> usize {

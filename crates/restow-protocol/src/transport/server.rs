@@ -261,7 +261,8 @@ impl Session {
                 frame.check_limits()?;
                 Ok(frame)
             });
-            let response = response.unwrap_or_else(|error| create_failure_frame(call_id, error));
+            let mut response = response.unwrap_or_else(|error| create_failure_frame(call_id, error));
+            response.set_node_time(start_time.elapsed());
             session.finish_call(response, is_read_only, channel).await;
         };
         let mut call = Abortable::new(call, abort_registration).map(drop).boxed();

@@ -273,6 +273,7 @@ async fn check_return_after_replacement(is_in_log: bool) {
             table: restow_types::TableId(0),
             known_version: Some(version),
             accepts_relay: true,
+            commits_with_peers: false,
         };
         wait_until("the replica has the whole log", async || {
             let read = client.get_pool().call(cluster.get_nodes()[current].id, &request).await;
@@ -439,7 +440,12 @@ async fn a_node_that_knows_lost_entries_of_the_directory_learns_new_tables_and_t
         let reader = Client::connect(&cluster.get_directory().join(file)).await.unwrap();
         reader.get_pool().discover_nodes(&[node]).await;
         wait_until("the joined node accepts the token for the table", async || {
-            let request = ReadTableReplica { table, known_version: None, accepts_relay: true };
+            let request = ReadTableReplica {
+                table,
+                known_version: None,
+                accepts_relay: true,
+                commits_with_peers: false,
+            };
             matches!(
                 reader.get_pool().call(node, &request).await,
                 Ok(_) | Err(restow_protocol::CallError::NotLeader { .. })

@@ -9,6 +9,9 @@ use restow_types::{Error, Result};
 use super::{PlanningPermit, ScanSlot, SlotState, Throttle};
 use crate::Client;
 
+/// These statements do not wait behind queries. Only their scans do.
+const WRITE_KEYWORDS: [&str; 4] = ["INSERT", "CREATE", "ALTER", "DROP"];
+
 /// What the scans of one query know of its admission.
 #[derive(Clone)]
 pub(crate) struct Admission {
@@ -22,8 +25,15 @@ impl Client {
         self.member.as_ref().map_or(&self.shared.scan_resources.throttle, |member| &member.throttle)
     }
 
-    /// Returns the clone that runs one query. During an overload it rejects the query before it is parsed.
-    pub(crate) async fn admit_query(&self) -> Result<(Self, Option<PlanningPermit<'_>>)> {
+    /// Returns the clone that runs one statement. During an overload it rejects a query before it is parsed.
+    pub(crate) async fn admit_statement(
+        &self,
+        statement: &str,
+    ) -> Result<(Self, Option<PlanningPermit<'_>>)> {
+        let first_word = statement.split_ascii_whitespace().next().unwrap_or_default();
+        if WRITE_KEYWORDS.iter().any(|keyword| first_word.eq_ignore_ascii_case(keyword)) {
+            return Ok((self.clone(), None));
+        }
         let start_time = Instant::now();
         let permit = self.get_throttle().admit_query(start_time)?;
         let early_slot = match permit {

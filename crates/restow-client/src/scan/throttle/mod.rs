@@ -3,6 +3,8 @@
 //!
 //! A backlog that shrinks, such as that of a failover or of a batch, only delays its queries. A backlog that is old
 //! and still grows is an overload: the oldest queries fail, and new ones are rejected before they are parsed.
+//!
+//! The nodes' rejections lower the bound, and so does the [`Congestion`] of this process.
 
 mod admission;
 #[cfg(test)]
@@ -13,6 +15,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use restow_protocol::{Congestion, ConnectionPool, CountedScan};
 use restow_scheduler::{ThrottleConfig, get_core_count};
 use restow_types::{Error, Result};
 use tokio::sync::oneshot;
@@ -22,8 +25,13 @@ pub(crate) use admission::Admission;
 /// The start of the query, and the number of the arrival.
 type WaiterKey = (Instant, u64);
 
-/// Takes the period of the slot. Dropping it rejects the scan.
-type Waiter = oneshot::Sender<u64>;
+/// Dropping it rejects the scan.
+type Waiter = oneshot::Sender<Grant>;
+
+struct Grant {
+    period: u64,
+    _scan: CountedScan,
+}
 
 struct Arrival {
     time: Instant,
@@ -32,6 +40,7 @@ struct Arrival {
 
 struct State {
     config: ThrottleConfig,
+    congestion: Arc<Congestion>,
     slot_count: usize,
     /// The limit on the held slots after a rejection, and when it ends.
     lowered_limit: Option<(f64, Instant)>,
@@ -59,27 +68,28 @@ pub(crate) struct ScanSlot {
     throttle: Arc<Throttle>,
     state: SlotState,
     outcome: Option<SlotOutcome>,
-    /// The scan is late once it has held the slot this long.
-    max_slot_time: Duration,
-    grant_time: Instant,
 }
 
 enum SlotState {
-    Waiting(WaiterKey, oneshot::Receiver<u64>),
-    Held { period: u64 },
+    Waiting(WaiterKey, oneshot::Receiver<Grant>),
+    Held(Grant),
 }
 
 #[derive(Clone, Copy)]
 enum SlotOutcome {
     Answered,
-    Late,
     Rejected,
 }
 
 impl Throttle {
-    pub fn new(config: ThrottleConfig) -> Arc<Self> {
+    pub fn for_pool(pool: &ConnectionPool) -> Arc<Self> {
+        Self::new(pool.get_load_config().throttle, Arc::clone(pool.get_congestion()))
+    }
+
+    fn new(config: ThrottleConfig, congestion: Arc<Congestion>) -> Arc<Self> {
         Arc::new(Self(Mutex::new(State {
             config,
+            congestion,
             slot_count: (config.slots_per_core * get_core_count()).max(config.min_slot_count),
             lowered_limit: None,
             period: (0, Instant::now()),
@@ -118,9 +128,8 @@ impl Throttle {
         let timeout = deadline.map_or(Duration::MAX, |time| time.saturating_duration_since(start_time));
         let mut state = self.0.lock();
         let max_delay = state.config.max_queue_delay.min(timeout / state.config.timeout_divisor);
-        let max_slot_time = state.config.max_slot_time.min(max_delay / 2);
         let slot_state = if state.waiters.is_empty() && state.has_free_slot(now) {
-            SlotState::Held { period: state.take_slot() }
+            SlotState::Held(state.take_slot())
         } else {
             let (sender, receiver) = oneshot::channel();
             state.arrival_count += 1;
@@ -132,13 +141,14 @@ impl Throttle {
             state.serve_waiters(now);
             SlotState::Waiting(key, receiver)
         };
-        ScanSlot { throttle: self.clone(), state: slot_state, outcome: None, max_slot_time, grant_time: now }
+        ScanSlot { throttle: self.clone(), state: slot_state, outcome: None }
     }
 }
 
 impl State {
     fn get_limit(&self, now: Instant) -> usize {
-        self.lowered_limit.filter(|(_, end)| now < *end).map_or(self.slot_count, |(limit, _)| limit as usize)
+        let limit = self.lowered_limit.filter(|(_, end)| now < *end);
+        limit.map_or(self.slot_count, |(limit, _)| limit as usize).min(self.congestion.get_scan_limit(now))
     }
 
     fn has_free_slot(&mut self, now: Instant) -> bool {
@@ -149,9 +159,9 @@ impl State {
         self.held_counts.iter().sum::<usize>() < self.get_limit(now)
     }
 
-    fn take_slot(&mut self) -> u64 {
+    fn take_slot(&mut self) -> Grant {
         self.held_counts[0] += 1;
-        self.period.0
+        Grant { period: self.period.0, _scan: self.congestion.count_scan(self.held_counts.iter().sum()) }
     }
 
     fn release_slot(&mut self, period: u64, outcome: Option<SlotOutcome>, now: Instant) {
@@ -163,15 +173,6 @@ impl State {
                 let limit = self.get_limit(now).min(self.held_counts.iter().sum());
                 self.lowered_limit =
                     Some(((limit as f64).max(self.config.min_limit), now + self.config.rejection_period));
-            }
-            (Some(SlotOutcome::Late), lowered_limit) if !self.waiters.is_empty() => {
-                let limit =
-                    lowered_limit.filter(|(_, end)| now < *end).map_or(self.slot_count as f64, |it| it.0);
-                let min_limit = limit.min(self.slot_count as f64 * self.config.late_scan_min_share);
-                *lowered_limit = Some((
-                    (limit - self.config.late_scan_loss).max(min_limit),
-                    now + self.config.rejection_period,
-                ));
             }
             (Some(SlotOutcome::Answered), Some((limit, _))) => {
                 *limit = (*limit + self.config.limit_gain).min(self.slot_count as f64);
@@ -225,20 +226,16 @@ impl ScanSlot {
         while let SlotState::Waiting(_, receiver) = &mut self.state {
             let slot_period = self.throttle.0.lock().config.slot_period;
             match tokio::time::timeout(slot_period, receiver).await {
-                Ok(period) => {
-                    self.state = SlotState::Held { period: period.map_err(|_| create_overload_error())? }
-                }
+                Ok(grant) => self.state = SlotState::Held(grant.map_err(|_| create_overload_error())?),
                 Err(_) => self.throttle.0.lock().serve_waiters(Instant::now()),
             }
         }
-        self.grant_time = Instant::now();
         Ok(())
     }
 
     pub fn release(mut self, is_rejected: bool) {
         self.outcome = Some(match is_rejected {
             true => SlotOutcome::Rejected,
-            false if self.grant_time.elapsed() >= self.max_slot_time => SlotOutcome::Late,
             false => SlotOutcome::Answered,
         });
     }
@@ -249,11 +246,11 @@ impl Drop for ScanSlot {
         let now = Instant::now();
         let mut state = self.throttle.0.lock();
         let period = match &mut self.state {
-            SlotState::Held { period } => Some(*period),
+            SlotState::Held(grant) => Some(grant.period),
             SlotState::Waiting(key, receiver) => {
                 state.waiters.remove(key);
                 state.arrivals.remove(&key.1);
-                receiver.try_recv().ok()
+                receiver.try_recv().ok().map(|grant| grant.period)
             }
         };
         if let Some(period) = period {
@@ -269,5 +266,7 @@ impl Drop for PlanningPermit<'_> {
 }
 
 fn create_overload_error() -> Error {
-    Error::overloaded("this client's queries arrive faster than the nodes answer them; retry later")
+    Error::overloaded(
+        "this client's queries arrive faster than the nodes or this process can answer them; retry later",
+    )
 }

@@ -20,11 +20,9 @@ struct Totals {
 }
 
 fn create_throttle(slot_count: usize) -> Arc<Throttle> {
-    Throttle::new(ThrottleConfig {
-        slots_per_core: 0,
-        min_slot_count: slot_count,
-        ..LoadConfig::default().throttle
-    })
+    let config =
+        ThrottleConfig { slots_per_core: 0, min_slot_count: slot_count, ..LoadConfig::default().throttle };
+    Throttle::new(config, Congestion::for_current_runtime())
 }
 
 /// Simulates nodes that answer `ANSWERS_PER_STEP` scans in each of `step_count` steps.
@@ -46,8 +44,8 @@ fn simulate_arrivals(step_count: u32, count_arrivals: impl Fn(u32) -> usize) -> 
             && let Some(mut slot) = slots.pop_front()
         {
             let period = match &mut slot.state {
-                SlotState::Held { period } => Ok(*period),
-                SlotState::Waiting(_, receiver) => receiver.try_recv(),
+                SlotState::Held(grant) => Ok(grant.period),
+                SlotState::Waiting(_, receiver) => receiver.try_recv().map(|grant| grant.period),
             };
             assert_ne!(period, Err(TryRecvError::Empty), "the oldest scan has no slot");
             // Dropping a held slot would use the real clock.
@@ -66,23 +64,23 @@ fn simulate_arrivals(step_count: u32, count_arrivals: impl Fn(u32) -> usize) -> 
     totals
 }
 
-#[test]
-fn a_backlog_that_shrinks_is_never_rejected_however_long_and_often_it_waits() {
+#[tokio::test]
+async fn a_backlog_that_shrinks_is_never_rejected_however_long_and_often_it_waits() {
     // Every 20 s, five seconds of work arrive at once beside a load of 70%.
     let totals = simulate_arrivals(6000, |step| if step % 2000 == 0 { 500 * ANSWERS_PER_STEP } else { 7 });
     assert_eq!((totals.rejection_count, totals.answer_count), (0, 3 * (5000 + 1999 * 7)));
 }
 
-#[test]
-fn a_growing_backlog_is_rejected_without_idle_nodes_and_ends_with_its_load() {
+#[tokio::test]
+async fn a_growing_backlog_is_rejected_without_idle_nodes_and_ends_with_its_load() {
     let totals = simulate_arrivals(600, |step| if step < 500 { 5 * ANSWERS_PER_STEP } else { 5 });
     assert!(totals.answer_count >= 500 * ANSWERS_PER_STEP + 100 * 5, "{totals:?}");
     assert_eq!(totals.answer_count + totals.rejection_count, 500 * 5 * ANSWERS_PER_STEP + 100 * 5);
     assert!(totals.last_waiting_step < 510, "{totals:?}");
 }
 
-#[test]
-fn scans_that_return_to_the_front_do_not_hide_a_growing_backlog() {
+#[tokio::test]
+async fn scans_that_return_to_the_front_do_not_hide_a_growing_backlog() {
     let throttle = create_throttle(SLOT_COUNT);
     let start = Instant::now();
     let mut slots = Vec::new();
@@ -116,34 +114,22 @@ async fn the_oldest_query_gets_the_next_slot_and_a_cancelled_one_passes_it_on() 
     assert!(is_held(&mut middle) && !is_held(&mut newest));
 }
 
-#[test]
-fn a_rejection_lowers_the_limit_until_answers_or_time_raise_it() {
+#[tokio::test]
+async fn a_rejection_lowers_the_limit_until_answers_or_time_raise_it() {
     let throttle = create_throttle(SLOT_COUNT);
     let now = Instant::now();
     let mut state = throttle.0.lock();
-    let periods: Vec<_> = (0..10).map(|_| state.take_slot()).collect();
+    let periods: Vec<_> = (0..10).map(|_| state.take_slot().period).collect();
     state.release_slot(periods[0], Some(SlotOutcome::Rejected), now);
     assert_eq!(state.get_limit(now), 9);
     for _ in 0..21 {
-        let period = state.take_slot();
+        let period = state.take_slot().period;
         state.release_slot(period, Some(SlotOutcome::Answered), now);
     }
     assert_eq!(
         (state.get_limit(now), state.get_limit(now + LoadConfig::default().throttle.rejection_period)),
         (10, SLOT_COUNT)
     );
-}
-
-#[test]
-fn late_scans_lower_the_limit_only_while_others_wait() {
-    for (request_count, expected_limit) in [(SLOT_COUNT, SLOT_COUNT), (2 * SLOT_COUNT, SLOT_COUNT - 2)] {
-        let throttle = create_throttle(SLOT_COUNT);
-        let now = Instant::now();
-        let mut slots = request_slots(&throttle, request_count, now);
-        assert_eq!(throttle.admit_query(now).unwrap().is_none(), request_count > SLOT_COUNT);
-        slots.drain(..8).for_each(|mut slot| slot.outcome = Some(SlotOutcome::Late));
-        assert_eq!(throttle.0.lock().get_limit(now), expected_limit);
-    }
 }
 
 #[tokio::test]
