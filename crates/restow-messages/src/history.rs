@@ -54,7 +54,7 @@ pub struct ContinueTableLog {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Continuation {
-    /// The replica may vote once its node has this many incarnations.
+    /// The replica may vote once its node has this many incarnations of the directory's list.
     Granted { incarnation_count: usize },
     /// A node knows this later commit.
     Behind(LogPosition),

@@ -5,6 +5,7 @@ mod cluster;
 mod history_model;
 mod lifecycle;
 mod limits;
+mod local_incarnation_model;
 mod log_store;
 mod marker_model;
 mod measurements;

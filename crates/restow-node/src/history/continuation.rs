@@ -1,6 +1,9 @@
 //! Starts an incarnation before a log continues without proof that it has every commit.
 //!
 //! All nodes are asked first. If one knows a commit that the log lacks, only a forced recovery continues.
+//!
+//! The directory's leader does that for a table's log. If it does not answer, one of the log's replicas does, and
+//! starts a local incarnation.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -9,16 +12,16 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use restow_consensus::{GroupHandle, NonVotingReason};
-use restow_protocol::HandlerError;
 use restow_protocol::messages::history::{
     AddIncarnation, AdoptIncarnations, Continuation, ContinueTableLog, LogKnowledge, NodeKnowledge,
     ReadKnownCommits,
 };
+use restow_protocol::{CallError, HandlerError};
 use restow_state::directory::{
-    DirectoryBranch, DirectoryCommand, DirectoryState, Incarnation, RecoveryCommand, StartIncarnation,
-    TableBranch,
+    DirectoryBranch, DirectoryCommand, DirectoryState, Incarnation, IncarnationLists, RecoveryCommand,
+    StartIncarnation, TableBranch,
 };
-use restow_types::{Error, GroupId, LogPosition, NodeId, Result};
+use restow_types::{Error, GroupId, LogPosition, NodeId, Result, TableId};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -29,20 +32,27 @@ use crate::replicas::replicated::Replicated;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Each replica leaves the local incarnation to those with lower ids for this long each. Duplicates are safe.
+const LOCAL_TURN_DELAY: Duration = Duration::from_secs(2);
 /// A replica that has not applied the log's last entries lacks their fences. Without this allowance, a late node that has
 /// one of them would quarantine that container needlessly. Any value is safe.
 const EPOCH_ALLOWANCE: u64 = 64;
 
 /// What the nodes that have answered know.
-struct Poll(BTreeMap<NodeId, NodeKnowledge>);
+struct Poll {
+    nodes: BTreeMap<NodeId, NodeKnowledge>,
+    /// This node's lists before it asked.
+    known: Arc<IncarnationLists>,
+}
 
 impl Poll {
     async fn ask_nodes(node: &Node, nodes: &[NodeId], logs: Vec<GroupId>, answer_timeout: Duration) -> Self {
         let request = &ReadKnownCommits { logs };
         let ask_node = async |id: &NodeId| {
-            Some((*id, timeout(answer_timeout, node.pool.call(*id, request)).await.ok()?.ok()?))
+            Some((*id, timeout(answer_timeout, call_until_answered(node, *id, request)).await.ok()??))
         };
-        Self(join_all(nodes.iter().map(ask_node)).await.into_iter().flatten().collect())
+        let known = node.history.fence.get_incarnations();
+        Self { nodes: join_all(nodes.iter().map(ask_node)).await.into_iter().flatten().collect(), known }
     }
 
     async fn ask_all_nodes(node: &Node, logs: Vec<GroupId>) -> Self {
@@ -51,7 +61,7 @@ impl Poll {
     }
 
     fn merge_knowledge(&self, log: GroupId) -> LogKnowledge {
-        let logs = self.0.values().filter_map(|node| node.logs.get(&log));
+        let logs = self.nodes.values().filter_map(|node| node.logs.get(&log));
         LogKnowledge {
             position: logs.clone().map(|log| log.position).max().unwrap_or_default(),
             max_epoch: logs.map(|log| log.max_epoch).max().unwrap_or_default(),
@@ -62,7 +72,7 @@ impl Poll {
     fn list_runs(&self, nodes: &[NodeId]) -> Result<BTreeMap<NodeId, u64>> {
         let get_run = |id: &NodeId| {
             let error = || Error::unavailable(format!("node {id} has not said which commits it knows"));
-            Ok((*id, self.0.get(id).ok_or_else(error)?.run_id))
+            Ok((*id, self.nodes.get(id).ok_or_else(error)?.run_id))
         };
         nodes.iter().map(get_run).collect()
     }
@@ -71,16 +81,33 @@ impl Poll {
         Incarnation {
             id: rand::random(),
             unix_time_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-            participants: self.0.iter().map(|(id, node)| (*id, node.run_id)).collect(),
+            participants: self.nodes.iter().map(|(id, node)| (*id, node.run_id)).collect(),
             ..Incarnation::default()
         }
     }
 
     /// Covers the epochs of the participants, which keep their replicas whatever those are.
-    fn raise_max_epoch(&self, log: GroupId, branch: TableBranch) -> TableBranch {
+    fn complete_branch(&self, table: TableId, branch: TableBranch) -> TableBranch {
+        let max_epoch = branch.max_epoch.max(self.merge_knowledge(GroupId::Table(table)).max_epoch);
         TableBranch {
-            max_epoch: branch.max_epoch.max(self.merge_knowledge(log).max_epoch) + EPOCH_ALLOWANCE,
+            max_epoch: max_epoch + EPOCH_ALLOWANCE,
+            local_count: self.known.count_local(table),
             ..branch
+        }
+    }
+}
+
+/// A local incarnation ends all connections, and a running node must not count as silent for that.
+async fn call_until_answered(node: &Node, id: NodeId, request: &ReadKnownCommits) -> Option<NodeKnowledge> {
+    loop {
+        match node.pool.call(id, request).await {
+            Ok(knowledge) => return Some(knowledge),
+            Err(CallError::Unreachable(_) | CallError::ConnectionLost(_))
+                if !node.pool.is_port_closed(id).await =>
+            {
+                sleep(RETRY_DELAY).await
+            }
+            Err(_) => return None,
         }
     }
 }
@@ -106,16 +133,76 @@ pub async fn continue_table_log(
 ) -> Result<()> {
     loop {
         let (last, replicas) = wait_for_unconfirmed_restart(&group).await?;
-        match node.call_directory(&create_request(last, replicas)).await {
+        let request = create_request(last, replicas);
+        let continuation = match node.call_directory(&request).await {
+            Ok(continuation) => Ok(continuation),
+            Err(_) => continue_without_directory(node, request.clone()).await.map_err(Error::from),
+        };
+        match continuation {
             Ok(Continuation::Granted { incarnation_count }) => {
-                node.history.fence.wait_for_incarnations(incarnation_count).await;
-                group.confirm_incarnation();
+                node.history.fence.wait_for_incarnations(|it| it.directory.len() >= incarnation_count).await;
+                if is_grant_valid(node, &request).await {
+                    group.confirm_incarnation();
+                }
             }
             Ok(Continuation::Behind(position)) => group.report_observation(position),
             Err(error) => tracing::debug!("a table's log cannot continue yet: {error}"),
         }
         sleep(RETRY_DELAY).await;
     }
+}
+
+/// An incarnation can be void, or lose to another one, only in a table's own list.
+async fn is_grant_valid(node: &Node, request: &ContinueTableLog) -> bool {
+    if !node.history.fence.get_incarnations().has_own_list(request.table) {
+        return true;
+    }
+    let runs = Poll::ask_nodes(node, &request.replicas, Vec::new(), ANSWER_TIMEOUT)
+        .await
+        .list_runs(&request.replicas);
+    runs.is_ok_and(|runs| node.history.fence.get_incarnations().covers_runs(request.table, &runs))
+}
+
+async fn continue_without_directory(
+    node: &Node,
+    request: ContinueTableLog,
+) -> Result<Continuation, HandlerError> {
+    let fence = &node.history.fence;
+    let turn = request.replicas.iter().filter(|id| **id < node.id).count() as u32;
+    let has_started = |lists: &IncarnationLists| {
+        let latest = lists.iter_table(request.table).next_back();
+        latest.is_some_and(|it| it.participants.get(&node.id) == Some(&node.history.run_id))
+    };
+    _ = timeout(LOCAL_TURN_DELAY * turn, fence.wait_for_incarnations(has_started)).await;
+    let run_round = async |requests: Vec<(ContinueTableLog, Reply)>| {
+        let poll = Poll::ask_all_nodes(node, list_logs(&requests)).await;
+        let mut incarnation = poll.create_incarnation();
+        let add_branch = |request: ContinueTableLog| {
+            let is_covered = poll.known.covers_runs(request.table, &poll.list_runs(&request.replicas)?);
+            let position = add_table_branch(&mut incarnation, &poll, &request, is_covered, |id| {
+                !node.pool.is_removed(id)
+            })?;
+            if incarnation.tables.contains_key(&request.table) {
+                incarnation.local_replicas.insert(request.table, request.replicas);
+            }
+            Ok(position)
+        };
+        let granted_replies = answer_rejected_requests(requests, add_branch);
+        if !incarnation.tables.is_empty() {
+            fence.reconcile_lists(node.id, poll.known.with_local_incarnation(&incarnation)).await;
+            let lists = fence.get_incarnations();
+            if !incarnation.tables.keys().all(|table| lists.has_own_list(*table)) {
+                return Err(Error::unavailable("this node has not adopted its local incarnation").into());
+            }
+            // Each new connection passes the lists on.
+            Poll::ask_all_nodes(node, Vec::new()).await;
+        }
+        granted_replies
+            .into_iter()
+            .for_each(|reply| _ = reply.send(Ok(Continuation::Granted { incarnation_count: 0 })));
+        Ok(())
+    };
+    node.history.local_continuations.join_round(request, run_round).await
 }
 
 /// Runs until the replica is removed.
@@ -135,7 +222,7 @@ pub async fn continue_directory(
         // If the silent nodes have a later history, they will have to give it up. So they must be the fewer.
         let has_most_nodes = directory.read_applied(|state| {
             let nodes = Vec::from_iter(state.iter_nodes().filter(|entry| entry.keeps_replicas()));
-            2 * nodes.iter().filter(|entry| poll.0.contains_key(&entry.info.id)).count() > nodes.len()
+            2 * nodes.iter().filter(|entry| poll.nodes.contains_key(&entry.info.id)).count() > nodes.len()
         });
         if known_position > last {
             group.report_observation(known_position);
@@ -146,7 +233,7 @@ pub async fn continue_directory(
             let request = AddIncarnation {
                 incarnation: Incarnation { directory: Some(branch), ..poll.create_incarnation() },
                 replica_runs,
-                copied_versions: poll.0.iter().map(|(id, node)| (*id, node.directory_versions)).collect(),
+                copied_versions: poll.nodes.iter().map(|(id, node)| (*id, node.directory_versions)).collect(),
             };
             service.set_awaiting_incarnation(true);
             group.confirm_incarnation();
@@ -162,7 +249,7 @@ pub async fn continue_directory(
 /// Returns once this node has adopted the incarnation.
 pub async fn add_incarnation(node: &Node, request: &AddIncarnation) -> Result<()> {
     let count = node.call_directory(request).await?;
-    timeout(CALL_TIMEOUT, node.history.fence.wait_for_incarnations(count))
+    timeout(CALL_TIMEOUT, node.history.fence.wait_for_incarnations(|it| it.directory.len() >= count))
         .await
         .map_err(|_| Error::unavailable("this node has yet to adopt the new incarnation"))
 }
@@ -184,7 +271,7 @@ pub async fn create_forced_incarnation(
     let mut incarnation =
         Incarnation { is_forced: true, lost_nodes: lost_nodes.to_vec(), ..poll.create_incarnation() };
     match log.get_table() {
-        Some(table) => incarnation.tables = [(table, poll.raise_max_epoch(log, branch))].into(),
+        Some(table) => incarnation.tables = [(table, poll.complete_branch(table, branch))].into(),
         None => {
             incarnation.directory = Some(DirectoryBranch { position: branch.position, ..Default::default() })
         }
@@ -197,7 +284,7 @@ pub async fn create_forced_incarnation(
 /// Until a participant has it, that node keeps its connections to the silent ones. One that misses it reads it later.
 pub async fn spread_incarnations(node: &Node, directory: &Replicated<DirectoryState>) -> usize {
     let request = &AdoptIncarnations {
-        incarnations: directory.read_applied(|state| state.get_incarnations().to_vec()),
+        incarnations: directory.read_applied(|state| state.get_incarnations().directory.clone()),
     };
     let participants = request.incarnations.last().into_iter().flat_map(|it| it.participants.keys());
     join_all(participants.map(|id| timeout(ANSWER_TIMEOUT, node.pool.call(*id, request)))).await;
@@ -206,11 +293,51 @@ pub async fn spread_incarnations(node: &Node, directory: &Replicated<DirectorySt
 
 type Reply = oneshot::Sender<Result<Continuation, HandlerError>>;
 
-/// The table logs that wait for the directory's leader. Those that arrive during one poll share the next incarnation.
+/// The table logs that wait for an incarnation. Those that arrive during one poll share the next incarnation.
 #[derive(Default)]
 pub struct ContinuationQueue {
     requests: Mutex<Vec<(ContinueTableLog, Reply)>>,
     round: tokio::sync::Mutex<()>,
+}
+
+impl ContinuationQueue {
+    /// After an error of `run_round`, the other callers see that their replies are dropped, and retry.
+    async fn join_round<F: Future<Output = Result<(), HandlerError>>>(
+        &self,
+        request: ContinueTableLog,
+        run_round: impl FnOnce(Vec<(ContinueTableLog, Reply)>) -> F,
+    ) -> Result<Continuation, HandlerError> {
+        let (reply, mut outcome) = oneshot::channel();
+        self.requests.lock().push((request, reply));
+        let _round = tokio::select! {
+            biased;
+            outcome = &mut outcome => return outcome.map_err(Error::unavailable)?,
+            round = self.round.lock() => round,
+        };
+        let requests = std::mem::take(&mut *self.requests.lock());
+        run_round(requests).await?;
+        outcome.await.map_err(Error::unavailable)?
+    }
+}
+
+fn list_logs(requests: &[(ContinueTableLog, Reply)]) -> Vec<GroupId> {
+    requests.iter().map(|(request, _)| GroupId::Table(request.table)).collect()
+}
+
+/// Returns the replies of the other requests. `add_branch` returns what [`add_table_branch`] does.
+fn answer_rejected_requests(
+    requests: Vec<(ContinueTableLog, Reply)>,
+    mut add_branch: impl FnMut(ContinueTableLog) -> Result<Option<LogPosition>>,
+) -> Vec<Reply> {
+    let mut granted_replies = Vec::new();
+    for (request, reply) in requests {
+        match add_branch(request) {
+            Ok(None) => granted_replies.push(reply),
+            Ok(Some(position)) => _ = reply.send(Ok(Continuation::Behind(position))),
+            Err(error) => _ = reply.send(Err(error.into())),
+        }
+    }
+    granted_replies
 }
 
 impl DirectoryService {
@@ -233,36 +360,33 @@ impl DirectoryService {
         request: ContinueTableLog,
     ) -> Result<Continuation, HandlerError> {
         self.get_replica()?.check_leadership()?;
-        let (reply, mut outcome) = oneshot::channel();
-        self.continuations.requests.lock().push((request, reply));
-        let _round = tokio::select! {
-            biased;
-            outcome = &mut outcome => return outcome.map_err(Error::unavailable)?,
-            round = self.continuations.round.lock() => round,
-        };
-        let requests = std::mem::take(&mut *self.continuations.requests.lock());
-        Arc::clone(&self).run_continuation_round(requests).await?;
-        outcome.await.map_err(Error::unavailable)?
+        self.continuations
+            .join_round(request, |requests| Arc::clone(&self).run_continuation_round(requests))
+            .await
     }
 
-    /// After an error, the callers see that their replies are dropped, and retry.
     async fn run_continuation_round(
         self: Arc<Self>,
         requests: Vec<(ContinueTableLog, Reply)>,
     ) -> Result<(), HandlerError> {
         let directory = self.get_replica()?;
-        let logs = requests.iter().map(|(request, _)| GroupId::Table(request.table)).collect();
-        let poll = Poll::ask_all_nodes(&self.node, logs).await;
+        let poll = Poll::ask_all_nodes(&self.node, list_logs(&requests)).await;
         let mut incarnation = poll.create_incarnation();
-        let mut granted_replies = Vec::new();
         directory.read_linearizable(|_| ()).await?;
-        for (request, reply) in requests {
-            match directory.read_applied(|state| add_table_branch(&mut incarnation, state, &poll, request)) {
-                Ok(None) => granted_replies.push(reply),
-                Ok(Some(position)) => _ = reply.send(Ok(Continuation::Behind(position))),
-                Err(error) => _ = reply.send(Err(error.into())),
-            }
-        }
+        let add_branch = |request: ContinueTableLog| {
+            let runs = poll.list_runs(&request.replicas)?;
+            directory.read_applied(|state| {
+                let is_covered = match poll.known.has_own_list(request.table) {
+                    true => poll.known.covers_runs(request.table, &runs),
+                    false => state.has_incarnation_for(GroupId::Table(request.table), &runs),
+                };
+                // A node that the directory has drained, or knows to be dead, is not worth waiting for.
+                let is_in_service =
+                    |id| state.iter_nodes().any(|entry| entry.info.id == id && entry.keeps_replicas());
+                add_table_branch(&mut incarnation, &poll, &request, is_covered, is_in_service)
+            })
+        };
+        let granted_replies = answer_rejected_requests(requests, add_branch);
         if granted_replies.is_empty() {
             return Ok(());
         }
@@ -279,30 +403,29 @@ impl DirectoryService {
     }
 }
 
-/// Adds the branch of `request`, unless its log has a recent one. Returns the known commit that the log lacks, if any.
+/// Adds the branch of `request`, unless a recent one covers its replicas. Returns the known commit that the log lacks, if any.
 fn add_table_branch(
     incarnation: &mut Incarnation,
-    state: &DirectoryState,
     poll: &Poll,
-    request: ContinueTableLog,
+    request: &ContinueTableLog,
+    is_covered: bool,
+    is_in_service: impl Fn(NodeId) -> bool,
 ) -> Result<Option<LogPosition>> {
-    let ContinueTableLog { table, branch, replicas, awaited_observers } = request;
+    let &ContinueTableLog { table, branch, ref awaited_observers, .. } = request;
     let log = GroupId::Table(table);
-    if state.has_incarnation_for(log, &poll.list_runs(&replicas)?) {
+    if is_covered {
         return Ok(None);
     }
     let known_position = poll.merge_knowledge(log).position;
     if known_position > branch.position {
         return Ok(Some(known_position));
     }
-    // A node that the directory has drained, or knows to be dead, is not worth waiting for.
-    let mut observers = state.iter_nodes().filter(|entry| awaited_observers.contains(&entry.info.id));
-    if !awaited_observers.iter().any(|id| poll.0.contains_key(id))
-        && observers.any(|entry| entry.keeps_replicas())
+    if !awaited_observers.iter().any(|id| poll.nodes.contains_key(id))
+        && awaited_observers.iter().any(|id| is_in_service(*id))
     {
         return Err(Error::unavailable(format!("no observer of {log} has answered")));
     }
-    let branch = poll.raise_max_epoch(log, branch);
+    let branch = poll.complete_branch(table, branch);
     let longest = incarnation.tables.entry(table).or_insert(branch);
     if branch.position > longest.position {
         *longest = branch;

@@ -1,7 +1,7 @@
 //! Keeps a node with a lost history from changing a newer one (invariant I14).
 //!
 //! 1. A log that continues without proof that it has every commit first asks the nodes, and commits an incarnation with
-//!    its branch position and the nodes that have answered (`continuation`).
+//!    its branch position and the nodes that have answered (`continuation`). A table's log needs no directory for that.
 //! 2. Nodes with different lists of incarnations exchange nothing but those lists (`restow_protocol::HistoryFence`).
 //! 3. A node that took no part in an incarnation compares what it knows (`knowledge`) with the branch before it adopts
 //!    the list. If it is past the branch, it first restarts without those replicas (`quarantine`).
@@ -26,7 +26,7 @@ use restow_consensus::Consensus;
 use restow_protocol::messages::history::AdoptIncarnations;
 use restow_protocol::{ClusterConfig, HistoryFence, Router, read_checksummed_file, write_checksummed_file};
 use restow_state::table::{RecoveryCommand, TableCommand, TableState};
-use restow_types::directory::{HistoryDifference, Incarnation};
+use restow_types::directory::{HistoryDifference, Incarnation, IncarnationLists};
 use restow_types::{Error, ErrorKind, GroupId, Lineage, NodeId, Record, Result, TableId};
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ const CONFLICT_EXPIRY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct StoredHistory {
-    incarnations: Vec<Incarnation>,
+    incarnations: IncarnationLists,
     /// The latest runs of the node on this disk.
     run_ids: Vec<u64>,
     pending_quarantine: Option<PendingQuarantine>,
@@ -63,10 +63,15 @@ impl Record for StoredHistory {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct PendingQuarantine {
-    /// The list that the node adopts afterwards.
-    incarnations: Vec<Incarnation>,
+    /// The lists that the node adopts afterwards.
+    incarnations: IncarnationLists,
     /// The logs of which the node knows a commit that is lost. Some of that knowledge ends with the process.
     lost_logs: BTreeSet<GroupId>,
+}
+
+pub enum IncarnationSource {
+    Directory(Vec<Incarnation>),
+    Peer(NodeId, IncarnationLists),
 }
 
 pub struct History {
@@ -76,9 +81,10 @@ pub struct History {
     path: PathBuf,
     /// Locked while a list is adopted.
     stored: tokio::sync::Mutex<StoredHistory>,
-    /// For each peer with a history that is not known to be older or newer: its first own incarnation, and when it
-    /// last connected.
-    conflicts: Mutex<BTreeMap<NodeId, (u64, Instant)>>,
+    /// For each peer with a history that is not known to be older or newer: the first own incarnation of each of its
+    /// lists, and when it last connected.
+    conflicts: Mutex<BTreeMap<NodeId, (BTreeSet<u64>, Instant)>>,
+    local_continuations: ContinuationQueue,
     quarantines: Arc<Quarantines>,
 }
 
@@ -103,6 +109,7 @@ impl History {
             path,
             stored: stored.into(),
             conflicts: Mutex::default(),
+            local_continuations: ContinuationQueue::default(),
             quarantines: Arc::default(),
         })
     }
@@ -116,8 +123,7 @@ impl History {
     ) -> Result<()> {
         let mut stored = self.stored.lock().await;
         if let Some(PendingQuarantine { incarnations, lost_logs }) = stored.pending_quarantine.clone() {
-            let difference = HistoryDifference::new(&stored.incarnations, &incarnations);
-            let limits = BranchLimits::new(&difference, node, &stored.run_ids);
+            let limits = BranchLimits::new(&stored.incarnations, &incarnations, node, &stored.run_ids);
             quarantine::remove_lost_history(data_directory, consensus, &limits, &lost_logs).await?;
             self.store_incarnations(&mut stored, incarnations).await?;
         }
@@ -134,7 +140,7 @@ impl History {
     async fn store_incarnations(
         &self,
         stored: &mut StoredHistory,
-        incarnations: Vec<Incarnation>,
+        incarnations: IncarnationLists,
     ) -> Result<()> {
         let changed =
             StoredHistory { incarnations, run_ids: stored.run_ids.clone(), pending_quarantine: None };
@@ -147,7 +153,8 @@ impl History {
     /// Returns the least epoch for a fence of one of the table's containers; see `TableBranch::max_epoch`.
     pub fn get_min_fence_epoch(&self, table: TableId) -> u64 {
         let incarnations = self.fence.get_incarnations();
-        let branches = incarnations.iter().filter_map(|incarnation| incarnation.tables.get(&table));
+        let branches =
+            incarnations.iter_table(table).filter_map(|incarnation| incarnation.tables.get(&table));
         branches.map(|branch| branch.max_epoch + 1).max().unwrap_or(0)
     }
 
@@ -156,7 +163,7 @@ impl History {
         let fence = Arc::clone(&self.fence);
         Box::new(move |state| {
             let incarnations = fence.get_incarnations();
-            let latest = incarnations.iter().rfind(|it| it.tables.contains_key(&state.get_snapshot().id))?;
+            let latest = incarnations.iter_table(state.get_snapshot().id).next_back()?;
             let is_started = latest.is_forced || state.get_incarnation_id() == Some(latest.id);
             (!is_started && !state.is_dropped()).then(|| {
                 let lineage = Lineage(rand::random());
@@ -165,13 +172,20 @@ impl History {
         })
     }
 
-    /// Records that `peer` has `difference`, and returns whether that history is the newer one.
-    fn is_superseded(&self, peer: NodeId, difference: &HistoryDifference) -> bool {
+    /// Records that `peer` has `lists`, and returns `known` with those of them that are newer.
+    fn merge_peer_lists(
+        &self,
+        known: &IncarnationLists,
+        peer: NodeId,
+        lists: &IncarnationLists,
+    ) -> IncarnationLists {
         let mut conflicts = self.conflicts.lock();
         conflicts.retain(|node, (_, time)| *node != peer && time.elapsed() < CONFLICT_EXPIRY);
-        let Some(first) = difference.missed.first() else { return false };
-        conflicts.insert(peer, (first.id, Instant::now()));
-        difference.is_superseded(|node| conflicts.get(&node).is_some_and(|(id, _)| *id == first.id))
+        let ids = known.list_first_missed_ids(lists);
+        if !ids.is_empty() {
+            conflicts.insert(peer, (ids, Instant::now()));
+        }
+        known.merge_lists(lists, |node, id| conflicts.get(&node).is_some_and(|(ids, _)| ids.contains(&id)))
     }
 
     /// Describes the quarantined data, and the peers that this node rejects for their histories.
@@ -195,32 +209,36 @@ impl ReplicaManager {
     pub(crate) fn register_history_handlers(self: &Arc<Self>, router: &mut Router) {
         let manager = Arc::clone(self);
         self.node.history.fence.set_reconciler(move |peer, incarnations| {
-            let adoption = Arc::clone(&manager).adopt_incarnations(Some(peer), incarnations);
+            let adoption =
+                Arc::clone(&manager).adopt_incarnations(IncarnationSource::Peer(peer, incarnations));
             adoption.map(|result| _ = result.inspect_err(|error| tracing::warn!("{error}"))).boxed()
         });
         router.register(self, async |manager: Arc<Self>, request: AdoptIncarnations| {
-            manager.adopt_incarnations(None, request.incarnations).await
+            manager.adopt_incarnations(IncarnationSource::Directory(request.incarnations)).await
         });
         router.register(self, Self::read_known_commits);
     }
 
-    /// Adopts `incarnations` if they extend this node's list, or are the newer history of `peer`. The end of the caller's
+    /// Adopts the lists of `source` that extend this node's, or are a peer's newer history. The end of the caller's
     /// connection does not stop that.
-    pub(crate) async fn adopt_incarnations(
-        self: Arc<Self>,
-        peer: Option<NodeId>,
-        incarnations: Vec<Incarnation>,
-    ) -> Result<()> {
+    pub(crate) async fn adopt_incarnations(self: Arc<Self>, source: IncarnationSource) -> Result<()> {
         let task = tokio::spawn(async move {
             let history = &self.node.history;
             let mut stored = history.stored.lock().await;
             let known = history.fence.get_incarnations();
-            let difference = HistoryDifference::new(&known, &incarnations);
-            let is_extension = difference.own.is_empty() && !difference.missed.is_empty();
-            if !is_extension && !peer.is_some_and(|peer| history.is_superseded(peer, &difference)) {
+            let incarnations = match source {
+                IncarnationSource::Directory(list)
+                    if HistoryDifference::new(&known.directory, &list).own.is_empty() =>
+                {
+                    known.with_directory_list(list)
+                }
+                IncarnationSource::Directory(_) => return Ok(()),
+                IncarnationSource::Peer(peer, lists) => history.merge_peer_lists(&known, peer, &lists),
+            };
+            if incarnations.compute_id() == known.compute_id() {
                 return Ok(());
             }
-            let limits = BranchLimits::new(&difference, self.node.id, &stored.run_ids);
+            let limits = BranchLimits::new(&known, &incarnations, self.node.id, &stored.run_ids);
             let result = self.join_history(&mut stored, incarnations, &limits).await;
             if result.is_err() {
                 history.fence.set_incarnations(known);
@@ -234,7 +252,7 @@ impl ReplicaManager {
     async fn join_history(
         &self,
         stored: &mut StoredHistory,
-        incarnations: Vec<Incarnation>,
+        incarnations: IncarnationLists,
         limits: &BranchLimits,
     ) -> Result<()> {
         let history = &self.node.history;

@@ -13,7 +13,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use restow_consensus::Consensus;
 use restow_protocol::{read_checksummed_file, write_checksummed_file};
-use restow_types::directory::{DirectoryBranch, HistoryDifference, Incarnation, TableBranch, Topology};
+use restow_types::directory::{
+    DirectoryBranch, HistoryDifference, Incarnation, IncarnationLists, TableBranch, Topology,
+};
 use restow_types::{Error, GroupId, LogPosition, NodeId, Result, TableId, get_epoch, serialize_record};
 use tokio::task::block_in_place;
 
@@ -28,7 +30,7 @@ const LISTING_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct BranchLimits {
     /// The first of those incarnations.
-    id: u64,
+    id: Option<u64>,
     pub directory: Option<DirectoryBranch>,
     pub tables: BTreeMap<TableId, TableBranch>,
     /// A replica of these can belong to a majority that the recovery has replaced.
@@ -38,27 +40,51 @@ pub struct BranchLimits {
 }
 
 impl BranchLimits {
-    pub fn new(difference: &HistoryDifference, node: NodeId, run_ids: &[u64]) -> Self {
+    /// Returns the limits of a node whose lists change from `old` to `new`.
+    pub fn new(old: &IncarnationLists, new: &IncarnationLists, node: NodeId, run_ids: &[u64]) -> Self {
         let has_taken_part =
-            |it: &&Incarnation| it.participants.get(&node).is_some_and(|run| run_ids.contains(run));
-        let mut limits = Self { has_lost_incarnation: !difference.own.is_empty(), ..Self::default() };
-        limits.id = difference.missed.first().map_or(0, |incarnation| incarnation.id);
-        for incarnation in difference.missed.iter().filter(|it| !has_taken_part(it)) {
-            limits.add_branches(incarnation, |_| true);
-            if incarnation.is_forced {
-                limits.forced_logs.extend(incarnation.directory.map(|_| GroupId::Directory));
-                limits.forced_logs.extend(incarnation.tables.keys().copied().map(GroupId::Table));
-            }
+            |it: &Incarnation| it.participants.get(&node).is_some_and(|run| run_ids.contains(run));
+        let shared = HistoryDifference::new(&old.directory, &new.directory);
+        let tables = old.compare_tables(new);
+        let mut limits = Self { has_lost_incarnation: !shared.own.is_empty(), ..Self::default() };
+        let is_shared = |log: GroupId| log.get_table().is_none_or(|table| !tables.contains_key(&table));
+        limits.add_difference(&shared, has_taken_part, is_shared);
+        for (table, difference) in &tables {
+            limits.add_difference(difference, has_taken_part, |log| log == GroupId::Table(*table));
         }
-        // Positions compare only up to the node's own first branch.
-        let tables = BTreeSet::from_iter(limits.tables.keys().copied());
-        difference.own.iter().for_each(|it| limits.add_branches(it, |table| tables.contains(table)));
         limits
     }
 
-    fn add_branches(&mut self, incarnation: &Incarnation, is_selected: impl Fn(&TableId) -> bool) {
-        self.directory = self.directory.into_iter().chain(incarnation.directory).min_by_key(|it| it.position);
-        for (table, branch) in incarnation.tables.iter().filter(|(table, _)| is_selected(table)) {
+    fn add_difference(
+        &mut self,
+        difference: &HistoryDifference,
+        has_taken_part: impl Fn(&Incarnation) -> bool,
+        is_selected: impl Fn(GroupId) -> bool,
+    ) {
+        self.id = self.id.or(difference.missed.first().map(|incarnation| incarnation.id));
+        for incarnation in difference.missed.iter().filter(|it| !has_taken_part(it)) {
+            self.add_branches(incarnation, &is_selected);
+            if incarnation.is_forced {
+                let tables = incarnation.tables.keys().copied().map(GroupId::Table);
+                let logs = tables.chain(incarnation.directory.map(|_| GroupId::Directory));
+                self.forced_logs.extend(logs.filter(|log| is_selected(*log)));
+            }
+        }
+        // Positions compare only up to the node's own first branch.
+        for incarnation in &difference.own {
+            let tables = BTreeSet::from_iter(self.tables.keys().copied());
+            self.add_branches(incarnation, |log| {
+                is_selected(log) && log.get_table().is_none_or(|it| tables.contains(&it))
+            });
+        }
+    }
+
+    fn add_branches(&mut self, incarnation: &Incarnation, is_selected: impl Fn(GroupId) -> bool) {
+        let branch = incarnation.directory.filter(|_| is_selected(GroupId::Directory));
+        self.directory = self.directory.into_iter().chain(branch).min_by_key(|it| it.position);
+        for (table, branch) in
+            incarnation.tables.iter().filter(|(table, _)| is_selected(GroupId::Table(**table)))
+        {
             let limit = self.tables.entry(*table).or_insert(*branch);
             limit.position = limit.position.min(branch.position);
             limit.max_epoch = limit.max_epoch.min(branch.max_epoch);
@@ -176,7 +202,7 @@ pub async fn remove_lost_history(
     lost_logs: &BTreeSet<GroupId>,
 ) -> Result<()> {
     let groups = list_lost_replicas(&data.replica_record_directory, consensus, limits, lost_logs).await?;
-    let target = data.quarantine_directory.join(format!("{:016x}", limits.id));
+    let target = data.quarantine_directory.join(format!("{:016x}", limits.id.unwrap_or(0)));
     // Otherwise only logs start again, and have no commit that is known to be lost.
     if !lost_logs.is_empty() || groups.iter().any(|group| group.is_container()) {
         tracing::error!(

@@ -293,7 +293,7 @@ impl ReplicaManager {
                         ..Default::default()
                     })
                     .await?,
-                    known: self.node.history.fence.get_incarnations().to_vec(),
+                    known: self.node.history.fence.get_incarnations().directory.clone(),
                     replica_runs: Default::default(),
                     copied_versions: Default::default(),
                 };

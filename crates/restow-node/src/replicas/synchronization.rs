@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use super::{MAX_RETRY_DELAY, MIN_RETRY_DELAY, ReplicaManager};
 use crate::directory::describe_node;
+use crate::history::IncarnationSource;
 use crate::repair::DirectoryReader;
 
 const FOUNDING_WARNING_INTERVAL: Duration = Duration::from_secs(10);
@@ -42,14 +43,17 @@ impl ReplicaManager {
         };
         let mut reader = DirectoryReader::new(&self.node, &self.node.announcements.assignments);
         let topology_version = self.node.pool.subscribe_to_topology().borrow().version;
-        let incarnation_count = self.node.history.fence.get_incarnations().len();
+        let incarnation_count = self.node.history.fence.get_incarnations().directory.len();
         let mut cursor =
             AssignmentCursor { topology_version, incarnation_count, ..AssignmentCursor::default() };
         loop {
             if let Ok(mut page) = reader.call_replica(&ReadAssignments { node: self.node.id, cursor }).await {
                 let incarnations = std::mem::take(&mut page.incarnations);
                 if !incarnations.is_empty()
-                    && Arc::clone(self).adopt_incarnations(None, incarnations).await.is_err()
+                    && Arc::clone(self)
+                        .adopt_incarnations(IncarnationSource::Directory(incarnations))
+                        .await
+                        .is_err()
                 {
                     tokio::time::sleep(MAX_RETRY_DELAY).await;
                     continue;

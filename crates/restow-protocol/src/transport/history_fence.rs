@@ -1,8 +1,8 @@
 //! Connects two nodes only while they have the same incarnations (invariant I14).
 //!
-//! After authentication, both send the id of their last incarnation. If those differ, both send their whole lists, each
-//! node adopts the other's if that is the newer one, and both send their ids again. A connection ends when either node
-//! adopts an incarnation in which the other took no part.
+//! After authentication, both send the id of their lists. If those differ, both send their whole lists, each
+//! node adopts those of the other's that are newer, and both send their ids again. A connection ends when either node
+//! adopts an incarnation in which the other took no part, or a local one, which spreads only by these handshakes.
 //!
 //! Clients have no list. A node that has just started serves them once it has met a peer, or after a short wait.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
-use restow_types::directory::Incarnation;
+use restow_types::directory::IncarnationLists;
 use restow_types::{NodeId, deserialize, serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf};
 use tokio::sync::{SetOnce, watch};
@@ -29,11 +29,11 @@ const MAX_LIST_BYTES: u64 = 1 << 30;
 /// Shorter than a client waits for a handshake.
 const FIRST_PEER_TIMEOUT: Duration = Duration::from_secs(1);
 
-type Reconciler = Box<dyn Fn(NodeId, Vec<Incarnation>) -> BoxFuture<'static, ()> + Send + Sync>;
+type Reconciler = Box<dyn Fn(NodeId, IncarnationLists) -> BoxFuture<'static, ()> + Send + Sync>;
 
 #[derive(Clone)]
 struct FenceState {
-    incarnations: Arc<Vec<Incarnation>>,
+    incarnations: Arc<IncarnationLists>,
     is_isolated: bool,
     /// Counts the isolations, so that a connection notices one that has already ended.
     isolation_count: u64,
@@ -41,7 +41,7 @@ struct FenceState {
 
 impl FenceState {
     fn get_history_id(&self) -> u64 {
-        self.incarnations.last().map_or(EMPTY_HISTORY_ID, |incarnation| incarnation.id)
+        self.incarnations.compute_id().unwrap_or(EMPTY_HISTORY_ID)
     }
 }
 
@@ -55,7 +55,7 @@ pub struct HistoryFence {
 }
 
 impl HistoryFence {
-    pub fn new(node: NodeId, incarnations: Vec<Incarnation>, has_peers: bool) -> Arc<Self> {
+    pub fn new(node: NodeId, incarnations: IncarnationLists, has_peers: bool) -> Arc<Self> {
         let state =
             FenceState { incarnations: Arc::new(incarnations), is_isolated: false, isolation_count: 0 };
         Arc::new(Self {
@@ -75,17 +75,24 @@ impl HistoryFence {
     /// Makes each peer with another list call `reconcile`, which may then call [`Self::set_incarnations`].
     pub fn set_reconciler(
         &self,
-        reconcile: impl Fn(NodeId, Vec<Incarnation>) -> BoxFuture<'static, ()> + Send + Sync + 'static,
+        reconcile: impl Fn(NodeId, IncarnationLists) -> BoxFuture<'static, ()> + Send + Sync + 'static,
     ) {
         _ = self.reconciler.set(Box::new(reconcile));
     }
 
-    pub fn get_incarnations(&self) -> Arc<Vec<Incarnation>> {
+    /// Offers the lists of `peer` to this node.
+    pub async fn reconcile_lists(&self, peer: NodeId, incarnations: IncarnationLists) {
+        if let Some(reconcile) = self.reconciler.get() {
+            reconcile(peer, incarnations).await;
+        }
+    }
+
+    pub fn get_incarnations(&self) -> Arc<IncarnationLists> {
         Arc::clone(&self.state.borrow().incarnations)
     }
 
-    pub async fn wait_for_incarnations(&self, count: usize) {
-        _ = self.state.subscribe().wait_for(|state| state.incarnations.len() >= count).await;
+    pub async fn wait_for_incarnations(&self, condition: impl Fn(&IncarnationLists) -> bool) {
+        _ = self.state.subscribe().wait_for(|state| condition(&state.incarnations)).await;
     }
 
     /// Ends every connection to a node, and accepts none until [`Self::set_incarnations`].
@@ -96,8 +103,10 @@ impl HistoryFence {
         });
     }
 
-    pub fn set_incarnations(&self, incarnations: Arc<Vec<Incarnation>>) {
+    pub fn set_incarnations(&self, incarnations: Arc<IncarnationLists>) {
         self.state.send_modify(|state| {
+            let implied_lists = state.incarnations.with_directory_list(incarnations.directory.clone());
+            state.isolation_count += u64::from(implied_lists.compute_id() != incarnations.compute_id());
             state.incarnations = incarnations;
             state.is_isolated = false;
         });
@@ -106,7 +115,7 @@ impl HistoryFence {
     /// Returns once the connection that `peer` has opened at `admitted` must end.
     async fn wait_for_exclusion(self: Arc<Self>, peer: NodeId, admitted: FenceState) {
         let is_excluded = |state: &FenceState| {
-            let mut later = state.incarnations.iter().skip(admitted.incarnations.len());
+            let mut later = state.incarnations.directory.iter().skip(admitted.incarnations.directory.len());
             state.isolation_count != admitted.isolation_count
                 || later.any(|it| !it.participants.contains_key(&peer))
         };
@@ -120,7 +129,7 @@ async fn exchange_id(stream: &mut Stream, id: u64) -> io::Result<u64> {
     stream.reader.read_u64_le().await
 }
 
-async fn exchange_list(stream: &mut Stream, incarnations: &Vec<Incarnation>) -> io::Result<Vec<Incarnation>> {
+async fn exchange_list(stream: &mut Stream, incarnations: &IncarnationLists) -> io::Result<IncarnationLists> {
     let Stream { reader, writer } = stream;
     let send = async {
         let bytes = serialize(incarnations);
@@ -150,9 +159,7 @@ pub(super) async fn compare_histories(
     }
     if peer_id != state.get_history_id() {
         let incarnations = exchange_list(stream, &state.incarnations).await?;
-        if let Some(reconcile) = fence.reconciler.get() {
-            reconcile(peer, incarnations).await;
-        }
+        fence.reconcile_lists(peer, incarnations).await;
         state = fence.state.borrow().clone();
         peer_id = exchange_id(stream, state.get_history_id()).await?;
     }

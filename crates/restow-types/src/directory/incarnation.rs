@@ -1,8 +1,8 @@
 //! The points at which a log may have lost commits (invariant I14).
 //!
 //! A log starts an incarnation whenever it continues without proof that it has every commit: after a restart of most of
-//! its replicas, and in a forced recovery. The directory orders all incarnations in one list, of which each node has a
-//! copy. Two nodes exchange messages only while their copies are equal.
+//! its replicas, and in a forced recovery. Each node has a copy of their [lists](super::IncarnationLists), and two nodes
+//! exchange messages only while their copies are equal.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,6 +24,8 @@ pub struct Incarnation {
     pub lost_nodes: Vec<NodeId>,
     pub directory: Option<DirectoryBranch>,
     pub tables: BTreeMap<TableId, TableBranch>,
+    /// Empty unless it is **local**, which means started without the directory: the replicas that each table's log had.
+    pub local_replicas: BTreeMap<TableId, Vec<NodeId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -62,6 +64,8 @@ pub struct TableBranch {
     pub max_epoch: u64,
     /// The containers with lower ids were sealed, so their rows are the same in every history.
     pub first_open_container: ContainerId,
+    /// How many local incarnations the table had before this one.
+    pub local_count: usize,
 }
 
 impl Incarnation {
@@ -72,20 +76,39 @@ impl Incarnation {
             runs.iter().filter(|(node, run)| self.participants.get(node) == Some(run)).count();
         covered_count > 0 && covered_count + 1 >= runs.len()
     }
+
+    pub(super) fn is_local(&self) -> bool {
+        !self.local_replicas.is_empty()
+    }
+
+    /// Returns whether this local incarnation of `table` is for the same restart as `other`.
+    pub(super) fn duplicates(&self, other: &Self, table: TableId) -> bool {
+        let replicas = self.local_replicas.get(&table).into_iter().flatten();
+        let runs = replicas.filter_map(|node| Some((*node, *self.participants.get(node)?)));
+        !other.is_forced && other.covers_runs(&runs.collect())
+    }
 }
 
 /// How a node's list of incarnations differs from that of a peer.
 pub struct HistoryDifference<'a> {
     /// The incarnations that only the node has.
-    pub own: &'a [Incarnation],
+    pub own: Vec<&'a Incarnation>,
     /// Those that only the peer has.
-    pub missed: &'a [Incarnation],
+    pub missed: Vec<&'a Incarnation>,
 }
 
 impl<'a> HistoryDifference<'a> {
     pub fn new(own: &'a [Incarnation], other: &'a [Incarnation]) -> Self {
-        let common_count = own.iter().zip(other).take_while(|(left, right)| left.id == right.id).count();
-        Self { own: &own[common_count..], missed: &other[common_count..] }
+        Self::from_lists(own.iter().collect(), other.iter().collect(), |left, right| left.id == right.id)
+    }
+
+    pub(super) fn from_lists(
+        mut own: Vec<&'a Incarnation>,
+        mut other: Vec<&'a Incarnation>,
+        is_same: impl Fn(&Incarnation, &Incarnation) -> bool,
+    ) -> Self {
+        let common_count = own.iter().zip(&other).take_while(|(left, right)| is_same(left, right)).count();
+        Self { own: own.split_off(common_count), missed: other.split_off(common_count) }
     }
 
     /// Returns whether the peer's history is the newer one. `has_peer_history` says whether a node is known to hold it.
@@ -96,11 +119,11 @@ impl<'a> HistoryDifference<'a> {
         let (Some(own), Some(missed)) = (self.own.last(), self.missed.last()) else {
             return !self.missed.is_empty();
         };
-        let [own_nodes, missed_nodes] = [self.own, self.missed]
+        let [own_nodes, missed_nodes] = [&self.own, &self.missed]
             .map(|list| BTreeSet::from_iter(list.iter().flat_map(|it| it.participants.keys().copied())));
         let mut common_nodes = &own_nodes & &missed_nodes;
         // A node that has joined again since it was lost counts.
-        for list in [self.own, self.missed] {
+        for list in [&self.own, &self.missed] {
             for (index, incarnation) in list.iter().enumerate() {
                 let has_returned =
                     |node: &NodeId| list[index..].iter().any(|it| it.participants.contains_key(node));

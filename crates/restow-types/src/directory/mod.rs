@@ -2,6 +2,7 @@
 
 mod assignment;
 mod incarnation;
+mod incarnation_lists;
 mod node;
 mod permissions;
 mod placement;
@@ -12,6 +13,7 @@ mod view;
 
 pub use assignment::{Announcement, Assignment, AssignmentCursor, AssignmentPage};
 pub use incarnation::{DirectoryBranch, DirectoryVersions, HistoryDifference, Incarnation, TableBranch};
+pub use incarnation_lists::IncarnationLists;
 pub use node::{NodeEntry, NodeInfo, NodeLoad, NodeState};
 pub use permissions::{Permissions, Right};
 pub use placement::{CONTAINER_REPLICA_COUNT, InitialReplica, Placement, ReplicaChange, get_replica_count};

@@ -17,7 +17,7 @@ use crate::values::get_schema;
 pub(super) const RECOVER: [&str; 3] = ["cluster", "recover", "--accept-data-loss"];
 
 /// Starts a cluster whose table holds the values `0..10`, and returns the node indexes of its only container.
-async fn start_with_container(
+pub(super) async fn start_with_container(
     node_count: usize,
     repair_delay: Option<Duration>,
     container_rows: u64,
@@ -182,7 +182,7 @@ async fn a_dead_voter_that_returns_with_commits_that_its_log_has_lost_quarantine
     assert_values(&cluster, 0..20).await;
 }
 
-async fn list_log_nodes(client: &Client) -> Vec<usize> {
+pub(super) async fn list_log_nodes(client: &Client) -> Vec<usize> {
     let group = GroupId::Table(client.get_table_snapshot(TABLE).await.unwrap().id);
     let placement =
         client.get_pool().call_directory(&GetPlacement { group }, client.get_call_deadline()).await;
@@ -190,7 +190,7 @@ async fn list_log_nodes(client: &Client) -> Vec<usize> {
 }
 
 /// Appends values from 10 on, until the node at `observer` has stored the position of one of these appends.
-async fn append_until_observed(cluster: &ProcessCluster, client: &Client, observer: usize) {
+pub(super) async fn append_until_observed(cluster: &ProcessCluster, client: &Client, observer: usize) {
     let path = cluster.get_data_directory(observer).join("known-commits.json");
     let mut value_count = 10;
     // The first two changes of the file can record earlier entries.
