@@ -12,3 +12,16 @@
 **Test.** `an_append_is_rejected_once_failed_disks_have_left_its_container_without_a_leader`, which fails without the fix.
 
 **Cost.** In that state, one call to each voter for each attempt.
+
+## The same, once the table log had no leader
+
+The test failed once more. 48 runs on two cores and 24 with random delays did not reproduce it; pausing random nodes for up to 2.5 s did, in 3 of 60.
+
+**Cause.** The container's leader had a working disk, and its followers rejected the block. A stall had cost the table log its leader, and those disks could
+elect none. The check of the append's id waits for that leader, and its timeout hid the followers' rejection.
+
+**Fix.** An `Unavailable` from the id check counts only once the block has been replicated.
+
+**Test.** `an_append_is_rejected_once_failed_disks_have_left_its_table_log_without_a_leader`, which failed six runs of six without the fix.
+
+**Left.** With those pauses, an append whose single call was cut off gets `OutcomeUnknown`, and `restow status` exits with 6 while the directory has no leader. Both are correct.

@@ -13,7 +13,7 @@ use restow_protocol::messages::container::{
 };
 use restow_protocol::{Authenticated, HandlerError};
 use restow_state::container::{CommitId, CommitReceipt, SourceRange};
-use restow_types::{Error, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
+use restow_types::{Error, ErrorKind, MAX_CONTAINER_ROWS, Result, TableSchema, UploadId};
 
 use super::ContainerService;
 use super::append_admission::RETRY_DELAY;
@@ -224,12 +224,21 @@ impl Leadership {
                 Ok(None)
             }
         };
-        let ((), appended_rows, id_check, push_result) =
-            tokio::try_join!(store, validate, check_id, push.map(Ok))?;
+        let stage = async {
+            let ((), appended_rows, push_result) = tokio::try_join!(store, validate, push.map(Ok))?;
+            match push_result {
+                Ok(()) => Ok(appended_rows),
+                Err(error) => Err(self.replica.request_early_seal(error, class).await),
+            }
+        };
+        // Failed disks can also leave the table log without a leader, and their rejection names the cause.
+        let check_id = check_id.map(|result| match result {
+            Err(Error { kind: ErrorKind::Unavailable, .. }) => Ok(result),
+            result => result.map(Ok),
+        });
+        let (appended_rows, id_check) = tokio::try_join!(stage, check_id)?;
+        let id_check = id_check?;
         let appended_rows = appended_rows.map(|rows| AppendedRows { id_check, ..rows });
-        if let Err(error) = push_result {
-            return Err(self.replica.request_early_seal(error, class).await);
-        }
         self.uploads.lock().mark_block_staged(id, appended_rows, Instant::now())
     }
 }

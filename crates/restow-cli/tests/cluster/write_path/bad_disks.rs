@@ -127,6 +127,29 @@ async fn an_append_is_rejected_once_failed_disks_have_left_its_container_without
 }
 
 #[tokio::test]
+async fn an_append_is_rejected_once_failed_disks_have_left_its_table_log_without_a_leader() {
+    let fixture = start_fixture(3, SHORT_RETENTION).await;
+    fixture.append_rows("first", 0..100).await;
+    let table_log = GroupId::Table(fixture.key.table);
+    let log_leader = fixture.cluster.find_leader(table_log).await.unwrap();
+    // A leader with a full disk hands over, so the container's leader is then another node than the log's.
+    fixture.set_disk_faults(&[log_leader], Some(DiskFault::Full));
+    fixture.append_rows("second", 100..200).await;
+    let container_leader = fixture.find_leader().await;
+    let followers: Vec<_> = (0..3).filter(|index| *index != container_leader).collect();
+    fixture.set_disk_faults(&followers, Some(DiskFault::Full));
+    fixture.cluster.pause_node(log_leader).unwrap();
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    fixture.cluster.resume_node(log_leader).unwrap();
+
+    let error = append_rows(&fixture.client, "rejected", -100..0).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+    fixture.set_disk_faults(&followers, None);
+    fixture.wait_for_append("third", 200..300).await;
+    fixture.assert_rows(0..300).await;
+}
+
+#[tokio::test]
 async fn failed_sync_of_every_raft_log_acknowledges_nothing_and_the_change_resumes() {
     let mut fixture = start_fixture(3, SHORT_RETENTION).await;
     fixture.append_rows("first", 0..100).await;
