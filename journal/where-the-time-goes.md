@@ -264,3 +264,8 @@ On 1,000 processes, both indexes served after 38 s. Then 240 concurrent queries 
 5. **On 1,000 processes an append makes about 370 calls to push its rows**, and network threads wait for a core for twice as long as they run.
 
 Not run: 1,000 machines; a day of 30 minutes; a rack that is powered off or destroyed; lossy and one-way links; a slow disk; growth to 160 nodes.
+
+## 1,000 machines
+
+**The question.** Does the main job scale from 120 machines to 1,000, and what grows with the node count? 1,000 processes on 120 machines cannot answer that: eight of them share two cores, so
+their network threads mostly wait for each other.

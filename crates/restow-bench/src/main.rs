@@ -44,6 +44,8 @@ enum Command {
     Scale(Box<scale::Options>),
     /// Report this machine's counters to `scale`, and answer its bare calls
     ScaleAgent(scale::AgentOptions),
+    /// Report the latencies and failures of a run of `scale` during each fault, with its first 5 seconds apart
+    ScaleFaults(scale::FaultOptions),
     /// Measure what a large cluster, an idle node and a full container cost
     #[command(subcommand)]
     Sizing(restow_bench::sizing::Command),
@@ -95,6 +97,10 @@ async fn run_command(command: Command) -> Result<()> {
             report.check_outcome()
         }
         Command::ScaleAgent(options) => scale::Agent::bind(options.listen)?.serve().await,
+        Command::ScaleFaults(options) => {
+            writeln!(std::io::stdout(), "{}", scale::describe_faults(&options)?.join("\n"))
+                .map_err(Error::internal)
+        }
         Command::Organize(options) => {
             write_report(&organize::run_benchmark(&options).await?, options.json.as_deref())
         }

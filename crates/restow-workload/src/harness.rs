@@ -219,8 +219,9 @@ impl Harness {
     /// Like [`Self::verify_answers`], but no answer is checked twice.
     pub async fn verify_and_discard_answers(self: &Arc<Self>) -> Result<Verification> {
         let history = {
-            let History { appends, answers, routing } = &mut *self.lock_history();
-            History { appends: appends.clone(), answers: std::mem::take(answers), routing: routing.clone() }
+            let mut history = self.lock_history();
+            let answers = std::mem::take(&mut history.answers);
+            history.with_answers(answers)
         };
         let harness = self.clone();
         let verify = move || verify_history(&harness.workload.generator, &history);

@@ -1,6 +1,7 @@
 //! The limit: the rate of bare calls from all generators to the nodes' machines.
 
 use std::fmt;
+use std::time::Duration;
 
 use restow_types::Result;
 use serde::Serialize;
@@ -9,6 +10,9 @@ use super::Generator;
 use super::distribution::Distribution;
 use super::phase::Phase;
 use crate::report::Summary;
+
+/// Their rate settles within a second, however long the trials are.
+const MAX_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize)]
 pub struct BareCalls {
@@ -25,7 +29,13 @@ impl Generator {
         let step = format!("bare-calls-{concurrency}");
         let response_bytes = options.bare_call_bytes;
         let measure = async || {
-            self.agents.measure_calls(options.get_share(concurrency), response_bytes, options.duration).await
+            self.agents
+                .measure_calls(
+                    options.get_share(concurrency),
+                    response_bytes,
+                    options.duration.min(MAX_DURATION),
+                )
+                .await
         };
         let (own, phase) = self.run_phase(&step, measure).await?;
         let mut rate = 0.0;

@@ -75,6 +75,25 @@ impl Exchange {
 
     /// Waits until every generator has reached `step` of this run, and returns their values in any order.
     pub async fn gather<T: Serialize + DeserializeOwned>(&self, step: &str, value: &T) -> Result<Vec<T>> {
+        self.append_and_wait(step, value).await
+    }
+
+    /// Like [`Self::gather`], but returns the values by the index of their generator.
+    pub async fn gather_in_order<T: Serialize + DeserializeOwned>(
+        &self,
+        step: &str,
+        value: &T,
+    ) -> Result<Vec<T>> {
+        let mut values: Vec<(usize, T)> = self.append_and_wait(step, &(self.generator_index, value)).await?;
+        values.sort_by_key(|(index, _)| *index);
+        Ok(values.into_iter().map(|(_, value)| value).collect())
+    }
+
+    async fn append_and_wait<T: DeserializeOwned>(
+        &self,
+        step: &str,
+        value: &impl Serialize,
+    ) -> Result<Vec<T>> {
         let step = format!("{}/{step}", self.run);
         self.append_rows(&step, &[(step.clone(), serialize(value))]).await?;
         self.wait_for_values(&step).await

@@ -34,6 +34,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(20);
 impl Generator {
     /// Returns the phase of loading, unless the table already had the rows.
     pub(super) async fn prepare_table(&self) -> Result<Option<Phase>> {
+        self.complete_earlier_deletions().await?;
         let own_result = if self.is_first() { self.complete_earlier_plan().await } else { Ok(0) };
         let results: Result<Vec<u64>> =
             self.exchange.gather("start", &own_result).await?.into_iter().collect();
@@ -64,7 +65,7 @@ impl Generator {
         Ok(load)
     }
 
-    async fn read_snapshot(&self) -> Result<Arc<TableSnapshot>> {
+    pub(super) async fn read_snapshot(&self) -> Result<Arc<TableSnapshot>> {
         let read = async || self.client.get_table_snapshot(&self.options.table).await.map(Some);
         self.exchange.wait_for_value("reading the table", read).await
     }

@@ -8,10 +8,12 @@ mod append_stages;
 mod appends;
 mod bare_calls;
 mod check;
+mod deletions;
 mod distribution;
 mod exchange;
 mod index_builds;
 mod load;
+mod long_scan;
 mod machine;
 mod nodes;
 mod options;
@@ -20,11 +22,13 @@ mod report;
 mod stages;
 mod stress;
 mod system;
+mod timeline;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use restow_client::{Client, ClientOptions, TableOptions};
 use restow_protocol::ClusterFile;
 use restow_testkit::{TelemetryGenerator, TelemetryOptions};
@@ -42,12 +46,14 @@ use agent::Agents;
 pub use agent::{Agent, AgentOptions};
 use appends::AppendPlan;
 use exchange::Exchange;
-use nodes::ClusterUsage;
+use nodes::{ClusterUsage, MemoryPeak};
 pub use options::Options;
 use report::GeneratorTrial;
 pub use report::{ClusterTrial, Report};
 pub use stress::StressReport;
 use system::ScaleSystem;
+use timeline::Timeline;
+pub use timeline::{FaultOptions, describe_faults};
 
 /// A trial starts this long after the last generator is ready for it, by which time all know that it is.
 const START_DELAY: Duration = Duration::from_millis(400);
@@ -61,6 +67,7 @@ struct Generator {
     system: Arc<ScaleSystem>,
     exchange: Exchange,
     agents: Arc<Agents>,
+    memory_peak: Mutex<Option<MemoryPeak>>,
 }
 
 #[derive(Clone, Copy)]
@@ -90,11 +97,17 @@ pub async fn run_benchmark(options: Options) -> Result<Report> {
     let ((), stress) = tokio::select! {
         result = loads => result?,
         never = generator.print_index_builds() => match never {},
+        never = generator.watch_memory() => match never {},
     };
     if generator.options.stress_delay.is_some() {
         report.stress = generator.exchange.gather("stress", &stress).await?.concat();
-        report.verification.merge(generator.verify_answers("stress", 0).await?);
     }
+    if generator.options.stress_delay.is_some() || generator.options.check_all_rows {
+        let start = Instant::now();
+        report.verification.merge(generator.verify_all_rows().await?);
+        report.all_rows_check_seconds = Some(start.elapsed().as_secs_f64());
+    }
+    report.memory_peak = generator.memory_peak.lock().clone();
     Ok(report)
 }
 
@@ -124,7 +137,7 @@ impl Generator {
         let system = Arc::new(ScaleSystem::new(cluster, harness.clone(), routing, &options)?);
         let nodes = client.get_pool().list_nodes();
         let agents = Agents::new(nodes.iter().map(|node| node.address.as_str()), options.agent_port);
-        Ok(Self { options, client, harness, system, exchange, agents })
+        Ok(Self { options, client, harness, system, exchange, agents, memory_peak: Mutex::default() })
     }
 
     /// Only one generator prints, reads the nodes' status and scans the whole table.
@@ -182,16 +195,16 @@ impl Generator {
             latency_limit: options.query_timeout,
             query_timeout: options.query_timeout,
         };
-        let read_status = async || if self.is_first() { self.client.get_status().await } else { Vec::new() };
         let append_plan = AppendPlan::for_trial(options, self.harness.get_row_count());
         self.publish_plan(step, &append_plan).await?;
+        let deleted_ids = self.plan_deletions(step, append_plan.rows.start).await?;
         if let (Pacing::Open { rate }, Some(duration)) = (trial.pacing, options.warm_up) {
             let pacing =
                 Pacing::Closed { concurrency: (rate * WARM_UP_LATENCY.as_secs_f64()).ceil() as usize };
             let background = BackgroundLoad::default();
             Trial { pacing, duration, background, ..trial.clone() }.measure(plan.only_kind).await?;
         }
-        let status_before = read_status().await;
+        let status_before = self.read_status().await;
 
         let earlier_failure_count = self.harness.get_append_failure_count();
         let send_load = async || {
@@ -199,13 +212,15 @@ impl Generator {
             let outcomes = tokio::try_join!(
                 trial.measure(plan.only_kind),
                 self.run_appends(&append_plan, start),
+                self.run_deletions(&deleted_ids, start),
                 self.run_events(start, plan.has_events)
             )?;
             Ok((start, outcomes))
         };
-        let ((start, ((outcome, usage), appends, ())), phase) = self.run_phase(step, send_load).await?;
+        let ((start, ((outcome, usage), appends, deletions, ())), phase) =
+            self.run_phase(step, send_load).await?;
         self.harness.workload.set_hot_point(false);
-        let status_after = read_status().await;
+        let status_after = self.read_status().await;
         let cluster_usage = match self.is_first() {
             true => {
                 Some(ClusterUsage::measure(&self.client, &options.table, &status_before, &status_after).await)
@@ -213,20 +228,23 @@ impl Generator {
             false => None,
         };
         let failed_append_count = self.harness.get_append_failure_count() - earlier_failure_count;
-        let result =
+        let mut result =
             GeneratorTrial::new(start, &outcome, usage, &appends, failed_append_count, cluster_usage);
-        let mut results =
-            self.exchange.gather(&format!("{step}/result"), &(options.generator_index, result)).await?;
-        results.sort_by_key(|result| result.0);
+        result.add_deletions(&deletions);
+        let results = self.exchange.gather_in_order(&format!("{step}/result"), &result).await?;
+        let timeline = Timeline::new(options.generator_index, start, &outcome.queries, &appends);
+        drop(outcome);
+        self.write_timeline(step, &timeline).await?;
 
         let verification_start = Instant::now();
         self.share_receipts(step, append_plan.rows.start).await?;
+        self.share_deletions(step, &deletions).await?;
         let verification = self.verify_answers(step, append_plan.rows.start).await?;
         Ok(ClusterTrial::new(
             plan,
             options.duration,
             SystemTime::now() - start.elapsed(),
-            results.into_iter().map(|result| result.1).collect(),
+            results,
             phase,
             verification,
             verification_start.elapsed(),

@@ -1,10 +1,59 @@
 //! What the nodes did and stored during a trial, by their own counts.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::time::Duration;
 
 use restow_client::{Client, NodeReport};
 use restow_types::GroupId;
 use serde::{Deserialize, Serialize};
+
+use super::Generator;
+
+/// A node that is killed takes its peak with it, so a long trial also reads the peaks meanwhile.
+const MEMORY_POLL_INTERVAL: Duration = Duration::from_secs(40);
+
+/// The node whose resident memory has come closest to its limit.
+#[derive(Clone, Debug, Serialize)]
+pub struct MemoryPeak {
+    pub node: String,
+    pub resident_bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl MemoryPeak {
+    pub fn get_fraction(&self) -> f64 {
+        self.resident_bytes as f64 / self.limit_bytes as f64
+    }
+}
+
+impl Generator {
+    /// Returns nothing on every generator but the first.
+    pub(super) async fn read_status(&self) -> Vec<NodeReport> {
+        let reports = if self.is_first() { self.client.get_status().await } else { Vec::new() };
+        let peaks = reports.iter().filter_map(|report| {
+            let memory = &report.status.as_ref().ok()?.memory;
+            let node = report.node.name.clone();
+            Some(MemoryPeak {
+                node,
+                resident_bytes: memory.peak_resident_bytes,
+                limit_bytes: memory.limit_bytes,
+            })
+        });
+        let mut highest = self.memory_peak.lock();
+        *highest = peaks
+            .chain(highest.take())
+            .max_by(|left, right| left.get_fraction().total_cmp(&right.get_fraction()));
+        reports
+    }
+
+    pub(super) async fn watch_memory(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(MEMORY_POLL_INTERVAL).await;
+            self.read_status().await;
+        }
+    }
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeUsage {

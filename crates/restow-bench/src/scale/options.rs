@@ -76,6 +76,9 @@ pub struct Options {
     /// The rows per append. The defaults give 23 MB/s of Arrow input
     #[arg(long, value_name = "N", help_heading = "Load", default_value_t = 4560, value_parser = value_parser!(u64).range(1..))]
     pub append_rows: u64,
+    /// Deletions of one shipment per second
+    #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 0.0, value_parser = parse_rate)]
+    pub delete_rate: f64,
     /// Whole-table scans per second
     #[arg(long, value_name = "RATE", help_heading = "Load", default_value_t = 0.1, value_parser = parse_rate)]
     pub scan_rate: f64,
@@ -90,7 +93,8 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", help_heading = EVENT_HEADING, value_parser = humantime::parse_duration)]
     pub hot_point_at: Option<Duration>,
 
-    /// Start a slow scan this long after the first trial starts, then a herd of splits, then 300 filters on one block
+    /// Rewrite the containers from the first trial on. This long after it starts, start a slow scan, then a herd of splits,
+    /// then 300 filters on one block. Implies --check-all-rows
     #[arg(long, value_name = "DURATION", help_heading = "Load", value_parser = humantime::parse_duration)]
     pub stress_delay: Option<Duration>,
     /// How long that scan takes. The herd and the filters each take a twentieth of it
@@ -134,6 +138,13 @@ pub struct Options {
     #[arg(long, value_name = "DURATION", help_heading = "Measurement", default_value = "10s", value_parser = parse_duration)]
     #[serde(serialize_with = "serialize_duration")]
     pub query_timeout: Duration,
+    /// After the last trial, read every row of the table and check it
+    #[arg(long, help_heading = "Measurement")]
+    pub check_all_rows: bool,
+    /// Append the latencies of each second of each trial to this file, for `restow-bench scale-faults`. Only the first
+    /// generator writes it
+    #[arg(long, value_name = "FILE", help_heading = "Measurement")]
+    pub timeline: Option<PathBuf>,
     /// Also write the report to this file as JSON, after each trial
     #[arg(long, value_name = "FILE", help_heading = "Measurement")]
     pub json: Option<PathBuf>,

@@ -58,8 +58,7 @@ impl Generator {
             seconds: start.elapsed().as_secs_f64(),
             machine: MachineUsage::read().subtract(&machine_before),
         };
-        let mut generators = self.exchange.gather(&format!("{step}/finished"), &own).await?;
-        generators.sort_by_key(|generator| generator.index);
+        let generators = self.exchange.gather_in_order(&format!("{step}/finished"), &own).await?;
 
         let (machines_after, metrics_after) = read_servers().await;
         let mut machines = Vec::from_iter(machines_after.into_iter().filter_map(|(address, after)| {

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::{Duration, Instant, SystemTime};
 
-use restow_types::Result;
+use restow_types::{Error, Result};
 use serde::{Deserialize, Serialize};
 
 use super::append_stages::{AppendStageSummary, AppendStages};
 use super::appends::AppendOutcome;
 use super::bare_calls::BareCalls;
+use super::deletions::DeletionOutcome;
 use super::distribution::Distribution;
-use super::nodes::{ClusterUsage, NodeUsage, StoredBytes};
+use super::nodes::{ClusterUsage, MemoryPeak, NodeUsage, StoredBytes};
 use super::phase::Phase;
 use super::{Options, StressReport, TrialPlan};
 use crate::harness::{Sample, Usage};
@@ -101,6 +102,16 @@ impl GeneratorTrial {
         let Summary { count, miss_count, .. } = trial.interactive.summarize();
         trial.answered_rate = (count - miss_count) as f64 / outcome.query_period.as_secs_f64();
         trial
+    }
+
+    pub(super) fn add_deletions(&mut self, outcomes: &[DeletionOutcome]) {
+        for DeletionOutcome { deletion, lookup, .. } in outcomes {
+            for (name, sample) in
+                [("deletion", Some(deletion)), ("lookup after deletion", lookup.as_ref().ok())]
+            {
+                self.operations.entry(name.to_owned()).or_default().add_sample(sample);
+            }
+        }
     }
 
     fn merge(&mut self, other: Self) {
@@ -374,12 +385,23 @@ pub struct Report {
     pub trials: Vec<ClusterTrial>,
     pub stress: Vec<StressReport>,
     pub verification: Verification,
+    /// How long it took to read and check every row at the end, if that was done.
+    pub all_rows_check_seconds: Option<f64>,
+    /// Only the first generator has it.
+    pub memory_peak: Option<MemoryPeak>,
 }
 
 impl Report {
-    /// Fails if an answer was wrong, or if a load beside the trials failed.
+    /// Fails if an answer was wrong, if a load beside the trials failed, or if a node passed its memory limit.
     pub fn check_outcome(&self) -> Result<()> {
         self.verification.check_answers()?;
+        if let Some(MemoryPeak { node, resident_bytes, limit_bytes }) = &self.memory_peak
+            && resident_bytes > limit_bytes
+        {
+            return Err(Error::internal(format!(
+                "node {node} used {resident_bytes} bytes of memory; its limit is {limit_bytes}"
+            )));
+        }
         self.stress.iter().try_for_each(|report| match report {
             StressReport::Failure(error) => Err(error.clone()),
             _ => Ok(()),
@@ -396,6 +418,8 @@ impl Report {
             trials: Vec::new(),
             stress: Vec::new(),
             verification,
+            all_rows_check_seconds: None,
+            memory_peak: None,
         }
     }
 
@@ -405,10 +429,19 @@ impl Report {
     }
 }
 
-/// The trials and the other loads were printed as they ended.
+/// The trials were printed as they ended.
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Verification { checked_count, wrong_count, .. } = self.verification;
+        self.stress.iter().try_for_each(|report| writeln!(formatter, "{report}"))?;
+        if let Some(seconds) = self.all_rows_check_seconds {
+            writeln!(formatter, "read and checked all rows in {seconds:.0} s")?;
+        }
+        if let Some(peak) = &self.memory_peak {
+            let percent = peak.get_fraction() * 100.0;
+            let megabytes = peak.resident_bytes / 1_000_000;
+            writeln!(formatter, "peak memory: {megabytes} MB on {}, {percent:.0}% of its limit", peak.node)?;
+        }
         write!(
             formatter,
             "scale: {} containers; {wrong_count} wrong of {checked_count} answers",

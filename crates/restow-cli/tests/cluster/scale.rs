@@ -27,10 +27,12 @@ async fn two_generators_get_exact_answers_from_routed_partitions() {
         let report = report.unwrap();
         report.verification.check_answers().unwrap();
         assert!(report.verification.checked_count >= 4 && report.container_count > 15, "{report}");
-        assert_eq!(report.stress.len(), 3);
+        assert_eq!(report.stress.len(), 4);
+        assert!(report.all_rows_check_seconds.is_some());
         for stress in &report.stress {
             match stress {
-                StressReport::LongScan { row_count, .. } => assert!(*row_count > 190_000, "{stress}"),
+                StressReport::LongScan(scan) => assert!(scan.row_count > 190_000, "{stress}"),
+                StressReport::Rewrites(totals) => assert!(totals.commit_count > 0, "{stress}"),
                 StressReport::Failure(error) => panic!("{error}"),
                 StressReport::Herd(totals) => assert!(totals.round_count > 0, "{stress}"),
                 StressReport::HotBlock(summary) => assert!(summary.count >= 300, "{stress}"),
@@ -52,7 +54,8 @@ async fn a_run_with_fewer_generators_continues_after_a_killed_run() {
         .await;
     };
     // One generator ends early, so the table lacks every third batch after that.
-    let arguments = "--generators 3 --load-concurrency 1 --run killed --duration 1h --scan-rate 0";
+    let arguments =
+        "--generators 3 --load-concurrency 1 --run killed --duration 1h --scan-rate 0 --delete-rate 0.01";
     let mut generators =
         Vec::from_iter((0..3).map(|index| Box::pin(run_generator(&cluster_file, index, arguments))));
     for row_count in [201_000, 203_000] {
@@ -66,11 +69,12 @@ async fn a_run_with_fewer_generators_continues_after_a_killed_run() {
 
     let error = run_generator(&cluster_file, 0, "--run killed").await.unwrap_err();
     assert!(error.message.contains("pass another --run"), "{error}");
-    let arguments = "--generators 2 --duration 1s --kinds-alone --replace-clients-at 200ms --move-regions-at 0s --hot-point-at 0s";
+    let arguments = "--generators 2 --duration 1s --delete-rate 2 --kinds-alone --replace-clients-at 200ms --move-regions-at 0s --hot-point-at 0s";
     for report in join_all([0, 1].map(|index| run_generator(&cluster_file, index, arguments))).await {
         let report = report.unwrap();
         report.verification.check_answers().unwrap();
         assert_eq!((report.container_count, report.trials.len()), (21, 5));
+        assert!(report.trials.iter().any(|trial| trial.operations.contains_key("lookup after deletion")));
         for trial in &report.trials {
             assert!(trial.interactive.count >= 4 && trial.requests_per_query >= 1.0, "{trial}");
             assert_eq!(trial.operations["append"].count, 12, "{trial}");

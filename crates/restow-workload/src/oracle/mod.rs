@@ -7,6 +7,7 @@
 mod partial_answer;
 mod telemetry;
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::ops::Range;
 
@@ -18,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::digest::Digest;
 use crate::workload::{Query, Routing};
 pub use partial_answer::PartialAnswer;
-pub use telemetry::{count_scan_matches, verify_history, verify_scan_counts};
+pub use telemetry::{digest_scan_matches, verify_full_scans, verify_history};
 
 const SEGMENT_ROWS: u64 = 1 << 18;
 const MAX_REPORTED_PROBLEMS: usize = 10;
@@ -52,12 +53,22 @@ pub struct AnswerRecord<Q = Query> {
     pub digest: Digest,
 }
 
-/// Every append to a table, and every answer from it.
+/// Every append to a table, every deletion, and every answer from it.
 #[derive(Debug, Default)]
 pub struct History {
     pub appends: Vec<AppendRecord>,
     pub answers: Vec<AnswerRecord>,
+    /// By the id of a deleted shipment, the first version that has none of its rows. None is appended afterwards.
+    pub deletions: BTreeMap<i64, u64>,
     pub routing: Option<Routing>,
+}
+
+impl History {
+    /// Returns a copy that has `answers` in place of this one's.
+    pub fn with_answers(&self, answers: Vec<AnswerRecord>) -> Self {
+        let Self { appends, deletions, routing, .. } = self;
+        Self { appends: appends.clone(), answers, deletions: deletions.clone(), routing: routing.clone() }
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

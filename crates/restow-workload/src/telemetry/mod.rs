@@ -131,6 +131,15 @@ impl TelemetryGenerator {
         Device::new(self, row_index % self.get_device_count(), round).generate_reading(round)
     }
 
+    /// Returns the shipment that the device of a row had before that row's. All its rows precede that row.
+    pub fn find_previous_shipment(&self, row_index: u64) -> Option<i64> {
+        let mut device = self.open_device(row_index % self.get_device_count());
+        let rounds = (0..=row_index / self.get_device_count()).rev();
+        let mut ids = rounds.map(|round| device.generate_reading(round).shipment_id);
+        let current_id = ids.next()?;
+        ids.find(|id| *id != current_id)
+    }
+
     /// Returns the device whose rows have the index `round * device_count + device_index`.
     pub(crate) fn open_device(&self, device_index: u64) -> Device<'_> {
         Device::new(self, device_index, 0)

@@ -48,6 +48,13 @@ pub struct Window {
     pub end_time: i64,
 }
 
+impl Window {
+    /// Contains every row of the period that has a position.
+    pub fn for_period(start_time: i64, end_time: i64) -> Self {
+        Self { min_lat: -90.0, max_lat: 90.0, min_lon: -180.0, max_lon: 180.0, start_time, end_time }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Query {
@@ -82,6 +89,14 @@ impl Query {
         match self {
             Self::Region(window) | Self::Aggregate(window) | Self::Program { window, .. } => Some(window),
             Self::Lookup { .. } | Self::TableScan { .. } => None,
+        }
+    }
+
+    /// Returns whether the query reads the rows of every device, so that the oracle must generate them all.
+    pub fn is_full_scan(&self) -> bool {
+        match self {
+            Self::Region(window) => *window == Window::for_period(window.start_time, window.end_time),
+            _ => matches!(self, Self::TableScan { .. }),
         }
     }
 

@@ -24,13 +24,15 @@ pub fn compute_digests(
             generator.iter_shipment_rows(lookups[0].0, versions.get_row_indexes()).filter_map(
                 |(index, reading)| {
                     let hash = hash_reading(&reading).add_string(Some(reading.status));
-                    Some((versions.find_version(index, &reading)?, hash))
+                    Some((versions.find_lifetime(index, &reading)?, hash))
                 },
             ),
         );
         lookups.iter().map(move |&(_, index)| {
             let mut digest = Digest::default();
-            rows.iter().for_each(|&(version, hash)| digest.add_row_if(version <= cases[index].version, hash));
+            rows.iter().for_each(|&(lifetime, hash)| {
+                digest.add_row_if(lifetime.contains_version(cases[index].version), hash)
+            });
             (index, digest)
         })
     });

@@ -29,31 +29,36 @@ struct Case {
 pub fn verify_history(generator: &TelemetryGenerator, history: &History) -> Result<Verification> {
     let versions = RowVersions::new(history)?;
     let cases = list_cases(&history.answers);
-    let all_devices = 0..generator.get_device_count();
-    let scan_counts = table_scans::count_matches(generator, &versions, &cases, all_devices);
+    let (scan_indexes, scans): (Vec<_>, Vec<_>) =
+        cases.iter().copied().enumerate().filter(|(_, case)| case.query.is_full_scan()).unzip();
+    let matches = table_scans::digest_matches(generator, &versions, &scans, 0..generator.get_device_count());
+    let scan_digests =
+        scans.iter().zip(matches).map(|(scan, it)| table_scans::compute_answer_digest(scan, it));
     let digests = (windows::compute_digests(generator, &versions, &cases).into_iter())
         .chain(lookups::compute_digests(generator, &versions, &cases))
-        .chain(scan_counts.into_iter().map(|(index, count)| (index, compute_count_digest(count))));
+        .chain(scan_indexes.into_iter().zip(scan_digests));
     let mut expected = vec![Digest::default(); cases.len()];
     digests.for_each(|(index, digest)| expected[index] = digest);
     Ok(compare_answers(&history.answers, &expected))
 }
 
-/// Counts the matches of the table scans of `history` among the rows of `devices`, so that machines can share the work.
-pub fn count_scan_matches(
+/// Evaluates the answers of `history`, which are full scans, on the rows of `devices`, so that machines can share the work.
+pub fn digest_scan_matches(
     generator: &TelemetryGenerator,
     history: &History,
     devices: Range<u64>,
-) -> Result<Vec<i64>> {
-    let cases = list_cases(&history.answers);
-    let counts = table_scans::count_matches(generator, &RowVersions::new(history)?, &cases, devices);
-    Ok(counts.into_iter().map(|(_, count)| count).collect())
+) -> Result<Vec<Digest>> {
+    let scans = list_cases(&history.answers);
+    Ok(table_scans::digest_matches(generator, &RowVersions::new(history)?, &scans, devices))
 }
 
-/// `shares` are the results of [`count_scan_matches`] for ranges that tile the devices. All of `scans` are table scans.
-pub fn verify_scan_counts(scans: &[AnswerRecord], shares: &[Vec<i64>]) -> Verification {
-    let sum_shares = |index: usize| shares.iter().map(|counts| counts[index]).sum();
-    let expected = Vec::from_iter((0..list_cases(scans).len()).map(sum_shares).map(compute_count_digest));
+/// `shares` are the results of [`digest_scan_matches`] for ranges that tile the devices.
+pub fn verify_full_scans(scans: &[AnswerRecord], shares: &[Vec<Digest>]) -> Verification {
+    let expected = Vec::from_iter(list_cases(scans).iter().enumerate().map(|(index, scan)| {
+        let mut matches = Digest::default();
+        shares.iter().for_each(|share| matches.merge(share[index]));
+        table_scans::compute_answer_digest(scan, matches)
+    }));
     compare_answers(scans, &expected)
 }
 
@@ -74,12 +79,6 @@ fn compare_answers(answers: &[AnswerRecord], mut expected: &[Digest]) -> Verific
         describe_problem(answer, candidates)
     });
     Verification::new(answers.len(), problems.collect())
-}
-
-fn compute_count_digest(count: i64) -> Digest {
-    let mut digest = Digest::default();
-    digest.add_row(RowHash::default().add_integer(Some(count)));
-    digest
 }
 
 /// Hashes the columns of a region query.

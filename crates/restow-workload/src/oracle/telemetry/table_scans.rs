@@ -1,88 +1,95 @@
-//! The expected answers of whole-table scans.
+//! The expected answers of whole-table scans, and of scans that return every row of a period.
 
 use std::ops::Range;
 
 use multiversion::multiversion;
 use rayon::prelude::*;
 
-use super::Case;
-use super::versions::RowVersions;
+use super::versions::{Lifetime, RowVersions};
+use super::{Case, hash_reading};
 use crate::TelemetryGenerator;
+use crate::digest::{Digest, RowHash};
 use crate::workload::Query;
 
 /// This many rows stay in the CPU's cache while every scan reads them.
 const CHUNK_ROWS: usize = 1024;
 
-struct Scan {
-    case_index: usize,
-    version: u64,
-    humidity_weight: f64,
-    threshold: f64,
-}
-
 /// A null is NaN, which fails every comparison as a null does. The generator yields no NaN.
 #[derive(Default)]
 struct Chunk {
-    versions: Vec<u64>,
+    lifetimes: Vec<Lifetime>,
     temperatures_c: Vec<f64>,
     humidities_pct: Vec<f64>,
     batteries_pct: Vec<f64>,
+    /// The lifetime, time and hash of each row that has a position, if some scan returns rows.
+    positioned_rows: Vec<(Lifetime, i64, RowHash)>,
 }
 
-/// Returns the index of each table scan among `cases`, in order, and its matches among the rows of `devices`.
-pub fn count_matches(
+/// Returns the matches of each of `scans` among the rows of `devices`. For a count, only `row_count` is set.
+pub fn digest_matches(
     generator: &TelemetryGenerator,
     versions: &RowVersions,
-    cases: &[Case],
+    scans: &[Case],
     devices: Range<u64>,
-) -> Vec<(usize, i64)> {
-    let scans = Vec::from_iter(cases.iter().enumerate().filter_map(|(case_index, case)| match case.query {
-        Query::TableScan { humidity_weight, threshold } => {
-            Some(Scan { case_index, version: case.version, humidity_weight, threshold })
-        }
-        _ => None,
-    }));
+) -> Vec<Digest> {
     if scans.is_empty() {
         return Vec::new();
     }
-    let create_counts = || vec![0; scans.len()];
-    let add_device = |mut counts: Vec<i64>, device_index| {
+    let returns_rows = scans.iter().any(|scan| scan.query.get_window().is_some());
+    let create_digests = || vec![Digest::default(); scans.len()];
+    let add_device = |mut digests: Vec<Digest>, device_index| {
         let mut device = generator.open_device(device_index);
         let rounds = device.find_rounds(&versions.get_row_indexes());
         for first_round in rounds.clone().step_by(CHUNK_ROWS) {
             let mut chunk = Chunk::default();
             for round in (first_round..rounds.end).take(CHUNK_ROWS) {
                 let reading = device.generate_reading(round);
-                let Some(version) = versions.find_version(device.get_row_index(round), &reading) else {
+                let Some(lifetime) = versions.find_lifetime(device.get_row_index(round), &reading) else {
                     continue;
                 };
-                chunk.versions.push(version);
+                chunk.lifetimes.push(lifetime);
                 chunk.temperatures_c.push(reading.temperature_c.unwrap_or(f64::NAN));
                 chunk.humidities_pct.push(reading.humidity_pct.map_or(f64::NAN, f64::from));
                 chunk.batteries_pct.push(f64::from(reading.battery_pct));
+                if returns_rows && reading.position.is_some() {
+                    chunk.positioned_rows.push((lifetime, reading.ts, hash_reading(&reading)));
+                }
             }
-            counts
-                .iter_mut()
-                .zip(&scans)
-                .for_each(|(count, scan)| *count += count_chunk_matches(&chunk, scan));
+            digests.iter_mut().zip(scans).for_each(|(digest, scan)| digest.merge(digest_chunk(&chunk, scan)));
         }
-        counts
+        digests
     };
-    let counts = (devices.into_par_iter().fold(create_counts, add_device))
-        .reduce(create_counts, |left, right| {
-            left.iter().zip(right).map(|(left, right)| left + right).collect()
-        });
-    scans.iter().map(|scan| scan.case_index).zip(counts).collect()
+    devices.into_par_iter().fold(create_digests, add_device).reduce(create_digests, |mut left, right| {
+        left.iter_mut().zip(right).for_each(|(left, right)| left.merge(right));
+        left
+    })
+}
+
+/// Returns the expected answer of `scan`, whose matches among all devices are `matches`.
+pub fn compute_answer_digest(scan: &Case, matches: Digest) -> Digest {
+    if scan.query.get_window().is_some() {
+        return matches;
+    }
+    let mut digest = Digest::default();
+    digest.add_row(RowHash::default().add_integer(Some(matches.row_count as i64)));
+    digest
 }
 
 #[allow(unsafe_code)]
 #[multiversion(targets = "simd")]
-fn count_chunk_matches(chunk: &Chunk, scan: &Scan) -> i64 {
-    let mut count = 0;
-    let values = chunk.temperatures_c.iter().zip(&chunk.humidities_pct).zip(&chunk.batteries_pct);
-    for (((temperature_c, humidity_pct), battery_pct), version) in values.zip(&chunk.versions) {
-        let score = temperature_c + humidity_pct * scan.humidity_weight - battery_pct;
-        count += i64::from((score > scan.threshold) & (*version <= scan.version));
+fn digest_chunk(chunk: &Chunk, scan: &Case) -> Digest {
+    let mut digest = Digest::default();
+    if let Query::TableScan { humidity_weight, threshold } = scan.query {
+        let values = chunk.temperatures_c.iter().zip(&chunk.humidities_pct).zip(&chunk.batteries_pct);
+        for (((temperature_c, humidity_pct), battery_pct), lifetime) in values.zip(&chunk.lifetimes) {
+            let score = temperature_c + humidity_pct * humidity_weight - battery_pct;
+            digest.row_count += u64::from((score > threshold) & lifetime.contains_version(scan.version));
+        }
+    } else if let Some(window) = scan.query.get_window() {
+        for &(lifetime, ts, hash) in &chunk.positioned_rows {
+            let is_inside = (window.start_time <= ts) & (ts < window.end_time);
+            digest.add_row_if(is_inside & lifetime.contains_version(scan.version), hash);
+        }
     }
-    count
+    digest
 }

@@ -64,7 +64,9 @@ impl Fixture {
     fn count_wrong_answers(&self, answers: Vec<AnswerRecord>) -> usize {
         let appends =
             vec![AppendRecord::new(LOADED_ROWS..TOTAL_ROWS, 7), AppendRecord::new(0..LOADED_ROWS, 2)];
-        verify_history(&self.generator, &History { appends, answers, routing: None }).unwrap().wrong_count
+        verify_history(&self.generator, &History { appends, answers, ..History::default() })
+            .unwrap()
+            .wrong_count
     }
 }
 
@@ -142,7 +144,9 @@ fn compute_reference_digest<'a>(query: Query, readings: impl Iterator<Item = &'a
         Query::Lookup { .. } => {
             matches.for_each(|row| digest.add_row(hash_reading(row).add_string(Some(row.status))));
         }
-        Query::TableScan { .. } => digest = compute_count_digest(matches.count() as i64),
+        Query::TableScan { .. } => {
+            digest.add_row(RowHash::default().add_integer(Some(matches.count() as i64)))
+        }
         Query::Aggregate(_) => {
             let mut groups = BTreeMap::<_, Vec<_>>::new();
             matches.for_each(|row| {
@@ -196,23 +200,35 @@ fn every_kind_of_query_agrees_with_a_scan_of_all_rows() {
             end_time: start_time + 1,
         }))
     }));
+    let deletions = BTreeMap::from_iter(
+        rows.iter().step_by(2503).map(|(_, reading)| (reading.shipment_id, random.random_range(0..14))),
+    );
+    let is_visible = |(first_version, reading): &(u64, Reading), version: u64| {
+        *first_version <= version && deletions.get(&reading.shipment_id).is_none_or(|end| version < *end)
+    };
     let first_scan = queries.len();
     queries.extend((0..3).map(|_| Workload::draw_table_scan(&mut random)));
+    let middle_time = rows[rows.len() / 2].1.ts;
+    queries.extend(
+        [(0, middle_time), (middle_time, i64::MAX)].map(|it| Query::Region(Window::for_period(it.0, it.1))),
+    );
     let answers = Vec::from_iter(queries.into_iter().map(|query| {
         let version = random.random_range(5..12);
-        let digest =
-            compute_reference_digest(query, rows.iter().filter(|row| row.0 <= version).map(|row| &row.1));
+        let digest = compute_reference_digest(
+            query,
+            rows.iter().filter(|row| is_visible(row, version)).map(|row| &row.1),
+        );
         AnswerRecord { query, min_version: 0, version, later_version_count: 0, digest }
     }));
     assert!(answers.iter().filter(|answer| answer.digest.row_count > 0).count() > 400);
-    let mut history = History { appends, answers, routing: Some(routing) };
+    let mut history = History { appends, answers, deletions, routing: Some(routing) };
     verify_history(generator, &history).unwrap().check_answers().unwrap();
 
     history.answers.drain(..first_scan);
     let shares = [0..100, 100..generator.get_device_count()]
-        .map(|it| count_scan_matches(generator, &history, it).unwrap());
-    assert_eq!(verify_scan_counts(&history.answers, &shares).wrong_count, 0);
-    assert_eq!(verify_scan_counts(&history.answers, &shares[1..]).wrong_count, 3);
+        .map(|it| digest_scan_matches(generator, &history, it).unwrap());
+    assert_eq!(verify_full_scans(&history.answers, &shares).wrong_count, 0);
+    assert_eq!(verify_full_scans(&history.answers, &shares[1..]).wrong_count, 5);
 }
 
 /// One of 24 generators' share of 60,000 queries a second for 5 minutes, at full size.
@@ -232,7 +248,7 @@ fn measure_check_of_full_size_trial() {
     }));
     let start = Instant::now();
     let verification =
-        verify_history(&workload.generator, &History { appends, answers, routing: None }).unwrap();
+        verify_history(&workload.generator, &History { appends, answers, ..History::default() }).unwrap();
     println!("checked {} answers in {:.1?}", verification.checked_count, start.elapsed());
     assert!(verification.wrong_count > 740_000, "the answers are empty");
 }

@@ -6,7 +6,7 @@ use multiversion::multiversion;
 use rayon::prelude::*;
 
 use super::selection::{CHUNK_ROWS, Selection, compute_area_key};
-use super::versions::RowVersions;
+use super::versions::{Lifetime, RowVersions};
 use super::{Case, hash_reading};
 use crate::digest::{Digest, RowHash, convert_to_tenths};
 use crate::telemetry::{CARRIERS, Device};
@@ -25,7 +25,7 @@ struct Row {
     lat: f64,
     lon: f64,
     ts: i64,
-    version: u64,
+    lifetime: Lifetime,
     hash: RowHash,
     /// The program accepts the row exactly if its tolerance is below this. It is NaN if an argument is null.
     deviation_c: f64,
@@ -40,7 +40,7 @@ struct Strip {
     lats: Vec<f64>,
     lons: Vec<f64>,
     times: Vec<i64>,
-    versions: Vec<u64>,
+    lifetimes: Vec<Lifetime>,
     hashes: Vec<RowHash>,
     deviations_c: Vec<f64>,
     carriers_and_temperatures: Vec<(u8, Option<i16>)>,
@@ -109,8 +109,8 @@ fn generate_rows(
             for index in selection.iter_selected(positions) {
                 let round = first_round + index as u64;
                 let reading = device.generate_reading(round);
-                let version = versions.find_version(device.get_row_index(round), &reading);
-                rows.extend(version.and_then(|version| Row::new(&reading, version)));
+                let lifetime = versions.find_lifetime(device.get_row_index(round), &reading);
+                rows.extend(lifetime.and_then(|lifetime| Row::new(&reading, lifetime)));
             }
         }
         rows
@@ -147,7 +147,7 @@ fn partition_by_latitude(rows: &mut [Row], strip_length: usize) {
 
 impl Row {
     /// Returns `None` for a null position, which is in no window.
-    fn new(reading: &Reading, version: u64) -> Option<Self> {
+    fn new(reading: &Reading, lifetime: Lifetime) -> Option<Self> {
         let (lat, lon) = reading.position?;
         // The rule of `examples/programs/cold_chain.wat`.
         let deviation_c = match reading.temperature_c.zip(reading.humidity_pct) {
@@ -160,7 +160,7 @@ impl Row {
             lat,
             lon,
             ts: reading.ts,
-            version,
+            lifetime,
             hash: hash_reading(reading),
             deviation_c,
             temperature_tenths: reading.temperature_c.map(|value| convert_to_tenths(value) as i16),
@@ -179,7 +179,7 @@ impl Strip {
             lats: rows.clone().map(|row| row.lat).collect(),
             lons: rows.clone().map(|row| row.lon).collect(),
             times: rows.clone().map(|row| row.ts).collect(),
-            versions: rows.clone().map(|row| row.version).collect(),
+            lifetimes: rows.clone().map(|row| row.lifetime).collect(),
             hashes: rows.clone().map(|row| row.hash).collect(),
             deviations_c: rows.clone().map(|row| row.deviation_c).collect(),
             carriers_and_temperatures: rows.map(|row| (row.carrier_index, row.temperature_tenths)).collect(),
@@ -190,6 +190,7 @@ impl Strip {
 impl Evaluation {
     fn new((case_index, case): (usize, &Case)) -> Option<Self> {
         let (window, tolerance_c) = match case.query {
+            query if query.is_full_scan() => return None,
             Query::Region(window) | Query::Aggregate(window) => (window, None),
             Query::Program { window, tolerance_c } => (window, Some(tolerance_c)),
             Query::Lookup { .. } | Query::TableScan { .. } => return None,
@@ -232,16 +233,16 @@ impl Evaluation {
 #[multiversion(targets = "simd")]
 fn add_rows(evaluation: &mut Evaluation, strip: &Strip, range: Range<usize>) {
     let Window { min_lat, max_lat, start_time, end_time, .. } = evaluation.window;
-    let max_version = evaluation.version;
+    let version = evaluation.version;
     let mut matches = [false; CHUNK_ROWS];
     for start in range.clone().step_by(CHUNK_ROWS) {
         let chunk = start..range.end.min(start + CHUNK_ROWS);
         let keys = strip.lats[chunk.clone()].iter().zip(&strip.times[chunk.clone()]);
-        for (is_match, ((&lat, &ts), &version)) in
-            matches.iter_mut().zip(keys.zip(&strip.versions[chunk.clone()]))
+        for (is_match, ((&lat, &ts), &lifetime)) in
+            matches.iter_mut().zip(keys.zip(&strip.lifetimes[chunk.clone()]))
         {
             let is_inside = (min_lat <= lat) & (lat <= max_lat) & (start_time <= ts) & (ts < end_time);
-            *is_match = is_inside & (version <= max_version);
+            *is_match = is_inside & lifetime.contains_version(version);
         }
         if let Some(tolerance_c) = evaluation.tolerance_c {
             for (is_match, &deviation_c) in matches.iter_mut().zip(&strip.deviations_c[chunk.clone()]) {
