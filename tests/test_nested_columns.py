@@ -2,6 +2,7 @@
 
 import json
 import math
+import random
 from datetime import UTC, date, datetime
 from decimal import Decimal
 
@@ -165,6 +166,12 @@ def test_queries_equal_those_of_the_independent_engine(
         "SELECT sum(r[1]) FROM (SELECT readings AS r, n + 1 AS m FROM {}) WHERE m > 5",
         "SELECT n, tags FROM {} WHERE array_has(tags, 'cold') ORDER BY readings[1] NULLS LAST, n LIMIT 5",
         "SELECT doc ->> 'kind', sum((doc -> 'gps' ->> 'sats')::INT) FROM {} GROUP BY 1",
+        "SELECT tag, count(*), sum(n) FROM (SELECT n, unnest(tags) AS tag FROM {} WHERE n > 9) GROUP BY 1",
+        "SELECT count(*) FROM (SELECT unnest(readings) FROM {})",
+        "SELECT count(*), max(r) FROM (SELECT n, unnest(readings) AS r FROM {}) WHERE r > n % 7",
+        "SELECT doc, count(DISTINCT upper(t)), count(DISTINCT t) FROM "
+        "(SELECT doc ->> 'kind' AS doc, unnest(tags) AS t FROM {}) GROUP BY 1",
+        "SELECT doc, sum(r), max(tags[1]) FROM (SELECT *, unnest(readings) AS r FROM {}) WHERE n < 9 GROUP BY 1",
     ],
 )
 def test_filters_and_aggregates_run_on_the_nodes(client, engine, event_rows, events, query):
@@ -173,6 +180,61 @@ def test_filters_and_aggregates_run_on_the_nodes(client, engine, event_rows, eve
     expected = engine.execute(query.format(events)).to_arrow_table()
     assert_same_values(result.to_arrow(), expected, query, is_ordered=False)
     assert result.stats.bytes_received < 5000
+
+
+def test_unnested_groups_are_in_the_order_of_their_first_elements(client, exchange_client, table_name):
+    lists = [[f"t{(n * 7 + step * 5) % 23}" for step in range(n % 4, 0, -1)] for n in range(3, 20_000)]
+    client.append(table_name, pa.table({"tags": lists}), create=True)
+    elements = [tag for tags in lists for tag in tags]
+    source = f"(SELECT unnest(tags) AS tag FROM {table_name})"
+    for each_client in [client, exchange_client]:
+        groups = each_client.sql(f"SELECT tag FROM {source} GROUP BY 1 LIMIT 9").to_arrow()
+        assert groups["tag"].to_pylist() == list(dict.fromkeys(elements))[:9]
+        ends = each_client.sql(f"SELECT first_value(tag) AS a, last_value(tag) AS b FROM {source}").to_arrow()
+        assert ends.to_pylist() == [{"a": elements[0], "b": elements[-1]}]
+
+
+@pytest.mark.parametrize("type_name", ELEMENTS)
+@pytest.mark.parametrize("has_null_elements", [False, True])
+def test_array_functions_give_the_same_results_in_a_scan_and_in_the_client(
+    client, table_name, type_name, has_null_elements
+):
+    element_type, values = ELEMENTS[type_name]
+    if pa.types.is_floating(element_type):
+        values = [*values, math.nan, -0.0, 0.0]
+    generator = random.Random(1)
+    choices = values + [None] * has_null_elements
+    lengths = [generator.choice([None, 0, 1, 2, 3, 9, 57, 70]) for _ in range(600)]
+    lists = [None if length is None else generator.choices(choices, k=length) for length in lengths]
+    rows = pa.table({"n": range(len(lists)), "a": pa.array(lists, pa.list_(element_type))})
+    client.append(table_name, rows, create=True)
+    first, last = (f"CAST(${number} AS {type_name})" for number in [1, 2])
+    expressions = [
+        *(f"a[{index}]" for index in [-70, -1, 0, 1, 3, 2**31 - 1]),
+        *(f"{name}(a)" for name in ["array_length", "cardinality", "array_max", "array_min"]),
+        f"array_has(a, {first})",
+        f"array_has_any(a, [{first}, {last}])",
+        f"array_has_all(a, [{first}, {last}])",
+    ]
+    parameters = [values[0], values[-1]]
+    source = f"FROM {table_name} WHERE n % 5 <> 1"
+    # A scan evaluates the keys of a grouping, and the client evaluates a projection.
+    grouped, projected = (
+        client.sql(f"SELECT n, {', '.join(expressions)} {source} {grouping} ORDER BY n", parameters)
+        for grouping in ["GROUP BY ALL", ""]
+    )
+    assert_same_values(grouped.to_arrow(), projected.to_arrow(), type_name, is_ordered=True)
+
+
+def test_a_dictionary_entry_fails_a_query_only_if_a_selected_row_has_it(client, table_name):
+    texts = [None if n % 11 == 0 else "none" if n % 3 == 0 else str(n % 7) for n in range(40_000)]
+    client.append(table_name, pa.table({"n": range(len(texts)), "text": texts}), create=True)
+    query = f"SELECT sum(text::INT) AS total FROM {table_name} WHERE "
+    expected = sum(int(text) for text in texts if text not in [None, "none"])
+    for condition in ["n % 3 <> 0", "text <> 'none' AND text::INT >= 0", "upper(text) NOT LIKE '%ON%'"]:
+        assert client.sql(query + condition).to_arrow()["total"].to_pylist() == [expected]
+    with pytest.raises(restow.InvalidInputError, match="none"):
+        client.sql(query + "n > 39990").to_arrow()
 
 
 @pytest.mark.parametrize(

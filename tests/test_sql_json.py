@@ -39,8 +39,9 @@ def fetch_rows(client, query):
         "(doc ->> 'a') = 'true'",
     ],
 )
-def test_members_equal_those_of_the_independent_engine(client, table_name, expression):
-    rows = pa.table({"id": range(len(DOCUMENTS)), "doc": DOCUMENTS})
+@pytest.mark.parametrize("column_type", [pa.string(), pa.json_()], ids=["text", "json"])
+def test_members_equal_those_of_the_independent_engine(client, table_name, expression, column_type):
+    rows = pa.table({"id": range(len(DOCUMENTS)), "doc": pa.array(DOCUMENTS, column_type)})
     client.append(table_name, rows, create=True)
     with duckdb.connect() as engine:
         engine.register(table_name, rows)

@@ -193,6 +193,7 @@ fn main() -> Result<()> {
         right: Expression::Column(temperature.id).into(),
     };
     let aggregate = |keys: &[&Column], functions: &[AggregateFunction]| ScanOutput::Aggregates {
+        unnest: None,
         limit: None,
         group_keys: keys.iter().map(|key| Expression::Column(key.id)).collect(),
         aggregates: (functions.iter())

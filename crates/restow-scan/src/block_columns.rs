@@ -3,8 +3,8 @@
 
 use std::ops::Range;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch};
-use arrow::datatypes::Int64Type;
+use arrow::array::{ArrayRef, AsArray, Int64Array, ListArray, RecordBatch};
+use arrow::datatypes::{DataType, Int64Type};
 use restow_format::{Bitmask, ColumnBuilder, ColumnReader, DataBlockReader, DeletedRows, DictionaryChunk};
 use restow_types::{Column, ColumnId, ColumnType, Error, Result};
 use smallvec::SmallVec;
@@ -225,6 +225,17 @@ impl<'a> BlockColumns<'a> {
             Some(reader) => builder.append_chunk(reader.get_chunk(zone.index)?, zone.get_selection()),
             None => builder.append_nulls(zone.get_selected_count()),
         }
+    }
+
+    /// Returns the selected rows of an array column, if the chunk stores their elements apart.
+    pub fn decode_lists(
+        &self,
+        slot: Slot,
+        zone: &Zone,
+        element_type: &DataType,
+    ) -> Result<Option<ListArray>> {
+        let Some(reader) = self.find_reader(slot) else { return Ok(None) };
+        reader.get_chunk(zone.index)?.decode_lists(zone.get_selection(), element_type)
     }
 
     /// Returns the codes of the selected rows, if the chunk has a dictionary that is worth decoding.

@@ -293,7 +293,7 @@ impl<'a> BlockScan<'a> {
             if index + 1 < zones.len() && !page.residual_rows.has_full_batch() && !is_page_full {
                 continue;
             }
-            let rows = page.residual_rows.take_rows();
+            let rows = page.residual_rows.take_rows()?;
             let matches =
                 Evaluator::new(&rows, self.scan.work_limit).evaluate_conjuncts(&self.scan.residual)?;
             let matches = Bitmask::from_buffer(&matches);

@@ -1,8 +1,9 @@
 //! Numbers the columns that a plan reads.
 
 use arrow::array::ArrayRef;
+use arrow::compute::FilterPredicate;
 use restow_format::SOURCE_BLOCK_COLUMN;
-use restow_types::{Column, ColumnId, ColumnType, Error, MAX_COLUMN_COUNT, Result};
+use restow_types::{Column, ColumnId, ColumnType, Error, LogicalType, MAX_COLUMN_COUNT, Result};
 
 use crate::expression::compile::check_limit;
 
@@ -36,19 +37,35 @@ impl<'a> SlotTable<'a> {
     /// Returns the slot of column `id`, which is new on the first call for that column.
     pub fn assign_slot(&mut self, id: ColumnId) -> Result<Slot> {
         let has_id = |column: &Column| column.id == id && id.0 as usize <= MAX_COLUMN_COUNT;
-        if let Some(slot) = self.columns.iter().position(has_id) {
+        if let Some(slot) =
+            self.columns.iter().position(|column| column.id == id && id != SOURCE_BLOCK_COLUMN)
+        {
             return Ok(slot);
         }
         let column = self.declared_columns.iter().find(|column| has_id(column)).ok_or_else(|| {
             Error::invalid_input(format!("the scan plan uses column {id}, which is not among its columns"))
         })?;
         column.column_type.validate()?;
+        if let Some(LogicalType::Array(element_type)) = &column.logical_type {
+            element_type.validate()?;
+        }
         self.columns.push(column.clone());
         Ok(self.columns.len() - 1)
     }
 
+    /// Returns the slot of a new column that no block stores.
+    pub fn add_computed_column(&mut self, id: ColumnId, column_type: ColumnType) -> Slot {
+        self.columns.push(Column::new(id, "", column_type));
+        self.columns.len() - 1
+    }
+
     pub fn get_column(&self, slot: Slot) -> &Column {
         &self.columns[slot]
+    }
+
+    /// Indexed by slot.
+    pub fn get_columns(&self) -> &[Column] {
+        &self.columns
     }
 
     pub fn into_columns(self) -> Vec<Column> {
@@ -59,13 +76,19 @@ impl<'a> SlotTable<'a> {
 /// The decoded values of some rows of one zone.
 pub(crate) struct DecodedRows {
     pub row_count: usize,
-    /// Indexed by slot.
+    /// Indexed by slot. The array of a [`crate::function_input::FunctionInput`] can have another than the stored type.
     pub arrays: Vec<Option<ArrayRef>>,
 }
 
 impl DecodedRows {
     pub fn get_array(&self, slot: Slot) -> Result<&ArrayRef> {
         self.arrays[slot].as_ref().ok_or_else(|| Error::internal(format!("slot {slot} is not decoded")))
+    }
+
+    pub fn filter_rows(&self, filter: &FilterPredicate) -> Result<Self> {
+        let arrays =
+            self.arrays.iter().map(|array| array.as_ref().map(|array| filter.filter(array)).transpose());
+        Ok(Self { row_count: filter.count(), arrays: arrays.collect::<Result<_, _>>()? })
     }
 }
 

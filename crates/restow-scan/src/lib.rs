@@ -15,6 +15,7 @@ mod columns;
 mod compiled;
 mod expression;
 mod filter_cache;
+mod function_input;
 mod index_choice;
 mod index_lookup;
 mod interruption;
@@ -54,6 +55,7 @@ pub use output::ResultMerger;
 pub use page::{ArrayTarget, Page, ScanTarget};
 pub use plan::{
     Aggregate, AggregateFunction, GroupLimit, MAX_TOP_K_ROWS, ScanOutput, ScanPlan, SortField, SortKey, TopK,
+    Unnest,
 };
 pub use region::{EARTH_RADIUS_M, MAX_VERTEX_COUNT, Point, PreparedRegion, Region};
 pub use restow_format::DeletedRows;

@@ -56,7 +56,7 @@ fn list_conjuncts<'a>(filter: &'a Expression, conjuncts: &mut Vec<&'a Expression
 impl ReusableAggregation {
     /// Returns `None` for a plan whose groups are not cached. `plan` is valid, and calls no program.
     pub fn new(plan: &ScanPlan) -> Option<Self> {
-        let ScanOutput::Aggregates { group_keys, aggregates, .. } = &plan.output else { return None };
+        let ScanOutput::Aggregates { group_keys, aggregates, unnest, .. } = &plan.output else { return None };
         if !plan.use_pruning || aggregates.iter().any(|it| it.function == AggregateFunction::CountDistinct) {
             return None;
         }
@@ -86,7 +86,7 @@ impl ReusableAggregation {
             pending.extend(expression.list_operands());
         }
         let columns = Vec::from_iter(plan.columns.iter().map(|column| (column.id, &column.column_type)));
-        let identity = serialize(&(columns, conjuncts, group_keys, aggregates));
+        let identity = serialize(&(columns, conjuncts, group_keys, aggregates, unnest));
         (identity.len() <= MAX_PLAN_BYTES).then(|| Self {
             hash: ContentHash::compute(&identity),
             time_bounds,

@@ -40,6 +40,7 @@ impl ScanPlan {
             ScanOutput::Rows { top_k, .. } => {
                 top_k.iter().flat_map(|top_k| &top_k.sort_keys).all(|key| is_cheap(&key.expression))
             }
+            ScanOutput::Aggregates { unnest: Some(_), .. } => false,
             ScanOutput::Aggregates { group_keys, aggregates, .. } => {
                 group_keys.iter().chain(aggregates.iter().flat_map(|it| &it.argument)).all(is_cheap)
             }
@@ -79,7 +80,27 @@ pub enum ScanOutput {
     Rows { projection: Vec<ColumnId>, top_k: Option<TopK> },
     /// One row per group: the keys, then the aggregates. Without keys there is exactly one row. Without `limit`, the
     /// rows are in no defined order.
-    Aggregates { group_keys: Vec<Expression>, aggregates: Vec<Aggregate>, limit: Option<Box<GroupLimit>> },
+    Aggregates {
+        group_keys: Vec<Expression>,
+        aggregates: Vec<Aggregate>,
+        limit: Option<Box<GroupLimit>>,
+        unnest: Option<Box<Unnest>>,
+    },
+}
+
+/// Replaces each input row of an aggregation by one row for each element of its array.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Unnest {
+    pub column: ColumnId,
+    /// Keeps the new rows for which it is true.
+    pub filter: Option<Expression>,
+}
+
+impl Unnest {
+    /// The new rows have this column too.
+    pub const ELEMENT: ColumnId = ColumnId(1 << 29);
+    /// The index of the element in its array, as a `UInt32`.
+    pub const ELEMENT_INDEX: ColumnId = ColumnId(Self::ELEMENT.0 + 1);
 }
 
 /// The first `row_count` groups in the order of `sort_fields`, sorted. The fields must leave no ties.

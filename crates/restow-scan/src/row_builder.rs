@@ -8,6 +8,7 @@ use restow_types::{Column, Result};
 
 use crate::block_columns::BlockColumns;
 use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot};
+use crate::function_input::{FunctionInput, SlotUses};
 use crate::zone::Zone;
 
 /// Amortizes the fixed cost of each array and kernel call, while the arrays still fit the L2 cache.
@@ -22,6 +23,7 @@ enum SlotBuilder {
 
 pub(crate) struct RowBuilder {
     builders: Vec<(Slot, SlotBuilder)>,
+    function_inputs: Vec<(Slot, FunctionInput)>,
     slot_count: usize,
     row_count: usize,
     reserved_row_count: usize,
@@ -37,11 +39,22 @@ impl RowBuilder {
         };
         Self {
             builders: slots.iter().map(create_builder).collect(),
+            function_inputs: Vec::new(),
             slot_count: columns.len(),
             row_count: 0,
             reserved_row_count: 0,
             batch_rows: DEFAULT_BATCH_ROWS,
         }
+    }
+
+    /// Like [`Self::new`], for [`Self::take_rows`] and the expressions that `uses` describe.
+    pub fn for_expressions(slots: &[Slot], columns: &[Column], uses: &SlotUses) -> Self {
+        let mut builder = Self::new(slots, columns);
+        builder.builders.retain(|(slot, _)| {
+            let input = uses.create_input(*slot, &columns[*slot]);
+            input.map(|input| builder.function_inputs.push((*slot, input))).is_none()
+        });
+        builder
     }
 
     pub fn with_batch_rows(self, batch_rows: usize) -> Self {
@@ -57,7 +70,8 @@ impl RowBuilder {
             SlotBuilder::RowIds(row_ids) => size_of_val(&row_ids[..]),
             SlotBuilder::Stored(builder) => builder.get_byte_count(),
         };
-        self.builders.iter().map(get_size).sum()
+        let input_sizes = self.function_inputs.iter().map(|(_, input)| input.get_byte_count());
+        self.builders.iter().map(get_size).chain(input_sizes).sum()
     }
 
     pub fn has_full_batch(&self) -> bool {
@@ -86,6 +100,9 @@ impl RowBuilder {
                 }
             }
         }
+        for (slot, input) in &mut self.function_inputs {
+            input.append_zone(columns, *slot, &zones[0])?;
+        }
         self.row_count += zones[0].get_selected_count();
         Ok(())
     }
@@ -102,11 +119,14 @@ impl RowBuilder {
     }
 
     /// Empties the builder.
-    pub fn take_rows(&mut self) -> DecodedRows {
+    pub fn take_rows(&mut self) -> Result<DecodedRows> {
         let mut rows = DecodedRows { row_count: self.row_count, arrays: vec![None; self.slot_count] };
         for (array, (slot, _)) in self.take_columns().into_iter().zip(&self.builders) {
             rows.arrays[*slot] = Some(array);
         }
-        rows
+        for (slot, input) in &mut self.function_inputs {
+            rows.arrays[*slot] = Some(input.take_array()?);
+        }
+        Ok(rows)
     }
 }

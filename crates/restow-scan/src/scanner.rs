@@ -11,6 +11,7 @@ use crate::access_path::{AccessPath, Step, plan_container};
 use crate::block_columns::BlockColumns;
 use crate::block_scan::BlockScan;
 use crate::columns::ROW_ID_SLOT;
+use crate::function_input::SlotUses;
 use crate::interruption::{LimitGuard, limit_page_time};
 use crate::output::{OutputBuffer, OutputKind};
 use crate::partial_cache::{BlockGroups, GroupKey, MIN_CACHED_ROWS};
@@ -134,8 +135,12 @@ impl CompiledScan {
         }
         let mut page = PageState {
             output,
-            residual_rows: RowBuilder::new(&self.residual_slots, &self.columns)
-                .with_batch_rows(RESIDUAL_BATCH_ROWS),
+            residual_rows: RowBuilder::for_expressions(
+                &self.residual_slots,
+                &self.columns,
+                &SlotUses::from_expressions(&self.residual),
+            )
+            .with_batch_rows(RESIDUAL_BATCH_ROWS),
             statistics: ScanStatistics::default(),
             row_index,
             options,

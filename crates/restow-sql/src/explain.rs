@@ -2,7 +2,9 @@
 
 use arrow::util::display::array_value_to_string;
 use restow_format::build_array;
-use restow_scan::{Aggregate, ArithmeticOperator, ComparisonOperator, Expression, ScanOutput, SortKey, TopK};
+use restow_scan::{
+    Aggregate, ArithmeticOperator, ComparisonOperator, Expression, ScanOutput, SortKey, TopK, Unnest,
+};
 use restow_types::{ColumnId, ColumnType, Value};
 
 use super::general::describe_definition;
@@ -21,7 +23,13 @@ pub(crate) fn describe_scan(scan: &Scan) -> Vec<String> {
             lines.push(format!("columns: {}", join_items(projection, |id| get_column_name(scan, *id))));
             lines.extend(top_k.as_ref().map(|top_k| describe_top_k(scan, top_k)));
         }
-        ScanOutput::Aggregates { group_keys, aggregates, limit } => {
+        ScanOutput::Aggregates { group_keys, aggregates, limit, unnest } => {
+            if let Some(unnest) = unnest {
+                lines.push(format!("unnest: {}", get_column_name(scan, unnest.column)));
+                lines.extend(
+                    unnest.filter.iter().map(|it| format!("filter: {}", describe_expression(scan, it))),
+                );
+            }
             if !group_keys.is_empty() {
                 lines.push(format!("group by: {}", join_expressions(scan, group_keys, ", ")));
             }
@@ -89,7 +97,11 @@ fn join_expressions(scan: &Scan, expressions: &[Expression], separator: &str) ->
 }
 
 fn get_column_name(scan: &Scan, id: ColumnId) -> String {
-    scan.table.get_column(id).map_or_else(|| format!("#{id}"), |column| column.name.clone())
+    match id {
+        Unnest::ELEMENT => "_element".to_owned(),
+        Unnest::ELEMENT_INDEX => "_element_index".to_owned(),
+        _ => scan.table.get_column(id).map_or_else(|| format!("#{id}"), |column| column.name.clone()),
+    }
 }
 
 fn describe_sort_keys(scan: &Scan, keys: &[SortKey]) -> String {

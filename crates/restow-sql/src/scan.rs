@@ -142,7 +142,9 @@ impl Scan {
                     top_k.iter().flat_map(|top_k| &top_k.sort_keys).map(|key| &key.expression),
                 );
             }
-            ScanOutput::Aggregates { group_keys, aggregates, .. } => {
+            ScanOutput::Aggregates { group_keys, aggregates, unnest, .. } => {
+                references.columns.extend(unnest.iter().map(|unnest| unnest.column));
+                references.add_expressions(unnest.iter().flat_map(|unnest| &unnest.filter));
                 references.add_expressions(group_keys);
                 references.add_expressions(aggregates.iter().flat_map(|aggregate| &aggregate.argument));
             }

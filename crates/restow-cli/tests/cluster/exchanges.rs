@@ -176,7 +176,7 @@ async fn a_token_reaches_only_its_own_tables_and_exchanges() {
     assert_eq!(read_first_row(&run_query(&reader, WINDOW_QUERY).await.0), WINDOW_RESULT);
 
     let aggregates = vec![Aggregate { function: AggregateFunction::Count, argument: None }];
-    let output = ScanOutput::Aggregates { group_keys: Vec::new(), aggregates, limit: None };
+    let output = ScanOutput::Aggregates { unnest: None, group_keys: Vec::new(), aggregates, limit: None };
     let plan = serialize(&ScanPlan { columns: Vec::new(), filter: None, output, use_pruning: true });
     // The first step of a scan without programs, and no operators.
     let definition = serialize(&(Some((0_u32, plan, Vec::<()>::new())), None::<()>));

@@ -1,10 +1,11 @@
 //! One column of one zone: the operations on it, dispatched by type.
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::Decimal128Type;
+use arrow::array::{Array, ArrayRef, AsArray, ListArray};
+use arrow::datatypes::{DataType, Decimal128Type};
 use bytes::Bytes;
 use restow_types::{ColumnType, Error, Result};
 
+use super::arrays::{ArrayEncoder, Arrays};
 use super::bitmask::Bitmask;
 use super::column_builder::build_string_array;
 use super::cursor::{Cursor, report_malformed};
@@ -14,6 +15,7 @@ use super::floats::FloatEncoder;
 use super::fsst::FsstEncoder;
 use super::numbers::{Numbers, write_numbers};
 use super::sequence::Sequence;
+use super::string_list::DecodedStrings;
 use super::strings::{Strings, write_strings};
 use super::validity::{FILLED_NULLS, Validity, fill_nulls, write_validity};
 use super::{ColumnBuilder, EntryFilter, Selection};
@@ -22,6 +24,8 @@ use crate::values::{Number, StringBuffers, match_column_type, select_non_null};
 
 /// Set in the first byte of a chunk whose values are codes into the shared dictionary of its column.
 pub(super) const SHARED_DICTIONARY_FLAG: u8 = 4;
+/// Set in the first byte of a chunk of binary values that are stored as [`Arrays`].
+const ARRAYS_FLAG: u8 = 8;
 /// The nulls of a chunk of numbers are filled if, at the full width of the type, that adds no more than this.
 const MAX_FILLED_BITS_PER_ROW: usize = 2;
 
@@ -30,6 +34,7 @@ const MAX_FILLED_BITS_PER_ROW: usize = 2;
 pub struct ChunkEncoder {
     fsst: FsstEncoder,
     floats: FloatEncoder,
+    arrays: ArrayEncoder,
 }
 
 impl ChunkEncoder {
@@ -38,6 +43,7 @@ impl ChunkEncoder {
         let value_bytes = match_column_type!(column_type, T => size_of::<T>(), decimal => 0, bytes => 0);
         let fills_nulls =
             (1..=MAX_FILLED_BITS_PER_ROW * array.len()).contains(&(8 * array.null_count() * value_bytes));
+        let tag_index = output.len();
         write_validity(output, array, fills_nulls);
         if array.null_count() == array.len() {
             return;
@@ -55,7 +61,16 @@ impl ChunkEncoder {
                 let values = array.as_primitive::<Decimal128Type>().values();
                 write_decimals(output, &select_non_null(values, array.nulls()));
             },
-            bytes => write_strings(output, &StringBuffers::new(array), &mut self.fsst),
+            bytes => {
+                let start = output.len();
+                let arrays = self.arrays.encode_values(array);
+                write_strings(output, &StringBuffers::new(array), &mut self.fsst, arrays.is_some());
+                if let Some(arrays) = arrays.filter(|arrays| !(1..=arrays.len()).contains(&(output.len() - start))) {
+                    output[tag_index] |= ARRAYS_FLAG;
+                    output.truncate(start);
+                    output.extend(arrays);
+                }
+            },
         )
     }
 }
@@ -66,6 +81,22 @@ impl ChunkEncoder {
 pub struct DictionaryChunk {
     pub codes: Vec<u16>,
     pub values: ArrayRef,
+}
+
+impl DictionaryChunk {
+    /// Returns the value of each row.
+    pub fn decode_values(&self) -> Result<ArrayRef> {
+        let column_type =
+            if self.values.data_type().is_string() { ColumnType::String } else { ColumnType::Binary };
+        let StringBuffers { offsets, bytes, .. } = StringBuffers::new(&self.values);
+        let null_code = self.values.len() as u16;
+        let validity = Validity::from_mask(Bitmask::from_values(&self.codes, |code| code != null_code));
+        let valid_codes = validity.mask.as_ref().map(|mask| mask.map_set_bits(|row| self.codes[row]));
+        let mut strings =
+            DecodedStrings::gather_strings(offsets, bytes, valid_codes.as_ref().unwrap_or(&self.codes))?;
+        strings.offsets = validity.expand_offsets(strings.offsets);
+        Ok(build_string_array(strings, validity.mask.map(|mask| mask.into_buffer().into()), &column_type))
+    }
 }
 
 /// One column of one zone, still encoded. Cheap to clone.
@@ -124,6 +155,7 @@ pub struct ChunkView<'a> {
 pub(super) enum StoredValues<'a> {
     Absent,
     Encoded { cursor: Cursor<'a>, count: usize },
+    Arrays { cursor: Cursor<'a>, count: usize },
     Shared { codes: Sequence<'a>, dictionary: &'a ArrayRef },
 }
 
@@ -137,14 +169,16 @@ impl<'a> ChunkView<'a> {
     pub(super) fn parse(self) -> Result<(Validity, StoredValues<'a>)> {
         let mut cursor = Cursor(self.bytes);
         let tag = cursor.read_byte()?;
-        if tag & !SHARED_DICTIONARY_FLAG == FILLED_NULLS
-            && matches!(self.column_type, ColumnType::String | ColumnType::Binary)
+        let has_arrays = tag & ARRAYS_FLAG != 0 && matches!(self.column_type, ColumnType::Binary);
+        let validity_tag = tag & !if has_arrays { ARRAYS_FLAG } else { SHARED_DICTIONARY_FLAG };
+        if validity_tag == FILLED_NULLS && matches!(self.column_type, ColumnType::String | ColumnType::Binary)
         {
             return Err(report_malformed("a null string has a stored value"));
         }
-        let validity = Validity::parse(tag & !SHARED_DICTIONARY_FLAG, &mut cursor, self.row_count)?;
+        let validity = Validity::parse(validity_tag, &mut cursor, self.row_count)?;
         let values = match validity.value_count {
             0 => StoredValues::Absent,
+            count if has_arrays => return Ok((validity, StoredValues::Arrays { cursor, count })),
             count if tag & SHARED_DICTIONARY_FLAG == 0 => {
                 return Ok((validity, StoredValues::Encoded { cursor, count }));
             }
@@ -190,7 +224,7 @@ impl<'a> ChunkView<'a> {
         }
         let (rows, (validity, values)) = (self.check_selection(rows)?, self.parse()?);
         let (sequence, values) = match values {
-            StoredValues::Absent => return Ok(None),
+            StoredValues::Absent | StoredValues::Arrays { .. } => return Ok(None),
             StoredValues::Shared { codes, dictionary } => (codes, dictionary.clone()),
             StoredValues::Encoded { cursor, count } => {
                 let strings = Strings::parse(cursor, count, self.column_type)?;
@@ -208,6 +242,15 @@ impl<'a> ChunkView<'a> {
             })
         });
         Ok(Some(DictionaryChunk { codes, values }))
+    }
+
+    /// Decodes `rows` of an array column, if the chunk stores their elements in the width of `element_type`.
+    pub fn decode_lists(self, rows: Option<&Bitmask>, element_type: &DataType) -> Result<Option<ListArray>> {
+        let (validity, StoredValues::Arrays { cursor, count }) = self.parse()? else { return Ok(None) };
+        let arrays = Arrays::parse(cursor, count)?;
+        validity.select_rows(self.check_selection(rows)?, |selection, validity| {
+            arrays.decode_lists(selection, validity, element_type)
+        })
     }
 
     /// Returns one bit per row, set if the row is non-null and in `set`.
@@ -230,6 +273,10 @@ impl<'a> ChunkView<'a> {
                 None => filter_used_entries(dictionary, &codes, set)?,
             },
             StoredValues::Encoded { cursor, count } => filter_values(cursor, count, self.column_type, set)?,
+            StoredValues::Arrays { cursor, count } => {
+                let strings = Arrays::parse(cursor, count)?.decode_strings(Selection::All)?;
+                set.filter_strings(&strings.offsets, &strings.bytes)
+            }
         };
         Ok(validity.expand_bits(matches))
     }

@@ -9,6 +9,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::Decimal128Type;
 use restow_types::{ColumnType, Error, Result};
 
+use super::arrays::Arrays;
 use super::chunk::StoredValues;
 use super::decimals::Decimals;
 use super::dictionary::gather_values;
@@ -149,6 +150,7 @@ impl<T: Number> ValueBuffer for NumberBuffer<T> {
         _: &ColumnType,
     ) -> Result<()> {
         match values {
+            StoredValues::Arrays { .. } => unreachable!("only binary values are arrays"),
             StoredValues::Absent => self.0.resize(self.0.len() + validity.row_count, T::default()),
             StoredValues::Encoded { cursor, count } => {
                 let numbers = Numbers::parse::<T>(cursor, count)?;
@@ -194,6 +196,7 @@ impl ValueBuffer for Vec<i128> {
         _: &ColumnType,
     ) -> Result<()> {
         match values {
+            StoredValues::Arrays { .. } => unreachable!("only binary values are arrays"),
             StoredValues::Absent => self.resize(self.len() + validity.row_count, 0),
             StoredValues::Encoded { cursor, count } => {
                 let decimals = Decimals::parse(cursor, count)?;
@@ -233,6 +236,9 @@ impl ValueBuffer for DecodedStrings {
     ) -> Result<()> {
         let mut strings = match values {
             StoredValues::Absent => Self::default(),
+            StoredValues::Arrays { cursor, count } => {
+                Arrays::parse(cursor, count)?.decode_strings(selection)?
+            }
             StoredValues::Encoded { cursor, count } => {
                 Strings::parse(cursor, count, column_type)?.decode_strings(selection)?
             }

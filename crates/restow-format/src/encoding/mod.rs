@@ -3,7 +3,7 @@
 //! Null rows have no stored value, unless they are few. Every type is reduced to 64-bit integers and byte strings:
 //!
 //! ```text
-//! chunk    = validity, then numbers | decimals | strings | sequence indexing the column's shared dictionary
+//! chunk    = validity, then numbers | decimals | strings | arrays | sequence indexing the column's shared dictionary
 //! numbers  = integers, optionally through a float map with patches
 //! integers = sequence, optionally indexing a dictionary
 //! sequence = frame of reference with patches, optionally of deltas
@@ -15,6 +15,7 @@
 //! and a filter compares packed codes only when the header alone proves that decoding is monotonic.
 #![allow(unsafe_code)]
 
+mod arrays;
 #[cfg(target_arch = "x86_64")]
 mod avx2_kernels;
 mod bit_packing;

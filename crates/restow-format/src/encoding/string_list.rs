@@ -3,6 +3,7 @@
 use restow_types::{Error, Result};
 
 use super::Selection;
+use super::arrays::compute_offsets;
 use super::bit_packing::read_u64;
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
@@ -55,6 +56,15 @@ impl Default for DecodedStrings {
 impl DecodedStrings {
     pub fn iter_strings(&self) -> impl Iterator<Item = &[u8]> {
         self.offsets.windows(2).map(|range| &self.bytes[range[0] as usize..range[1] as usize])
+    }
+
+    pub fn check_value_sizes(&self) -> Result<()> {
+        if self.bytes.len() > MAX_VALUE_BYTES
+            && self.iter_strings().any(|string| string.len() > MAX_VALUE_BYTES)
+        {
+            return Err(report_malformed(format_args!("a value is longer than {MAX_VALUE_BYTES} bytes")));
+        }
+        Ok(())
     }
 
     /// Returns the strings at `indexes` of the list that `offsets` and `bytes` form.
@@ -125,7 +135,7 @@ fn gather_short_strings<const N: usize>(strings: &[&[u8]], indexes: &[u16]) -> D
     DecodedStrings { offsets, bytes }
 }
 
-fn check_decoded_size(size: usize) -> Result<()> {
+pub(super) fn check_decoded_size(size: usize) -> Result<()> {
     if size > MAX_ZONE_DECODED_BYTES {
         return Err(report_malformed(format_args!(
             "strings decode to more than {MAX_ZONE_DECODED_BYTES} bytes"
@@ -159,14 +169,7 @@ impl<'a> StringList<'a> {
 
     /// Returns the offsets into `bytes`, with the invariant of [`DecodedStrings::offsets`].
     fn compute_offsets(&self) -> Vec<i32> {
-        let mut offsets = Vec::with_capacity(self.lengths.len() + 1);
-        offsets.push(0);
-        let mut end = 0;
-        offsets.extend(self.lengths.iter().map(move |length| {
-            end += *length as i32;
-            end
-        }));
-        offsets
+        compute_offsets(&self.lengths)
     }
 
     pub fn decode_strings(&self, selection: Selection) -> Result<DecodedStrings> {
@@ -183,11 +186,7 @@ impl<'a> StringList<'a> {
                 self.decode_each(indexes.iter().map(|index| *index as usize))?
             }
         };
-        if strings.bytes.len() > MAX_VALUE_BYTES
-            && strings.iter_strings().any(|string| string.len() > MAX_VALUE_BYTES)
-        {
-            return Err(report_malformed(format_args!("a value is longer than {MAX_VALUE_BYTES} bytes")));
-        }
+        strings.check_value_sizes()?;
         Ok(strings)
     }
 

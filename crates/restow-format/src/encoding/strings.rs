@@ -38,7 +38,13 @@ pub(super) fn build_string_dictionary(
     Some((entries, codes))
 }
 
-pub(super) fn write_strings(output: &mut Vec<u8>, buffers: &StringBuffers, fsst: &mut FsstEncoder) {
+/// Writes nothing unless the strings have a dictionary, if `needs_dictionary`.
+pub(super) fn write_strings(
+    output: &mut Vec<u8>,
+    buffers: &StringBuffers,
+    fsst: &mut FsstEncoder,
+    needs_dictionary: bool,
+) {
     let ranges: Vec<_> = buffers.iter_non_null().collect();
     let strings = || ranges.iter().map(|range| &buffers.bytes[range.clone()]);
     let dictionary = build_string_dictionary(buffers.bytes, ranges.iter().cloned(), ranges.len() * 2 / 3);
@@ -48,6 +54,7 @@ pub(super) fn write_strings(output: &mut Vec<u8>, buffers: &StringBuffers, fsst:
             SequencePlan::new(&codes).write_to(output);
             write_string_list(output, &entries, fsst);
         }
+        None if needs_dictionary => {}
         None => {
             write_unsigned(output, 0);
             write_string_list(output, &strings().collect(), fsst);

@@ -118,8 +118,12 @@ impl Benchmark {
                 let [sum, max] = [AggregateFunction::Sum, AggregateFunction::Max]
                     .map(|function| Aggregate { function, argument: argument.clone() });
                 let group_keys = vec![self.refer_to_column("carrier")];
-                let output =
-                    ScanOutput::Aggregates { group_keys, aggregates: vec![count, sum, max], limit: None };
+                let output = ScanOutput::Aggregates {
+                    unnest: None,
+                    group_keys,
+                    aggregates: vec![count, sum, max],
+                    limit: None,
+                };
                 (Expression::And(self.draw_window(DAY_COUNT - 1, DAY_COUNT as i64)), output)
             }
             "lookup" | "absent key" => {
@@ -148,7 +152,12 @@ impl Benchmark {
                     Expression::Compare { operator: Greater, left, right: create_float(threshold).into() };
                 (
                     filter,
-                    ScanOutput::Aggregates { group_keys: Vec::new(), aggregates: vec![count], limit: None },
+                    ScanOutput::Aggregates {
+                        unnest: None,
+                        group_keys: Vec::new(),
+                        aggregates: vec![count],
+                        limit: None,
+                    },
                 )
             }
         }

@@ -134,9 +134,7 @@ impl FirstRowFilter {
             return Ok(());
         }
         let filter = FilterBuilder::new(&BooleanArray::new(candidates, None)).optimize().build();
-        let arrays =
-            rows.arrays.iter().map(|array| array.as_ref().map(|array| filter.filter(array)).transpose());
-        let rows = DecodedRows { row_count: groups.len(), arrays: arrays.collect::<Result<_, _>>()? };
+        let rows = rows.filter_rows(&filter)?;
         let values = Evaluator::new(&rows, work_limit).evaluate_rows(argument, None)?;
         accumulator.update(&values, Some(&groups), group_count)
     }

@@ -120,7 +120,7 @@ pub(super) fn has_variable_width(column_type: &ColumnType) -> bool {
 }
 
 /// Returns a function from a row index to the bytes of that row of a string or binary array.
-pub(super) fn get_bytes_accessor<'a>(array: &'a dyn Array) -> impl Fn(usize) -> &'a [u8] {
+pub(crate) fn get_bytes_accessor<'a>(array: &'a dyn Array) -> impl Fn(usize) -> &'a [u8] {
     let (offsets, bytes) = match array.as_string_opt::<i32>() {
         Some(strings) => (strings.value_offsets(), strings.value_data()),
         None => (array.as_binary::<i32>().value_offsets(), array.as_binary::<i32>().value_data()),

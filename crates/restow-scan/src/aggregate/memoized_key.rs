@@ -6,7 +6,7 @@ use restow_types::{Column, ColumnType, Result};
 
 use super::groups::GroupTable;
 use super::keys::has_variable_width;
-use crate::columns::{DecodedRows, Slot, deduplicate_slots};
+use crate::columns::{DecodedRows, Slot};
 use crate::expression::compile::{Node, Operation, Stage};
 use crate::expression::evaluate::Evaluator;
 
@@ -23,11 +23,10 @@ pub(super) struct MemoizedKey {
     key_indices: Vec<usize>,
 }
 
-/// Returns the only column of a string key, if that is a string too, or is looked up. Any other has too many values.
-pub(super) fn find_memoized_slot(key: &Node) -> Option<(Slot, &ColumnType)> {
-    let mut slots = Vec::new();
-    key.collect_slots(&mut slots);
-    let [slot] = deduplicate_slots(slots)[..] else { return None };
+/// Returns the only column of a string key, if that is a string too, or is looked up. Any other has too many values,
+/// as JSON and arrays do. `columns` is indexed by slot.
+pub(super) fn find_memoized_slot<'a>(key: &'a Node, columns: &[Column]) -> Option<(Slot, &'a ColumnType)> {
+    let slot = key.find_only_slot().filter(|slot| columns[*slot].logical_type.is_none())?;
     let input_type = find_column_type(key)?;
     let is_repetitive = match (&key.operation, &key.operands[..]) {
         (Operation::Column(_), _) => false,
@@ -48,7 +47,7 @@ fn find_column_type(node: &Node) -> Option<&ColumnType> {
 impl MemoizedKey {
     /// `columns` is indexed by slot.
     pub fn new(key: &Node, columns: &[Column]) -> Option<Self> {
-        let (slot, input_type) = find_memoized_slot(key)?;
+        let (slot, input_type) = find_memoized_slot(key, columns)?;
         let inputs = GroupTable::new(std::slice::from_ref(input_type));
         Some(Self {
             slot,

@@ -20,6 +20,7 @@ mod memoized_key;
 mod merge;
 mod partitions;
 mod sum;
+mod unnest;
 mod variance;
 mod varint;
 
@@ -33,19 +34,24 @@ pub use exchange::{PartialGroups, PartitionMerger, StreamSchema};
 use first_rows::{DeferredRows, FirstRowFilter};
 pub use frames::aggregate_frames;
 pub use groups::GroupTable;
+pub(crate) use keys::get_bytes_accessor;
 use keys::has_variable_width;
 use memoized_key::{MemoizedKey, find_memoized_slot};
 pub(crate) use merge::{AggregateMerger, MAX_BUFFERED_BYTES};
 use restow_format::{ColumnBuilder, build_array};
 use restow_types::{Column, ColumnType, Error, Result, Statistics, Value};
+use unnest::CompiledUnnest;
 
 use crate::block_columns::BlockColumns;
-use crate::columns::{ROW_ID_SLOT, Slot, deduplicate_slots};
+use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Operation, check_limit};
 use crate::expression::evaluate::Evaluator;
+use crate::function_input::SlotUses;
 use crate::row_builder::RowBuilder;
 use crate::zone::Zone;
-use crate::{Aggregate, AggregateFunction, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, WorkBudget};
+use crate::{
+    Aggregate, AggregateFunction, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, Unnest, WorkBudget,
+};
 
 /// Limits the keys and states of a page on a node to 32 MiB.
 const STATE_BYTE_WORK: u64 = 8;
@@ -62,6 +68,9 @@ pub(crate) struct Aggregation {
     aggregates: Vec<(AggregateFunction, Option<Node>)>,
     /// The columns that the arguments and the keys read, except through [`add_chunk`].
     decoded_slots: Vec<Slot>,
+    slot_uses: SlotUses,
+    /// With the columns of its output.
+    unnest: Option<(CompiledUnnest, Vec<Slot>)>,
     limit: Option<GroupLimit>,
     work_limit: u64,
 }
@@ -72,6 +81,7 @@ impl Aggregation {
         group_keys: &[Expression],
         aggregates: &[Aggregate],
         limit: Option<&GroupLimit>,
+        unnest: Option<&Unnest>,
     ) -> Result<Self> {
         if let Some(GroupLimit { sort_fields, row_count }) = limit {
             check_limit("as its group limit", *row_count as usize, MAX_TOP_K_ROWS as usize)?;
@@ -87,6 +97,7 @@ impl Aggregation {
         if group_keys.is_empty() && aggregates.is_empty() {
             return Err(Error::invalid_input("the scan plan needs a group key or an aggregate"));
         }
+        let unnest = unnest.map(|unnest| CompiledUnnest::compile(compiler, unnest)).transpose()?;
         let mut compile_input = |expression: &Expression| {
             if let Expression::Literal { value: Some(Value::Bytes(bytes)), .. } = expression {
                 check_limit("bytes in an aggregated constant", bytes.len(), MAX_CONSTANT_BYTES)?;
@@ -102,19 +113,29 @@ impl Aggregation {
         let aggregates: Vec<_> = aggregates.iter().map(compile_aggregate).collect::<Result<_>>()?;
         let mut slots = Vec::new();
         let computed_keys = keys.iter().filter(|key| {
-            let is_memoized =
-                find_memoized_slot(key).is_some_and(|(_, input_type)| has_variable_width(input_type));
-            get_dictionary_slot(key).is_none() && !is_memoized
+            let is_memoized = find_memoized_slot(key, compiler.slots.get_columns())
+                .is_some_and(|(_, input_type)| has_variable_width(input_type));
+            get_dictionary_slot(key).is_none() && !is_memoized || unnest.is_some()
         });
         let arguments = aggregates.iter().filter_map(|(function, argument)| {
-            let is_key = *function == AggregateFunction::CountDistinct;
+            let is_key = *function == AggregateFunction::CountDistinct && unnest.is_none();
             argument.as_ref().filter(|argument| !is_key || get_dictionary_slot(argument).is_none())
         });
-        computed_keys.chain(arguments).for_each(|node| node.collect_slots(&mut slots));
+        let nodes = computed_keys.chain(arguments).chain(unnest.iter().flat_map(|unnest| &unnest.filter));
+        let mut slot_uses = SlotUses::from_expressions(nodes.inspect(|node| node.collect_slots(&mut slots)));
+        let unnest = unnest.map(|unnest| {
+            let output_slots = deduplicate_slots(slots.clone());
+            slots.retain(|slot| !unnest.is_computed_slot(*slot));
+            slots.push(unnest.array_slot);
+            slot_uses.add_array(unnest.array_slot);
+            (unnest, output_slots)
+        });
         Ok(Self {
             keys,
             aggregates,
             decoded_slots: deduplicate_slots(slots),
+            slot_uses,
+            unnest,
             limit: limit.cloned(),
             work_limit: compiler.work_limit,
         })
@@ -122,9 +143,17 @@ impl Aggregation {
 
     pub fn list_slots(&self) -> Vec<Slot> {
         let mut slots = self.decoded_slots.clone();
+        if self.unnest.is_some() {
+            return slots;
+        }
         let arguments = self.aggregates.iter().filter_map(|(_, argument)| argument.as_ref());
         self.keys.iter().chain(arguments).for_each(|node| node.collect_slots(&mut slots));
         deduplicate_slots(slots)
+    }
+
+    /// Like [`get_dictionary_slot`]. Unnested rows are not those of a chunk.
+    fn find_chunk_slot(&self, key: &Node) -> Option<Slot> {
+        get_dictionary_slot(key).filter(|_| self.unnest.is_none())
     }
 
     pub fn has_groups_or_lists(&self) -> bool {
@@ -142,7 +171,7 @@ impl Aggregation {
             }
             Some(_) => false,
         };
-        self.keys.is_empty() && self.aggregates.iter().all(is_given)
+        self.keys.is_empty() && self.unnest.is_none() && self.aggregates.iter().all(is_given)
     }
 
     /// Returns whether an aggregate takes the row with the greatest value of a column, which is usually a recent row.
@@ -237,7 +266,8 @@ pub(crate) struct Aggregator {
 impl Aggregator {
     pub fn new(aggregation: &Aggregation, columns: &[Column]) -> Result<Self> {
         let groups = GroupTable::new(&aggregation.list_key_types());
-        let pending_rows = RowBuilder::new(&aggregation.decoded_slots, columns);
+        let pending_rows =
+            RowBuilder::for_expressions(&aggregation.decoded_slots, columns, &aggregation.slot_uses);
         let create_state =
             |((function, input_type), (_, argument)): ((_, ColumnType), &(_, Option<Node>))| {
                 Ok(match function {
@@ -256,7 +286,11 @@ impl Aggregator {
             .zip(&aggregation.aggregates)
             .map(create_state)
             .collect::<Result<_>>()?;
-        let memoized_keys = aggregation.keys.iter().map(|key| MemoizedKey::new(key, columns)).collect();
+        let memoized_keys = aggregation
+            .keys
+            .iter()
+            .map(|key| MemoizedKey::new(key, columns).filter(|_| aggregation.unnest.is_none()))
+            .collect();
         Ok(Self {
             groups,
             memoized_keys,
@@ -286,7 +320,7 @@ impl Aggregator {
         let size_limit = options.max_bytes.saturating_mul(2 * STATE_BYTE_WORK);
         self.page_work_limit = aggregation.work_limit.max(size_limit);
         for (position, key) in aggregation.keys.iter().enumerate() {
-            add_chunk(&mut self.groups, position, get_dictionary_slot(key), columns, &zones[0])?;
+            add_chunk(&mut self.groups, position, aggregation.find_chunk_slot(key), columns, &zones[0])?;
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }
         let mut byte_count = self.groups.get_memory_size();
@@ -297,7 +331,7 @@ impl Aggregator {
         }
         for (state, (_, argument)) in self.states.iter_mut().zip(&aggregation.aggregates) {
             if let (PartialState::Distinct(distinct), Some(argument)) = (state, argument) {
-                add_chunk(&mut distinct.pairs, 0, get_dictionary_slot(argument), columns, &zones[0])?;
+                add_chunk(&mut distinct.pairs, 0, aggregation.find_chunk_slot(argument), columns, &zones[0])?;
                 byte_count += distinct.get_memory_size();
                 check_page_size(byte_count, self.page_work_limit)?;
             }
@@ -358,12 +392,21 @@ impl Aggregator {
         if self.pending_rows.get_row_count() == 0 {
             return Ok(());
         }
-        let rows = self.pending_rows.take_rows();
+        let rows = self.pending_rows.take_rows()?;
+        match &aggregation.unnest {
+            Some((unnest, slots)) => unnest.expand_rows(&rows, slots, aggregation.work_limit, |rows| {
+                self.aggregate_rows(aggregation, rows)
+            }),
+            None => self.aggregate_rows(aggregation, rows),
+        }
+    }
+
+    fn aggregate_rows(&mut self, aggregation: &Aggregation, rows: DecodedRows) -> Result<()> {
         let evaluator = Evaluator::new(&rows, aggregation.work_limit);
         for (position, key) in aggregation.keys.iter().enumerate() {
             if let Some(memoized) = &mut self.memoized_keys[position] {
                 memoized.add_keys(key, &rows, aggregation.work_limit, &mut self.groups, position)?;
-            } else if get_dictionary_slot(key).is_none() {
+            } else if aggregation.find_chunk_slot(key).is_none() {
                 self.groups.add_key_values(position, &evaluator.evaluate_rows(key, None)?);
             }
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
@@ -402,7 +445,8 @@ impl Aggregator {
                     accumulator.update(&evaluate_argument()?, group_indices.as_deref(), group_count)?
                 }
                 PartialState::Distinct(distinct) => {
-                    let is_decoded = argument.as_ref().and_then(get_dictionary_slot).is_none();
+                    let is_decoded =
+                        argument.as_ref().and_then(|it| aggregation.find_chunk_slot(it)).is_none();
                     let values = is_decoded.then(evaluate_argument).transpose()?;
                     distinct.add_rows(values.as_ref(), group_indices.as_deref(), rows.row_count)?;
                 }

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 use std::ops::Bound::{Excluded, Included, Unbounded};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::array::{ArrayRef, StringArray};
 use arrow::compute::SortOptions;
@@ -35,6 +35,14 @@ pub(crate) struct Node {
     pub column_type: ColumnType,
     /// The latest stage of any operation in this tree.
     pub stage: Stage,
+    /// The last dictionary that this tree was evaluated on.
+    pub entry_results: Mutex<Option<Box<EntryResults>>>,
+}
+
+pub(crate) struct EntryResults {
+    pub entries: ArrayRef,
+    /// One value for each entry, or `None` if one of them fails.
+    pub results: Option<ArrayRef>,
 }
 
 /// The operands of `AND` and `OR` are evaluated stage by stage, on the rows that earlier stages left
@@ -97,7 +105,7 @@ pub(crate) enum Operation {
 impl Node {
     fn new(operation: Operation, operands: Vec<Node>, column_type: ColumnType, stage: Stage) -> Self {
         let stage = operands.iter().map(|operand| operand.stage).fold(stage, Stage::max);
-        Self { operation, operands, column_type, stage }
+        Self { operation, operands, column_type, stage, entry_results: Mutex::default() }
     }
 
     fn new_boolean(operation: Operation, operands: Vec<Node>) -> Self {
@@ -110,6 +118,13 @@ impl Node {
             slots.push(slot);
         }
         self.operands.iter().for_each(|operand| operand.collect_slots(slots));
+    }
+
+    /// Returns the slot of the column that this tree reads, if it reads exactly one.
+    pub fn find_only_slot(&self) -> Option<Slot> {
+        let mut slots = Vec::new();
+        self.collect_slots(&mut slots);
+        slots.first().copied().filter(|first| slots.iter().all(|slot| slot == first))
     }
 
     pub fn get_argument_types(&self) -> Vec<DataType> {

@@ -1,7 +1,8 @@
 //! Evaluates checked expressions on decoded rows.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::rc::Rc;
+use std::sync::{Arc, PoisonError};
 
 use arrow::array::{
     Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, BooleanBufferBuilder, Datum, PrimitiveArray,
@@ -10,18 +11,21 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, comparison, numeric};
 use arrow::compute::{CastOptions, cast, cast_with_options, filter, interleave, nullif, take};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type};
+use arrow::datatypes::{
+    DataType, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type, Int64Type, UInt32Type,
+};
 use arrow::error::ArrowError;
 use restow_format::collect_mapped;
 use restow_sandbox::Argument;
 use restow_types::{ContentHash, Error, Result};
 
-use super::compile::{Node, Operation, Stage};
+use super::compile::{EntryResults, Node, Operation, Stage};
 use super::float_tree::evaluate_float_tree;
 use super::function::{ScalarFunction, WorkBudget};
 use super::kernels::{compute_infallible_arithmetic, find_substring, select_branches, widen_numbers};
 use super::{ArithmeticOperator, NumericFunction};
 use crate::columns::DecodedRows;
+use crate::function_input::expand_codes;
 use crate::interruption::check_interruption;
 use crate::{canonicalize_floats, compare_arrays};
 
@@ -56,14 +60,21 @@ impl Operand {
 /// Evaluates expressions on one batch of rows, within one work limit.
 pub(crate) struct Evaluator<'a> {
     rows: &'a DecodedRows,
-    budget: WorkBudget,
+    budget: Rc<WorkBudget>,
+    has_dictionary: bool,
     /// A join has one lookup for each column of its small input.
     last_probe: Cell<Option<(ContentHash, UInt32Array)>>,
 }
 
 impl<'a> Evaluator<'a> {
     pub fn new(rows: &'a DecodedRows, work_limit: u64) -> Self {
-        Self { rows, budget: WorkBudget::new(work_limit), last_probe: Cell::default() }
+        Self::with_budget(rows, Rc::new(WorkBudget::new(work_limit)))
+    }
+
+    fn with_budget(rows: &'a DecodedRows, budget: Rc<WorkBudget>) -> Self {
+        let has_dictionary =
+            rows.arrays.iter().flatten().any(|array| array.as_any_dictionary_opt().is_some());
+        Self { rows, budget, has_dictionary, last_probe: Cell::default() }
     }
 
     /// Returns one value per row. Rows that `selection` clears cannot fail, and their values are arbitrary.
@@ -93,9 +104,12 @@ impl<'a> Evaluator<'a> {
         let rows = self.rows;
         if !node.operands.is_empty() {
             check_interruption()?;
+            if let Some(array) = self.evaluate_entries(node)? {
+                return Ok(Operand { array, is_constant: false });
+            }
         }
         let array = match &node.operation {
-            Operation::Column(slot) => rows.get_array(*slot)?.clone(),
+            Operation::Column(slot) => expand_codes(rows.get_array(*slot)?)?,
             Operation::Literal(array) => return Ok(Operand { array: array.clone(), is_constant: true }),
             Operation::And => Arc::new(self.evaluate_connective(node, false, selection)?),
             Operation::Or => Arc::new(self.evaluate_connective(node, true, selection)?),
@@ -164,6 +178,33 @@ impl<'a> Evaluator<'a> {
             }
         };
         Ok(Operand { array, is_constant: false })
+    }
+
+    /// Evaluates `node` once for each entry, if its only column has a dictionary. Returns `None` also if an entry
+    /// fails, since no selected row need have that entry.
+    fn evaluate_entries(&self, node: &Node) -> Result<Option<ArrayRef>> {
+        let slot = (self.has_dictionary && node.stage < Stage::Program).then(|| node.find_only_slot());
+        let Some(slot) = slot.flatten() else { return Ok(None) };
+        let Some(column) = self.rows.get_array(slot)?.as_dictionary_opt::<UInt32Type>() else {
+            return Ok(None);
+        };
+        let entries = column.values();
+        let lock_results = || node.entry_results.lock().unwrap_or_else(PoisonError::into_inner);
+        let known = lock_results().take().filter(|known| Arc::ptr_eq(&known.entries, entries));
+        let known = known.unwrap_or_else(|| {
+            let mut rows =
+                DecodedRows { row_count: entries.len(), arrays: vec![None; self.rows.arrays.len()] };
+            rows.arrays[slot] = Some(entries.clone());
+            let results = Evaluator::with_budget(&rows, self.budget.clone()).evaluate_rows(node, None).ok();
+            Box::new(EntryResults { entries: entries.clone(), results })
+        });
+        let Some(results) = lock_results().insert(known).results.clone() else { return Ok(None) };
+        if node.column_type.has_bytes() {
+            let get_bytes = crate::aggregate::get_bytes_accessor(&results);
+            let lengths = column.keys().values().iter().map(|code| get_bytes(*code as usize).len() as u64);
+            self.budget.charge_work(lengths.sum())?;
+        }
+        Ok(Some(take(&results, column.keys(), None)?))
     }
 
     fn evaluate_operands(&self, node: &Node, selection: Option<&BooleanBuffer>) -> Result<Vec<Operand>> {

@@ -20,6 +20,9 @@ pub trait ScalarFunction: Send + Sync {
     /// Returns false only if no argument is an error.
     fn can_fail(&self) -> bool;
 
+    /// Returns true if the argument at `index` is read only as an array, so that it may be passed as lists.
+    fn is_array_argument(&self, index: usize) -> bool;
+
     /// Returns `row_count` values. Each step must be charged to `budget` before it runs.
     fn evaluate_rows(
         &self,

@@ -22,7 +22,7 @@ pub(crate) struct OutputPlan {
 pub(crate) enum OutputKind {
     Rows,
     TopK(TopKPlan),
-    Aggregates(Aggregation),
+    Aggregates(Box<Aggregation>),
 }
 
 impl OutputPlan {
@@ -32,8 +32,8 @@ impl OutputPlan {
             ScanOutput::Rows { projection, top_k } => {
                 Self::compile_rows(compiler, projection, top_k.as_ref(), may_prune)
             }
-            ScanOutput::Aggregates { group_keys, aggregates, limit } => Self::for_aggregation(
-                Aggregation::compile(compiler, group_keys, aggregates, limit.as_deref())?,
+            ScanOutput::Aggregates { group_keys, aggregates, limit, unnest } => Self::for_aggregation(
+                Aggregation::compile(compiler, group_keys, aggregates, limit.as_deref(), unnest.as_deref())?,
             ),
         }
     }
@@ -85,7 +85,7 @@ impl OutputPlan {
         Ok(Self {
             page_schema: create_schema(state_types),
             result_schema: create_schema(result_types),
-            kind: OutputKind::Aggregates(aggregation),
+            kind: OutputKind::Aggregates(aggregation.into()),
             row_slots: Vec::new(),
         })
     }

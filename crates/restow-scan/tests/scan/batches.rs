@@ -108,7 +108,8 @@ fn aggregates_of_few_and_many_groups_match_the_model() {
     for keys in [&[COUNTRY][..], &[SESSION], &[SMALL_INTEGER, COUNTRY]] {
         let group_keys = keys.iter().map(|key| *create_column(*key)).collect();
         let filter = Expression::compare_column(&schema.columns[1], NotEqual, Value::Int(4));
-        let output = ScanOutput::Aggregates { group_keys, aggregates: aggregates.to_vec(), limit: None };
+        let output =
+            ScanOutput::Aggregates { unnest: None, group_keys, aggregates: aggregates.to_vec(), limit: None };
         assert!(
             check_in_pages(&containers, &ScanPlan { output, ..create_select_plan(schema, filter) }) >= 14
         );

@@ -199,7 +199,7 @@ fn sums_fail_only_if_the_final_result_overflows() {
         let layouts = Layouts::for_values(column_type, &[&vec![value.clone(); 5], &vec![negated; 4]]);
         let aggregates =
             vec![Aggregate { function: AggregateFunction::Sum, argument: Some(*create_column(1)) }];
-        let output = ScanOutput::Aggregates { group_keys: Vec::new(), aggregates, limit: None };
+        let output = ScanOutput::Aggregates { unnest: None, group_keys: Vec::new(), aggregates, limit: None };
         let plan = ScanPlan { output, ..create_select_plan(&layouts.schema, Expression::from_boolean(true)) };
         let run = |row_count_limit| {
             run_scan(

@@ -335,6 +335,7 @@ impl Generator {
             let limit =
                 GroupLimit { sort_fields: sort_fields.collect(), row_count: self.choose(&[1, 5, 5000]) };
             ScanOutput::Aggregates {
+                unnest: None,
                 group_keys,
                 aggregates,
                 limit: self.random.random_bool(0.3).then_some(limit.into()),

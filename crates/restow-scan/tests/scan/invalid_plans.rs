@@ -72,6 +72,7 @@ fn invalid_filters_are_rejected() {
 #[test]
 fn invalid_outputs_are_rejected() {
     let aggregate = |function, argument, count| ScanOutput::Aggregates {
+        unnest: None,
         group_keys: Vec::new(),
         aggregates: vec![Aggregate { function, argument }; count],
         limit: None,
@@ -86,6 +87,7 @@ fn invalid_outputs_are_rejected() {
         (aggregate(AggregateFunction::Count, None, 1000), "1000 aggregates"),
         (
             ScanOutput::Aggregates {
+                unnest: None,
                 group_keys: vec![*create_column(1); 33],
                 aggregates: Vec::new(),
                 limit: None,

@@ -407,7 +407,7 @@ pub fn compute_result(
                 .map(|row| projection.iter().map(|column| row.get_value(*column)).collect())
                 .collect())
         }
-        ScanOutput::Aggregates { group_keys, aggregates, limit } => {
+        ScanOutput::Aggregates { group_keys, aggregates, limit, .. } => {
             let mut groups: BTreeMap<Row, Vec<ModelRow>> = BTreeMap::new();
             groups.extend(group_keys.is_empty().then(Default::default));
             for row in rows {

@@ -46,7 +46,7 @@ fn create_aggregate_plan(
     group_keys: Vec<Expression>,
     aggregates: Vec<Aggregate>,
 ) -> ScanPlan {
-    let output = ScanOutput::Aggregates { group_keys, aggregates, limit: None };
+    let output = ScanOutput::Aggregates { unnest: None, group_keys, aggregates, limit: None };
     ScanPlan { columns: schema.columns.clone(), filter: None, output, use_pruning: true }
 }
 

@@ -99,6 +99,7 @@ fn a_page_ends_at_each_of_its_limits() {
     let containers = create_container();
     let rows_plan = create_plan(&containers[0], KEY, NotEqual, 1);
     let output = ScanOutput::Aggregates {
+        unnest: None,
         group_keys: vec![Expression::Column(KEY)],
         aggregates: Vec::new(),
         limit: None,

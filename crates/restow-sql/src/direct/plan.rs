@@ -202,5 +202,8 @@ fn plan_aggregates(select: &ResolvedSelect, row_limit: Option<usize>) -> Option<
     if limit.is_some() {
         sort_fields.clear();
     }
-    Some((ScanOutput::Aggregates { group_keys, aggregates, limit }, Layout { output_indices, sort_fields }))
+    Some((
+        ScanOutput::Aggregates { unnest: None, group_keys, aggregates, limit },
+        Layout { output_indices, sort_fields },
+    ))
 }

@@ -89,6 +89,11 @@ impl<'a> ExpressionConverter<'a> {
         Self { schema, columns, ..self }
     }
 
+    /// `columns` has the value of each field of `schema`.
+    pub fn replace_columns(self, columns: Vec<Option<Expression>>, schema: &'a DFSchema) -> Self {
+        Self { schema, columns, ..self }
+    }
+
     pub fn convert_expression(&self, expr: &Expr) -> Option<Expression> {
         self.node_count.set(0);
         self.convert_operand(expr, 0)

@@ -7,10 +7,13 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, StringArr
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, exec_datafusion_err, plan_err};
-use datafusion::logical_expr::ScalarUDF;
-use restow_nested::{JsonKey, convert_to_text, encode_as_json, validate_json, visit_members};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+use restow_nested::{JsonKey, convert_to_text, encode_as_json, find_field, validate_json, visit_members};
 
 use super::functions::{cast_strictly, define_function};
+use super::session::SESSION;
 
 /// `JsonValue(json, key)` is `json -> key`.
 pub(super) const JSON_VALUE: &str = "JsonValue";
@@ -20,14 +23,29 @@ pub(super) const JSON_TEXT: &str = "JsonText";
 pub(super) const CAST_TO_JSON: &str = "CastToJson";
 pub(super) const TRY_CAST_TO_JSON: &str = "TryCastToJson";
 pub(super) const JSON_EXISTS: &str = "jsonb_exists";
+/// Each function, with its variant that does not validate the document.
+const UNCHECKED_NAMES: [(&str, &str); 3] = [
+    (JSON_VALUE, "JsonValueUnchecked"),
+    (JSON_TEXT, "JsonTextUnchecked"),
+    (JSON_EXISTS, "JsonExistsUnchecked"),
+];
 
-pub(super) fn create_functions() -> [Arc<ScalarUDF>; 6] {
-    [
+pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
+    let unchecked_functions = [
+        define_function(UNCHECKED_NAMES[0].1, get_member_type, |arguments, _| {
+            extract_members::<false>(arguments, |value| Ok(Some(value.into())))
+        }),
+        define_function(UNCHECKED_NAMES[1].1, get_member_type, |arguments, _| {
+            extract_members::<false>(arguments, convert_to_text)
+        }),
+        define_function(UNCHECKED_NAMES[2].1, get_existence_type, find_keys::<false>),
+    ];
+    let mut functions = vec![
         define_function(JSON_VALUE, get_member_type, |arguments, _| {
-            extract_members(arguments, |value| Ok(Some(value.into())))
+            extract_members::<true>(arguments, |value| Ok(Some(value.into())))
         }),
         define_function(JSON_TEXT, get_member_type, |arguments, _| {
-            extract_members(arguments, convert_to_text)
+            extract_members::<true>(arguments, convert_to_text)
         }),
         define_function(CAST_TO_JSON, get_cast_type, |arguments, _| {
             let documents = convert_to_documents(&arguments[0])?;
@@ -42,8 +60,48 @@ pub(super) fn create_functions() -> [Arc<ScalarUDF>; 6] {
                 count_elements(json)
             })
         }),
-        define_function(JSON_EXISTS, get_existence_type, find_keys),
-    ]
+        define_function(JSON_EXISTS, get_existence_type, find_keys::<true>),
+    ];
+    functions.extend(unchecked_functions.map(|function| Arc::new(UncheckedFunction(function).into())));
+    functions
+}
+
+/// Returns the function that may replace the one called `name` where its document is known to be valid.
+pub(super) fn find_unchecked_function(name: &str) -> Option<Arc<ScalarUDF>> {
+    let (_, name) = UNCHECKED_NAMES.iter().find(|(checked, _)| *checked == name)?;
+    SESSION.scalar_functions().get(*name).cloned()
+}
+
+/// Returns the name of the function that the one called `name` replaces.
+pub(super) fn find_checked_name(name: &str) -> Option<&'static str> {
+    UNCHECKED_NAMES.iter().find(|(_, unchecked)| *unchecked == name).map(|(checked, _)| *checked)
+}
+
+/// Names its results as the function that it replaces does, so that references to them stay valid.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct UncheckedFunction(Arc<ScalarUDF>);
+
+impl ScalarUDFImpl for UncheckedFunction {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        SESSION.scalar_functions()[find_checked_name(self.name()).unwrap_or(JSON_VALUE)]
+            .schema_name(arguments)
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.0.inner().return_type(types)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        self.0.invoke_with_args(call)
+    }
 }
 
 fn is_text(data_type: &DataType) -> bool {
@@ -106,7 +164,7 @@ fn convert_to_documents(values: &ArrayRef) -> Result<ArrayRef> {
     })
 }
 
-fn extract_members(
+fn extract_members<const VALIDATES: bool>(
     arguments: &[ArrayRef],
     convert: impl Fn(&str) -> restow_types::Result<Option<Cow<'_, str>>>,
 ) -> Result<ArrayRef> {
@@ -119,6 +177,9 @@ fn extract_members(
             (_, Some(names)) if names.is_valid(row) => Some(JsonKey::Name(names.value(row))),
             _ => None,
         };
+        if let (Some(JsonKey::Name(name)), false) = (key, VALIDATES) {
+            return find_field(json, name).map_or(Ok(None), &convert);
+        }
         // The last of several fields with one name counts, as in PostgreSQL.
         let mut member = None;
         visit_members(json, |candidate| Some(candidate) == key, |value| member = Some(value))?;
@@ -127,11 +188,14 @@ fn extract_members(
 }
 
 /// Returns whether each key is a field name, a string element or the whole value of its document.
-fn find_keys(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+fn find_keys<const VALIDATES: bool>(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
     let keys = cast(&arguments[1], &DataType::Utf8)?;
     let keys = keys.as_string::<i32>();
     map_documents::<_, BooleanArray>(&convert_to_documents(&arguments[0])?, |json, row| {
         let Some(key) = keys.is_valid(row).then(|| keys.value(row)) else { return Ok(None) };
+        if !VALIDATES && json.starts_with('{') {
+            return Ok(Some(find_field(json, key).is_some()));
+        }
         let (mut has_field, mut has_element) = (false, false);
         let is_element = |candidate: JsonKey| {
             has_field |= candidate == JsonKey::Name(key);

@@ -1,14 +1,17 @@
-//! Finds the outputs of a query that have the type JSON.
+//! Finds the outputs of a query that have the type JSON, and the documents that need no validation.
 //!
 //! Inside a plan, JSON is plain text: DataFusion carries a field's metadata through casts and functions that change its
 //! meaning, and loses it in others.
 
-use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Distinct, Expr, LogicalPlan};
 use restow_types::LogicalType;
 
 use super::functions::LABEL;
-use super::json_functions::{CAST_TO_JSON, JSON_VALUE, TRY_CAST_TO_JSON};
+use super::json_functions::{
+    CAST_TO_JSON, JSON_VALUE, TRY_CAST_TO_JSON, find_checked_name, find_unchecked_function,
+};
 use super::provider::ScanProvider;
 
 /// They return a value of their first argument.
@@ -26,6 +29,34 @@ const SELECTING_FUNCTIONS: [&str; 12] = [
     "nth_value",
     "nullif",
 ];
+
+/// Lets the functions that read a value of the type JSON skip its validation. `plan` has not been optimized.
+pub(super) fn skip_validations(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewrite_node = |node: LogicalPlan| {
+        let mut has_call = false;
+        node.apply_expressions(|expr| {
+            has_call |= expr.exists(|it| {
+                Ok(matches!(it, Expr::ScalarFunction(call) if find_unchecked_function(call.name()).is_some()))
+            })?;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        // The name of a column can occur in both inputs of a join.
+        let ([input], true) = (&node.inputs()[..], has_call) else { return Ok(Transformed::no(node)) };
+        let schema = input.schema().clone();
+        let inputs = [(&*schema, list_json_outputs(input))];
+        let replace_call = |expr| match expr {
+            Expr::ScalarFunction(call)
+                if let Some(function) = find_unchecked_function(call.name())
+                    && call.args.first().is_some_and(|document| is_json(document, &inputs)) =>
+            {
+                Ok(Transformed::yes(function.call(call.args)))
+            }
+            _ => Ok(Transformed::no(expr)),
+        };
+        node.map_expressions(|expr| expr.transform_up(replace_call))
+    };
+    Ok(plan.transform_up_with_subqueries(rewrite_node)?.data)
+}
 
 /// Returns the indexes of the JSON outputs of `plan`, which has not been optimized.
 pub(super) fn list_json_outputs(plan: &LogicalPlan) -> Vec<usize> {
@@ -95,7 +126,7 @@ fn is_json(expr: &Expr, inputs: &[(&DFSchema, Vec<usize>)]) -> bool {
             !indexes.is_empty()
                 && schema.maybe_index_of_column(column).is_some_and(|index| indexes.contains(&index))
         }),
-        Expr::ScalarFunction(call) => match call.name() {
+        Expr::ScalarFunction(call) => match find_checked_name(call.name()).unwrap_or(call.name()) {
             CAST_TO_JSON | JSON_VALUE | TRY_CAST_TO_JSON => true,
             "coalesce" => has_only_json(&mut call.args.iter()),
             name => selects_json(name, &call.args),

@@ -324,7 +324,7 @@ fn analyze_plan(
     shape::check_plan_types(&plan)?;
     shape::check_recursive_references(&plan, &[], false)?;
     let json_indexes = json_outputs::list_json_outputs(&plan);
-    let plan = volatility::materialize_shared_queries(plan)?;
+    let plan = volatility::materialize_shared_queries(json_outputs::skip_validations(plan)?)?;
     let plan = grouping_sets::normalize_grouping_sets(plan)?;
     let plan = labels::remove_labels(plan)?;
     let plan = random_draws::name_random_subqueries(random_draws::project_random_keys(plan)?)?;

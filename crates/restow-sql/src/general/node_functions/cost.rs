@@ -12,7 +12,7 @@ use regex_syntax::hir::{Class, Hir, HirKind};
 use restow_scan::WorkBudget;
 use restow_types::{Error, Result};
 
-use crate::general::json_functions::{CAST_TO_JSON, JSON_EXISTS, JSON_TEXT, JSON_VALUE};
+use crate::general::json_functions::{CAST_TO_JSON, JSON_EXISTS, JSON_TEXT, JSON_VALUE, find_checked_name};
 
 /// The work for each operand of a row, and for a result of variable width, apart from their strings.
 const VALUE_WORK: u64 = 32;
@@ -116,7 +116,7 @@ impl CostRule {
             _ => return Ok(Self::Linear),
         };
         let has_fixed_size = result_type.is_primitive() || *result_type == DataType::Boolean;
-        match call.name() {
+        match find_checked_name(call.name()).unwrap_or(call.name()) {
             // Flags that vary would compile the pattern for each row.
             name if name.starts_with("regexp_")
                 && call.args[1..].iter().all(|argument| argument.as_literal().is_some()) =>

@@ -3,6 +3,7 @@
 //! A [`definition`] names an operation, and the scan runs the physical expression that the client's own plan would
 //! run. So a function has one implementation, wherever it is evaluated. See journal/expression-pushdown.md.
 
+mod array_kernels;
 mod cost;
 mod definition;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
 use restow_scan::{ScalarFunction, WorkBudget};
 use restow_types::{ColumnType, Error, Result, deserialize};
 
+use self::array_kernels::ArrayKernel;
 use self::cost::CostRule;
 pub(super) use self::cost::measure_pattern;
 pub(crate) use self::definition::describe_definition;
@@ -45,6 +47,8 @@ struct CompiledFunction {
     root: Term,
     result_type: ColumnType,
     can_fail: bool,
+    /// The indexes of the arguments that are read only as arrays.
+    array_arguments: Vec<usize>,
 }
 
 enum Term {
@@ -65,6 +69,7 @@ struct CompiledOperation {
     schema: SchemaRef,
     operands: Vec<Term>,
     cost_rule: CostRule,
+    array_kernel: Option<ArrayKernel>,
     has_fixed_size: bool,
 }
 
@@ -78,16 +83,20 @@ fn compile_definition(definition: &[u8], argument_types: &[ColumnType]) -> Resul
     let create_error = || Error::invalid_input("the definition of a function is malformed");
     let steps = Some(deserialize::<Vec<Step>>(definition)?).filter(|steps| steps.len() <= MAX_STEP_COUNT);
     let mut can_fail = false;
+    let mut plain_arguments = Vec::new();
+    let mut array_arguments = Vec::new();
     // Each element has its expression if it is a literal.
     let mut stack: Vec<(Term, DataType, Option<Expr>)> = Vec::new();
     for step in steps.ok_or_else(create_error)? {
         let element = match step {
             Step::Argument(index) => {
+                plain_arguments.push(index);
                 (Term::Argument(index), argument_types.get(index).ok_or_else(create_error)?.to_arrow(), None)
             }
             Step::ArrayArgument { index, element_type } => {
                 argument_types.get(index).filter(|it| **it == ColumnType::Binary).ok_or_else(create_error)?;
                 element_type.validate()?;
+                array_arguments.push(index);
                 let element_type = element_type.to_arrow();
                 (
                     Term::ArrayArgument(index, element_type.clone()),
@@ -127,6 +136,7 @@ fn compile_definition(definition: &[u8], argument_types: &[ColumnType]) -> Resul
                 let cost_rule = CostRule::select_rule(&expr, &operand_types, &result_type)?;
                 let has_fixed_size = result_type.is_primitive() || result_type == DataType::Boolean;
                 let operation = CompiledOperation {
+                    array_kernel: ArrayKernel::select_kernel(&expr, &operand_types),
                     expression,
                     bounded_expression: OnceLock::new(),
                     expr: Box::new(expr),
@@ -145,7 +155,8 @@ fn compile_definition(definition: &[u8], argument_types: &[ColumnType]) -> Resul
     };
     let result_type = ColumnType::from_arrow(&data_type).ok_or_else(create_error)?;
     result_type.validate()?;
-    Ok(CompiledFunction { root, result_type, can_fail })
+    array_arguments.retain(|index| !plain_arguments.contains(index));
+    Ok(CompiledFunction { root, result_type, can_fail, array_arguments })
 }
 
 fn plan_operation(
@@ -185,6 +196,16 @@ impl Term {
     ) -> Result<ArrayRef> {
         let operation @ CompiledOperation { schema, operands, cost_rule, has_fixed_size, .. } = match self {
             Self::Argument(index) => return Ok(arguments[*index].clone()),
+            Self::ArrayArgument(index, element_type)
+                if let Some(lists) = arguments[*index].as_list_opt::<i32>() =>
+            {
+                if lists.value_type() != *element_type {
+                    return Err(Error::invalid_input(format!(
+                        "a column is not an array of the type {element_type}"
+                    )));
+                }
+                return Ok(arguments[*index].clone());
+            }
             Self::ArrayArgument(index, element_type) => {
                 let stored = arguments[*index].as_binary();
                 // A null element of one byte grows to its slot.
@@ -198,6 +219,11 @@ impl Term {
         let values = operands.iter().map(|operand| operand.evaluate_rows(arguments, row_count, budget));
         let values: Vec<_> = values.collect::<Result<_>>()?;
         cost_rule.charge_work(&values, row_count, *has_fixed_size, budget)?;
+        if let Some(kernel) = &operation.array_kernel
+            && let Some(results) = kernel.evaluate_rows(values[0].as_list())?
+        {
+            return Ok(results);
+        }
         let columns =
             values.into_iter().zip(operands).filter(|(_, operand)| !matches!(operand, Self::Literal(_)));
         let options = RecordBatchOptions::new().with_row_count(Some(row_count));
@@ -217,6 +243,10 @@ impl Term {
 impl ScalarFunction for CompiledFunction {
     fn get_result_type(&self) -> &ColumnType {
         &self.result_type
+    }
+
+    fn is_array_argument(&self, index: usize) -> bool {
+        self.array_arguments.contains(&index)
     }
 
     fn can_fail(&self) -> bool {

@@ -76,7 +76,11 @@ pub(in crate::general) fn find_call(expr: &Expr) -> Option<&Call> {
 }
 
 pub(super) fn absorb_aggregate(node: &AggregateNode) -> Option<ScanProvider> {
-    let source = RowSource::from_plan(&node.input)?;
+    let (source, unnest) = match RowSource::from_plan(&node.input) {
+        Some(source) => (source, None),
+        None => RowSource::from_unnested_plan(&node.input)
+            .map(|(source, unnest)| (source, Some(unnest.into())))?,
+    };
     let converter = &source.converter;
     let mut provider = source.provider.clone();
     provider.scan.input_order = source.order.keys.clone();
@@ -88,7 +92,7 @@ pub(super) fn absorb_aggregate(node: &AggregateNode) -> Option<ScanProvider> {
         provider.row_decoders.extend(decoder.map(|decoder| (group_keys.len() + aggregates.len(), decoder)));
         aggregates.push(aggregate);
     }
-    provider.scan.output = ScanOutput::Aggregates { group_keys, aggregates, limit: None };
+    provider.scan.output = ScanOutput::Aggregates { group_keys, aggregates, limit: None, unnest };
     // If the order of the groups matters, the scan gets one more aggregate, whose keys count toward its limits.
     let mut ordered_scan = provider.scan.clone();
     if let ScanOutput::Aggregates { aggregates, .. } = &mut ordered_scan.output

@@ -63,7 +63,8 @@ fn limit_groups(plan: &LogicalPlan, keys: &[SortExpr], row_count: usize) -> Opti
     let mut fields: Vec<_> = keys.iter().map(convert_key).collect::<Option<_>>()?;
     let can_tie = can_groups_tie(plan, keys, &provider);
     let (first_row, _) = provider.scan.create_first_row_aggregate();
-    let ScanOutput::Aggregates { group_keys, aggregates, limit: limit @ None } = &mut provider.scan.output
+    let ScanOutput::Aggregates { group_keys, aggregates, limit: limit @ None, .. } =
+        &mut provider.scan.output
     else {
         return None;
     };

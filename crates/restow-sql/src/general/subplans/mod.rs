@@ -207,7 +207,7 @@ impl<'a> SubplanRunner<'a> {
     ) -> Result<Option<RecordBatch>> {
         let mut scan = Scan::new(
             source.scan.table.clone(),
-            ScanOutput::Aggregates { group_keys, aggregates, limit: None },
+            ScanOutput::Aggregates { unnest: None, group_keys, aggregates, limit: None },
         );
         scan.filters = source.scan.filters.iter().cloned().chain(filters).collect();
         let run_scan = async {

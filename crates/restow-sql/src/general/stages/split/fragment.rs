@@ -52,7 +52,7 @@ impl Fragment {
                 order_name.as_ref().map(|_| find_or_append(projection, &ColumnId::ROW_ID)),
                 ColumnType::Int64,
             ),
-            ScanOutput::Aggregates { group_keys, aggregates, limit: None } if !group_keys.is_empty() => (
+            ScanOutput::Aggregates { group_keys, aggregates, limit: None, .. } if !group_keys.is_empty() => (
                 order_name.as_ref().map(|_| group_keys.len() + find_or_append(aggregates, &first_row)),
                 first_row_type,
             ),

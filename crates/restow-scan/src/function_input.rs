@@ -1,0 +1,223 @@
+//! Decodes a column that functions read into the form that is cheapest for them: lists, or codes into a dictionary.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, ListArray, UInt32Array, new_null_array};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{DataType, UInt32Type};
+use restow_format::{ColumnBuilder, DictionaryChunk, collect_mapped};
+use restow_types::{Column, LogicalType, Result};
+
+use crate::block_columns::BlockColumns;
+use crate::columns::Slot;
+use crate::expression::compile::{Node, Operation};
+use crate::zone::Zone;
+
+/// A function is evaluated on a dictionary once that has served this many rows for each of its entries.
+const MIN_ROWS_PER_ENTRY: usize = 2;
+
+/// How some expressions read their columns.
+#[derive(Clone, Default)]
+pub(crate) struct SlotUses {
+    /// Of the strings and binary values that a function or a pattern reads.
+    function_slots: Vec<Slot>,
+    /// Of the columns that are read other than as an array.
+    stored_slots: Vec<Slot>,
+}
+
+impl SlotUses {
+    pub fn from_expressions<'a>(nodes: impl IntoIterator<Item = &'a Node>) -> Self {
+        let mut uses = Self::default();
+        nodes.into_iter().for_each(|node| uses.add_expression(node));
+        uses
+    }
+
+    pub fn add_array(&mut self, slot: Slot) {
+        self.function_slots.push(slot);
+    }
+
+    fn add_expression(&mut self, node: &Node) {
+        if let Operation::Column(slot) = node.operation
+            && node.column_type.has_bytes()
+        {
+            self.stored_slots.push(slot);
+        }
+        for (index, operand) in node.operands.iter().enumerate() {
+            match (&node.operation, &operand.operation) {
+                (Operation::Call(function), Operation::Column(slot)) if function.is_array_argument(index) => {
+                    self.add_array(*slot);
+                    continue;
+                }
+                (Operation::Call(_) | Operation::Like { .. }, Operation::Column(slot))
+                    if operand.column_type.has_bytes() && node.find_only_slot().is_some() =>
+                {
+                    self.function_slots.push(*slot);
+                }
+                _ => {}
+            }
+            self.add_expression(operand);
+        }
+    }
+
+    /// Returns `None` if the column at `slot` is best decoded to its stored values.
+    pub fn create_input(&self, slot: Slot, column: &Column) -> Option<FunctionInput> {
+        let element_type = match &column.logical_type {
+            Some(LogicalType::Array(element_type)) if !self.stored_slots.contains(&slot) => {
+                Some(element_type)
+            }
+            _ => None,
+        };
+        (self.function_slots.contains(&slot) && column.column_type.has_bytes()).then(|| FunctionInput {
+            element_type: element_type.map(|element_type| element_type.to_arrow()),
+            parts: Vec::new(),
+            part_bytes: 0,
+            builder: ColumnBuilder::new(&column.column_type),
+            has_built_rows: false,
+            dictionary: None,
+        })
+    }
+}
+
+/// Consecutive rows.
+enum Part {
+    Stored(ArrayRef),
+    Lists(ListArray),
+    Codes(DictionaryChunk),
+}
+
+/// The dictionaries of one batch, which the next batches of a block usually share.
+struct BatchDictionary {
+    sources: Vec<ArrayRef>,
+    served_row_count: usize,
+    /// Each of `sources` and a null. Its address identifies the results of functions.
+    entries: Option<ArrayRef>,
+}
+
+pub(crate) struct FunctionInput {
+    /// Set if the column is read only as an array.
+    element_type: Option<DataType>,
+    parts: Vec<Part>,
+    /// About the size of the stored values of `parts`.
+    part_bytes: usize,
+    /// The rows after `parts`.
+    builder: ColumnBuilder,
+    has_built_rows: bool,
+    dictionary: Option<BatchDictionary>,
+}
+
+impl FunctionInput {
+    pub fn get_byte_count(&self) -> usize {
+        self.part_bytes + self.builder.get_byte_count()
+    }
+
+    pub fn append_zone(&mut self, columns: &BlockColumns, slot: Slot, zone: &Zone) -> Result<()> {
+        let lists = self.element_type.as_ref().map(|it| columns.decode_lists(slot, zone, it)).transpose()?;
+        let part = if let Some(lists) = lists.flatten() {
+            self.part_bytes += lists.get_buffer_memory_size();
+            Part::Lists(lists)
+        } else if let Some(chunk) = columns.decode_dictionary(slot, zone)? {
+            self.part_bytes += measure_rows(&chunk);
+            Part::Codes(chunk)
+        } else {
+            self.has_built_rows = true;
+            return columns.append_values(slot, zone, &mut self.builder);
+        };
+        self.finish_stored_part();
+        self.parts.push(part);
+        Ok(())
+    }
+
+    fn finish_stored_part(&mut self) {
+        if std::mem::take(&mut self.has_built_rows) {
+            self.part_bytes += self.builder.get_byte_count();
+            self.parts.push(Part::Stored(self.builder.take_array()));
+        }
+    }
+
+    /// Empties the input, and returns its rows as stored values, as lists, or as a dictionary of stored values.
+    pub fn take_array(&mut self) -> Result<ArrayRef> {
+        if self.parts.is_empty() {
+            self.has_built_rows = false;
+            return Ok(self.builder.take_array());
+        }
+        self.finish_stored_part();
+        self.part_bytes = 0;
+        let parts = std::mem::take(&mut self.parts);
+        if let Some(array) = self.combine_codes(&parts)? {
+            return Ok(array);
+        }
+        let has_lists = parts.iter().any(|part| matches!(part, Part::Lists(_)));
+        let decode_part = |part| {
+            let stored = match part {
+                Part::Lists(lists) => return Ok(Arc::new(lists) as ArrayRef),
+                Part::Stored(stored) => stored,
+                Part::Codes(chunk) => chunk.decode_values()?,
+            };
+            match self.element_type.as_ref().filter(|_| has_lists) {
+                Some(element_type) => {
+                    Ok(Arc::new(restow_nested::decode_arrays(stored.as_binary(), element_type)?))
+                }
+                None => Ok(stored),
+            }
+        };
+        let arrays = parts.into_iter().map(decode_part).collect::<Result<Vec<ArrayRef>>>()?;
+        Ok(concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)))?)
+    }
+
+    /// Returns `None` unless all `parts` are codes into few enough entries.
+    fn combine_codes(&mut self, parts: &[Part]) -> Result<Option<ArrayRef>> {
+        let mut sources: Vec<ArrayRef> = Vec::new();
+        let mut codes = Vec::new();
+        let mut entry_count = 0;
+        for part in parts {
+            let Part::Codes(chunk) = part else { return Ok(None) };
+            if sources.last().is_none_or(|last| !Arc::ptr_eq(last, &chunk.values)) {
+                sources.push(chunk.values.clone());
+                entry_count += chunk.values.len() + 1;
+            }
+            let first_code = (entry_count - chunk.values.len() - 1) as u32;
+            codes.extend(collect_mapped(&chunk.codes, move |code| first_code + u32::from(code)));
+        }
+        let get_address = |source: &ArrayRef| Arc::as_ptr(source).addr();
+        self.dictionary.take_if(|it| !it.sources.iter().map(get_address).eq(sources.iter().map(get_address)));
+        let dictionary =
+            self.dictionary.get_or_insert(BatchDictionary { sources, served_row_count: 0, entries: None });
+        dictionary.served_row_count += codes.len();
+        if dictionary.served_row_count < MIN_ROWS_PER_ENTRY * entry_count {
+            return Ok(None);
+        }
+        let entries = match &dictionary.entries {
+            Some(entries) => entries,
+            None => {
+                let null = new_null_array(dictionary.sources[0].data_type(), 1);
+                let arrays = dictionary.sources.iter().flat_map(|source| [source.as_ref(), &null]);
+                dictionary.entries.insert(concat(&Vec::from_iter(arrays))?)
+            }
+        };
+        Ok(Some(Arc::new(DictionaryArray::try_new(UInt32Array::from(codes), entries.clone())?)))
+    }
+}
+
+/// Returns the size of the values of the rows of `chunk`, or a close upper bound.
+fn measure_rows(chunk: &DictionaryChunk) -> usize {
+    const MAX_UNMEASURED_BYTES: usize = 64;
+    let offsets = match chunk.values.as_string_opt::<i32>() {
+        Some(strings) => strings.value_offsets(),
+        None => chunk.values.as_binary::<i32>().value_offsets(),
+    };
+    let get_length = |code: usize| offsets.get(code + 1).map_or(0, |end| (end - offsets[code]) as usize);
+    let max_length =
+        (offsets.len() <= chunk.codes.len() / 4).then(|| (0..offsets.len()).map(get_length).max());
+    match max_length.flatten() {
+        Some(length @ ..=MAX_UNMEASURED_BYTES) => length * chunk.codes.len(),
+        _ => chunk.codes.iter().map(|code| get_length(usize::from(*code))).sum(),
+    }
+}
+
+/// Replaces the codes of a dictionary by their entries, and returns any other array as it is.
+pub(crate) fn expand_codes(array: &ArrayRef) -> Result<ArrayRef> {
+    match array.as_dictionary_opt::<UInt32Type>() {
+        Some(dictionary) => Ok(take(dictionary.values(), dictionary.keys(), None)?),
+        None => Ok(array.clone()),
+    }
+}

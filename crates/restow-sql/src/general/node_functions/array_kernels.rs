@@ -1,0 +1,176 @@
+//! Replaces DataFusion's common array functions, which branch or allocate for each row, where their other operand is
+//! a constant.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, ArrowPrimitiveType, AsArray, BooleanArray, ListArray, PrimitiveArray, UInt32Array,
+    UInt64Array, downcast_integer,
+};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::take;
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::Expr;
+use restow_format::{ValueSet, get_array_value};
+use restow_types::{ColumnType, Result};
+
+/// Each value of `array_has_all` takes a pass over the elements.
+const MAX_REQUIRED_VALUE_COUNT: usize = 16;
+/// One unaligned word of a bitmap holds this many bits from any position.
+const MAX_WORD_BITS: usize = 56;
+
+pub(super) enum ArrayKernel {
+    /// The index counts from 1, or from the end if it is negative.
+    Element(i32),
+    Length,
+    Extreme {
+        is_max: bool,
+    },
+    /// Whether each of the sets has one of the elements.
+    Search(Vec<ValueSet>),
+}
+
+impl ArrayKernel {
+    /// `expr` is one operation, whose operands have `operand_types`.
+    pub fn select_kernel(expr: &Expr, operand_types: &[DataType]) -> Option<Self> {
+        let (Expr::ScalarFunction(call), Some(DataType::List(item))) = (expr, operand_types.first()) else {
+            return None;
+        };
+        let element_type =
+            ColumnType::from_arrow(item.data_type()).filter(|it| it.to_arrow() == *item.data_type())?;
+        let create_search = |values: ArrayRef, set_size: usize| {
+            let is_supported = values.data_type() == item.data_type() && values.null_count() == 0;
+            let values = (0..values.len()).map(|index| get_array_value(&values, index).ok()?);
+            let values = values.collect::<Option<Vec<_>>>().filter(|it| is_supported && !it.is_empty())?;
+            let sets =
+                values.chunks(set_size).map(|it| ValueSet::from_values(&element_type, it.to_vec()).ok());
+            sets.collect::<Option<_>>().map(Self::Search)
+        };
+        let constant = match &call.args[..] {
+            [Expr::Column(_)] => None,
+            [Expr::Column(_), Expr::Literal(value, _)] if !value.is_null() => Some(value),
+            _ => return None,
+        };
+        match (call.name(), constant) {
+            ("array_element", Some(ScalarValue::Int64(index))) => {
+                (*index)?.try_into().ok().map(Self::Element)
+            }
+            ("array_length" | "cardinality", None) | ("array_length", Some(ScalarValue::Int64(Some(1)))) => {
+                Some(Self::Length)
+            }
+            (name @ ("array_max" | "array_min"), None) => Some(Self::Extreme { is_max: name == "array_max" }),
+            ("array_has", Some(value)) => create_search(value.to_array().ok()?, 1),
+            ("array_has_any", Some(ScalarValue::List(list))) => create_search(list.value(0), usize::MAX),
+            ("array_has_all", Some(ScalarValue::List(list)))
+                if list.values().len() <= MAX_REQUIRED_VALUE_COUNT =>
+            {
+                create_search(list.value(0), 1)
+            }
+            _ => None,
+        }
+    }
+
+    /// Returns `None` if DataFusion must compute the result.
+    pub fn evaluate_rows(&self, lists: &ListArray) -> Result<Option<ArrayRef>> {
+        Ok(Some(match self {
+            Self::Element(index) => take(lists.values(), &locate_elements(lists, *index), None)?,
+            Self::Length => {
+                let lengths = lists.offsets().lengths().map(|length| length as u64).collect();
+                Arc::new(UInt64Array::new(lengths, lists.nulls().cloned()))
+            }
+            Self::Extreme { is_max } => return Ok(find_extremes(lists, *is_max)),
+            Self::Search(sets) => {
+                let mut matches = BooleanBuffer::new_set(lists.len());
+                for set in sets {
+                    matches &= &find_matching_rows(lists, &set.filter_array(lists.values())?);
+                }
+                Arc::new(BooleanArray::new(matches, lists.nulls().cloned()))
+            }
+        }))
+    }
+}
+
+/// Marks the rows that are not null and have at least `length` elements.
+fn find_long_rows(lists: &ListArray, length: u32) -> Option<NullBuffer> {
+    let offsets = lists.value_offsets();
+    let rows =
+        BooleanBuffer::collect_bool(lists.len(), |row| (offsets[row + 1] - offsets[row]) as u32 >= length);
+    NullBuffer::union(Some(&rows.into()), lists.nulls()).filter(|nulls| nulls.null_count() > 0)
+}
+
+/// Returns the index in the elements of `lists` of each row's element `index`.
+fn locate_elements(lists: &ListArray, index: i32) -> UInt32Array {
+    if index == 0 || lists.values().is_empty() {
+        return UInt32Array::new_null(lists.len());
+    }
+    let offsets = lists.value_offsets();
+    let (origins, distance) =
+        if index > 0 { (&offsets[..lists.len()], index - 1) } else { (&offsets[1..], index) };
+    let last_index = lists.values().len() as u32 - 1;
+    let indexes = origins.iter().map(|origin| (origin.wrapping_add(distance) as u32).min(last_index));
+    UInt32Array::new(indexes.collect(), find_long_rows(lists, index.unsigned_abs()))
+}
+
+/// Marks the rows that have an element whose bit is set in `elements`.
+fn find_matching_rows(lists: &ListArray, elements: &BooleanBuffer) -> BooleanBuffer {
+    let offsets = lists.value_offsets();
+    let bytes = [&elements.sliced(), &[0; size_of::<u64>()][..]].concat();
+    BooleanBuffer::collect_bool(lists.len(), |row| {
+        let start = offsets[row] as usize;
+        let length = offsets[row + 1] as usize - start;
+        match bytes[start / 8..].first_chunk() {
+            Some(word) if length <= MAX_WORD_BITS => {
+                u64::from_le_bytes(*word) >> (start % 8) & ((1 << length) - 1) != 0
+            }
+            _ => elements.slice(start, length).count_set_bits() > 0,
+        }
+    })
+}
+
+/// Returns `None` unless the elements are integers or floats, and none is null.
+fn find_extremes(lists: &ListArray, is_max: bool) -> Option<ArrayRef> {
+    macro_rules! reduce_integers {
+        ($arrow_type:ty) => {
+            reduce_elements::<$arrow_type, _>(lists, is_max, |value| value, |key| key)
+        };
+    }
+    // Floats are in their total order, as in DataFusion. Each of these maps is its own inverse.
+    let order_i32 = |bits: i32| bits ^ (bits >> 31 & i32::MAX);
+    let order_i64 = |bits: i64| bits ^ (bits >> 63 & i64::MAX);
+    if lists.values().null_count() > 0 {
+        return None;
+    }
+    Some(downcast_integer! {
+        lists.value_type() => (reduce_integers),
+        DataType::Float32 => reduce_elements::<Float32Type, _>(
+            lists,
+            is_max,
+            |value| order_i32(value.to_bits() as i32),
+            |key| f32::from_bits(order_i32(key) as u32),
+        ),
+        DataType::Float64 => reduce_elements::<Float64Type, _>(
+            lists,
+            is_max,
+            |value| order_i64(value.to_bits() as i64),
+            |key| f64::from_bits(order_i64(key) as u64),
+        ),
+        _ => return None,
+    })
+}
+
+fn reduce_elements<T: ArrowPrimitiveType, K: Ord>(
+    lists: &ListArray,
+    is_max: bool,
+    convert_to_key: impl Fn(T::Native) -> K,
+    convert_from_key: impl Fn(K) -> T::Native,
+) -> ArrayRef {
+    let values = lists.values().as_primitive::<T>().values();
+    let reduce_row = |bounds: &[i32]| {
+        let keys = values[bounds[0] as usize..bounds[1] as usize].iter().map(|value| convert_to_key(*value));
+        let key = if is_max { keys.reduce(K::max) } else { keys.reduce(K::min) };
+        key.map(&convert_from_key).unwrap_or_default()
+    };
+    let extremes = lists.value_offsets().windows(2).map(reduce_row).collect();
+    Arc::new(PrimitiveArray::<T>::new(extremes, find_long_rows(lists, 1)))
+}
