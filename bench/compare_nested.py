@@ -71,8 +71,11 @@ QUERIES = {
     "array length": "SELECT count(*) FROM events WHERE array_length(codes) > {n}",
     "element": "SELECT max(readings[{n}]) FROM events",
     "array maximum": "SELECT count(*) FROM events WHERE list_max(readings) > 190 + {n}",
-    "long arrays": "SELECT count(*) FROM large WHERE list_min(samples) < {n} / 1000",
+    "long arrays": "SELECT count(*) FROM large WHERE list_max(samples) < 0.9{n}",
     "unnest": "SELECT tag, count(*) FROM (SELECT unnest(tags) AS tag FROM events WHERE id > {n}) GROUP BY 1",
+    "joined unnest": "SELECT label, sum(id + {n})::BIGINT FROM events, unnest(labels) AS u(label) GROUP BY 1",
+    "array sum": "SELECT count(*) FROM events WHERE list_sum(readings) > 800.05 + {n}",
+    "any element": "SELECT count(*) FROM events WHERE 990 + {n} < ANY(codes)",
     "unnest numbers": "SELECT count(*), max(r) FROM (SELECT unnest(readings) AS r FROM events) WHERE r > {n}",
 }
 

@@ -51,6 +51,15 @@ of six runs of a development build on a loaded machine.
 In the same run, a query of 10 rows added at most 0.17 ms. It added 0.7 ms at first, with 14 context switches between the connection's thread and
 the statement's runtime. A small query now starts on the connection's thread, and only a longer one moves to a runtime. Formatting takes 0.5 µs a row.
 
+With a release build, `bench/measure_postgres.py` shows that the gateway adds 0.10 to 0.18 ms to each of three small queries, and 0.23 ms in the worst
+of five rounds.
+
+## Tools
+
+Superset 6.1.2 drew a daily line chart in a browser, with `doc ->> 'fw'` as its dimension and `'t1' = ANY(tags)` as a filter. Its wheel needed `rich`,
+`cachetools` and Flask-Caching 2.3.1. SQL Lab failed on the lock of Superset's own SQLite file. The ODBC driver found a bug: a transaction could not read its
+rows if their table had an array column, since the table in memory got lists in place of their stored form.
+
 ## Next
 
 Batch the executions of one prepared `INSERT`, each of which is planned (1 ms a row with `executemany`; `COPY` takes 1 µs). Give errors

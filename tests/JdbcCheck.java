@@ -36,6 +36,7 @@ public class JdbcCheck {
             checkValues(connection);
             checkMetadata(connection);
             checkCursor(connection);
+            checkNestedValues(connection);
             connection.createStatement().execute("DROP TABLE tool_jdbc");
         }
         System.out.println("ok");
@@ -80,6 +81,43 @@ public class JdbcCheck {
                 }
             }
         }
+    }
+
+    /** Uses a second table, with a JSON column and an array of each type. */
+    static void checkNestedValues(Connection connection) throws SQLException {
+        String arrays = String.join(", ", COLUMNS.stream().map(it -> it.name + " " + it.sqlType + "[]").toList());
+        String sources = String.join(", ", COLUMNS.stream().map(it -> "array_agg(" + it.name + " ORDER BY _row_id)").toList());
+        connection.createStatement().execute("CREATE TABLE tool_jdbc_nested (doc JSON, " + arrays + ")");
+        String document = "{\"\u00e9\": [1e300, \"\\\"'\", null]}";
+        PreparedStatement insert = connection.prepareStatement("INSERT INTO tool_jdbc_nested SELECT ?, " + sources + " FROM tool_jdbc");
+        insert.setObject(1, document, Types.OTHER);
+        assertEqual(insert.executeUpdate(), 1);
+        for (Column column : COLUMNS) {
+            PreparedStatement query = connection.prepareStatement("SELECT doc, " + column.name + " FROM tool_jdbc_nested");
+            PreparedStatement scalars = connection.prepareStatement("SELECT " + column.name + " FROM tool_jdbc ORDER BY _row_id");
+            for (int run = 0; run < RUN_COUNT; run++) {
+                List<Object> expected = new ArrayList<>();
+                for (ResultSet rows = scalars.executeQuery(); rows.next(); ) {
+                    expected.add(column.reportedType.equals("int2") ? rows.getObject(1, Short.class) : rows.getObject(1));
+                }
+                ResultSet rows = query.executeQuery();
+                rows.next();
+                assertEqual(List.of(rows.getString(1), rows.getMetaData().getColumnTypeName(1)), List.of(document, "json"));
+                assertEqual(rows.getArray(2).getBaseTypeName(), column.reportedType);
+                assertEqual(rows.getArray(2).getArray(), expected.toArray());
+            }
+        }
+        String[] labels = {"", "NULL", null, "{\"a,\\"};
+        insert = connection.prepareStatement("INSERT INTO tool_jdbc_nested (label, i64) VALUES (?, ?)");
+        insert.setArray(1, connection.createArrayOf("text", labels));
+        insert.setObject(2, new long[] {Long.MIN_VALUE});
+        assertEqual(insert.executeUpdate(), 1);
+        ResultSet rows = connection.createStatement().executeQuery("SELECT label, i64[1] FROM tool_jdbc_nested WHERE doc IS NULL");
+        rows.next();
+        assertEqual(new Object[] {rows.getArray(1).getArray(), rows.getLong(2)}, new Object[] {labels, Long.MIN_VALUE});
+        List<String> types = listValues(connection.getMetaData().getColumns(null, "public", "tool_jdbc_nested", "%"), "TYPE_NAME");
+        assertEqual(types.subList(0, 3), List.of("json", "_bool", "_int2"));
+        connection.createStatement().execute("DROP TABLE tool_jdbc_nested");
     }
 
     static void checkMetadata(Connection connection) throws SQLException {

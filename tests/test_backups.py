@@ -50,3 +50,29 @@ def test_largest_row_is_rewritten_indexed_and_restored_after_added_columns(clust
             (32 << 20) - 16
         ]
         cluster.run_query(f"DROP TABLE {name}")
+
+
+def test_views_are_restored_with_their_table(cluster, table_name, tmp_path):
+    cluster.append_rows(table_name, pa.table({"k": range(10)}))
+    sources = {
+        "inner": table_name,
+        "outer": f"{table_name}_inner",
+        "kept": table_name,
+        "other": "(SELECT 9 k)",
+    }
+    for suffix, source in sources.items():
+        cluster.run_command("sql", f"CREATE VIEW {table_name}_{suffix} AS SELECT * FROM {source} WHERE k > 7")
+    cluster.run_command("backup", table_name, tmp_path)
+    for statement in [
+        *(f"DROP VIEW {table_name}_{suffix}" for suffix in ["inner", "outer", "other"]),
+        f"CREATE OR REPLACE VIEW {table_name}_kept AS SELECT 1 AS k",
+        f"DROP TABLE {table_name}",
+    ]:
+        cluster.run_command("sql", statement)
+    warnings = cluster.run_command("restore", f"{table_name}_copy", tmp_path).stderr.decode()
+    assert warnings.count("was not restored: it reads the table by the name") == 3
+    [warning] = cluster.run_command("restore", table_name, tmp_path).stderr.decode().splitlines()
+    assert f'"{table_name}_kept" already exists' in warning
+    assert cluster.fetch_column(f"SELECT k FROM {table_name}_outer ORDER BY k") == [8, 9]
+    assert cluster.fetch_column(f"SELECT k FROM {table_name}_kept") == [1]
+    cluster.run_command("sql", f"SELECT * FROM {table_name}_other", expected_code=INVALID_INPUT)

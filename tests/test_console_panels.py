@@ -478,6 +478,8 @@ def test_a_phone_shows_all_load_figures(browser, open_table):
     browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
     open_table("readings")
     wait_until(lambda: list_cells(browser, "container-load"))
-    script = """const list = document.getElementById("container-load").closest(".scroll");
+    script = """const list = document.getElementById(arguments[0]).closest(".scroll");
         return list.scrollWidth - list.clientWidth"""
-    assert browser.execute_script(script) == 0
+    assert [browser.execute_script(script, name) for name in ["container-load", "nodes"]] == [0, 0]
+    headings = browser.execute_script('return document.querySelector(".nodes thead").innerText').split()
+    assert headings == ["Node", "State", "Scans/s", "Busy", "cores", "Queued", "scans", "Queue", "delay"]

@@ -5,6 +5,7 @@ import math
 import random
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from itertools import product
 
 import pandas
 import polars
@@ -140,6 +141,9 @@ def test_each_output_format_loads_again(cluster, client, table_name, file_format
         "SELECT tag, count(*) FROM (SELECT unnest(tags) AS tag FROM {}) GROUP BY 1 ORDER BY 1 NULLS LAST",
         "SELECT a.n, b.tags FROM {0} a JOIN {0} b ON a.n = b.n + 1 WHERE a.readings[2] = 48 ORDER BY 1",
         "SELECT n, lag(tags) OVER (PARTITION BY n % 7 ORDER BY n) FROM {} WHERE n < 99 ORDER BY n",
+        "SELECT n, tag, r FROM {}, unnest(tags) AS a(tag), unnest(readings) AS b(r) WHERE n < 28 ORDER BY ALL",
+        "SELECT n, r FROM {} LEFT JOIN unnest(readings) AS u(r) ON true WHERE n < 40 ORDER BY n, r",
+        "SELECT count(*) FROM {} WHERE EXISTS (SELECT 1 FROM unnest(readings) AS u(r) WHERE r > n % 50)",
         "SELECT DISTINCT ON (n % 5) n, tags FROM {} ORDER BY n % 5, n DESC",
     ],
 )
@@ -168,10 +172,13 @@ def test_queries_equal_those_of_the_independent_engine(
         "SELECT doc ->> 'kind', sum((doc -> 'gps' ->> 'sats')::INT) FROM {} GROUP BY 1",
         "SELECT tag, count(*), sum(n) FROM (SELECT n, unnest(tags) AS tag FROM {} WHERE n > 9) GROUP BY 1",
         "SELECT count(*) FROM (SELECT unnest(readings) FROM {})",
+        "SELECT tag, max(n) FROM {} AS e CROSS JOIN LATERAL unnest(e.tags) AS u(tag) WHERE n > 5 GROUP BY 1",
+        "SELECT count(*) FROM {} JOIN unnest(readings) AS u(r) ON r > n % 9 WHERE tags && ['cold', 'late']",
         "SELECT count(*), max(r) FROM (SELECT n, unnest(readings) AS r FROM {}) WHERE r > n % 7",
         "SELECT doc, count(DISTINCT upper(t)), count(DISTINCT t) FROM "
         "(SELECT doc ->> 'kind' AS doc, unnest(tags) AS t FROM {}) GROUP BY 1",
-        "SELECT doc, sum(r), max(tags[1]) FROM (SELECT *, unnest(readings) AS r FROM {}) WHERE n < 9 GROUP BY 1",
+        "SELECT doc, sum(r), max(tags[1]) FROM (SELECT *, unnest(readings) AS r FROM {}) "
+        "WHERE n < 9 GROUP BY 1",
     ],
 )
 def test_filters_and_aggregates_run_on_the_nodes(client, engine, event_rows, events, query):
@@ -186,8 +193,8 @@ def test_unnested_groups_are_in_the_order_of_their_first_elements(client, exchan
     lists = [[f"t{(n * 7 + step * 5) % 23}" for step in range(n % 4, 0, -1)] for n in range(3, 20_000)]
     client.append(table_name, pa.table({"tags": lists}), create=True)
     elements = [tag for tags in lists for tag in tags]
-    source = f"(SELECT unnest(tags) AS tag FROM {table_name})"
-    for each_client in [client, exchange_client]:
+    sources = [f"(SELECT unnest(tags) AS tag FROM {table_name})", f"{table_name}, unnest(tags) AS tag"]
+    for each_client, source in product([client, exchange_client], sources):
         groups = each_client.sql(f"SELECT tag FROM {source} GROUP BY 1 LIMIT 9").to_arrow()
         assert groups["tag"].to_pylist() == list(dict.fromkeys(elements))[:9]
         ends = each_client.sql(f"SELECT first_value(tag) AS a, last_value(tag) AS b FROM {source}").to_arrow()

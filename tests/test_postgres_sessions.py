@@ -58,6 +58,20 @@ def test_the_inserts_of_a_transaction_are_one_commit(cluster, gateway, token, ta
     assert sum(commit["kind"] == "append" for commit in commits) == 2
 
 
+def test_a_transaction_reads_its_rows_after_another_session_has_changed_the_columns(
+    gateway, token, connection, table
+):
+    connection.execute(f"ALTER TABLE {table} ADD COLUMN tags TEXT[]")
+    with gateway.connect_postgres(token) as writer:
+        writer.execute(f"INSERT INTO {table} VALUES (2, ['a', NULL])")
+        connection.execute(f"ALTER TABLE {table} RENAME COLUMN n TO m")
+        connection.execute(f"ALTER TABLE {table} ADD COLUMN n INT[]")
+        query = f"SELECT m, tags, n FROM {table} ORDER BY 1"
+        expected = [(1, None, None), (2, ["a", None], None)]
+        assert writer.execute(query).fetchall() == expected
+    assert connection.execute(query).fetchall() == expected
+
+
 @pytest.mark.parametrize("source", ["VALUES (2)", "SELECT n FROM numbers"])
 @pytest.mark.parametrize("ending", ["rollback", "close", "error"])
 def test_a_transaction_without_a_commit_changes_nothing(

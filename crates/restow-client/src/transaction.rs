@@ -341,7 +341,10 @@ impl Transaction {
         let change = change.as_ref()?;
         Some(PendingChange {
             table: change.table.clone(),
-            keeps_stored_rows: matches!(change.action, Action::Append(_)),
+            appended_schema: match &change.action {
+                Action::Append(snapshot) => Some(snapshot.schema.clone()),
+                _ => None,
+            },
         })
     }
 

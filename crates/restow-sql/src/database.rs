@@ -124,8 +124,8 @@ pub trait Database: Send + Sync {
 
 pub struct PendingChange {
     pub table: String,
-    /// False if the change drops, creates or replaces the table.
-    pub keeps_stored_rows: bool,
+    /// The columns of the rows that the change adds to the stored ones. `None` if it drops, creates or replaces the table.
+    pub appended_schema: Option<Arc<TableSchema>>,
 }
 
 /// A table as its name led to it. No change reaches a table that has taken the name since.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::Schema;
 use futures::{StreamExt, TryStreamExt, stream};
 use restow_format::{
@@ -39,7 +39,12 @@ impl MemoryTable {
             BlockStreamWriter::new(StoredColumn::list_from_schema(&schema), StreamOptions::default());
         let mut blocks = Vec::new();
         for batch in batches {
-            blocks.extend(writer.write_batch(batch.columns())?);
+            let encode_column = |values: &ArrayRef| match values.as_list_opt() {
+                Some(lists) => Ok(Arc::new(restow_nested::encode_arrays(lists)?) as ArrayRef),
+                None => Ok(values.clone()),
+            };
+            let columns: Vec<_> = batch.columns().iter().map(encode_column).collect::<Result<_>>()?;
+            blocks.extend(writer.write_batch(&columns)?);
         }
         blocks.extend(writer.flush_blocks()?);
         let mut manifest = Manifest::default();

@@ -7,7 +7,7 @@ use restow_types::Result;
 use serde_json::json;
 
 use crate::options::ClientOptions;
-use crate::output::{print_json, print_line, warn_after_commit};
+use crate::output::{print_diagnostic, print_json, print_line, warn_after_commit};
 use crate::report::add_error_field;
 
 #[derive(clap::Args)]
@@ -32,7 +32,20 @@ pub async fn run_backup(arguments: Arguments) -> Result<()> {
 
 pub async fn run_restore(arguments: Arguments) -> Result<()> {
     let restore = async {
-        arguments.client.connect().await?.restore_table(&arguments.table, &arguments.directory).await
+        let client = arguments.client.connect().await?;
+        let summary = client.restore_table(&arguments.table, &arguments.directory).await?;
+        // The table is complete, so a missing view does not fail the command.
+        match client.restore_views(&arguments.table, &arguments.directory).await {
+            Ok(outcomes) => {
+                for (view, error) in
+                    outcomes.into_iter().filter_map(|(view, outcome)| Some((view, outcome.err()?)))
+                {
+                    print_diagnostic(format_args!("warning: view {view:?} was not restored: {error}"));
+                }
+            }
+            Err(error) => print_diagnostic(format_args!("warning: no view was restored: {error}")),
+        }
+        Ok(summary)
     };
     print_outcome(&arguments, "restored", restore.await)
 }

@@ -13,6 +13,7 @@ use restow_types::table::RestoredContainer;
 use restow_types::{ContainerId, ContentHash, Error, ErrorKind, Record, Result, TableSchema, TableVersion};
 use serde::{Deserialize, Serialize};
 
+use super::backup_views::BackupViews;
 use crate::{Client, ContainerEntry, TableOptions, TableSnapshot, count_live_rows};
 
 pub(super) const BACKUP_FILE_NAME: &str = "backup.json";
@@ -35,6 +36,8 @@ pub(super) struct Backup {
     /// The rows of the containers that their files list as deleted.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub deleted_row_count: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub views: Option<BackupViews>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -104,6 +107,7 @@ impl Client {
         self.get_pool()
             .discover_nodes(&Vec::from_iter(snapshot.containers.iter().flat_map(|it| it.replicas.clone())))
             .await;
+        let views = self.back_up_views(table).await?;
         let output = self.open_backup_directory(directory).await?;
 
         let deleted_rows = self.load_deleted_rows(&snapshot.clone().into()).await?;
@@ -133,6 +137,7 @@ impl Client {
             containers,
             source_offsets,
             deleted_row_count: snapshot.get_row_count() - row_count,
+            views,
         };
         let backup_path = directory.join(BACKUP_FILE_NAME);
         let finish_backup =

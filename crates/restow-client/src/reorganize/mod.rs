@@ -1,6 +1,7 @@
 //! Reorganizations of a table: one plan, one reservation and one commit per container.
 
 mod backup;
+mod backup_views;
 mod cancellable_store;
 mod container;
 mod operations;

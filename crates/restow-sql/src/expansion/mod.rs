@@ -9,8 +9,8 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    FunctionArg, FunctionArgExpr, Ident, ObjectName, Query, Statement, TableAlias, TableFactor, Visit,
-    VisitMut, Visitor, VisitorMut,
+    Expr, FunctionArg, FunctionArgExpr, Ident, ObjectName, Query, Statement, TableAlias, TableAliasColumnDef,
+    TableFactor, Visit, VisitMut, Visitor, VisitorMut,
 };
 use restow_types::{Error, Result};
 
@@ -57,6 +57,38 @@ pub(crate) fn may_need_expansion(statement: &str, context: &QueryContext) -> boo
         })
 }
 
+/// Returns `None` unless every argument is an expression without a name.
+fn list_values(arguments: &[FunctionArg]) -> Option<Vec<Expr>> {
+    let get_value = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value.clone()),
+        _ => None,
+    };
+    arguments.iter().map(get_value).collect()
+}
+
+/// As in PostgreSQL, `unnest` is lateral with or without that keyword, and its alias also names its only column.
+fn normalize_unnest(factor: &mut TableFactor) {
+    if let TableFactor::Function { name, alias, args, with_ordinality, .. } = factor
+        && get_single_identifier(name).is_some_and(|name| name.value.eq_ignore_ascii_case("unnest"))
+        && let Some(array_exprs) = list_values(args)
+    {
+        let (alias, with_ordinality) = (alias.take(), *with_ordinality);
+        *factor = TableFactor::UNNEST {
+            alias,
+            array_exprs,
+            with_offset: false,
+            with_offset_alias: None,
+            with_ordinality,
+        };
+    }
+    if let TableFactor::UNNEST { alias: Some(alias), array_exprs, .. } = factor
+        && array_exprs.len() == 1
+        && alias.columns.is_empty()
+    {
+        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
+    }
+}
+
 /// Collects the names of all `WITH` queries, in lowercase.
 #[derive(Default)]
 struct CommonTableNames(HashSet<String>);
@@ -80,6 +112,7 @@ struct RelationExpander<'a> {
 
 impl RelationExpander<'_> {
     fn expand_relation(&mut self, factor: &mut TableFactor) -> Result<()> {
+        normalize_unnest(factor);
         let (name, alias, subquery, lateral) = match factor {
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
                 let Some(subquery) = self.find_definition(name)? else { return Ok(()) };
@@ -118,7 +151,7 @@ impl RelationExpander<'_> {
             )));
         }
         let mut definition = format!("SELECT * FROM {}", quote_identifier(system_tables::PENDING_ROWS));
-        if change.keeps_stored_rows {
+        if change.appended_schema.is_some() {
             definition = format!("SELECT * FROM {} UNION ALL {definition}", quote_identifier(name));
         }
         self.budget.instantiate_query(&definition, &[]).map(Some)
@@ -135,12 +168,7 @@ impl RelationExpander<'_> {
         let Some(name) = name.filter(|name| SERIES_FUNCTIONS.contains(&name.as_str())) else {
             return Ok(None);
         };
-        let get_value = |argument: &FunctionArg| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Some(value.clone()),
-            _ => None,
-        };
-        let values = arguments.iter().map(get_value).collect::<Option<Vec<_>>>();
-        let Some(values) = values.filter(|values| (1..=3).contains(&values.len())) else {
+        let Some(values) = list_values(arguments).filter(|values| (1..=3).contains(&values.len())) else {
             return Err(Error::invalid_input(format!("{name} takes a start, an end and an optional step")));
         };
         let column = quote_identifier(alias.as_ref().map_or(&name, |alias| &alias.name.value));

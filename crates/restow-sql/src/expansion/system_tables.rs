@@ -5,16 +5,16 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, new_null_array};
 use arrow::datatypes::{Field, FieldRef};
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_types::{ColumnType, ContentHash, Error, ErrorKind, LogicalType, Result};
+use restow_types::{Column, ColumnType, ContentHash, Error, ErrorKind, LogicalType, Result};
 
 use super::views::describe_relation;
 use crate::memory_table::MemoryTable;
 use crate::postgres::{POSTGRES_TYPES, PostgresType};
 use crate::query::QueryContext;
-use crate::{Database, TableReader};
+use crate::{Database, PendingChange, TableReader};
 
 pub(super) const PENDING_ROWS: &str = "(pending rows)";
 const MAX_CONCURRENT_READS: usize = 32;
@@ -50,10 +50,26 @@ pub(crate) async fn open_system_table(
                 || Error::invalid_input("only a gateway has a query log; connect to one to read it");
             context.options.query_log.as_ref().ok_or_else(create_error)?.read_entries()?
         }
-        PENDING_ROWS => database.read_pending_rows()?,
+        PENDING_ROWS => read_pending_rows(context).await?,
         _ => return Ok(None),
     };
     Ok(Some(Box::new(MemoryTable::new(&batch.schema(), &[batch])?)))
+}
+
+/// Returns the rows with the columns that their table has now, which another session may have changed.
+async fn read_pending_rows(context: &QueryContext) -> Result<RecordBatch> {
+    let rows = context.database.read_pending_rows()?;
+    let Some(PendingChange { table, appended_schema: Some(schema) }) = context.database.get_pending_change()
+    else {
+        return Ok(rows);
+    };
+    let table = context.database.open_table(&table, context.options.at_version).await?;
+    let get_values = |column: &Column| match schema.columns.iter().position(|it| it.id == column.id) {
+        Some(index) => rows.column(index).clone(),
+        None => new_null_array(column.to_arrow().data_type(), rows.num_rows()),
+    };
+    let schema = table.get_schema();
+    Ok(RecordBatch::try_new(schema.to_arrow(), schema.columns.iter().map(get_values).collect())?)
 }
 
 fn create_texts<'a, T, S: AsRef<str>>(rows: &'a [T], get_value: impl Fn(&'a T) -> S) -> ArrayRef {

@@ -212,6 +212,29 @@ async fn an_added_column_keeps_its_name_when_every_disk_of_the_log_is_lost() {
     assert_eq!(snapshot.schema.columns[1].name, "extra", "the column has lost its name");
 }
 
+/// Only the table's log stores the logical type of an added column.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the columns have lost their types")]
+async fn added_json_and_array_columns_keep_their_types_when_every_disk_of_the_log_is_lost() {
+    let mut scenario = Scenario::start_with_nodes(8, 0).await;
+    for column in ["doc JSON", "tags TEXT[]"] {
+        scenario.run_sql(&format!("ALTER TABLE {TABLE} ADD COLUMN {column}")).await;
+    }
+    let list_types = async |scenario: &Scenario| {
+        let snapshot = scenario.client.get_table_snapshot(TABLE).await.unwrap();
+        [1, 2].map(|index| snapshot.schema.columns[index].format_type())
+    };
+    let expected = list_types(&scenario).await;
+    for _ in 0..8 {
+        let rows = format!("SELECT n, '{{}}', ['a'] FROM generate_series(1, {BATCH_ROW_COUNT}) AS n");
+        scenario.run_sql(&format!("INSERT INTO {TABLE} {rows}")).await;
+    }
+    let log_nodes = scenario.list_log_holders().await;
+    scenario.destroy_disks(&log_nodes, &[]).await;
+    scenario.run_recovery(true).await;
+    assert_eq!(list_types(&scenario).await, expected, "the columns have lost their types");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn retries_add_no_rows_to_the_sealed_containers_that_a_table_log_has_lost() {
     let mut scenario = Scenario::start_with_nodes(8, 0).await;

@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use super::references::{bind_node, is_lateral, list_columns_outside, list_outer_columns, rename_outside};
 use super::{
     ROW_NUMBER_PREFIX, Rewriter, add_filter, calls_random, complete_aggregate, join_plans, list_columns,
-    project_plan, reject_subquery,
+    needs_join, project_plan, reject_subquery,
 };
 use crate::general::null_safe_joins::compare_null_safely;
 
@@ -49,6 +49,29 @@ impl Domain {
     }
 }
 
+fn is_single_row(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::EmptyRelation(node) if node.produce_one_row && node.schema.fields().is_empty())
+}
+
+/// Returns whether the lateral subquery `plan` reads no table, and only projects and unnests.
+pub(super) fn is_unnest_of_outer_row(mut plan: &LogicalPlan) -> bool {
+    let mut has_unnest = false;
+    loop {
+        has_unnest |= matches!(plan, LogicalPlan::Unnest(_));
+        plan = match plan {
+            LogicalPlan::Projection(node)
+                if !node.expr.iter().any(|it| it.is_volatile() || needs_join(it)) =>
+            {
+                &node.input
+            }
+            LogicalPlan::Subquery(node) => &node.subquery,
+            LogicalPlan::SubqueryAlias(node) => &node.input,
+            LogicalPlan::Unnest(node) => &node.input,
+            _ => return has_unnest && is_single_row(plan),
+        };
+    }
+}
+
 impl Rewriter {
     pub(super) fn create_domain(
         &mut self,
@@ -60,16 +83,39 @@ impl Rewriter {
             let columns = outer_rows.schema().columns().into_iter();
             outer_columns.extend(columns.filter(|column| column.name.starts_with(ROW_NUMBER_PREFIX)));
         }
+        let domain = self.project_keys(outer_rows, outer_columns)?;
+        Ok(Domain { rows: LogicalPlanBuilder::from(domain.rows).distinct()?.build()?, ..domain })
+    }
+
+    /// Returns the inner join of `outer_rows` with `subquery`, for which [`is_unnest_of_outer_row`] is true. Its domain is
+    /// the outer rows themselves, so that nothing is joined.
+    pub(super) fn unnest_outer_rows(
+        &mut self,
+        outer_rows: &LogicalPlan,
+        subquery: LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        let kept_columns = outer_rows.schema().columns();
+        let outer_columns = [kept_columns.clone(), list_outer_columns(&subquery)].concat();
+        let domain = self.project_keys(outer_rows, outer_columns)?;
+        let restore_name = |(key, column): (Expr, Column)| key.alias_qualified(column.relation, column.name);
+        let columns = domain.list_keys().into_iter().zip(kept_columns).map(restore_name);
+        let columns = Vec::from_iter(columns.chain(list_columns(subquery.schema())));
+        project_plan(self.join_domain(subquery, &domain)?, columns)
+    }
+
+    /// Returns a domain that can have equal rows.
+    fn project_keys(&mut self, outer_rows: &LogicalPlan, outer_columns: Vec<Column>) -> Result<Domain> {
         let keys: Vec<_> = outer_columns.iter().map(|_| self.create_column()).collect();
         let columns =
             outer_columns.iter().zip(&keys).map(|(column, key)| Expr::from(column.clone()).alias(&key.name));
-        let rows =
-            LogicalPlanBuilder::from(project_plan(outer_rows.clone(), columns)?).distinct()?.build()?;
-        Ok(Domain { rows, outer_columns, keys })
+        Ok(Domain { rows: project_plan(outer_rows.clone(), columns)?, outer_columns, keys })
     }
 
     /// Returns the rows of `plan` for every row of `domain`, with the domain's keys as further columns.
     pub(super) fn join_domain(&mut self, plan: LogicalPlan, domain: &Domain) -> Result<LogicalPlan> {
+        if is_single_row(&plan) {
+            return self.copy_plan(&domain.rows);
+        }
         if list_outer_columns(&plan).is_empty() {
             return join_plans(self.copy_plan(&domain.rows)?, plan, JoinType::Inner, None);
         }

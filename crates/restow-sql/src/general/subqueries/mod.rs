@@ -172,6 +172,13 @@ impl Rewriter {
 
     fn rewrite_lateral_join(&mut self, mut join: Join) -> Result<LogicalPlan> {
         let columns = list_columns(&join.schema);
+        if join.join_type == JoinType::Inner
+            && join.on.is_empty()
+            && domain::is_unnest_of_outer_row(&join.right)
+        {
+            let rows = self.unnest_outer_rows(&join.left, Arc::unwrap_or_clone(join.right))?;
+            return project_plan(add_filter(rows, join.filter)?, columns);
+        }
         let domain = self.create_domain(&join.left, &join.right)?;
         join.right = Arc::new(self.join_domain(Arc::unwrap_or_clone(join.right), &domain)?);
         let conditions = domain.list_conditions().into_iter().map(references::bind_expression);

@@ -137,6 +137,9 @@ impl ExpressionRewriter {
                 let name = if *op == BinaryOperator::Arrow { JSON_VALUE } else { JSON_TEXT };
                 *expr = create_call(name, vec![take_expression(left), take_expression(right)]);
             }
+            Expr::BinaryOp { left, op: BinaryOperator::PGOverlap, right } => {
+                *expr = create_call("array_has_any", vec![take_expression(left), take_expression(right)]);
+            }
             Expr::Cast { data_type, .. } if *data_type == numbers::NUMBER_TYPE => {
                 *data_type = DataType::DoublePrecision;
                 add_label(expr, NUMBER_LABEL.to_owned());

@@ -21,7 +21,7 @@ pub(super) fn get_precedence(operator: &BinaryOperator) -> u8 {
         StringConcat | BitwiseAnd | BitwiseOr | PGBitwiseXor | PGBitwiseShiftLeft | PGBitwiseShiftRight => {
             OTHER
         }
-        Arrow | LongArrow => OTHER,
+        Arrow | LongArrow | PGOverlap => OTHER,
         And => 2,
         Or => 1,
         _ => PREDICATE,
