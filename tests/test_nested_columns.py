@@ -71,6 +71,22 @@ def events(cluster, event_rows):
 
 
 @pytest.fixture(scope="module")
+def tagged_rows(cluster):
+    """Are in the table nested_tags. The arrays repeat in some zones, and have null elements in others."""
+    generator = random.Random(1)
+    tags = ["", *(f"tag{index}" for index in range(40))]
+
+    def create_tags(n):
+        choices = tags[:1] if n // 5000 == 2 else tags + [None] * (n > 20_000)
+        return None if n % 13 == 0 else generator.choices(choices, k=generator.randrange(7))
+
+    numbers = range(ROW_COUNT)
+    columns = {"n": numbers, "kind": [f"k{n % 3}" for n in numbers], "tags": list(map(create_tags, numbers))}
+    cluster.append_rows("nested_tags", pa.table(columns))
+    return pa.table(columns)
+
+
+@pytest.fixture(scope="module")
 def connection(cluster):
     with (
         start_gateway(cluster, "--no-organize") as gateway,
@@ -141,7 +157,8 @@ def test_each_output_format_loads_again(cluster, client, table_name, file_format
         "SELECT tag, count(*) FROM (SELECT unnest(tags) AS tag FROM {}) GROUP BY 1 ORDER BY 1 NULLS LAST",
         "SELECT a.n, b.tags FROM {0} a JOIN {0} b ON a.n = b.n + 1 WHERE a.readings[2] = 48 ORDER BY 1",
         "SELECT n, lag(tags) OVER (PARTITION BY n % 7 ORDER BY n) FROM {} WHERE n < 99 ORDER BY n",
-        "SELECT n, tag, r FROM {}, unnest(tags) AS a(tag), unnest(readings) AS b(r) WHERE n < 28 ORDER BY ALL",
+        "SELECT n, tag, r FROM {}, unnest(tags) AS a(tag), unnest(readings) AS b(r) WHERE n < 28 "
+        "ORDER BY 1, 2, 3",
         "SELECT n, r FROM {} LEFT JOIN unnest(readings) AS u(r) ON true WHERE n < 40 ORDER BY n, r",
         "SELECT count(*) FROM {} WHERE EXISTS (SELECT 1 FROM unnest(readings) AS u(r) WHERE r > n % 50)",
         "SELECT DISTINCT ON (n % 5) n, tags FROM {} ORDER BY n % 5, n DESC",
@@ -175,8 +192,8 @@ def test_queries_equal_those_of_the_independent_engine(
         "SELECT tag, max(n) FROM {} AS e CROSS JOIN LATERAL unnest(e.tags) AS u(tag) WHERE n > 5 GROUP BY 1",
         "SELECT count(*) FROM {} JOIN unnest(readings) AS u(r) ON r > n % 9 WHERE tags && ['cold', 'late']",
         "SELECT count(*), max(r) FROM (SELECT n, unnest(readings) AS r FROM {}) WHERE r > n % 7",
-        "SELECT doc, count(DISTINCT upper(t)), count(DISTINCT t) FROM "
-        "(SELECT doc ->> 'kind' AS doc, unnest(tags) AS t FROM {}) GROUP BY 1",
+        "SELECT kind, count(DISTINCT upper(t)), count(DISTINCT t) FROM "
+        "(SELECT doc ->> 'kind' AS kind, unnest(tags) AS t FROM {}) GROUP BY 1",
         "SELECT doc, sum(r), max(tags[1]) FROM (SELECT *, unnest(readings) AS r FROM {}) "
         "WHERE n < 9 GROUP BY 1",
     ],
@@ -231,6 +248,31 @@ def test_array_functions_give_the_same_results_in_a_scan_and_in_the_client(
         for grouping in ["GROUP BY ALL", ""]
     )
     assert_same_values(grouped.to_arrow(), projected.to_arrow(), type_name, is_ordered=True)
+
+
+@pytest.mark.parametrize("condition", ["true", "n % 3 <> 1", "n % 97 = 1"])
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT count(*) FROM {0} WHERE {1} AND array_has(tags, 'tag7')",
+        "SELECT count(*) FROM {0} WHERE {1} AND (tags && ['tag7', ''] OR array_length(tags) = 2)",
+        "SELECT array_length(tags), count(*) FROM {0} WHERE {1} GROUP BY 1",
+        "SELECT tags[2], max(upper(tags[-1])), count(DISTINCT tags[1]) FROM {0} WHERE {1} GROUP BY 1",
+        "SELECT array_position(tags, 'tag3'), count(*) FROM {0} WHERE {1} GROUP BY 1",
+        "SELECT coalesce(upper(tag), 'none'), sum(n) FROM {0}, unnest(tags) AS u(tag) WHERE {1} GROUP BY 1",
+        "SELECT tag, kind, count(*) FROM {0}, unnest(tags) AS u(tag) WHERE {1} AND tag > 'tag3' GROUP BY 1, 2",
+    ],
+)
+def test_arrays_whose_elements_have_a_dictionary(client, engine, tagged_rows, query, condition):
+    engine.register("nested_tags", tagged_rows)
+    query = query.format("nested_tags", condition)
+    expected = engine.execute(query).to_arrow_table()
+    assert_same_values(client.sql(query).to_arrow(), expected, query, is_ordered=False)
+
+
+@pytest.mark.xfail(reason="DataFusion puts the alias and the column into one projection", strict=True)
+def test_an_output_beside_unnest_can_have_the_name_of_its_column(client, events):
+    client.sql(f"SELECT upper(doc) AS doc, unnest(tags) FROM {events} LIMIT 1").to_arrow()
 
 
 def test_a_dictionary_entry_fails_a_query_only_if_a_selected_row_has_it(client, table_name):
