@@ -260,7 +260,7 @@ def test_array_functions_give_the_same_results_in_a_scan_and_in_the_client(
         "SELECT tags[2], max(upper(tags[-1])), count(DISTINCT tags[1]) FROM {0} WHERE {1} GROUP BY 1",
         "SELECT array_position(tags, 'tag3'), count(*) FROM {0} WHERE {1} GROUP BY 1",
         "SELECT coalesce(upper(tag), 'none'), sum(n) FROM {0}, unnest(tags) AS u(tag) WHERE {1} GROUP BY 1",
-        "SELECT tag, kind, count(*) FROM {0}, unnest(tags) AS u(tag) WHERE {1} AND tag > 'tag3' GROUP BY 1, 2",
+        "SELECT t, kind, count(*) FROM {0}, unnest(tags) AS u(t) WHERE {1} AND t > 'tag3' GROUP BY 1, 2",
     ],
 )
 def test_arrays_whose_elements_have_a_dictionary(client, engine, tagged_rows, query, condition):
