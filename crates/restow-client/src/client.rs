@@ -73,6 +73,9 @@ pub(crate) struct SharedState {
     pub scan_resources: ScanResources,
     pub stream_queues: crate::upload::StreamQueues,
     pub backlogs: crate::upload::Backlogs,
+    pub seal_polls: crate::upload::SharedPolls<restow_types::ContainerKey>,
+    /// By the container, the leader that may have been replaced, and its term.
+    pub leader_polls: crate::upload::SharedPolls<(restow_types::ContainerKey, restow_types::NodeId, u64)>,
     pub route_read_permits: tokio::sync::Semaphore,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
@@ -133,6 +136,8 @@ impl Client {
             routes: RouteCache::default(),
             stream_queues: Default::default(),
             backlogs: Default::default(),
+            seal_polls: Default::default(),
+            leader_polls: Default::default(),
             route_read_permits: tokio::sync::Semaphore::new(crate::append::MAX_CONCURRENT_ROUTE_READS),
             organizer,
             use_filter_cache,

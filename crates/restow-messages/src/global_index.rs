@@ -1,13 +1,12 @@
 //! Requests of clients about global indexes. Those between nodes are in [`super::index_feed`].
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use restow_types::table::{GlobalIndexChange, TableOutline};
 use restow_types::{
-    Column, GlobalIndexId, GlobalIndexes, KeyCell, Lineage, NodeIndexReport, PartitionId, PartitionSample,
-    ReadView, Result, RowIdSet, ScanStatistics, TableId, TableVersion, Value,
+    Column, GlobalIndexId, GlobalIndexesDelta, KeyCell, Lineage, NodeIndexReport, PartitionId,
+    PartitionSample, ReadView, Result, RowIdSet, ScanStatistics, TableId, TableVersion, Value,
 };
 use serde::{Deserialize, Serialize};
 
@@ -122,7 +121,8 @@ pub enum PartitionOutcome {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanPartitionsResponse {
     pub outcome: Result<PartitionOutcome>,
-    pub indexes: Option<Arc<GlobalIndexes>>,
+    /// The changes since the request's `indexes_version`.
+    pub indexes: Option<GlobalIndexesDelta>,
     /// As in [`super::query::NodeLoad`].
     pub queue_delay: Duration,
     /// The time spent on the version read and on the scan, which says nothing about the node's load.

@@ -129,6 +129,7 @@ pub struct Partition {
     /// Each holds a copy.
     pub nodes: Vec<NodeId>,
     pub state: PartitionState,
+    /// Every change of another field sets it: conflicts and [`GlobalIndexes::get_delta`] rely on that.
     pub changed_at: TableVersion,
     /// Read it with [`Self::get_primary_node`].
     #[serde(default, deserialize_with = "crate::deserialize_since_v4")]

@@ -8,6 +8,7 @@ pub mod container;
 pub mod directory;
 mod error;
 mod global_index;
+mod global_index_delta;
 mod global_index_load;
 mod ids;
 mod logical_type;
@@ -38,6 +39,7 @@ pub use global_index::{
     GlobalIndex, GlobalIndexDefinition, GlobalIndexes, IndexChangeKind, IndexChangeRecord, KeyAxis, KeyCell,
     KeyInterval, KeyRegion, Partition, PartitionState, PrimaryOnlyRows, SegmentHeader, SplitPoint,
 };
+pub use global_index_delta::GlobalIndexesDelta;
 pub use global_index_load::{CopyReport, FanOutClass, NodeIndexReport, PartitionSample, PartitionSize};
 pub use ids::{
     BlockId, ColumnId, ContainerId, ContainerKey, ContainerVersion, GlobalIndexId, GroupId, Lineage,

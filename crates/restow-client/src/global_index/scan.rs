@@ -402,7 +402,7 @@ impl IndexScan<'_> {
             Instant::now(),
         );
         if let Some(indexes) = response.indexes {
-            client.shared.routes.update_indexes(routes, indexes);
+            client.shared.routes.update_indexes(routes, Arc::new(indexes.apply_to(&routes.indexes)));
         }
         let outcome = response.outcome.inspect_err(|_| self.summary.lock().retry_count += 1);
         Ok((outcome.map_err(CallError::Failed)?, payload))

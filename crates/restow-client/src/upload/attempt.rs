@@ -16,6 +16,7 @@ use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
 use super::PendingBlock;
+use crate::Client;
 
 /// Enough to overlap the transfer, the validation and the replication of consecutive blocks.
 const MAX_CONCURRENT_WRITES: usize = 6;
@@ -121,28 +122,36 @@ impl Attempt {
 /// The transport gives up on an unresponsive leader only after 2 seconds, and never on one that is cut off from
 /// its peers alone.
 pub(super) fn wait_for_other_leader(
-    pool: &Arc<ConnectionPool>,
+    client: &Client,
     key: ContainerKey,
     leader: NodeId,
     term: u64,
     replicas: &[NodeId],
 ) -> impl Future<Output = Error> + use<> {
-    let create_check = |&node: &NodeId| {
-        let pool = pool.clone();
-        async move {
-            loop {
-                tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
-                if pool.call(node, &GetLeaderTerm { key }).await.is_ok_and(|new_term| new_term > term) {
-                    pool.record_leader(GroupId::Container(key), node);
-                    return Error::unavailable(format!("{key} has a new leader; retry"));
-                }
-            }
-        }
-    };
-    let mut checks: FuturesUnordered<_> =
-        replicas.iter().filter(|node| **node != leader).map(create_check).collect();
+    let shared = client.shared.clone();
+    let followers = Vec::from_iter(replicas.iter().copied().filter(|node| *node != leader));
     async move {
-        let Some(error) = checks.next().await else { return std::future::pending().await };
-        error
+        tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
+        let poll_loop = poll_until_new_term(shared.pool.clone(), key, term, followers);
+        shared.leader_polls.join_loop((key, leader, term), poll_loop).await;
+        Error::unavailable(format!("{key} has a new leader; retry"))
+    }
+}
+
+async fn poll_until_new_term(
+    pool: Arc<ConnectionPool>,
+    key: ContainerKey,
+    term: u64,
+    followers: Vec<NodeId>,
+) {
+    let pool = &pool;
+    let poll_follower = |node: NodeId| async move {
+        while !pool.call(node, &GetLeaderTerm { key }).await.is_ok_and(|new_term| new_term > term) {
+            tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
+        }
+        pool.record_leader(GroupId::Container(key), node);
+    };
+    if followers.into_iter().map(poll_follower).collect::<FuturesUnordered<_>>().next().await.is_none() {
+        std::future::pending().await
     }
 }

@@ -7,6 +7,7 @@ mod attempt;
 mod backlog;
 mod change;
 mod seal_watch;
+mod shared_polls;
 mod single_call;
 mod spool;
 mod stream_queue;
@@ -34,6 +35,7 @@ use restow_types::{
 use self::attempt::{Attempt, wait_for_other_leader};
 pub(crate) use self::backlog::{BacklogEntry, Backlogs};
 use self::seal_watch::SealWatch;
+pub(crate) use self::shared_polls::SharedPolls;
 use self::spool::{Spool, SpooledBytes};
 pub(crate) use self::stream_queue::StreamQueues;
 use self::stream_queue::StreamTurn;
@@ -485,7 +487,7 @@ impl Upload {
             self.snapshot.get_container(attempt.key.container).map_or(&[][..], |entry| &entry.replicas);
         let key = attempt.key;
         let new_leader =
-            wait_for_other_leader(self.client.get_pool(), key, attempt.leader, attempt.upload.term, replicas);
+            wait_for_other_leader(&self.client, key, attempt.leader, attempt.upload.term, replicas);
         tokio::select! {
             biased;
             result = self.continue_attempt(step) => result,

@@ -6,11 +6,13 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use restow_protocol::messages::table::CheckOpenContainer;
 use restow_types::ContainerKey;
+use tokio::time::sleep;
 
 use crate::Client;
 
 /// While a step makes no progress, the table log is asked this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
+const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Keeps one [`Client::wait_for_seal`] across the attempts of a step, each of which can fail before its first check.
 pub(super) struct SealWatch {
@@ -38,18 +40,24 @@ impl SealWatch {
 
 impl Client {
     /// Completes once the container is sealed. The checks make the table log seal it if it cannot commit.
-    pub(crate) async fn wait_for_seal(&self, ContainerKey { table, container }: ContainerKey) {
+    pub(crate) async fn wait_for_seal(&self, key: ContainerKey) {
+        sleep(CHECK_INTERVAL).await;
+        let client = self.clone();
+        self.shared.seal_polls.join_loop(key, async move { client.poll_until_sealed(key).await }).await;
+    }
+
+    async fn poll_until_sealed(&self, ContainerKey { table, container }: ContainerKey) {
+        // Other appends share the loop, so it ignores this client's deadline.
         let check_container = async || {
             let request = CheckOpenContainer { table, container };
-            self.get_table_handle(table)?.call_leader(&request, self.get_call_deadline()).await
+            self.get_table_handle(table)?.call_leader(&request, Instant::now() + CHECK_TIMEOUT).await
         };
-        let mut check_time = Instant::now();
         loop {
-            tokio::time::sleep_until((check_time + CHECK_INTERVAL).into()).await;
-            check_time = Instant::now();
-            if Box::pin(check_container()).await == Ok(true) {
+            let next_check = sleep(CHECK_INTERVAL);
+            if check_container().await == Ok(true) {
                 return;
             }
+            next_check.await;
         }
     }
 }

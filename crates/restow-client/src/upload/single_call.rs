@@ -49,7 +49,7 @@ impl Upload {
             // A table's first container is not placed in advance, so it may have no leader yet.
             let first_replica = replicas.first().copied().filter(|_| container.0 > 0);
             let Some(leader) = pool.find_likely_leader(group, first_replica) else { break };
-            let other_leader = wait_for_other_leader(&pool, key, leader, 0, &replicas);
+            let other_leader = wait_for_other_leader(&self.client, key, leader, 0, &replicas);
             self.single_call_count += 1;
             let result = tokio::select! {
                 biased;

@@ -49,7 +49,7 @@ impl QueryService {
                 && summary.indexes_version > indexes_version
                 && (accepts_indexes || outcome.is_err())
         });
-        let indexes = state.map(|state| state.outline.global_indexes.clone());
+        let indexes = state.and_then(|state| state.outline.global_indexes.get_delta(indexes_version));
         let queue_delay = self.scans.estimate_queue_delay();
         Ok((ScanPartitionsResponse { outcome, indexes, queue_delay, busy_time }, payload))
     }

@@ -19,6 +19,9 @@ const MIN_SEPARATED_NODE_COUNT: usize = 12;
 /// A relay or the log's leader gets one call in this time, from all the readers of the level below it. At 0.3 ms a call,
 /// which virtual machines behind a tunnel take, that is three quarters of a core.
 const CALL_INTERVAL: Duration = Duration::from_micros(400);
+/// In a tree of three levels, a relay gets half as many calls. Such clusters have small machines too, and the smaller
+/// fan-out leaves the sum of the intervals about the same; see journal/many-machines.md.
+const DEEP_TREE_CALL_INTERVAL: Duration = Duration::from_micros(800);
 /// A shorter wait is not worth a call.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(2);
 /// A direct read makes up to four calls, which a node with more queries than this does better to share.
@@ -71,17 +74,22 @@ impl RelayTree {
             ..=MAX_FLAT_NODE_COUNT => node_count,
             count => ((count / 2).isqrt() + 1).clamp(MIN_ROOT_COUNT, MAX_ROOT_COUNT),
         };
+        let is_deep = node_count > root_count * (1 + MAX_FAN_OUT);
+        let (fan_out, call_interval) = match is_deep {
+            true => (MAX_FAN_OUT.min((node_count / root_count).isqrt() + 1), DEEP_TREE_CALL_INTERVAL),
+            false => (MAX_FAN_OUT, CALL_INTERVAL),
+        };
         let mut upper_level = 0..0;
         let mut level = 0..root_count;
         while !level.contains(&index) {
             upper_level = level.clone();
-            level = level.end..node_count.min(level.end + level.len() * MAX_FAN_OUT);
+            level = level.end..node_count.min(level.end + level.len() * fan_out);
         }
         let mut relays = self.nodes[upper_level].to_vec();
         let relay_count = relays.len().max(1);
         relays.rotate_left(index % relay_count);
-        let read_interval = (CALL_INTERVAL * level.len() as u32 / relay_count as u32).max(MIN_READ_INTERVAL);
-        let direct_interval = MIN_DIRECT_INTERVAL.max(CALL_INTERVAL * node_count as u32);
+        let read_interval = (call_interval * level.len() as u32 / relay_count as u32).max(MIN_READ_INTERVAL);
+        let direct_interval = MIN_DIRECT_INTERVAL.max(call_interval * node_count as u32);
         TreePosition { relays, read_interval, direct_interval }
     }
 }
@@ -100,9 +108,17 @@ mod tests {
 
     #[test]
     fn the_leader_and_each_relay_get_a_bounded_rate_of_calls_within_three_levels() {
-        for (node_count, expected_root_count, max_wait_ms) in
-            [(1, 1, 2), (3, 3, 3), (5, 5, 4), (6, 3, 5), (12, 3, 5), (40, 5, 5), (120, 8, 9), (1000, 8, 14)]
-        {
+        for (node_count, expected_root_count, max_wait_ms) in [
+            (1, 1, 2),
+            (3, 3, 3),
+            (5, 5, 4),
+            (6, 3, 5),
+            (12, 3, 5),
+            (40, 5, 5),
+            (120, 8, 9),
+            (460, 8, 18),
+            (1000, 8, 24),
+        ] {
             let tree = create_tree(node_count, &[]);
             let mut call_rates: HashMap<Option<NodeId>, f64> = HashMap::new();
             let mut root_count = 0;
@@ -120,7 +136,8 @@ mod tests {
                 );
             }
             assert_eq!(root_count, expected_root_count);
-            assert!(call_rates.values().all(|rate| *rate < 3000.0), "{node_count}: {call_rates:?}");
+            let max_rate = if node_count > 168 { 1500.0 } else { 3000.0 };
+            assert!(call_rates.values().all(|rate| *rate < max_rate), "{node_count}: {call_rates:?}");
         }
     }
 

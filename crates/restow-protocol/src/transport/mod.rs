@@ -14,6 +14,7 @@ mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod handshake;
+mod handshake_queue;
 mod history_fence;
 mod outbox;
 mod request_body;

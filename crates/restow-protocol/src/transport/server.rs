@@ -27,6 +27,7 @@ use super::delegation::authenticate_request;
 use super::forwarding::resolve_forwarding;
 use super::frame::{Frame, FrameKind, FrameReader};
 use super::handshake::{Protocol, Stream};
+use super::handshake_queue::{HandshakeQueue, HandshakeTurn};
 use super::outbox::{Delivery, Outbox};
 use super::request_body::read_request_body;
 use super::response::{LargeMessage, Part, ResponseMessage};
@@ -41,7 +42,6 @@ pub(super) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ABANDONMENT_TIMEOUT: Duration = IDLE_TIMEOUT.saturating_mul(10);
 /// With a heartbeat in every tick, a node with a long queue sent several for each page; see journal/scaling.md.
 const TICKS_PER_HEARTBEAT: u32 = 2;
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The connection is not read while its running requests are this large. A larger request runs alone.
 const MAX_RUNNING_REQUEST_BYTES: usize = 128 << 20;
 /// A read-only response that does not fit the outbox for this long is replaced by `Overloaded`.
@@ -53,29 +53,23 @@ const MAX_QUEUED_PARTS: usize = 4;
 pub async fn serve(listener: TcpListener, identity: ServerIdentity, router: Router) {
     let identity = Arc::new(identity);
     let router = Arc::new(router);
+    let mut queue = HandshakeQueue::new(listener);
     let mut connections = JoinSet::new();
     loop {
-        let accepted = listener.accept().await;
+        let (socket, address, turn) = queue.accept_connection().await;
         while connections.try_join_next().is_some() {}
-        match accepted {
-            Ok((_, address)) if connections.len() >= MAX_CONNECTIONS => {
-                tracing::warn!("rejected {address}: the node has {MAX_CONNECTIONS} connections");
-            }
-            Ok((stream, address)) => {
-                let connection = serve_connection(stream, Arc::clone(&identity), Arc::clone(&router));
-                connections
-                    .spawn(connection.map(move |result| tracing::debug!("{address} closed: {result:?}")));
-            }
-            Err(error) => {
-                tracing::warn!("cannot accept a connection: {error}");
-                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-            }
+        if connections.len() >= MAX_CONNECTIONS {
+            tracing::warn!("rejected {address}: the node has {MAX_CONNECTIONS} connections");
+            continue;
         }
+        let connection = serve_connection(socket, turn, Arc::clone(&identity), Arc::clone(&router));
+        connections.spawn(connection.map(move |result| tracing::debug!("{address} closed: {result:?}")));
     }
 }
 
 async fn serve_connection(
     mut socket: TcpStream,
+    turn: HandshakeTurn,
     identity: Arc<ServerIdentity>,
     router: Arc<Router>,
 ) -> io::Result<()> {
@@ -83,19 +77,21 @@ async fn serve_connection(
     if timeout(HANDSHAKE_TIMEOUT, read_thread_request(&mut socket)).await?? {
         let thread_permits = router.connection_thread_permits.clone();
         return Box::pin(serve_on_thread(socket, thread_permits, |socket| {
-            serve_socket(socket, identity, router)
+            serve_socket(socket, turn, identity, router)
         }))
         .await;
     }
-    serve_socket(socket, identity, router).await
+    serve_socket(socket, turn, identity, router).await
 }
 
 async fn serve_socket(
     socket: TcpStream,
+    turn: HandshakeTurn,
     identity: Arc<ServerIdentity>,
     router: Arc<Router>,
 ) -> io::Result<()> {
     let (stream, protocol) = timeout(HANDSHAKE_TIMEOUT, handshake::accept(socket, &identity)).await??;
+    drop(turn);
     let resolved = resolve_forwarding(stream, protocol, &identity, &router, ABANDONMENT_TIMEOUT).await?;
     let Some((stream, protocol)) = resolved else { return Ok(()) };
     serve_stream(stream, protocol, &identity, router).await

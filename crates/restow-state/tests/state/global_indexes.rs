@@ -95,6 +95,7 @@ fn a_change_commits_exactly_when_its_partitions_are_unchanged_and_cells_always_t
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut table = TableState::new(TableId(0), create_schema(), TableOptions::default());
         let mut snapshots = vec![table.get_snapshot().clone()];
+        let mut delta_random = random.clone();
         let mut cells = BTreeSet::<(PartitionId, String)>::new();
         for request_id in 0..300 {
             let before = table.get_snapshot().clone();
@@ -129,6 +130,10 @@ fn a_change_commits_exactly_when_its_partitions_are_unchanged_and_cells_always_t
             let expected = snapshots.last().unwrap();
             assert_eq!((table.get_snapshot().version, indexes), (expected.version, &expected.global_indexes));
             assert_cells_tile_key_space(indexes);
+            let known_index = delta_random.random_range(0..snapshots.len());
+            let mut follower = snapshots[known_index..].choose(&mut delta_random).unwrap().clone();
+            follower.apply_delta(table.get_snapshot().get_delta(snapshots[known_index].version));
+            assert_eq!(&follower.global_indexes, indexes, "seed {seed}");
             cells.extend(indexes.iter_partitions().map(|(_, it)| (it.id, format!("{:?}", it.cell))));
         }
         assert!(

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, ErrorCode, GlobalIndexes, Lineage,
-    NodeId, Result, RowIdSet, Statistics, StoredSize, TableId, TableLayout, TableSchema, TableVersion,
+    ContainerId, ContainerKey, ContainerVersion, ContentHash, Error, ErrorCode, GlobalIndexes,
+    GlobalIndexesDelta, Lineage, NodeId, Result, RowIdSet, Statistics, StoredSize, TableId, TableLayout,
+    TableSchema, TableVersion,
 };
 
 use super::{AppendedRows, ContainerList, DeletionSummary, PublishedAppend, Purge, RecentAppends};
@@ -189,7 +190,7 @@ pub struct TableDelta {
     pub schema: Option<(TableVersion, Arc<TableSchema>)>,
     pub name_version: TableVersion,
     pub layout: Option<(TableVersion, Arc<TableLayout>)>,
-    pub global_indexes: Option<Arc<GlobalIndexes>>,
+    pub global_indexes: Option<GlobalIndexesDelta>,
     /// The changed and the new entries, by id.
     pub containers: Vec<Arc<ContainerEntry>>,
     pub expiry_version: TableVersion,
@@ -315,8 +316,7 @@ impl TableSnapshot {
             version: self.version,
             options: self.options,
             layout: (self.layout_version > known_version).then(|| (self.layout_version, self.layout.clone())),
-            global_indexes: (self.global_indexes.changed_at > known_version)
-                .then(|| self.global_indexes.clone()),
+            global_indexes: self.global_indexes.get_delta(known_version),
             schema: (self.schema_version > known_version).then(|| (self.schema_version, self.schema.clone())),
             name_version: self.name_version,
             containers: self.containers.iter_changed_after(known_version).cloned().collect(),
@@ -346,7 +346,7 @@ impl TableSnapshot {
             (self.schema_version, self.schema) = schema;
         }
         if let Some(indexes) = delta.global_indexes {
-            self.global_indexes = indexes;
+            self.global_indexes = Arc::new(indexes.apply_to(&self.global_indexes));
         }
         if let Some(layout) = delta.layout {
             (self.layout_version, self.layout) = layout;

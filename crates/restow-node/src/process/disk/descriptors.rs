@@ -3,12 +3,14 @@
 use std::fs::File;
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, getrlimit};
 
 /// Each count is followed by a pause of this many times its duration, which grows with the count.
 const COUNT_PAUSE_FACTOR: u32 = 1000;
+/// A count in a storm of connections is slow, and would otherwise mark the node as impaired for minutes after it.
+const MAX_COUNT_PAUSE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct DescriptorCounter {
@@ -28,7 +30,7 @@ impl DescriptorCounter {
         let start_time = Instant::now();
         let open_count = std::fs::read_dir("/dev/fd").map_or(0, Iterator::count);
         self.open_count.store(open_count as u64, Ordering::Relaxed);
-        start_time + start_time.elapsed() * COUNT_PAUSE_FACTOR
+        start_time + MAX_COUNT_PAUSE.min(start_time.elapsed() * COUNT_PAUSE_FACTOR)
     }
 
     pub fn measure_usage(&self) -> DescriptorUsage {
