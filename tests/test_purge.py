@@ -19,11 +19,13 @@ ROW_COUNT = 120_000
 
 
 def list_directories_with(cluster, value):
-    paths = [path for path in (cluster.directory / "data").glob("*/*/**/*") if path.is_file()]
+    """Returns the entries of the nodes' data directories under which a file has `value`."""
+    paths = [path for path in (cluster.directory / "data").glob("*/**/*") if path.is_file()]
+    value = value.encode() if isinstance(value, str) else value
     directories = set()
     for path in paths:
         try:
-            if value.encode() in path.read_bytes():
+            if value in path.read_bytes():
                 directories.add(path.relative_to(cluster.directory / "data").parts[1])
         except FileNotFoundError:
             pass
@@ -121,3 +123,86 @@ def test_a_purged_table_keeps_its_ids_layout_and_backups(cluster, client, table_
     cluster.run_command("import", f"{table_name}_imported", *(tmp_path / "export").glob("*.restow"))
     assert cluster.fetch_column(f"SELECT count(*) FROM {table_name}_imported") == [18_008]
     assert purge_rows() == 2
+
+
+def list_encodings(marker):
+    """Returns the first bytes of a number whose low 42 bits are `marker`: little-endian, and as a signed varint."""
+    return [marker.to_bytes(6, "little")[:5], bytes(marker << 1 >> shift & 0x7F | 0x80 for shift in range(0, 42, 7))]
+
+
+def test_a_purge_erases_split_points_tree_bounds_layouts_and_descriptions(tmp_path):
+    deleted_marker, kept_marker = 0x2B5_9E37_79B1, 0x1C6_A4A7_935D
+    random = np.random.default_rng(1)
+    is_deleted = np.arange(ROW_COUNT) % 50 != 0
+
+    def create_bits():
+        """As floats, they are from 1,024 to 2^40. Most split points and bounds are those of deleted rows."""
+        prefixes = random.integers(0x409 << 10, 0x427 << 10, ROW_COUNT)
+        return prefixes << 42 | np.where(is_deleted, deleted_marker, kept_marker)
+
+    columns = {"key": create_bits(), "x": create_bits().view(np.float64), "y": create_bits().view(np.float64)}
+    rows = pa.table(columns | {"is_deleted": is_deleted, "number": np.arange(ROW_COUNT)})
+    deleted_keys = columns["key"][is_deleted].tolist()
+    with start_cluster(tmp_path) as cluster:
+        for table in ["indexed", "learned"]:
+            cluster.append_rows(table, rows)
+        client = restow.connect(cluster.cluster_file, organize=False)
+        for key in deleted_keys[:200]:
+            client.sql(f"SELECT sum(x) FROM learned WHERE key BETWEEN {key} AND {key + (4 << 42)}").to_arrow()
+        cluster.run_command("organize", "learned", "--recurrence", "100000")
+        for _ in range(3):
+            cluster.run_command("split", "indexed", "--columns", "x,y", f"--box=0,0,{float(columns['x'][1])},1e12")
+        cluster.run_command("index", "indexed", "--column", "number", "--where", f"key <> {deleted_keys[0]}")
+        cluster.run_command("global-index", "create", "indexed", "--key", "key")
+        cluster.run_command("global-index", "create", "indexed", "--key", "x,y", "--include", "number")
+        values = [*list_encodings(deleted_marker), str(deleted_keys[0]), repr(float(columns["x"][1]))]
+        assert all(list_directories_with(cluster, value) for value in values)
+
+        for table in ["indexed", "learned"]:
+            client.sql(f"DELETE FROM {table} WHERE is_deleted")
+            cluster.run_command("purge", table)
+        cluster.run_command("organize", "learned", "--recurrence", "100000")
+        assert [list_directories_with(cluster, value) for value in values] == [set()] * len(values)
+        assert all(list_directories_with(cluster, value) for value in list_encodings(kept_marker))
+        for condition in [f"key BETWEEN 0 AND {deleted_keys[0]}", "x BETWEEN 1e4 AND 1e9 AND y BETWEEN 0 AND 1e8"]:
+            query = f"SELECT number FROM indexed WHERE {condition} ORDER BY number"
+            assert cluster.fetch_column(query) == cluster.fetch_column(query, "--no-index") != []
+        indexes = json.loads(cluster.run_command("inspect", "indexed", "--json").stdout)["global_indexes"]
+        assert [{partition["state"] for partition in it["partitions"]} for it in indexes] == [{"serving"}] * 2
+        cluster.run_command("verify", "indexed")
+
+
+def test_a_purge_erases_a_dropped_column_from_blocks_and_every_kind_of_index(tmp_path):
+    query = "SELECT _row_id, * FROM drivers WHERE key BETWEEN 100 AND 50000 ORDER BY key"
+    with start_cluster(tmp_path) as cluster:
+        create_drivers(cluster)
+        cluster.run_command("split", "drivers", "--columns", "x,reading_0", "--box=0,0,9,1", "--where", "key > 70000")
+        cluster.run_command("index", "drivers", "--column", "name")
+        cluster.run_command("index", "drivers", "--column", "key", "--include", "name,reading_1")
+        cluster.run_command("global-index", "create", "drivers", "--key", "name", "--hash")
+        cluster.run_command("global-index", "create", "drivers", "--key", "key")
+        expected = cluster.run_query(query).drop_columns(["name", "x"])
+        cluster.run_query("ALTER TABLE drivers DROP COLUMN name, DROP COLUMN x")
+        assert cluster.run_query(query) == expected
+        # It leaves the old indexes' entries behind.
+        cluster.run_command("recluster", "drivers", "--by", "reading_2", "--where", "key < 10")
+        assert "containers" in list_directories_with(cluster, DELETED)
+
+        cluster.run_command("purge", "drivers")
+        assert not any(list_directories_with(cluster, value) for value in [DELETED, OVERWRITTEN])
+        assert cluster.run_query(query) == cluster.run_query(query, "--no-index") == expected
+        report = json.loads(cluster.run_command("inspect", "drivers", "--json").stdout)
+        [index] = report["global_indexes"]
+        assert index["is_serving"] and index["columns"] == expected.column_names[1:]
+        indexes = [index for container in report["containers"] for index in container["indexes"]]
+        assert [(it["kind"], it["columns"]) for it in indexes] == [("covering", ["key", "reading_1"])] * 2
+        cluster.run_command("verify", "drivers")
+
+
+def test_nodes_purge_a_dropped_column_after_the_delay(tmp_path):
+    options = ("--version-retention", "1s", "--purge-delay", "1s")
+    with start_cluster(tmp_path, merges=True, extra_options=options) as cluster:
+        create_drivers(cluster)
+        cluster.run_query("ALTER TABLE drivers DROP COLUMN name")
+        wait_until(lambda: not any(list_directories_with(cluster, it) for it in [DELETED, OVERWRITTEN]))
+        assert cluster.fetch_column("SELECT count(x) FROM drivers") == [ROW_COUNT]

@@ -24,7 +24,8 @@ pub use container_file::{
 };
 pub use data_block::*;
 pub use deletions::{
-    DeletedRows, RowIdBitmap, decode_deletion_block, encode_deletion_blocks, list_last_row_ids,
+    DeletedRows, MAX_DELETION_BLOCK_ROWS, RowIdBitmap, decode_deletion_block, encode_deletion_blocks,
+    list_last_row_ids,
 };
 pub use encoding::{
     Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,

@@ -199,7 +199,7 @@ pub fn convert_coordinates(array: &ArrayRef) -> Result<Float64Array> {
 
 /// Returns the columns `x` and `y` of `schema`, if they can be the coordinates of a tree.
 pub fn get_coordinate_columns(schema: &TableSchema, x: ColumnId, y: ColumnId) -> Result<[&Column; 2]> {
-    let get_column = |id| match schema.get_column(id) {
+    let get_column = |id| match schema.get_stored_column(id) {
         Some(column) if x == y => Err(Error::invalid_input(format!(
             "both coordinates are column {:?}; name two different columns",
             column.name

@@ -1,6 +1,6 @@
 //! Requests about changes, which delete and update rows. A change itself commits as an append does.
 
-use restow_types::{ContainerVersion, TableId};
+use restow_types::{BlockId, ContainerVersion, TableId};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ pub struct ReadDeletions {
     pub first_version: ContainerVersion,
     /// The blocks of `first_version` that earlier responses have returned.
     pub skipped_count: usize,
+    /// The stored blocks to leave out, because no replica has them intact.
+    pub lost_blocks: Vec<BlockId>,
 }
 
 impl Request for ReadDeletions {

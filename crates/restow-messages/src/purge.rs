@@ -22,7 +22,25 @@ impl Request for StartPurge {
     }
 }
 
+/// Discards this node's record of a table's queries, so that no later layout has their constants.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct DiscardWorkload {
+    pub table: TableId,
+}
+
+impl Request for DiscardWorkload {
+    const METHOD: &'static str = "workload.discard";
+    const IS_READ_ONLY: bool = true;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Table(self.table, Right::Editor)
+    }
+}
+
 /// Returns once no file of the node has a row that the table's published containers have purged. It has no time limit.
+///
+/// It fails with `Conflict` if a live block has a purged column, as after an append that began before the drop.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ErasePurgedRows {
     pub table: TableId,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use restow_types::container::{AppendRecord, CommitId, ContainerDefinition};
 use restow_types::directory::{Assignment, NodeInfo, Placement, RenameList, TokenDelta, Topology};
+use restow_types::table::DeletionView;
 use restow_types::table::{ContainerPosition, Publication};
 use restow_types::{
     BlockId, ColumnId, ColumnType, ContainerKey, ContainerVersion, Error, GroupId, LogPosition, NodeId,
@@ -39,6 +40,8 @@ pub struct RecoveryReport {
     pub failures: Vec<Error>,
     /// Whether the recovery has submitted a change.
     pub has_changes: bool,
+    /// For each table's name, the rows whose lost deletions were still in a node's memory, and have been repeated.
+    pub repeated_deletions: BTreeMap<String, u64>,
 }
 
 /// What a group may lose, judged from the state before its recovery.
@@ -55,7 +58,9 @@ pub struct GroupLoss {
     pub published: Option<ContainerPosition>,
     /// An upper bound on the acknowledged rows that a container loses, if one is known.
     pub max_lost_row_count: Option<u64>,
-    /// The data blocks that no replica has intact. `kept` excludes their rows, and `max_lost_row_count` includes them.
+    /// Whether the container is known to lose a change, or a block of deleted row ids.
+    pub loses_deletions: bool,
+    /// The blocks of rows or of deleted row ids that no replica has intact. `kept` excludes their rows, and `max_lost_row_count` includes them.
     pub lost_blocks: Vec<LostBlock>,
     /// The nodes that know of a drop of the table, which the others still hold. The recovery repeats that drop.
     pub dropping_nodes: Vec<NodeId>,
@@ -368,7 +373,42 @@ pub struct FindLostBlocks {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LostBlock {
     pub id: BlockId,
+    /// 0 exactly for a block of deleted row ids.
     pub row_count: u64,
+}
+
+/// Returns the latest version of each table whose deleted rows the node has in memory, by lineage.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ListCachedDeletions;
+
+impl Request for ListCachedDeletions {
+    const METHOD: &'static str = "recovery.list_cached_deletions";
+    const IS_READ_ONLY: bool = true;
+    type Response = Vec<(TableId, DeletionView)>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
+}
+
+/// Reads a page of the ids of a version that [`ListCachedDeletions`] has returned. The payload is a deletion block, and
+/// is empty after the last page.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ReadCachedDeletions {
+    pub table: TableId,
+    pub view: DeletionView,
+    pub first_row_id: u64,
+}
+
+impl Request for ReadCachedDeletions {
+    const METHOD: &'static str = "recovery.read_cached_deletions";
+    const IS_READ_ONLY: bool = true;
+    const CHANNEL: crate::Channel = crate::Channel::Bulk;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::ClusterAdmin
+    }
 }
 
 impl Request for FindLostBlocks {

@@ -132,6 +132,8 @@ pub struct TableHeader {
     /// The sum over all containers.
     pub size: StoredSize,
     pub has_global_indexes: bool,
+    /// See [`TableSnapshot::get_purged_columns`].
+    pub purged_columns: Vec<restow_types::Column>,
 }
 
 impl TableHeader {
@@ -143,6 +145,7 @@ impl TableHeader {
             layout: (Some(snapshot.layout_version) > known_version).then(|| snapshot.layout.clone()),
             size: snapshot.sum_sizes(),
             has_global_indexes: !snapshot.global_indexes.indexes.is_empty(),
+            purged_columns: snapshot.get_purged_columns().to_vec(),
         }
     }
 }

@@ -36,7 +36,7 @@ impl IndexLayout {
     pub fn new(definition: &GlobalIndexDefinition, schema: &TableSchema) -> Result<Self> {
         let mut columns = vec![Column::for_row_id()];
         for id in &definition.columns {
-            let column = schema.get_column(*id).ok_or_else(|| create_missing_column_error(*id))?;
+            let column = schema.get_stored_column(*id).ok_or_else(|| create_missing_column_error(*id))?;
             columns.push(column.clone());
         }
         Ok(Self { axes: definition.axes.clone(), columns, order: definition.order.clone() })

@@ -153,7 +153,12 @@ fn merge_sorted_blocks(
 }
 
 /// Returns the keys of about `row_count` rows, for each axis.
-pub(crate) fn sample_keys(segments: &[Segment], axes: &[KeyAxis], row_count: u64) -> Result<Vec<Vec<i64>>> {
+pub(crate) fn sample_keys(
+    segments: &[Segment],
+    axes: &[KeyAxis],
+    row_count: u64,
+    deleted_rows: &DeletedRows,
+) -> Result<Vec<Vec<i64>>> {
     let total_count: u64 = segments.iter().map(|segment| segment.blocks.manifest.row_count).sum();
     let stride = total_count.div_ceil(row_count).max(1) as usize;
     let mut keys = vec![Vec::new(); axes.len()];
@@ -167,6 +172,9 @@ pub(crate) fn sample_keys(segments: &[Segment], axes: &[KeyAxis], row_count: u64
             for row in rows.step_by(stride) {
                 let zone = reader.find_zone(row).unwrap_or_default();
                 let zone_row = (row - reader.get_zone_rows(zone).start) as u32;
+                if deleted_rows.contains_zone_row(&reader, zone, zone_row)? {
+                    continue;
+                }
                 let chunks =
                     reader.read_chunks(&Vec::from_iter(axes.iter().map(|axis| (zone, axis.column))))?;
                 for ((axis, chunk), keys) in axes.iter().zip(chunks.into_iter().flatten()).zip(&mut keys) {

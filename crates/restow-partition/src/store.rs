@@ -320,10 +320,10 @@ impl PartitionStore {
     }
 
     /// Returns the keys of about `row_count` rows, for each axis.
-    pub fn sample_keys(&self, row_count: u64) -> Result<Vec<Vec<i64>>> {
+    pub fn sample_keys(&self, row_count: u64, deleted_rows: &DeletedRows) -> Result<Vec<Vec<i64>>> {
         let contents = self.get_contents();
         let segments = [contents.get_segments(), &[self.encode_tail(&contents)?]].concat();
-        sample_keys(&segments, &self.layout.axes, row_count)
+        sample_keys(&segments, &self.layout.axes, row_count, deleted_rows)
     }
 
     /// Returns the tail of `contents` as a segment.

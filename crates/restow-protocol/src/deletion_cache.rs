@@ -91,6 +91,16 @@ impl DeletionCache {
             .map(|it| it.1.clone())
     }
 
+    /// Returns the latest cached version of each generation.
+    pub fn list_views(&self) -> Vec<(TableId, DeletionView)> {
+        let describe_generation = |generation: &Generation| {
+            let (table, lineage, expiry_version) = generation.key;
+            let position = generation.versions.iter().map(|(position, _)| *position).max()?;
+            Some((table, DeletionView { lineage, expiry_version, position }))
+        };
+        self.0.lock().iter().filter_map(describe_generation).collect()
+    }
+
     /// `snapshot` is `None` for a dropped table. Unless it has the holders of `view`, this fails with
     /// [`ErrorCode::DeletionsExpired`] if any deletion must be fetched.
     pub async fn load_rows(
@@ -126,7 +136,7 @@ impl DeletionCache {
                 let hash = entry.publication.manifest_hash;
                 let store = open_store(entry);
                 reads.push(async move {
-                    let blocks = store.read_deletions(hash, ContainerVersion(known_version + 1)).await?;
+                    let blocks = store.read_deletions(hash, ContainerVersion(known_version + 1), &[]).await?;
                     let locate = move |(version, bytes)| (DeletionPosition { container, version }, bytes);
                     Result::<_>::Ok(Vec::from_iter(blocks.into_iter().map(locate)))
                 });

@@ -171,6 +171,7 @@ impl RemoteBlockStore {
         &self,
         hash: ContentHash,
         first_version: ContainerVersion,
+        lost_blocks: &[BlockId],
     ) -> Result<Vec<(ContainerVersion, Bytes)>> {
         let RemoteContainer { key, version, .. } = *self.0;
         let manifest = ManifestReference { container: key.container, version, hash: Some(hash) };
@@ -179,7 +180,9 @@ impl RemoteBlockStore {
             let first_version = blocks.last().map_or(first_version, |(version, _)| *version);
             let skipped_count =
                 blocks.iter().rev().take_while(|(version, _)| *version == first_version).count();
-            let request = ReadDeletions { table: key.table, manifest, first_version, skipped_count };
+            let lost_blocks = lost_blocks.to_vec();
+            let request =
+                ReadDeletions { table: key.table, manifest, first_version, skipped_count, lost_blocks };
             let ((is_last, payload), _) = self.0.call_replicas(&request, &[]).await?;
             blocks.extend(deserialize::<Vec<_>>(&payload)?);
             if is_last {

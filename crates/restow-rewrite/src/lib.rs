@@ -15,8 +15,8 @@ use restow_format::{BlockStore, CoveredBlock, DataBlockReader};
 use restow_types::{BlockDescriptor, Manifest, Result, TableSchema};
 
 pub use execute::{
-    BlockSink, RewriteOptions, concatenate_batches, convert_zone, list_rewritten_columns, read_rows_by_id,
-    truncate_values, visit_row_offsets,
+    BlockSink, RewriteOptions, concatenate_batches, convert_zone, find_rewritten_column,
+    list_rewritten_columns, read_rows_by_id, truncate_values, visit_row_offsets,
 };
 pub use parallel::map_in_parallel;
 pub use plan::{

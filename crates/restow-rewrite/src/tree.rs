@@ -46,7 +46,9 @@ pub fn read_quad_trees(view: &ContainerView) -> Result<Vec<QuadTree>> {
     let mut trees: Vec<QuadTree> = Vec::new();
     let mut assigned_blocks = HashSet::new();
     for (block, index) in view.manifest.iter_index_blocks() {
-        if !matches!(index.definition, IndexDefinition::QuadTree { .. }) {
+        if !matches!(index.definition, IndexDefinition::QuadTree { .. })
+            || block.has_any_column(&view.schema.dropped_columns)
+        {
             continue;
         }
         let QuadTreeBlock { grid, cells } =

@@ -12,8 +12,9 @@ use arrow::compute::filter;
 use arrow::datatypes::Int64Type;
 use restow_format::quad_tree::validate_quad_tree_block;
 use restow_format::{
-    BlockKind, BlockOrigin, BlockSource, CoveredBlock, DataBlockReader, EncodedBlock, MAX_BLOCK_BYTES,
-    RowDigest, RowHasher, StoredEntries, check_entry_digests, digest_stored_entries, validate_data_block,
+    BlockKind, BlockOrigin, BlockSource, CoveredBlock, DataBlockReader, DecodedZone, EncodedBlock,
+    MAX_BLOCK_BYTES, RowDigest, RowHasher, StoredEntries, check_entry_digests, digest_stored_entries,
+    validate_data_block,
 };
 use restow_types::{
     BlockContent, BlockDescriptor, BlockFingerprint, BlockId, Error, ErrorKind, IndexBlockInfo,
@@ -171,6 +172,7 @@ impl IndexChecker<'_> {
 /// Checks that replacing `removed` with `added` changes no answer, and derives the descriptors of `added`.
 ///
 /// If `added` has fewer rows, it must lack exactly those from `load_purged_rows`, which is not called otherwise.
+/// The dropped columns of the view's schema are not compared, so that schema must be current.
 /// Conflicts with commits after the version of `view` are left to the state machine (invariant I4).
 pub fn verify_reorganization(
     view: &ContainerView,
@@ -274,7 +276,7 @@ impl<'a> Verifier<'a> {
             let mut digest = RowDigest::default();
             let info =
                 validate_data_block(&block.read_block()?, self.view.schema, BlockOrigin::Rewrite, |zone| {
-                    digest += self.hasher.digest_zone(zone, 0)?;
+                    digest += self.digest_kept_values(zone, 0, None)?;
                     let zone_rows = zone.get_row_count() as u64;
                     match added_row_count.fetch_add(zone_rows, Relaxed) + zone_rows {
                         row_count if row_count > removed_row_count => {
@@ -301,11 +303,11 @@ impl<'a> Verifier<'a> {
         let mut removed_digest = RowDigest::default();
         let digests =
             map_in_parallel(self.thread_count, &Vec::from_iter(removed_data()), |(block, data)| {
-                let reader = self.view.open_data_block(block)?;
-                match &purged_rows {
-                    None => self.hasher.digest_block(&reader, data.row_offset_base),
-                    Some(purged_rows) => self.digest_kept_rows(&reader, data.row_offset_base, purged_rows),
+                let mut digest = RowDigest::default();
+                for zone in self.view.open_data_block(block)?.iter_zones() {
+                    digest += self.digest_kept_values(&zone?, data.row_offset_base, purged_rows.as_ref())?;
                 }
+                Ok(digest)
             })?;
         digests.into_iter().for_each(|digest| removed_digest += digest);
         if added_digest != removed_digest {
@@ -317,27 +319,28 @@ impl<'a> Verifier<'a> {
         Ok(validated.into_iter().map(|(descriptor, _)| descriptor).collect())
     }
 
-    fn digest_kept_rows(
+    /// Leaves out `purged_rows` and the dropped columns.
+    fn digest_kept_values(
         &self,
-        reader: &DataBlockReader,
+        zone: &DecodedZone,
         row_offset_base: u64,
-        purged_rows: &PurgedRows,
+        purged_rows: Option<&PurgedRows>,
     ) -> Result<RowDigest> {
-        let row_id_base = purged_rows.container.get_first_row_id() + row_offset_base as i64;
-        let mut digest = RowDigest::default();
-        for zone in reader.iter_zones() {
-            let zone = zone?;
-            let is_kept = purged_rows.rows.create_live_filter(&zone.row_offsets, row_id_base);
-            let offsets = filter(&Int64Array::new(zone.row_offsets, None), &is_kept)?;
-            let columns = zone.columns.iter().map(|(id, array)| Ok((*id, filter(array, &is_kept)?)));
-            let columns = columns.collect::<Result<Vec<_>>>()?;
-            digest += self.hasher.digest_rows(
-                offsets.as_primitive::<Int64Type>().values(),
-                row_offset_base,
-                &columns,
-            )?;
+        let mut offsets = zone.row_offsets.clone();
+        let mut columns = zone.columns.clone();
+        columns.retain(|(id, _)| !self.view.schema.is_dropped(*id));
+        if let Some(PurgedRows { container, rows }) = purged_rows {
+            let is_kept =
+                rows.create_live_filter(&offsets, container.get_first_row_id() + row_offset_base as i64);
+            offsets = filter(&Int64Array::new(offsets, None), &is_kept)?
+                .as_primitive::<Int64Type>()
+                .values()
+                .clone();
+            for (_, array) in &mut columns {
+                *array = filter(array, &is_kept)?;
+            }
         }
-        Ok(digest)
+        self.hasher.digest_rows(&offsets, row_offset_base, &columns)
     }
 
     /// Requires [`Self::verify_data_blocks`] to have passed, because it reads the added data blocks.

@@ -215,6 +215,13 @@ async fn try_alter_table(
             let column = table.get_schema().find_column(&old_column_name.value)?.id;
             SchemaChange::RenameColumn { column, name: new_column_name.value.clone() }
         }
+        [AlterTableOperation::DropColumn { .. }, ..] => {
+            let columns = list_dropped_columns(table.get_schema(), operations)?;
+            if columns.is_empty() {
+                return Ok(());
+            }
+            SchemaChange::DropColumns { columns }
+        }
         [AlterTableOperation::RenameTable { table_name: RenameTableNameKind::To(new_name) }] => {
             return database.rename_table(name, get_table_name(new_name)?).await;
         }
@@ -233,15 +240,38 @@ async fn try_alter_table(
                 ));
             }
         },
-        _ => {
-            return Err(Error::invalid_input(
-                "ALTER TABLE takes one change, which is ADD COLUMN name type, RENAME COLUMN old TO new, RENAME TO \
-                 name or SET (retention = '45d')",
-            ));
-        }
+        _ => return Err(create_alteration_error()),
     };
     context.record_version(table.alter_table(change).await?);
     Ok(())
+}
+
+fn create_alteration_error() -> Error {
+    Error::invalid_input(
+        "ALTER TABLE takes one change, which is ADD COLUMN name type, RENAME COLUMN old TO new, RENAME TO name or SET \
+         (retention = '45d'), or else a list of DROP COLUMN name",
+    )
+}
+
+/// No object depends on a column, so `CASCADE` and `RESTRICT` have no effect.
+fn list_dropped_columns(
+    schema: &TableSchema,
+    operations: &[AlterTableOperation],
+) -> Result<Vec<restow_types::ColumnId>> {
+    let mut ids = Vec::new();
+    for operation in operations {
+        let AlterTableOperation::DropColumn { column_names, if_exists, .. } = operation else {
+            return Err(create_alteration_error());
+        };
+        for name in column_names {
+            match schema.find_column(&name.value) {
+                Ok(column) if !ids.contains(&column.id) => ids.push(column.id),
+                Err(error) if !if_exists => return Err(error),
+                _ => {}
+            }
+        }
+    }
+    Ok(ids)
 }
 
 fn convert_columns(definitions: &[ColumnDef]) -> Result<TableSchema> {

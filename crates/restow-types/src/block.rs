@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockId, ColumnId, Statistics};
+use crate::{BlockId, Column, ColumnId, Statistics, TableSchema};
 
 /// A BLAKE3 hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -99,6 +99,23 @@ pub enum IndexDefinition {
 }
 
 impl IndexDefinition {
+    pub fn list_columns(&self) -> Vec<ColumnId> {
+        match self {
+            Self::QuadTree { x, y } => vec![*x, *y],
+            Self::Secondary { key } | Self::Hash { key } => vec![*key],
+            Self::Covering { key, included } => [&[*key], &included[..]].concat(),
+        }
+    }
+
+    /// Returns the index that replaces this one, or `None` if `schema` has dropped a key.
+    pub fn without_dropped_columns(&self, schema: &TableSchema) -> Option<Self> {
+        let mut definition = self.clone();
+        if let Self::Covering { included, .. } = &mut definition {
+            included.retain(|id| !schema.is_dropped(*id));
+        }
+        (!definition.list_columns().into_iter().any(|id| schema.is_dropped(id))).then_some(definition)
+    }
+
     /// Returns the key of a secondary index, hashed or not.
     pub fn get_secondary_key(&self) -> Option<ColumnId> {
         match self {
@@ -114,6 +131,19 @@ impl IndexDefinition {
 }
 
 impl BlockDescriptor {
+    /// Returns the columns that a data block stores, or that an index is defined on. A part has those of its root.
+    pub fn list_columns(&self) -> Vec<ColumnId> {
+        match &self.content {
+            BlockContent::Data(data) => data.statistics.columns.iter_ids().collect(),
+            BlockContent::Index(index) => index.definition.list_columns(),
+            BlockContent::IndexPart(_) => Vec::new(),
+        }
+    }
+
+    pub fn has_any_column(&self, columns: &[Column]) -> bool {
+        !columns.is_empty() && self.list_columns().iter().any(|id| columns.iter().any(|it| it.id == *id))
+    }
+
     pub fn as_data(&self) -> Option<&DataBlockInfo> {
         match &self.content {
             BlockContent::Data(data) => Some(data),

@@ -78,6 +78,13 @@ pub struct CommitSummary {
     pub annotation: CommitAnnotation,
 }
 
+impl CommitAnnotation {
+    /// Returns the index at which a reorganization's predicate or box starts. Those can have a deleted value.
+    pub fn find_constants(&self) -> Option<usize> {
+        [" where ", " in box "].into_iter().filter_map(|marker| self.description.find(marker)).min()
+    }
+}
+
 impl CommitSummary {
     /// Returns true for an append and for a leader's own merge, which has one of two descriptions.
     pub fn is_routine(&self) -> bool {

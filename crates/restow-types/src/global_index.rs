@@ -1,6 +1,6 @@
 //! Global indexes: copies of some columns of a table's rows, partitioned by value across the nodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -99,7 +99,7 @@ impl KeyRegion {
     }
 }
 
-/// What an index stores. It never changes, and holds no constant of any query.
+/// What an index stores. It holds no constant of any query, and only the predicates of `order` ever change.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GlobalIndexDefinition {
     pub axes: Vec<KeyAxis>,
@@ -107,6 +107,15 @@ pub struct GlobalIndexDefinition {
     pub columns: Vec<ColumnId>,
     /// The order of the rows within a partition. Without one, they are sorted by the columns of `axes`.
     pub order: Option<KdTreeLayout>,
+}
+
+impl GlobalIndexDefinition {
+    /// Returns the part that never changes.
+    pub fn without_predicates(&self) -> Self {
+        let mut definition = self.clone();
+        definition.order.iter_mut().for_each(|order| order.predicates.clear());
+        definition
+    }
 }
 
 /// The serving and the retiring partitions of an index contain each key exactly once, unless there are none.
@@ -213,6 +222,12 @@ impl GlobalIndex {
         self.partitions.iter().any(Partition::is_readable)
     }
 
+    /// Returns the keys at which cells start on an axis, sorted, without the start of key space.
+    pub fn list_split_keys(&self, axis: usize) -> Vec<i64> {
+        let keys = BTreeSet::from_iter(self.partitions.iter().map(|partition| partition.cell.0[axis].min));
+        keys.into_iter().filter(|key| *key != i64::MIN).collect()
+    }
+
     pub fn get_partition(&self, id: PartitionId) -> Option<&Partition> {
         self.partitions.iter().find(|partition| partition.id == id)
     }
@@ -239,6 +254,7 @@ pub enum IndexChangeKind {
     Activate,
     Drop,
     SetCoverage,
+    ReplaceConstants,
 }
 
 /// One request that has committed. It is small, since every client receives the latest ones.

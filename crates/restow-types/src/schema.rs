@@ -224,14 +224,21 @@ impl Column {
     }
 }
 
-/// The stored columns of a table, without `_row_id`. The column at index `i` has id `i + 1`, because
-/// columns are only added and renamed.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// The columns of a table, without `_row_id`. Both lists together have each id from 1 to their total length once.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TableSchema {
+    /// Sorted by id.
     pub columns: Vec<Column>,
+    /// In the order of their drops, without names. Blocks can store them until a purge.
+    #[serde(default, deserialize_with = "deserialize_since_v4", skip_serializing_if = "is_before_v4")]
+    pub dropped_columns: Vec<Column>,
 }
 
 impl TableSchema {
+    pub fn new(columns: Vec<Column>) -> Self {
+        Self { columns, dropped_columns: Vec::new() }
+    }
+
     pub fn from_arrow(schema: &Schema) -> Result<Self> {
         let mut columns = Vec::new();
         for (field, id) in schema.fields().iter().zip(1..) {
@@ -247,7 +254,7 @@ impl TableSchema {
             })?;
             columns.push(Column { id: ColumnId(id), name: field.name().clone(), column_type, logical_type });
         }
-        let schema = Self { columns };
+        let schema = Self::new(columns);
         schema.validate()?;
         Ok(schema)
     }
@@ -260,8 +267,44 @@ impl TableSchema {
         Arc::new(Schema::new(self.columns.iter().map(Column::to_stored_arrow).collect::<Vec<_>>()))
     }
 
+    /// Returns the index of a column in `columns`.
+    pub fn find_position(&self, id: ColumnId) -> Option<usize> {
+        let index = (id.0 as usize).checked_sub(1)?;
+        match self.columns.get(index) {
+            Some(column) if column.id == id => Some(index),
+            _ => self.columns.binary_search_by_key(&id, |column| column.id).ok(),
+        }
+    }
+
+    /// Returns `None` for a dropped column.
     pub fn get_column(&self, id: ColumnId) -> Option<&Column> {
-        self.columns.get((id.0 as usize).checked_sub(1)?)
+        self.find_position(id).map(|index| &self.columns[index])
+    }
+
+    /// Also returns a dropped column.
+    pub fn get_stored_column(&self, id: ColumnId) -> Option<&Column> {
+        self.get_column(id).or_else(|| self.dropped_columns.iter().find(|column| column.id == id))
+    }
+
+    pub fn is_dropped(&self, id: ColumnId) -> bool {
+        self.dropped_columns.iter().any(|column| column.id == id)
+    }
+
+    /// Returns the greatest id that a column has had.
+    pub fn count_column_ids(&self) -> usize {
+        self.columns.len() + self.dropped_columns.len()
+    }
+
+    pub fn get_next_column_id(&self) -> ColumnId {
+        ColumnId(self.count_column_ids() as u32 + 1)
+    }
+
+    /// Returns false unless `columns` has `id`.
+    pub fn drop_column(&mut self, id: ColumnId) -> bool {
+        let Some(index) = self.find_position(id) else { return false };
+        let column = self.columns.remove(index);
+        self.dropped_columns.push(Column { name: String::new(), ..column });
+        true
     }
 
     /// Finds a column by name in any letter case. [`Self::validate`] makes the match unique.
@@ -274,15 +317,28 @@ impl TableSchema {
 
     /// Checks a schema that came from a client.
     pub fn validate(&self) -> Result<()> {
-        if !(1..=MAX_COLUMN_COUNT).contains(&self.columns.len()) {
+        if self.columns.is_empty() || self.count_column_ids() > MAX_COLUMN_COUNT {
+            let dropped_part = match self.dropped_columns.len() {
+                0 => String::new(),
+                count => format!(" and {count} dropped ones, which count toward the maximum"),
+            };
             return Err(Error::invalid_input(format!(
-                "the schema has {} columns; a table needs 1 to {MAX_COLUMN_COUNT}",
+                "the schema has {} columns{dropped_part}; a table needs 1 to {MAX_COLUMN_COUNT}",
                 self.columns.len()
             )));
         }
+        let dropped_ids = HashSet::<_>::from_iter(self.dropped_columns.iter().map(|column| column.id));
+        let ids = (1..self.get_next_column_id().0).map(ColumnId);
+        let expected_ids = Vec::from_iter(ids.filter(|id| !dropped_ids.contains(id)));
+        if expected_ids.len() != self.columns.len() {
+            return Err(Error::invalid_input(
+                "dropped_columns repeats an id, or has one that no column has had",
+            ));
+        }
+        self.dropped_columns.iter().try_for_each(Column::validate_type)?;
         let mut names = HashSet::new();
-        for (column, expected_id) in self.columns.iter().zip(1..) {
-            let problem = if column.id != ColumnId(expected_id) {
+        for (column, expected_id) in self.columns.iter().zip(expected_ids) {
+            let problem = if column.id != expected_id {
                 format!("has id {}, expected {expected_id}", column.id)
             } else if !(1..=MAX_COLUMN_NAME_BYTES).contains(&column.name.len()) {
                 format!("needs a name of 1 to {MAX_COLUMN_NAME_BYTES} bytes")

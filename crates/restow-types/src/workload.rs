@@ -144,6 +144,23 @@ pub struct TableLayout {
 }
 
 impl KdTreeLayout {
+    /// Returns `None` if `schema` has dropped all its columns.
+    pub fn without_dropped_columns(&self, schema: &TableSchema) -> Option<Self> {
+        let mut layout = self.clone();
+        layout.columns.retain(|id| !schema.is_dropped(*id));
+        layout.retain_tests(|test| !schema.is_dropped(test.column));
+        (!layout.columns.is_empty()).then_some(layout)
+    }
+
+    /// Also removes the predicates that lose their last test.
+    pub fn retain_tests(&mut self, mut is_kept: impl FnMut(&mut RangeTest) -> bool) {
+        self.predicates.retain_mut(|predicate| {
+            let was_empty = predicate.tests.is_empty();
+            predicate.tests.retain_mut(&mut is_kept);
+            was_empty || !predicate.tests.is_empty()
+        });
+    }
+
     /// Returns whether both cut by the same columns, in any order.
     pub fn has_same_columns(&self, other: &Self) -> bool {
         self.columns.len() == other.columns.len() && self.columns.iter().all(|id| other.columns.contains(id))
@@ -165,6 +182,17 @@ impl KdTreeLayout {
 }
 
 impl TableLayout {
+    pub fn without_dropped_columns(&self, schema: &TableSchema) -> Self {
+        let mut indexes = Vec::new();
+        for definition in self.indexes.iter().filter_map(|it| it.without_dropped_columns(schema)) {
+            if !indexes.contains(&definition) {
+                indexes.push(definition);
+            }
+        }
+        let kd_tree = self.kd_tree.as_ref().and_then(|kd_tree| kd_tree.without_dropped_columns(schema));
+        Self { kd_tree, indexes, ..*self }
+    }
+
     /// Returns what a caller without the organizer right is sent. It names every field, so that a new one is
     /// not sent by omission.
     pub fn without_query_constants(&self) -> Self {

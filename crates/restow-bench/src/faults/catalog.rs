@@ -26,13 +26,9 @@ pub(super) async fn run_catalog_changes(mut worker: Worker) {
             changes.insert(1, (Request::Create { name: column }, statement));
         }
         for (request, statement) in changes {
-            while !worker.run_statement(request.clone(), &statement).await {
-                if !worker.wait_for_next_request(MEAN_RETRY_INTERVAL_MS).await {
-                    return;
-                }
-            }
-            worker.list_names().await;
-            if !worker.wait_for_next_request(MEAN_CHANGE_INTERVAL_MS).await {
+            if !worker.repeat_statement(request, &statement).await
+                || !worker.wait_for_next_request(MEAN_CHANGE_INTERVAL_MS).await
+            {
                 return;
             }
             worker.list_names().await;
@@ -41,6 +37,17 @@ pub(super) async fn run_catalog_changes(mut worker: Worker) {
 }
 
 impl Worker {
+    /// Repeats `statement` until it succeeds, and then lists the names. Returns false if the load has ended first.
+    pub async fn repeat_statement(&mut self, request: Request, statement: &str) -> bool {
+        while !self.run_statement(request.clone(), statement).await {
+            if !self.wait_for_next_request(MEAN_RETRY_INTERVAL_MS).await {
+                return false;
+            }
+        }
+        self.list_names().await;
+        true
+    }
+
     /// Returns whether it succeeded.
     async fn run_statement(&self, request: Request, statement: &str) -> bool {
         let client = self.client.with_timeout(REQUEST_TIMEOUT);
@@ -52,8 +59,11 @@ impl Worker {
         let call = async {
             let client = self.client.with_timeout(REQUEST_TIMEOUT);
             let mut names = client.list_tables().await?;
-            let table = client.get_table_snapshot(&self.load.table).await?;
-            names.extend(table.schema.columns.iter().map(|column| column.name.clone()));
+            let accounts = self.load.has_changing_rows.then(|| self.get_account_table());
+            for table in [self.load.table.clone()].into_iter().chain(accounts) {
+                let snapshot = client.get_table_snapshot(&table).await?;
+                names.extend(snapshot.schema.columns.iter().map(|column| column.name.clone()));
+            }
             Ok(Reply::Listed { names })
         };
         _ = self.record_operation(Request::ListNames, call).await;

@@ -1,4 +1,5 @@
-//! Deletes, updates and merges few keys of a table of accounts, while it is appended to, reorganized, indexed and purged.
+//! Deletes, updates and merges few keys of a table of accounts, while it is appended to, reorganized, indexed and purged,
+//! and gains and loses other columns.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ const CONTAINER_ROWS: u64 = 1500;
 const MEAN_CHANGE_INTERVAL_MS: u64 = 100;
 const MEAN_READ_INTERVAL_MS: u64 = 60;
 const MEAN_MAINTENANCE_INTERVAL_MS: u64 = 1500;
+const MAX_ADDED_COLUMN_COUNT: usize = 500;
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 fn create_rows(keys: Range<i64>, value: i64) -> Result<RecordBatch> {
@@ -128,8 +130,46 @@ pub(super) async fn run_maintenance(mut worker: Worker) {
     }
 }
 
+/// Each added column holds the keys of some rows, and moves to another position when the one before it is dropped.
+pub(super) async fn run_column_changes(mut worker: Worker) {
+    let table = worker.get_account_table();
+    for index in 0..MAX_ADDED_COLUMN_COUNT {
+        let name = format!("copy_{index}");
+        let addition = format!("ALTER TABLE {table} ADD COLUMN IF NOT EXISTS {name} BIGINT");
+        let update = format!(
+            "UPDATE {table} SET {name} = key + {index} WHERE {}",
+            format_filter(&worker.choose_keys())
+        );
+        let mut statements =
+            vec![(Request::Create { name: name.clone() }, addition), (Request::MaintainAccounts, update)];
+        if let Some(name) = index.checked_sub(1).map(|index| format!("copy_{index}")) {
+            let statement = format!("ALTER TABLE {table} DROP COLUMN IF EXISTS {name}");
+            statements.push((Request::Drop { name }, statement));
+        }
+        for (request, statement) in statements {
+            if !worker.repeat_statement(request, &statement).await {
+                return;
+            }
+        }
+        worker.load.add_coverage("dropped columns", (index > 0).into());
+        if !worker.wait_for_next_request(MEAN_MAINTENANCE_INTERVAL_MS).await {
+            return;
+        }
+        let query = format!("SELECT key FROM {table} WHERE {name} <> key + {index}");
+        let call = async {
+            let mut result =
+                worker.client.with_timeout(REQUEST_TIMEOUT).sql(&query, &SqlOptions::default()).await?;
+            if result.collect_batches().await?.iter().any(|batch| batch.num_rows() > 0) {
+                worker.load.record_problem(format_args!("column {name} has the values of another column"));
+            }
+            Ok(Reply::Done)
+        };
+        _ = worker.record_operation(Request::MaintainAccounts, call).await;
+    }
+}
+
 impl Worker {
-    fn get_account_table(&self) -> String {
+    pub fn get_account_table(&self) -> String {
         format!("{}_accounts", self.load.table)
     }
 
@@ -181,7 +221,7 @@ impl Worker {
                 }
                 RowChange::Merge { keys, value } => format!(
                     "MERGE INTO {table} USING range({}, {}) n ON key = n WHEN MATCHED THEN UPDATE SET value = value + \
-                     {value} WHEN NOT MATCHED THEN INSERT VALUES (n, {value})",
+                     {value} WHEN NOT MATCHED THEN INSERT (key, value) VALUES (n, {value})",
                     keys.start, keys.end
                 ),
             };

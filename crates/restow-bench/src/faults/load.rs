@@ -180,6 +180,7 @@ impl Load {
             create_workers("change", 3).for_each(|worker| _ = workers.spawn(changes::run_changes(worker)));
             create_workers("account-query", 2)
                 .for_each(|worker| _ = workers.spawn(changes::run_reads(worker)));
+            workers.spawn(changes::run_column_changes(self.create_worker("account-columns")));
             workers.spawn(changes::run_purges(self.create_worker("purge")));
             workers.spawn(changes::run_maintenance(self.create_worker("account-maintenance")));
         }

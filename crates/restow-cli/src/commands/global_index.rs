@@ -183,6 +183,9 @@ pub(super) fn describe_change(change: &GlobalIndexChange) -> String {
             format!("keep {} copies of partition {partition}", nodes.len())
         }
         GlobalIndexChange::Activate { partition } => format!("activate the partitions from {partition} on"),
+        GlobalIndexChange::ReplaceConstants { index, .. } => {
+            format!("replace the purged constants of index {index}")
+        }
         GlobalIndexChange::Drop { index } => format!("drop index {index}"),
         GlobalIndexChange::SetCoverage { index, first_container } => {
             format!("make index {index} cover the containers from {first_container} on")

@@ -28,6 +28,8 @@ struct ExportedFile {
     table: String,
     row_count: u64,
     path: PathBuf,
+    /// False if the file can have rows whose deletions are not in the quarantine.
+    has_all_deletions: bool,
 }
 
 /// A container that cannot be read does not stop the others.
@@ -48,6 +50,13 @@ pub fn run(arguments: &Arguments) -> Result<()> {
     if arguments.json {
         print_json(&add_error_field(json!({ "files": files }), error.as_ref()))?;
     } else {
+        for file in files.iter().filter(|file| !file.has_all_deletions) {
+            eprintln!(
+                "warning: {} can have rows that were deleted, because the quarantine lacks the table's log or a \
+                 container with their ids",
+                file.path.display()
+            );
+        }
         let rows = files
             .into_iter()
             .map(|file| [file.table, file.row_count.to_string(), file.path.display().to_string()]);
@@ -60,8 +69,17 @@ fn export_container(
     container: QuarantinedContainer,
     output_directory: &Path,
 ) -> Result<Option<ExportedFile>> {
-    let QuarantinedContainer { key, table_name, table_options, schema, manifest, path } = container;
-    let row_count = manifest.row_count;
+    let QuarantinedContainer {
+        key,
+        table_name,
+        table_options,
+        schema,
+        manifest,
+        path,
+        deleted_rows,
+        has_all_deletions,
+    } = container;
+    let row_count = manifest.row_count - deleted_rows.len();
     if row_count == 0 {
         return Ok(None);
     }
@@ -75,8 +93,8 @@ fn export_container(
         schema,
         container: key.container,
         manifest,
-        deleted_rows: Default::default(),
+        deleted_rows,
     };
     exported.write_file(&ContainerFile::open_read_only(&path)?, &output_path)?;
-    Ok(Some(ExportedFile { table: table_name, row_count, path: output_path }))
+    Ok(Some(ExportedFile { table: table_name, row_count, path: output_path, has_all_deletions }))
 }

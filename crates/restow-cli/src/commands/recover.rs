@@ -31,6 +31,8 @@ struct GroupReport {
     source: Option<String>,
     /// For a container, the most acknowledged rows that it loses, if that is known.
     max_lost_row_count: Option<u64>,
+    /// Whether deleted rows can return. `None` if no log shows whether the group has lost a change.
+    loses_deletions: Option<bool>,
     loss: String,
 }
 
@@ -77,6 +79,7 @@ fn print_report(client: &Client, report: &RecoveryReport, is_applied: bool, is_j
             "is_applied": is_applied,
             "groups": groups,
             "max_lost_row_count": max_lost_row_count,
+            "repeated_deletions": report.repeated_deletions,
             "unrecoverable_containers": Vec::from_iter(orphans.map(describe_orphan)),
             "errors": Vec::from_iter(report.failures.iter().map(|error| &error.message)),
         }))?;
@@ -86,6 +89,11 @@ fn print_report(client: &Client, report: &RecoveryReport, is_applied: bool, is_j
                 Some(source) => print_line(format_args!("{group} continues from {source}: {loss}"))?,
                 None => print_line(format_args!("{group} has no surviving replica: {loss}"))?,
             }
+        }
+        for (table, row_count) in &report.repeated_deletions {
+            print_line(format_args!(
+                "{row_count} rows of table {table:?} have been deleted again, from a node's memory"
+            ))?;
         }
         match max_lost_row_count {
             _ if groups.is_empty() => {}
@@ -109,7 +117,8 @@ fn create_group_report(client: &Client, loss: &GroupLoss) -> GroupReport {
         table: loss.group.get_table().map(|_| loss.table_name.clone()),
         source: loss.source.map(|node| client.get_pool().get_node_name(node)),
         max_lost_row_count: loss.max_lost_row_count,
-        loss: describe_loss(client, loss) + &describe_lost_blocks(loss),
+        loses_deletions: (loss.loses_deletions || loss.published.is_some()).then_some(loss.loses_deletions),
+        loss: describe_loss(client, loss) + &describe_lost_blocks(loss) + describe_lost_deletions(loss),
     }
 }
 
@@ -143,6 +152,19 @@ fn describe_loss(client: &Client, loss: &GroupLoss) -> String {
             "it keeps at least {} rows of table {table:?}, and may LOSE an unknown number of later ones",
             kept.row_count
         ),
+    }
+}
+
+fn describe_lost_deletions(loss: &GroupLoss) -> &'static str {
+    match (loss.group, loss.published) {
+        _ if loss.loses_deletions => {
+            "; the rows that it had deleted or updated may RETURN, unless a running node has their ids in memory, so \
+             repeat those statements"
+        }
+        (GroupId::Table(_), _) if loss.dropping_nodes.is_empty() => {
+            "; the rows and columns that its latest statements had deleted or dropped may RETURN"
+        }
+        _ => "",
     }
 }
 

@@ -1,4 +1,4 @@
-//! Lets the retry of an append name the columns as its first attempt did, although they have been renamed since.
+//! Lets the retry of an append name the columns as its first attempt did, although they have been renamed or dropped since.
 
 use std::fs::File;
 use std::io;
@@ -76,7 +76,8 @@ impl Client {
         }
         let Some(receipt) = self.find_append(table, options, None).await? else { return Ok(Vec::new()) };
         let schemas = self.read_schemas(table.id, receipt.version).await?.into_iter();
-        let schemas = schemas.filter(|schema| schema.columns.len() <= table.schema.columns.len()).enumerate();
+        let schemas =
+            schemas.filter(|schema| schema.count_column_ids() <= table.schema.count_column_ids()).enumerate();
         let schemas = schemas
             .filter(|(index, schema)| *index == 0 || !table.schema.columns.starts_with(&schema.columns));
         let schemas = Vec::from_iter(schemas.map(|(_, schema)| schema));

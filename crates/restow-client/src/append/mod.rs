@@ -18,12 +18,12 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use restow_format::{DataBlockReader, EncodedBlock, StoredColumn};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use restow_format::{DataBlockReader, EncodedBlock};
 use restow_protocol::messages::append_stages::{AppendStage, StageTimer};
 use restow_protocol::messages::container::{AppendSize, MAX_SINGLE_BLOCK_BYTES};
 use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
-use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
+use restow_types::{Column, Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
 
 pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
@@ -185,6 +185,7 @@ impl Client {
             table,
             snapshot,
             options,
+            schema: snapshot.schema.clone(),
             initial_column_count: None,
             earlier_schemas: None,
             batches: batches.fuse().boxed(),
@@ -303,10 +304,10 @@ fn measure_blocks(blocks: &[EncodedBlock]) -> Result<AppendSize> {
 
 fn encode_segment(
     segment: Segment,
-    columns: Vec<StoredColumn>,
+    schema: Arc<TableSchema>,
     layout: Arc<TableLayout>,
 ) -> impl Future<Output = Result<Vec<EncodedBlock>>> {
-    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(columns, layout.kd_tree.as_ref()));
+    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(&schema, layout.kd_tree.as_ref()));
     async { task.await.map_err(Error::internal)? }
 }
 
@@ -315,6 +316,8 @@ struct AppendInput<'a> {
     table: &'a str,
     snapshot: &'a TableSnapshot,
     options: &'a AppendOptions,
+    /// That of the blocks. A retry must repeat the values of the columns that have been dropped since its first attempt.
+    schema: Arc<TableSchema>,
     /// The number of columns that the table was created with, once it has been read.
     initial_column_count: Option<usize>,
     /// The result of [`Client::list_earlier_schemas`], once it has been read.
@@ -330,11 +333,17 @@ struct AppendInput<'a> {
 impl<'a> AppendInput<'a> {
     /// Returns the blocks of each segment, in input order.
     fn encode_blocks(self) -> BoxStream<'a, Result<Vec<EncodedBlock>>> {
-        let columns = StoredColumn::list_from_schema(&self.snapshot.schema);
-        let layout = self.snapshot.layout.clone();
-        let segments = futures::stream::try_unfold(self, Self::read_segment);
-        let encodings =
-            segments.map_ok(move |segment| encode_segment(segment, columns.clone(), layout.clone()));
+        let snapshot = self.snapshot;
+        let segments = futures::stream::try_unfold(self, |input| {
+            input
+                .read_segment()
+                .map_ok(|read| read.map(|(segment, input)| ((segment, input.schema.clone()), input)))
+        });
+        let encodings = segments.map_ok(move |(segment, schema)| {
+            let layout =
+                if Arc::ptr_eq(&schema, &snapshot.schema) { snapshot.layout.clone() } else { Arc::default() };
+            encode_segment(segment, schema, layout)
+        });
         encodings.try_buffered(*ENCODING_THREAD_COUNT).boxed()
     }
 
@@ -349,8 +358,8 @@ impl<'a> AppendInput<'a> {
             self.remainder =
                 (batch.num_rows() > row_count).then(|| batch.slice(row_count, batch.num_rows() - row_count));
             let slice = batch.slice(0, row_count);
-            let schema = self.snapshot.schema.clone();
             let mapping = self.get_mapping(slice.schema()).await?;
+            let schema = self.schema.clone();
             let arrays = if needs_conversion(&schema, &mapping, &slice) {
                 let task = tokio::task::spawn_blocking(move || convert_batch(&schema, &mapping, &slice));
                 task.await.map_err(Error::internal)??
@@ -371,18 +380,23 @@ impl<'a> AppendInput<'a> {
             self.earlier_schemas = Some(self.client.list_earlier_schemas(self.snapshot, self.options).await?);
         }
         let schemas = self.earlier_schemas.clone().unwrap_or_default();
-        let mut earlier_mappings = schemas.iter().map(|schema| map_columns(schema, &input).ok());
+        let mut earlier_mappings =
+            schemas.iter().map(|schema| Some((schema.clone(), map_columns(schema, &input).ok()?)));
         // A name may belong to another column by now, so a retry prefers the names of its commit.
-        let mut mapping = match earlier_mappings.next().flatten() {
+        let (schema, mapping) = match earlier_mappings.next().flatten() {
             Some(mapping) => mapping,
             None => match self.map_current_columns(&input).await {
                 Err(error) if error.kind == ErrorKind::InvalidInput => {
                     earlier_mappings.flatten().next().ok_or(error)?
                 }
-                result => result?,
+                result => (self.snapshot.schema.clone(), result?),
             },
         };
-        mapping.resize(self.snapshot.schema.columns.len(), None);
+        if self.mapping.is_none() && schema.columns.iter().any(|column| self.schema.is_dropped(column.id)) {
+            self.schema = schema.clone();
+        }
+        let find_index = |column: &Column| mapping[schema.find_position(column.id)?];
+        let mapping = self.schema.columns.iter().map(find_index).collect();
         Ok(self.mapping.insert((input, Arc::new(mapping))).1.clone())
     }
 
@@ -393,11 +407,13 @@ impl<'a> AppendInput<'a> {
             Some(count) => count,
             None => {
                 let schemas = self.client.read_schemas(self.snapshot.id, TableVersion(0)).await?;
-                *self.initial_column_count.insert(schemas.first().map_or(0, |schema| schema.columns.len()))
+                *self
+                    .initial_column_count
+                    .insert(schemas.first().map_or(0, |schema| schema.count_column_ids()))
             }
         };
-        if index < initial_column_count {
-            let column = &self.snapshot.schema.columns[index];
+        let column = &self.snapshot.schema.columns[index];
+        if column.id.0 as usize <= initial_column_count {
             return Err(Error::invalid_input(format!(
                 "the input lacks column {:?} ({}) of table {:?}; add it, with nulls if it has no values",
                 column.name,

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, Int64Array, UInt32Array};
 use arrow::compute::{concat, take_arrays};
 use restow_format::{BlockStreamWriter, DEFAULT_ZONE_ROWS, EncodedBlock, StoredColumn, StreamOptions};
+use restow_rewrite::find_rewritten_column;
 use restow_rewrite::kd_tree::{MIN_LAID_OUT_ROWS, choose_zone_rows, order_rows};
-use restow_types::{KdTreeLayout, Result};
+use restow_types::{KdTreeLayout, Result, TableSchema};
 
 /// Typical rows of this Arrow size encode to one block near the target block size.
 const SEGMENT_BYTES: usize = 32 << 20;
@@ -25,11 +26,12 @@ impl Segment {
     /// Orders the rows by `kd_tree` if there are enough. Their row ids follow the input order either way.
     pub fn encode_blocks(
         self,
-        columns: Vec<StoredColumn>,
+        schema: &TableSchema,
         kd_tree: Option<&KdTreeLayout>,
     ) -> Result<Vec<EncodedBlock>> {
+        let columns = StoredColumn::list_from_schema(schema);
         if let Some(kd_tree) = kd_tree.filter(|_| self.row_count >= MIN_LAID_OUT_ROWS as usize) {
-            let blocks = self.encode_in_kd_tree_order(&columns, kd_tree)?;
+            let blocks = self.encode_in_kd_tree_order(schema, &columns, kd_tree)?;
             // The stored offsets of an appended block must be a permutation of its own positions.
             if blocks.len() == 1 {
                 return Ok(blocks);
@@ -40,6 +42,7 @@ impl Segment {
 
     fn encode_in_kd_tree_order(
         &self,
+        schema: &TableSchema,
         columns: &[StoredColumn],
         kd_tree: &KdTreeLayout,
     ) -> Result<Vec<EncodedBlock>> {
@@ -52,7 +55,9 @@ impl Segment {
             arrays.push(concatenate_column(index)?);
         }
         let zone_rows = choose_zone_rows(kd_tree, self.row_count);
-        let rows = order_rows(kd_tree, zone_rows, |column| Ok(arrays[column.0 as usize].clone()))?;
+        let rows = order_rows(kd_tree, zone_rows, |column| {
+            Ok(arrays[find_rewritten_column(schema, column)?].clone())
+        })?;
         let zones = rows
             .chunks(zone_rows)
             .map(|rows| Ok(take_arrays(&arrays, &UInt32Array::from(rows.to_vec()), None)?));

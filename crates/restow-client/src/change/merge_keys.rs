@@ -65,7 +65,7 @@ fn convert_keys(columns: &[Column], batch: &RecordBatch) -> Result<Vec<ArrayRef>
         })
     };
     let indexes = columns.iter().map(find_field).collect::<Result<Vec<_>>>()?;
-    convert_columns(&TableSchema { columns: columns.to_vec() }, &batch.project(&indexes)?)
+    convert_columns(&TableSchema::new(columns.to_vec()), &batch.project(&indexes)?)
 }
 
 fn create_filter(columns: &[Column], arrays: &[ArrayRef]) -> Result<Expression> {

@@ -19,7 +19,7 @@ use restow_protocol::page_payload::decode_batches;
 use restow_protocol::{Backoff, ReplicaFailures};
 use restow_types::{Column, ColumnId, Error, ErrorKind, NodeId, Result};
 
-use crate::{Client, TableSnapshot};
+use crate::{Client, TableSnapshot, TableView};
 
 /// The sample has this many points, evenly spread. Each costs the read of one zone.
 const POINT_COUNT: u64 = 4096;
@@ -79,7 +79,7 @@ async fn collect_timely_results<F: Future>(mut calls: FuturesUnordered<F>) -> Ve
 }
 
 impl Client {
-    pub(super) async fn sample_table(
+    pub(crate) async fn sample_table(
         &self,
         snapshot: &TableSnapshot,
         ids: &[ColumnId],
@@ -128,7 +128,10 @@ impl Client {
             // The container that has failed most stays first, so a table without replicas fails in a few rounds.
             pending.sort_by_key(|(sample, _)| sample.manifest.container);
         }
-        let rows = concat_batches(&schema, &batches)?;
+        // An index must not be designed from the values that a running purge erases.
+        let purged_rows =
+            self.load_deleted_rows(&TableView::for_purged_rows(Arc::new(snapshot.clone()))).await?;
+        let rows = purged_rows.filter_batch(concat_batches(&schema, &batches)?, 0)?;
         let rows = take_record_batch(&rows, &sort_to_indices(rows.column(0), None, None)?)?;
         Ok(columns.iter().map(|column| column.id).zip(rows.columns().to_vec()).skip(1).collect())
     }

@@ -128,7 +128,7 @@ impl Client {
             format_version: Backup::VERSION.into(),
             table_version: snapshot.version,
             schema: snapshot.schema.clone(),
-            initial_column_count: first_version.schema.columns.len(),
+            initial_column_count: first_version.schema.count_column_ids(),
             options: snapshot.options,
             containers,
             source_offsets,

@@ -6,6 +6,7 @@ mod container;
 mod operations;
 mod output_directory;
 mod purge;
+mod purged_constants;
 mod restore;
 mod salvage;
 mod selection;

@@ -1,4 +1,4 @@
-//! Erases deleted rows: rewrites the containers without them, and has every node erase its older copies.
+//! Erases deleted rows and dropped columns: rewrites the containers without them, and has every node erase its older copies.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -30,16 +30,14 @@ pub struct PurgeSummary {
 }
 
 impl Client {
-    /// Returns once no file of any node has a row that was deleted before the call. It fails while a node is down.
+    /// Returns once no file of any node has a row that was deleted, or a column that was dropped, before the call. It fails while a node is down.
     ///
     /// A query that began before it can get `VersionExpired`.
     pub async fn purge_table(&self, name: &str, options: &RewriteOptions) -> Result<PurgeSummary> {
         options.validate_limits()?;
         let before = self.get_table_snapshot(name).await?;
         self.start_purge(before.id).await?;
-        let snapshot = self.rewrite_purged_containers(before.id, options, CONCURRENT_CONTAINER_COUNT).await?;
-        tokio::time::sleep(QUERY_GRACE_PERIOD).await;
-        self.erase_on_nodes(&snapshot, true).await?;
+        let snapshot = self.complete_purge(before.id, options, true).await?;
         let get_count = |snapshot: &TableSnapshot, id| {
             snapshot.get_container(id).map_or(0, |it| it.publication.purged_row_count)
         };
@@ -61,8 +59,7 @@ impl Client {
         let client = Self::from_pool(pool, None, false);
         let table = location.id;
         let handle = client.cache_table(location);
-        let snapshot = client.rewrite_purged_containers(table, &options, 1).await?;
-        client.erase_on_nodes(&snapshot, false).await?;
+        let snapshot = client.complete_purge(table, &options, false).await?;
         let version = snapshot.purge.map(|purge| purge.version).unwrap_or_default();
         handle.call_leader(&FinishPurge { table, version }, client.get_call_deadline()).await
     }
@@ -71,7 +68,27 @@ impl Client {
         self.get_table_handle(table)?.call_leader(&StartPurge { table }, self.get_call_deadline()).await
     }
 
-    /// Returns a version whose containers have no row of its purge.
+    /// Returns a version whose purge no node has a value of.
+    async fn complete_purge(
+        &self,
+        table: TableId,
+        options: &RewriteOptions,
+        is_immediate: bool,
+    ) -> Result<Arc<TableSnapshot>> {
+        let concurrency = if is_immediate { CONCURRENT_CONTAINER_COUNT } else { 1 };
+        loop {
+            let snapshot = self.rewrite_purged_containers(table, options, concurrency).await?;
+            if is_immediate {
+                tokio::time::sleep(QUERY_GRACE_PERIOD).await;
+            }
+            match self.erase_on_nodes(&snapshot, is_immediate).await {
+                Err(error) if error.kind == ErrorKind::Conflict => {}
+                result => return result.map(|()| snapshot),
+            }
+        }
+    }
+
+    /// Returns a version whose containers and metadata have no value of its purge.
     async fn rewrite_purged_containers(
         &self,
         table: TableId,
@@ -81,21 +98,35 @@ impl Client {
         let mut backoff = CONFLICT_BACKOFF;
         let mut snapshot = self.refresh_table_snapshot(table).await?;
         let mut clean_containers = BTreeSet::new();
+        let mut has_clean_constants = false;
         loop {
             let rows = self.load_deleted_rows(&TableView::for_purged_rows(snapshot.clone())).await?;
             // The counts can also differ because a forced recovery has lost the deletions of purged rows.
             let due_containers = Vec::from_iter(snapshot.containers.iter().filter_map(|entry| {
                 let purged_rows = PurgedRows { container: entry.definition.id, rows: rows.clone() };
-                let is_due = ![0, entry.publication.purged_row_count].contains(&purged_rows.count_rows());
+                // An index can have a dropped column that the statistics no longer show.
+                let is_due = ![0, entry.publication.purged_row_count].contains(&purged_rows.count_rows())
+                    || (!snapshot.get_purged_columns().is_empty() && entry.publication.version.0 > 0);
                 (is_due && !clean_containers.contains(&entry.definition.id)).then_some(purged_rows)
             }));
-            if due_containers.is_empty() {
-                return Ok(snapshot);
-            }
-            let rewrites = Vec::from_iter(
-                due_containers.into_iter().map(|rows| self.purge_container(&snapshot, rows, options.clone())),
-            );
-            let results: Vec<_> = stream::iter(rewrites).buffer_unordered(concurrency).collect().await;
+            let results = if due_containers.is_empty() {
+                match self.finish_index_changes(&snapshot).await {
+                    Ok(()) => return Ok(snapshot),
+                    Err(error) => vec![Err(error)],
+                }
+            } else if !has_clean_constants {
+                // Only the rows themselves show which constants are their values.
+                let result = self.replace_purged_constants(&snapshot, &due_containers, concurrency).await;
+                has_clean_constants = result.is_ok();
+                Vec::from_iter(result.err().map(Err))
+            } else {
+                let rewrites = Vec::from_iter(
+                    due_containers
+                        .into_iter()
+                        .map(|rows| self.purge_container(&snapshot, rows, options.clone())),
+                );
+                stream::iter(rewrites).buffer_unordered(concurrency).collect().await
+            };
             if results.iter().any(Result::is_err) {
                 backoff.wait_before_retry().await;
             }
@@ -103,6 +134,7 @@ impl Client {
             // Nodes verify against the latest purge.
             if (snapshot.lineage, snapshot.purge) != (earlier.lineage, earlier.purge) {
                 clean_containers.clear();
+                has_clean_constants = false;
                 continue;
             }
             for result in results {
@@ -153,12 +185,14 @@ impl Client {
     /// Asks every node, since one that has lost its replicas while it was down still has their files.
     async fn erase_on_nodes(&self, snapshot: &TableSnapshot, is_immediate: bool) -> Result<()> {
         let container_count = snapshot.containers.get_id_count() as u32;
-        let request = ErasePurgedRows {
+        let mut request = ErasePurgedRows {
             table: snapshot.id,
             attempt: rand::random::<u64>().max(1),
             container_count,
             is_immediate,
         };
+        // Until a node has had the request, it can commit an append with a purged column to any new container.
+        let mut may_miss_appends = !snapshot.get_purged_columns().is_empty();
         // A replica or a partition can be copied from a node that is yet to erase it, so the last round finds nothing.
         loop {
             let mut nodes = self.describe_cluster().await?.nodes;
@@ -170,7 +204,11 @@ impl Client {
                         .with_context(format_args!("node {:?} may still have deleted rows", node.info.name))
                 })
             }));
-            if !self.run_until_deadline(try_join_all(calls)).await?.contains(&true) {
+            let has_erased = self.run_until_deadline(try_join_all(calls)).await?.contains(&true);
+            if std::mem::take(&mut may_miss_appends) {
+                request.container_count =
+                    self.refresh_table_snapshot(snapshot.id).await?.containers.get_id_count() as u32;
+            } else if !has_erased {
                 return Ok(());
             }
         }

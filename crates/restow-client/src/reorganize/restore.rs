@@ -19,7 +19,7 @@ use restow_rewrite::{BlockSink, ContainerView, PurgedRows, RewriteOptions, visit
 use restow_types::directory::create_duplicate_name_error;
 use restow_types::table::{CHANGE_SOURCE, RestoreStep, RestoredContainer};
 use restow_types::{
-    ContainerId, ContainerVersion, Error, ErrorKind, Result, TableId, TableSchema, TableVersion,
+    Column, ContainerId, ContainerVersion, Error, ErrorKind, Result, TableId, TableSchema, TableVersion,
 };
 
 use super::backup::{Backup, BackupSummary, CONCURRENT_CONTAINER_COUNT, get_container_path};
@@ -43,6 +43,18 @@ struct RestoredFile {
     deleted_rows: RowIdBitmap,
 }
 
+/// Returns a column for each id. A dropped one gets a name that no other has.
+fn list_stored_columns(schema: &TableSchema) -> Vec<Column> {
+    let name_column = |column: &Column| Column {
+        name: format!("dropped_{:032x}", rand::random::<u128>()),
+        ..column.clone()
+    };
+    let mut columns =
+        Vec::from_iter(schema.columns.iter().cloned().chain(schema.dropped_columns.iter().map(name_column)));
+    columns.sort_by_key(|column| column.id);
+    columns
+}
+
 fn report_incomplete_table(name: &str, cause: &Error) -> Error {
     Error::outcome_unknown(format!(
         "{cause}; the incomplete table {name:?} may remain, and rejects queries; drop it and restore again"
@@ -53,14 +65,15 @@ impl Client {
     /// Creates `table` from the backup in `directory`. Only `OutcomeUnknown` can leave a table behind.
     pub async fn restore_table(&self, name: &str, directory: &Path) -> Result<BackupSummary> {
         let backup = Backup::read(directory)?;
-        let columns = backup.schema.columns.iter().take(backup.initial_column_count).cloned().collect();
+        let columns =
+            list_stored_columns(&backup.schema).into_iter().take(backup.initial_column_count).collect();
         let options = TableOptions { is_restoring: true, ..backup.options };
         if !self.release_dropped_name(name).await.map_err(mark_unsubmitted)? {
             return Err(create_duplicate_name_error(name));
         }
         let commit = StatementCommit::new(None);
         let table = self
-            .stage_table(name, TableSchema { columns }, options, &commit)
+            .stage_table(name, TableSchema::new(columns), options, &commit)
             .await
             .map_err(mark_unsubmitted)?;
         let publish = async {
@@ -119,12 +132,13 @@ impl Client {
         let handle = self.get_table_handle(table)?;
         // This waits for the log's first leader.
         self.refresh_table_snapshot(table).await?;
-        for column in backup.schema.columns.iter().skip(backup.initial_column_count) {
-            let change = SchemaChange::AddColumn {
-                name: column.name.clone(),
-                column_type: column.column_type.clone(),
-                logical_type: column.logical_type.clone(),
-            };
+        let added_columns = list_stored_columns(&backup.schema).into_iter().skip(backup.initial_column_count);
+        let additions = added_columns.map(|Column { name, column_type, logical_type, .. }| {
+            SchemaChange::AddColumn { name, column_type, logical_type }
+        });
+        let columns = Vec::from_iter(backup.schema.dropped_columns.iter().map(|column| column.id));
+        let drop = (!columns.is_empty()).then_some(SchemaChange::DropColumns { columns });
+        for change in Vec::from_iter(additions.chain(drop)) {
             self.alter_snapshot(&*self.refresh_table_snapshot(table).await?, change).await?;
         }
         let mut definitions = Vec::from_iter(backup.containers.iter().map(|it| it.definition));

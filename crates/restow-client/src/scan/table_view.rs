@@ -24,7 +24,11 @@ impl Client {
     /// Reads the table's current version, or `at_version`. A future version is `InvalidInput`.
     pub async fn get_table_view(&self, name: &str, at_version: Option<TableVersion>) -> Result<TableView> {
         let Some(version) = at_version else { return Ok(self.get_table_snapshot(name).await?.into()) };
-        let (snapshot, cut) = Box::pin(self.get_table_cut(name, version)).await?;
+        let (snapshot, mut cut) = Box::pin(self.get_table_cut(name, version)).await?;
+        // The current layout need not have their values.
+        for column in &snapshot.schema.dropped_columns {
+            Arc::make_mut(&mut cut.schema).drop_column(column.id);
+        }
         let deletions = snapshot.get_earlier_deletion_view(&cut);
         Ok(TableView { snapshot, cut: Some(Arc::new(cut)), deletions, witness_slot: None })
     }

@@ -194,7 +194,7 @@ impl Client {
         source: Option<SourceRange>,
         min_size: Option<AppendSize>,
     ) -> Upload {
-        let column_count = snapshot.schema.columns.len();
+        let column_count = snapshot.schema.count_column_ids();
         let key_hash = hash_routing_key(routing_key);
         let purpose = UploadPurpose::Append(AppendPurpose { column_count, key_hash, min_size, source });
         let target = Target::Stream(routing_key.to_owned());
@@ -209,7 +209,7 @@ impl Client {
         container: ContainerId,
         id: &str,
     ) -> Result<Upload> {
-        let column_count = snapshot.schema.columns.len();
+        let column_count = snapshot.schema.count_column_ids();
         let purpose = UploadPurpose::Append(AppendPurpose { column_count, ..AppendPurpose::default() });
         let target = Target::Container(container);
         let commit_id = CommitId::for_append("", id);

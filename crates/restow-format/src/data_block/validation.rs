@@ -110,7 +110,7 @@ fn check_columns(metadata: &DataBlockMetadata, schema: &TableSchema) -> Result<(
         return Err(Error::invalid_input("a data block must not have an index header"));
     }
     for stored in metadata.get_columns().iter().filter(|column| column.id != ColumnId::ROW_ID) {
-        let column = schema.get_column(stored.id).ok_or_else(|| {
+        let column = schema.get_stored_column(stored.id).ok_or_else(|| {
             Error::invalid_input(format!(
                 "the block has column id {}, which the table does not have",
                 stored.id

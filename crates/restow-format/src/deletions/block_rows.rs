@@ -31,6 +31,17 @@ impl DeletedRows {
         Ok(false)
     }
 
+    /// Returns whether a row of a block that stores whole row ids is deleted.
+    pub fn contains_zone_row(&self, reader: &DataBlockReader, zone: usize, row: u32) -> Result<bool> {
+        if !self.may_overlap(0..u64::MAX) {
+            return Ok(false);
+        }
+        let Some(chunk) = reader.read_chunks(&[(zone, ColumnId::ROW_ID)])?.remove(0) else {
+            return Ok(false);
+        };
+        Ok(self.contains_row(chunk.decode_rows(&[row])?.as_primitive::<Int64Type>().value(0) as u64))
+    }
+
     /// Returns a value for each of `offsets`, true unless that offset plus `row_id_base` is deleted.
     pub fn create_live_filter(&self, offsets: &[i64], row_id_base: i64) -> BooleanArray {
         let row_ids = Vec::from_iter(offsets.iter().map(|offset| row_id_base + offset));

@@ -116,6 +116,11 @@ impl DeletedRows {
 
     /// Returns the deleted ones of `row_ids`.
     pub fn list_rows(&self, row_ids: Range<u64>) -> RowIdBitmap {
+        RowIdBitmap::from_sorted_iter(self.iter_rows(row_ids)).expect("pages are in order")
+    }
+
+    /// Iterates over the deleted ones of `row_ids`, in order.
+    pub fn iter_rows(&self, row_ids: Range<u64>) -> impl Iterator<Item = u64> {
         let words = self.iter_pages(row_ids.clone()).flat_map(|(page_number, page)| {
             (page_number * PAGE_WORDS..(page_number + 1) * PAGE_WORDS)
                 .map(|number| (number, page.get_word(number)))
@@ -126,8 +131,7 @@ impl DeletedRows {
                 .take_while(|word| *word != 0)
                 .map(move |it| number * WORD_BITS + u64::from(it.trailing_zeros()))
         });
-        RowIdBitmap::from_sorted_iter(deleted_ids.filter(|row_id| row_ids.contains(row_id)))
-            .expect("pages are in order")
+        deleted_ids.filter(move |row_id| row_ids.contains(row_id))
     }
 
     /// Counts the deleted ones of `row_ids`.

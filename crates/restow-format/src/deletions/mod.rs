@@ -15,15 +15,15 @@ use crate::{BlockBuilder, BlockKind, EncodedBlock};
 pub type RowIdBitmap = roaring::RoaringTreemap;
 
 /// Bounds the work that one block causes on every node. An id takes at most 22 bytes.
-const MAX_BLOCK_ROW_COUNT: u64 = 1 << 21;
+pub const MAX_DELETION_BLOCK_ROWS: u64 = 1 << 21;
 
 /// Returns blocks that together have `row_ids`. Each has only a footer, in the portable format of Roaring bitmaps.
 pub fn encode_deletion_blocks(mut row_ids: RowIdBitmap) -> Result<Vec<EncodedBlock>> {
     let mut blocks = Vec::new();
     while !row_ids.is_empty() {
-        let mut part = match row_ids.select(MAX_BLOCK_ROW_COUNT) {
+        let mut part = match row_ids.select(MAX_DELETION_BLOCK_ROWS) {
             Some(end) => {
-                let part = RowIdBitmap::from_iter(row_ids.iter().take(MAX_BLOCK_ROW_COUNT as usize));
+                let part = RowIdBitmap::from_iter(row_ids.iter().take(MAX_DELETION_BLOCK_ROWS as usize));
                 row_ids.remove_range(..end);
                 part
             }
@@ -45,11 +45,11 @@ pub fn decode_deletion_block(bytes: &[u8]) -> Result<RowIdBitmap> {
     })?;
     let row_count = row_ids.len();
     if !footer.is_empty()
-        || !(1..=MAX_BLOCK_ROW_COUNT).contains(&row_count)
+        || !(1..=MAX_DELETION_BLOCK_ROWS).contains(&row_count)
         || row_ids.max() > Some(i64::MAX as u64)
     {
         return Err(Error::invalid_input(format!(
-            "the deletion block has {row_count} row ids; it must have from 1 to {MAX_BLOCK_ROW_COUNT}, none of them \
+            "the deletion block has {row_count} row ids; it must have from 1 to {MAX_DELETION_BLOCK_ROWS}, none of them \
              negative, and no other bytes"
         )));
     }
@@ -70,7 +70,7 @@ mod tests {
     #[test]
     fn many_row_ids_take_several_blocks_and_decode_unchanged() {
         let mut row_ids = RowIdBitmap::from_iter([3, 7 * MAX_CONTAINER_ROWS + 5]);
-        row_ids.insert_range(MAX_CONTAINER_ROWS..MAX_CONTAINER_ROWS + MAX_BLOCK_ROW_COUNT);
+        row_ids.insert_range(MAX_CONTAINER_ROWS..MAX_CONTAINER_ROWS + MAX_DELETION_BLOCK_ROWS);
         let blocks = encode_deletion_blocks(row_ids.clone()).unwrap();
         let [first, second] = [0, 1].map(|index| decode_deletion_block(&blocks[index].bytes).unwrap());
         assert_eq!((blocks.len(), second.len()), (2, 2));
@@ -89,7 +89,7 @@ mod tests {
         };
         let footers = [
             serialize_range(0..0),
-            serialize_range(0..MAX_BLOCK_ROW_COUNT + 1),
+            serialize_range(0..MAX_DELETION_BLOCK_ROWS + 1),
             serialize_range(u64::MAX - 1..u64::MAX),
             [serialize_range(0..1), vec![0]].concat(),
             vec![1; 40],

@@ -31,7 +31,7 @@ impl EntryLayout {
             Error::invalid_input(format!("{definition:?} is not a secondary or covering index"))
         })?;
         let find_column = |id: &ColumnId| {
-            schema.get_column(*id).map(StoredColumn::from).ok_or_else(|| {
+            schema.get_stored_column(*id).map(StoredColumn::from).ok_or_else(|| {
                 Error::invalid_input(format!(
                     "the index has column {id}, which is not a stored column of the table"
                 ))

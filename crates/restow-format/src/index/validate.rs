@@ -135,7 +135,8 @@ fn read_stored_entries(
     };
     let mut statistics = validate_columnar_block(block, kind, |_| Ok(()), check_zone)?;
     let columns = statistics.columns.into_vec().into_iter();
-    statistics.columns = columns.filter(|(id, _)| *id == key || schema.get_column(*id).is_some()).collect();
+    statistics.columns =
+        columns.filter(|(id, _)| *id == key || schema.get_stored_column(*id).is_some()).collect();
     Ok(StoredEntries { definition, layout, digest, statistics })
 }
 

@@ -138,7 +138,7 @@ pub fn create_schema(arrays: &[ArrayRef]) -> TableSchema {
         column_type: ColumnType::from_arrow(array.data_type()).unwrap(),
         logical_type: None,
     };
-    TableSchema { columns: arrays.iter().zip(1..).map(create_column).collect() }
+    TableSchema::new(arrays.iter().zip(1..).map(create_column).collect())
 }
 
 /// Writes a block whose columns have the ids 1, 2 and so on.

@@ -94,7 +94,7 @@ pub(crate) fn convert_records(
     };
     let TextOptions { decimal_mark, date_order, .. } = *options;
     let conventions = Conventions { decimal_mark, date_order, is_point_usual: true, has_mixed_marks: false };
-    let mut plan = ColumnPlan::new(&TableSchema { columns }, None, conventions, options)?;
+    let mut plan = ColumnPlan::new(&TableSchema::new(columns), None, conventions, options)?;
     plan.adopt_conventions(&profile);
     let mut builder = BatchBuilder::new(&plan, options);
     add_records(records, options, &mut builder)?;

@@ -128,6 +128,9 @@ impl Leadership {
                 if let Some(append) = check.append {
                     return Ok(append.get_receipt(content_digest));
                 }
+                // A statement runs again after a conflict, with the current schema.
+                let kind = if change.is_some() { ErrorKind::Conflict } else { ErrorKind::InvalidInput };
+                self.replica.check_appended_columns(&added_blocks).map_err(|error| error.with_kind(kind))?;
                 checked_version = Some(check.published_version);
                 source_check =
                     source.map(|range| SourceCheck { range: range.clone(), published_end: check.source_end });
@@ -258,7 +261,7 @@ impl Leadership {
     /// Verifies against the latest version. Blocks are immutable, so if the commit rule accepts the
     /// reorganization, its blocks are the same at the base version, which may have expired.
     ///
-    /// Returns the added blocks, and whether they lack purged rows.
+    /// Returns the added blocks, and whether they can lack purged rows or dropped columns.
     async fn verify_reorganization(
         &self,
         removed_blocks: Vec<BlockId>,
@@ -283,7 +286,9 @@ impl Leadership {
             };
             let added_blocks = blocks.into_iter().map(open_block).collect::<Result<Vec<_>>>()?;
             let view = ContainerView { schema: &schema, manifest: &manifest, store: &*replica };
-            let mut is_purge = false;
+            // The commit can also remove an index implicitly, with its last covered block.
+            let mut is_purge =
+                manifest.blocks.iter().any(|block| block.has_any_column(&schema.dropped_columns));
             let descriptors =
                 verify_reorganization(&view, &removed_blocks, &added_blocks, thread_count, || {
                     is_purge = true;

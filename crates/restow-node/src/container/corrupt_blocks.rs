@@ -80,15 +80,33 @@ pub(super) async fn handle_find_lost_blocks(
 ) -> Result<Vec<LostBlock>> {
     let replica = service.get_replica(key)?;
     let manifest = replica.get_latest_manifest()?;
+    let data_blocks = manifest.iter_data_blocks();
+    let mut blocks = Vec::from_iter(
+        data_blocks.map(|(block, data)| LostBlock { id: block.id, row_count: data.statistics.row_count }),
+    );
+    blocks.extend(
+        replica
+            .storage
+            .state
+            .read()
+            .get_deletion_blocks()
+            .iter()
+            .map(|block| LostBlock { id: block.id, row_count: 0 }),
+    );
+    let is_live = |id| {
+        let state = replica.storage.state.read();
+        state.get_block(id).is_some_and(|entry| entry.removed_at.is_none())
+            || state.find_deletion_block(id).is_some()
+    };
     let mut lost_blocks = Vec::new();
-    for (block, data) in manifest.iter_data_blocks() {
+    for block in blocks {
         let stored = replica.storage.file.get_block(block.id);
         if !run_blocking(move || Ok(stored.is_some_and(|stored| stored.read_all().is_ok()))).await?
             && !matches!(replica.fetch_best_copy(block.id, &holders).await?.0, BlockCondition::Intact)
             // Every replica may have collected it meanwhile.
-            && replica.storage.state.read().get_block(block.id).is_some_and(|entry| entry.removed_at.is_none())
+            && is_live(block.id)
         {
-            lost_blocks.push(LostBlock { id: block.id, row_count: data.statistics.row_count });
+            lost_blocks.push(block);
         }
     }
     Ok(lost_blocks)

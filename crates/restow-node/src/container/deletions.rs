@@ -23,7 +23,7 @@ const MAX_LAG_WAIT: Duration = Duration::from_millis(100);
 
 pub(super) async fn handle_read_deletions(
     service: Arc<ContainerService>,
-    ReadDeletions { table, manifest, first_version, mut skipped_count }: ReadDeletions,
+    ReadDeletions { table, manifest, first_version, mut skipped_count, lost_blocks }: ReadDeletions,
     _payload: Bytes,
 ) -> Result<(bool, Bytes)> {
     let replica = service.get_replica(restow_types::ContainerKey { table, container: manifest.container })?;
@@ -31,7 +31,9 @@ pub(super) async fn handle_read_deletions(
     replica.check_reads()?;
     let versions = first_version..=manifest.version;
     let has_version = |block: &&DeletionBlock| {
-        block.versions.end() >= versions.start() && block.versions.start() <= versions.end()
+        block.versions.end() >= versions.start()
+            && block.versions.start() <= versions.end()
+            && !lost_blocks.contains(&block.id)
     };
     let blocks = Vec::from_iter(
         replica.storage.state.read().get_deletion_blocks().iter().filter(has_version).cloned(),
@@ -60,8 +62,16 @@ pub(super) async fn handle_read_deletions(
     .await
 }
 
+/// Returns the uploaded blocks that `block` is or contains, given its stored `bytes`.
+pub(crate) fn unpack_deletion_block(
+    block: &DeletionBlock,
+    bytes: Bytes,
+) -> Result<Vec<(ContainerVersion, Bytes)>> {
+    if block.is_merged { decode_archive(&bytes) } else { Ok(vec![(*block.versions.start(), bytes)]) }
+}
+
 impl ContainerReplica {
-    /// Returns the uploaded blocks that `block` is or contains. It reads the disk.
+    /// See [`unpack_deletion_block`]. It reads the disk.
     fn read_deletion_block(&self, block: &DeletionBlock) -> Result<Vec<(ContainerVersion, Bytes)>> {
         let bytes =
             self.open_stored_block(block.id).and_then(|stored| self.storage.read_block(block.id, &stored));
@@ -71,7 +81,7 @@ impl ContainerReplica {
             }
             _ => error,
         })?;
-        if block.is_merged { decode_archive(&bytes) } else { Ok(vec![(*block.versions.start(), bytes)]) }
+        unpack_deletion_block(block, bytes)
     }
 
     /// Checks that `block` names only published rows, so that it cannot delete a row that is appended later.

@@ -160,11 +160,11 @@ impl ContainerReplica {
         Ok(table.read_header(get_call_deadline()).await?.schema)
     }
 
-    /// Returns a schema with `column_count` columns or more, if the table has that many. Columns are only
-    /// added and renamed, so an older schema validates the blocks that were written under it.
+    /// Returns a schema with `column_count` column ids or more, if the table has that many. An id never gets
+    /// another type, so an older schema validates the blocks that were written under it.
     pub(super) async fn get_schema_with_columns(&self, column_count: usize) -> Result<Arc<TableSchema>> {
         match self.shared.node.get_table(self.key.table)?.get_cached_header() {
-            Some(header) if header.schema.columns.len() >= column_count => Ok(header.schema),
+            Some(header) if header.schema.count_column_ids() >= column_count => Ok(header.schema),
             _ => self.read_schema().await,
         }
     }

@@ -53,6 +53,7 @@ use restow_protocol::messages::table::{FindAppends, Publish};
 use restow_state::container::ContainerDefinition;
 use restow_types::{ContainerKey, Error, ErrorKind, GroupId, Result};
 
+pub(crate) use self::deletions::unpack_deletion_block;
 use self::quotas::UploadQuotas;
 pub use self::replica::ContainerReplica;
 use self::replica::ReplicaStorage;

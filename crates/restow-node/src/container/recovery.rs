@@ -10,9 +10,7 @@ use restow_protocol::messages::recovery::{
 };
 use restow_state::container::AppendRecord;
 use restow_state::table::ContainerPosition;
-use restow_types::{
-    BlockContent, BlockDescriptor, ColumnId, ColumnType, Error, ErrorKind, IndexDefinition, Result,
-};
+use restow_types::{BlockDescriptor, ColumnId, ColumnType, Error, ErrorKind, IndexDefinition, Result};
 
 use super::archives::decode_archive;
 use super::workers::run_blocking;
@@ -88,18 +86,6 @@ pub(super) async fn handle_follow_seal(
     Err(Error::unavailable(format!("{key} has yet to follow its seal; retry")).into())
 }
 
-fn list_columns(block: &BlockDescriptor) -> Vec<ColumnId> {
-    match &block.content {
-        BlockContent::Data(data) => data.statistics.columns.iter_ids().collect(),
-        BlockContent::Index(index) => match &index.definition {
-            IndexDefinition::QuadTree { x, y } => vec![*x, *y],
-            IndexDefinition::Secondary { key } | IndexDefinition::Hash { key } => vec![*key],
-            IndexDefinition::Covering { key, included } => [&[*key], &included[..]].concat(),
-        },
-        BlockContent::IndexPart(_) => Vec::new(),
-    }
-}
-
 impl ContainerReplica {
     pub fn describe_applied_state(&self) -> AppliedContainer {
         let has_missing_blocks = self.describe_loss().is_some();
@@ -124,7 +110,7 @@ impl ContainerReplica {
             blocks.iter().partition(|it| it.as_data().is_some());
         let mut error = None;
         for block in data_blocks.iter().chain(&index_blocks) {
-            for id in list_columns(block).into_iter().filter(|id| id.0 > column_count) {
+            for id in block.list_columns().into_iter().filter(|id| id.0 > column_count) {
                 if columns.get(&id).is_none_or(Option::is_none) {
                     let column_type = self.read_column_type(block, id);
                     columns.insert(id, column_type.map_err(|it| error = Some(it)).ok());

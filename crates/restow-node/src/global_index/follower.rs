@@ -302,10 +302,11 @@ impl IndexFollower {
         let mut layouts = HashMap::new();
         for index in &outline.global_indexes.indexes {
             let layout = Arc::new(IndexLayout::new(&index.definition, &outline.schema)?);
+            let fixed_definition = index.definition.without_predicates();
             for partition in index.partitions.iter().filter(|partition| partition.nodes.contains(&own_id)) {
                 let existing = previous.and_then(|state| state.copies.get(&partition.id)).cloned();
                 let compute_fingerprint = |lineage| {
-                    PartitionFingerprint::compute(self.table, lineage, &index.definition, &partition.cell)
+                    PartitionFingerprint::compute(self.table, lineage, &fixed_definition, &partition.cell)
                 };
                 let fingerprint = compute_fingerprint(snapshot.lineage);
                 let create_copy = || {
@@ -319,7 +320,18 @@ impl IndexFollower {
                 let ancestors = snapshot.ancestors.iter();
                 let inherited =
                     ancestors.map(|it| (compute_fingerprint(it.lineage), it.free_row_ids.clone()));
-                copy.store.set_fingerprints(fingerprint, inherited.collect());
+                // The files of storage format 3 have a fingerprint of the whole definition.
+                let root_lineage = snapshot.get_root_lineage();
+                let earlier = PartitionFingerprint::compute(
+                    self.table,
+                    root_lineage,
+                    &index.definition,
+                    &partition.cell,
+                );
+                let free_row_ids =
+                    snapshot.ancestors.first().map(|it| it.free_row_ids.clone()).unwrap_or_default();
+                copy.store
+                    .set_fingerprints(fingerprint, inherited.chain([(earlier, free_row_ids)]).collect());
                 copies.insert(partition.id, copy);
             }
             layouts.insert(index.id, (layout.clone(), layout.create_schema()));

@@ -294,9 +294,13 @@ impl GlobalIndexService {
 
     async fn sample_partition(self: Arc<Self>, request: SamplePartition) -> Result<PartitionSample> {
         let copy = self.find_copy(request.table, request.partition)?;
+        // A split point must not be a value that a purge has erased from the index.
+        let deadline = std::time::Instant::now() + crate::node::CALL_TIMEOUT;
+        let snapshot = self.node.versions.get_handle(request.table).read_snapshot(deadline).await?;
+        let purged_rows = self.node.load_deleted_rows(request.table, snapshot.get_purged_view()).await?;
         let sample = move || {
             Ok(PartitionSample {
-                keys: copy.store.sample_keys(SAMPLE_ROW_COUNT)?,
+                keys: copy.store.sample_keys(SAMPLE_ROW_COUNT, &purged_rows)?,
                 queries: copy.list_queries(),
             })
         };

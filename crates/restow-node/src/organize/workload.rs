@@ -12,6 +12,7 @@ use parking_lot::{Mutex, RwLock};
 use restow_advisor::{
     PageRecord, ReviewSchedule, ReviewerKind, TablePageRecord, TableSummary, WorkloadSummary,
 };
+use restow_protocol::messages::purge::DiscardWorkload;
 use restow_protocol::messages::workload::{
     ClaimReview, ContainerLoad, FinishReview, ListWorkloads, ReadWorkload, RenewReview,
 };
@@ -84,6 +85,7 @@ impl WorkloadService {
         router.register(self, Self::finish_review);
         router.register(self, Self::list_workloads);
         router.register(self, Self::read_workload);
+        router.register(self, Self::discard_workload);
     }
 
     /// Records `page`, which `scan` produced from `targets` on this thread since its `start_cpu_time`.
@@ -152,9 +154,18 @@ impl WorkloadService {
         let mut suspensions = self.suspensions.write();
         suspensions.retain(|_, end_time| now < *end_time);
         if suspensions.insert(table, now + duration).is_none() {
-            self.shards.iter().for_each(|shard| shard.lock().retain(|key, _| key.table != table));
-            self.tables.lock().remove(&table);
+            self.discard_record(table);
         }
+    }
+
+    fn discard_record(&self, table: TableId) {
+        self.shards.iter().for_each(|shard| shard.lock().retain(|key, _| key.table != table));
+        self.tables.lock().remove(&table);
+    }
+
+    async fn discard_workload(self: Arc<Self>, request: DiscardWorkload) -> Result<()> {
+        self.discard_record(request.table);
+        Ok(())
     }
 
     pub fn list_due_tables(&self, now: Instant) -> Vec<DueTable> {

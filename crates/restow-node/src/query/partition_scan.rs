@@ -96,8 +96,12 @@ impl QueryService {
                 return Ok((PartitionOutcome::NeedsContainers, Bytes::new()));
             }
         }
-        // This state is at least as new as the contents of the copies.
-        if follower.get_state().is_none_or(|latest| latest.snapshot.is_purged_since(view.version)) {
+        // This state is at least as new as the contents of the copies, which can lack what it has purged or dropped.
+        let dropped_count = state.snapshot.schema.dropped_columns.len();
+        if follower.get_state().is_none_or(|latest| {
+            latest.snapshot.is_purged_since(view.version)
+                || latest.snapshot.schema.dropped_columns.len() != dropped_count
+        }) {
             return Ok((PartitionOutcome::Outdated, Bytes::new()));
         }
         let deletions = view.deletions.filter(|_| !InjectedBug::PartitionReadsDeletedRows.is_active());

@@ -127,6 +127,7 @@ impl<'a> Survey<'a> {
             published: None,
             // The rows of a sealed container are final.
             max_lost_row_count: applied.is_some_and(|applied| applied.is_sealed).then_some(0),
+            loses_deletions: false,
             lost_blocks: Vec::new(),
             dropping_nodes: Vec::new(),
         }
@@ -209,7 +210,7 @@ impl LossEstimate {
         self.groups.extend(survey.list_repeated_drops().into_iter().map(|loss| (loss.group, loss)));
     }
 
-    /// Adds the data blocks that no replica has intact, in the containers where a read has failed. Returns why a
+    /// Adds the blocks that no replica has intact, in the containers where a read has failed. Returns why a
     /// container could not be checked.
     pub async fn add_lost_blocks(&mut self, survey: &Survey<'_>) -> Vec<Error> {
         let mut failures = Vec::new();
@@ -244,6 +245,7 @@ impl LossEstimate {
         let max_row_count = loss.published.map_or(u64::MAX, |published| published.row_count);
         loss.max_lost_row_count = loss.max_lost_row_count.map(|count| (count + row_count).min(max_row_count));
         loss.kept.iter_mut().for_each(|kept| kept.row_count = kept.row_count.saturating_sub(row_count));
+        loss.loses_deletions |= blocks.iter().any(|block| block.row_count == 0);
         loss.lost_blocks = blocks;
     }
 
@@ -271,6 +273,7 @@ impl LossEstimate {
                     .unwrap_or(*kept);
             }
             let kept = loss.kept.unwrap_or_default();
+            loss.loses_deletions = entry.get_deletion_position().is_some_and(|it| it.version > kept.version);
             if is_planned || kept.version < version {
                 let max_lost_row_count = Some(published.row_count.saturating_sub(kept.row_count));
                 self.groups

@@ -3,6 +3,7 @@
 //! Each round starts from what the nodes report, and every step is idempotent. So a recovery that was interrupted is
 //! completed by the next one.
 
+mod cached_deletions;
 mod estimate;
 mod inventory;
 mod plan;
@@ -55,6 +56,8 @@ impl RecoveryService {
         let service = Arc::new(Self { node: node.clone(), lock: Mutex::default(), connected_nodes });
         router.register(&service, Self::exchange_nodes);
         router.register(&service, Self::recover_cluster);
+        router.register(&service, Self::list_cached_deletions);
+        router.register_with_payload(&service, |service, request, _| service.read_cached_deletions(request));
     }
 
     async fn exchange_nodes(self: Arc<Self>, request: ExchangeNodes) -> Result<KnownNodes> {
@@ -140,7 +143,7 @@ impl Recovery<'_> {
                     tracing::warn!("a forced recovery has accepted this loss: {loss:?}");
                 }
                 let has_changes = self.has_changes.load(Ordering::Relaxed);
-                return Ok(RecoveryReport { groups, failures, has_changes });
+                return Ok(RecoveryReport { groups, failures, has_changes, ..RecoveryReport::default() });
             }
             tokio::time::sleep(ROUND_DELAY).await;
         }

@@ -44,6 +44,12 @@ impl ReplicaManager {
                 .filter(|(group, _)| is_affected(group))
                 .map(|(group, slot)| (*group, slot.erasure.clone())),
         );
+        let groups = Vec::from_iter(replicas.iter().map(|(group, _)| *group));
+        let purged_columns = snapshot.get_purged_columns();
+        // From here on, this node commits no append with those columns.
+        if let Some(handle) = node.get_table(table).ok().filter(|_| !purged_columns.is_empty()) {
+            handle.read_header(Instant::now() + CALL_TIMEOUT).await?;
+        }
         replicas.retain(|(_, erasure)| erasure.attempt.load(Ordering::Relaxed) != request.attempt);
         let permits = Semaphore::new(CONCURRENT_CHECKPOINT_COUNT);
         try_join_all(
@@ -52,6 +58,14 @@ impl ReplicaManager {
                 .map(|(group, erasure)| self.erase_replica(*group, erasure, &request, &snapshot, &permits)),
         )
         .await?;
+        for group in groups {
+            if let GroupId::Container(key) = group
+                && snapshot.get_container(key.container).is_some()
+                && let Ok(replica) = self.containers.get_replica(key)
+            {
+                replica.check_purged_columns(purged_columns)?;
+            }
+        }
         let partitions = node.global_indexes.get().expect("the node has started its services");
         let has_purged_partition = partitions.purge_partitions(&snapshot, POLL_BACKOFF).await?;
         node.consensus.rewrite_log().await?;

@@ -319,14 +319,14 @@ impl<'a> Round<'a> {
             ))
         })?;
         // A recovered column that no container has shown yet has a provisional type.
-        let columns = self.snapshot.schema.columns.iter();
+        let schema = &self.snapshot.schema;
+        let first_recovered = schema.columns.iter().find(|it| it.name.starts_with(RECOVERED_COLUMN_PREFIX));
         let request = ReadContainerState {
             key: self.snapshot.get_container_key(container),
             fence_term: witness.fence_term,
             published_version,
             max_version,
-            column_count: columns.take_while(|it| !it.name.starts_with(RECOVERED_COLUMN_PREFIX)).count()
-                as u32,
+            column_count: first_recovered.map_or(schema.get_next_column_id(), |column| column.id).0 - 1,
         };
         self.call_container(container, &request).await
     }

@@ -31,7 +31,7 @@ impl DelayedLog {
 
 #[tokio::test]
 async fn late_callers_share_the_next_read_and_never_the_one_in_flight() {
-    let state = TableState::new(TableId(0), TableSchema { columns: Vec::new() }, TableOptions::default());
+    let state = TableState::new(TableId(0), TableSchema::default(), TableOptions::default());
     let log = Arc::new(DelayedLog {
         state: Mutex::new(state),
         known_versions: Mutex::default(),
@@ -66,7 +66,7 @@ async fn late_callers_share_the_next_read_and_never_the_one_in_flight() {
 
 #[tokio::test]
 async fn a_slow_relay_sends_the_client_to_another_relay_and_not_to_the_leader() {
-    let state = TableState::new(TableId(0), TableSchema { columns: Vec::new() }, TableOptions::default());
+    let state = TableState::new(TableId(0), TableSchema::default(), TableOptions::default());
     let leader_read_count = Arc::new(AtomicUsize::new(0));
     let mut leader = Router::default();
     leader.register(&leader_read_count, async |count, _: ReadTable| {

@@ -9,8 +9,8 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use restow_format::{DecodedZone, StoredColumn};
 use restow_types::{BlockDescriptor, Column, ColumnId, Result, TableSchema};
 
-use crate::ContainerView;
-use crate::plan::{get_column, get_row_count};
+use crate::plan::{create_missing_column_error, get_column, get_row_count};
+use crate::{ContainerView, PurgedRows};
 
 const SAMPLE_ROW_COUNT: u64 = 1 << 14;
 /// A sample reads about this many rows' chunks at most, in zones spread evenly over the input.
@@ -20,8 +20,6 @@ const SAMPLE_ZONES_PER_READ: usize = 32;
 const MAX_SAMPLE_VALUE_BYTES: usize = 256;
 
 /// Returns the columns of a rewritten block: the row offset, then the table's columns.
-///
-/// So the index of each column in this list equals its id.
 pub fn list_rewritten_columns(schema: &TableSchema) -> Vec<StoredColumn> {
     [vec![StoredColumn::for_row_offsets()], StoredColumn::list_from_schema(schema)].concat()
 }
@@ -34,22 +32,33 @@ pub fn convert_zone(schema: &TableSchema, zone: &DecodedZone, row_offset_base: u
     std::iter::once(Arc::new(Int64Array::from_iter_values(offsets)) as ArrayRef).chain(columns).collect()
 }
 
-/// Returns a column of a batch that starts with [`list_rewritten_columns`].
-pub(super) fn get_array(batch: &RecordBatch, column: ColumnId) -> &ArrayRef {
-    batch.column(column.0 as usize)
+/// Returns the index of `column` in [`list_rewritten_columns`].
+pub fn find_rewritten_column(schema: &TableSchema, column: ColumnId) -> Result<usize> {
+    match schema.find_position(column) {
+        None if column != ColumnId::ROW_ID => Err(create_missing_column_error(column)),
+        position => Ok(position.map_or(0, |index| index + 1)),
+    }
 }
 
 pub(super) struct InputRows<'a> {
     pub view: &'a ContainerView<'a>,
     pub blocks: &'a [Arc<BlockDescriptor>],
     pub arrow_schema: SchemaRef,
+    /// [`Self::for_each_batch`] leaves them out.
+    pub purged_rows: PurgedRows,
 }
 
 impl<'a> InputRows<'a> {
     pub fn new(view: &'a ContainerView<'a>, blocks: &'a [Arc<BlockDescriptor>]) -> Self {
         let row_offsets = Column::for_row_id();
         let fields = std::iter::once(&row_offsets).chain(&view.schema.columns).map(Column::to_stored_arrow);
-        Self { view, blocks, arrow_schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())) }
+        let arrow_schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+        Self { view, blocks, arrow_schema, purged_rows: PurgedRows::default() }
+    }
+
+    /// Returns a column of a batch that starts with [`list_rewritten_columns`].
+    pub fn get_array<'b>(&self, batch: &'b RecordBatch, column: ColumnId) -> Result<&'b ArrayRef> {
+        Ok(batch.column(find_rewritten_column(self.view.schema, column)?))
     }
 
     /// Passes each zone to `visit_batch`, with the columns of [`list_rewritten_columns`].
@@ -58,7 +67,12 @@ impl<'a> InputRows<'a> {
             let base = block.as_data().map_or(0, |data| data.row_offset_base);
             for zone in self.view.open_data_block(block)?.iter_zones() {
                 let arrays = convert_zone(self.view.schema, &zone?, base);
-                visit_batch(RecordBatch::try_new(self.arrow_schema.clone(), arrays)?)?;
+                let PurgedRows { container, rows } = &self.purged_rows;
+                let batch = RecordBatch::try_new(self.arrow_schema.clone(), arrays)?;
+                let batch = rows.filter_batch(batch, container.get_first_row_id())?;
+                if batch.num_rows() > 0 {
+                    visit_batch(batch)?;
+                }
             }
         }
         Ok(())

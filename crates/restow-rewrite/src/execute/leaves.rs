@@ -8,10 +8,10 @@ use arrow::array::{Array, AsArray, BinaryArray};
 use arrow::compute::{cast, interleave};
 use arrow::datatypes::{DataType, Int64Type};
 use restow_format::quad_tree::{Cell, Grid};
-use restow_types::{ColumnId, Result};
+use restow_types::Result;
 
 use super::RewriteOptions;
-use super::input::{InputRows, get_array};
+use super::input::{InputRows, find_rewritten_column};
 use super::output::OutputWriter;
 use super::sort::{SortedIterator, SortedRows, Sorter, get_key_prefix};
 use super::tile::{LeafRow, find_time_column, order_rows};
@@ -27,7 +27,8 @@ pub(super) fn write_leaves(
     let mut sorter = Sorter::new(&input.arrow_schema, options);
     let (mut min_key, mut max_key) = (u128::MAX, 0);
     input.for_each_batch(|batch| {
-        let points = grid.locate_points(get_array(&batch, grid.x), get_array(&batch, grid.y))?;
+        let points =
+            grid.locate_points(input.get_array(&batch, grid.x)?, input.get_array(&batch, grid.y)?)?;
         let keys = points.iter().map(|point| {
             let key = point.get_key();
             (min_key, max_key) = (min_key.min(key), max_key.max(key));
@@ -37,8 +38,8 @@ pub(super) fn write_leaves(
     })?;
 
     let min_split_depth = Cell::find_separating_depth(min_key, max_key);
-    let time_column = find_time_column(input.view.schema);
-    let mut window = Window::new(sorter.finish()?, time_column);
+    let time_index = find_rewritten_column(input.view.schema, find_time_column(input.view.schema))?;
+    let mut window = Window::new(sorter.finish()?, time_index);
     let mut previous_key = None;
     loop {
         let max_row_count = window.fill_rows(options)?;
@@ -66,7 +67,7 @@ pub(super) fn write_leaves(
 /// The next rows of the sorted stream.
 struct Window {
     source: SortedIterator,
-    time_column: ColumnId,
+    time_index: usize,
     rows: VecDeque<LeafRow>,
     /// Holds the values of `rows`.
     batches: VecDeque<SortedRows>,
@@ -75,8 +76,8 @@ struct Window {
 }
 
 impl Window {
-    fn new(source: SortedIterator, time_column: ColumnId) -> Self {
-        Self { source, time_column, rows: VecDeque::new(), batches: VecDeque::new(), first_batch: 0 }
+    fn new(source: SortedIterator, time_index: usize) -> Self {
+        Self { source, time_index, rows: VecDeque::new(), batches: VecDeque::new(), first_batch: 0 }
     }
 
     /// Returns how many rows the next leaf may have. The window holds more, unless the stream has ended.
@@ -87,7 +88,7 @@ impl Window {
                 return Ok(self.rows.len() - 1);
             }
             let Some(sorted) = self.source.next().transpose()? else { break };
-            let times = cast(get_array(&sorted.batch.0, self.time_column), &DataType::Int64)?;
+            let times = cast(sorted.batch.0.column(self.time_index), &DataType::Int64)?;
             let keys = sorted.batch.get_keys();
             let times = times.as_primitive::<Int64Type>();
             let batch = self.first_batch + self.batches.len() as u32;

@@ -25,9 +25,10 @@ pub use buckets::concatenate_batches;
 use distribute::InputBlock;
 use index::IndexWriter;
 use input::InputRows;
-pub use input::{convert_zone, list_rewritten_columns, truncate_values};
+pub use input::{convert_zone, find_rewritten_column, list_rewritten_columns, truncate_values};
 pub use order::{read_rows_by_id, visit_row_offsets};
 use output::OutputWriter;
+pub(crate) use root::has_round_edges;
 
 const MAX_THREAD_COUNT: usize = 256;
 
@@ -97,6 +98,10 @@ impl Plan {
         for rewrite in &self.rewrites {
             execute_rewrite(view, rewrite, &self.purged_rows, options, &mut output)?;
         }
+        for (grid, cell, block) in &self.kept_leaves {
+            output.start_cell(grid, *cell)?;
+            output.add_to_cell(*block)?;
+        }
         let written_blocks = output.finish()?;
         self.write_indexes(view, &written_blocks, options, sink)
     }
@@ -113,7 +118,14 @@ impl Plan {
         let free_bytes = self.max_index_share.map_or(f64::INFINITY, |share| share * data_bytes as f64);
         let mut writer = IndexWriter { schema: view.schema, options, sink, free_bytes };
         // Secondary indexes cannot shrink, so they take their space first.
-        let mut definitions = self.index_definitions.clone();
+        let mut definitions = Vec::new();
+        for definition in
+            self.index_definitions.iter().filter_map(|it| it.without_dropped_columns(view.schema))
+        {
+            if !definitions.contains(&definition) {
+                definitions.push(definition);
+            }
+        }
         definitions.sort_by_key(|definition| matches!(definition, IndexDefinition::Covering { .. }));
         for definition in definitions.clone() {
             let kept_indexes = (view.manifest.iter_index_blocks()).filter(|(block, index)| {
@@ -145,20 +157,15 @@ fn execute_rewrite(
     options: &RewriteOptions,
     output: &mut OutputWriter,
 ) -> Result<()> {
-    let input = InputRows::new(view, &rewrite.inputs);
+    let input = InputRows { purged_rows: purged_rows.clone(), ..InputRows::new(view, &rewrite.inputs) };
     match &rewrite.layout {
         Layout::InputOrder => input.for_each_batch(|batch| output.write_rows(batch.columns()))?,
         Layout::Copy(leaf) => {
             if let Some((grid, cell)) = leaf {
                 output.start_cell(grid, *cell)?;
             }
-            input.for_each_batch(|zone| {
-                let zone = purged_rows.rows.filter_batch(zone, purged_rows.container.get_first_row_id())?;
-                match zone.num_rows() {
-                    0 => Ok(()),
-                    _ => output.write_rows(zone.columns()).and_then(|()| output.end_zone()),
-                }
-            })?;
+            input
+                .for_each_batch(|zone| output.write_rows(zone.columns()).and_then(|()| output.end_zone()))?;
         }
         Layout::Sorted(order) => order::write_sorted_rows(&input, order, options, output)?,
         Layout::KdTree(layout) => kd_tree_rows::write_kd_tree_rows(&input, layout, options, output)?,

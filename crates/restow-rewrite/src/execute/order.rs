@@ -8,7 +8,7 @@ use restow_format::{DeletedRows, MAX_ZONE_ROWS, RowIdBitmap};
 use restow_types::{ColumnId, ContainerId, Result};
 
 use super::RewriteOptions;
-use super::input::{InputRows, get_array, truncate_values};
+use super::input::{InputRows, truncate_values};
 use super::output::OutputWriter;
 use super::sort::{SortKey, Sorter};
 use crate::{ContainerView, RowOrder};
@@ -30,7 +30,7 @@ pub(super) fn write_sorted_rows(
             let samples = samples.collect::<Result<Vec<_>>>()?;
             let boundaries: Vec<_> = samples.iter().map(find_rank_boundaries).collect();
             input.for_each_batch(|batch| {
-                sorter.push_batch(&batch, compute_curve_keys(&batch, columns, &boundaries)?)
+                sorter.push_batch(&batch, compute_curve_keys(input, &batch, columns, &boundaries)?)
             })?;
         }
     }
@@ -106,7 +106,7 @@ fn sort_by_offset(
 fn push_by_columns(input: &InputRows, columns: &[ColumnId], sorter: &mut Sorter) -> Result<()> {
     input.for_each_batch(|batch| {
         let ids = columns.iter().chain([&ColumnId::ROW_ID]);
-        let arrays: Vec<_> = ids.map(|id| get_array(&batch, *id).clone()).collect();
+        let arrays = ids.map(|id| input.get_array(&batch, *id).cloned()).collect::<Result<Vec<_>>>()?;
         sorter.push_batch(&batch, encode_rows(&arrays)?.try_into_binary()?)
     })
 }
@@ -126,17 +126,18 @@ fn find_rank_boundaries(sample: &Rows) -> Vec<SortKey<'_>> {
 
 /// A key is the position on the curve, followed by the row offset.
 fn compute_curve_keys(
+    input: &InputRows,
     batch: &RecordBatch,
     columns: &[ColumnId],
     boundaries: &[Vec<SortKey>],
 ) -> Result<BinaryArray> {
     let mut axes = Vec::new();
     for (id, boundaries) in columns.iter().zip(boundaries) {
-        let values = encode_rows(&[truncate_values(get_array(batch, *id))?])?;
+        let values = encode_rows(&[truncate_values(input.get_array(batch, *id)?)?])?;
         let find_rank = |value: SortKey| boundaries.partition_point(|boundary| *boundary <= value) as u16;
         axes.push(values.iter().map(|row| find_rank(SortKey::new(row.data()))).collect());
     }
-    let row_offsets = get_array(batch, ColumnId::ROW_ID).as_primitive::<Int64Type>().values();
+    let row_offsets = input.get_array(batch, ColumnId::ROW_ID)?.as_primitive::<Int64Type>().values();
     let unused_bits = u128::BITS - RANK_BITS * columns.len() as u32;
     let keys = compute_hilbert_positions(axes).into_iter().zip(row_offsets);
     Ok(BinaryArray::from_iter_values(

@@ -77,8 +77,8 @@ impl<'a> OutputWriter<'a> {
         Ok(self.written_blocks)
     }
 
-    pub fn write_data_block(&mut self, block: EncodedBlock) -> Result<()> {
-        let id = self.sink.write_block(block.clone(), Vec::new())?;
+    /// Assigns a data block to the current cell, if there is one.
+    pub fn add_to_cell(&mut self, id: BlockId) -> Result<()> {
         if let (Some(cell), Some((tree_block, covered_blocks))) = (self.cell, &mut self.tree_block) {
             tree_block.cells.push(cell);
             covered_blocks.push(id);
@@ -86,6 +86,12 @@ impl<'a> OutputWriter<'a> {
                 self.write_tree_block()?;
             }
         }
+        Ok(())
+    }
+
+    pub fn write_data_block(&mut self, block: EncodedBlock) -> Result<()> {
+        let id = self.sink.write_block(block.clone(), Vec::new())?;
+        self.add_to_cell(id)?;
         let Some(spill) = &self.spill else { return Ok(()) };
         let row_count = DataBlockReader::from_block(&block)?.get_row_count();
         let source: Arc<dyn BlockSource> = if spill.reserve_memory(block.bytes.len()) {

@@ -10,6 +10,9 @@ use super::input::InputRows;
 const MIN_GEOGRAPHIC_SHARE: f64 = 0.9;
 /// At each end of an axis, one value in this many may be an outlier, such as a sentinel for "unknown".
 const VALUES_PER_OUTLIER: usize = 100;
+const STEPS_PER_HALF_WIDTH: f64 = 8.0;
+/// Keeps the edges of a narrow range from having most digits of its values.
+const MIN_RELATIVE_WIDTH: f64 = 1.0 / (1_u64 << 24) as f64;
 
 pub(super) fn derive_grid(input: &InputRows, x: ColumnId, y: ColumnId) -> Result<Grid> {
     let [x_column, y_column] = get_coordinate_columns(input.view.schema, x, y)?;
@@ -45,5 +48,27 @@ fn derive_range(mut values: Vec<f64>, column: &Column, statistics: &Statistics) 
     let bounds = build_array(&column.column_type, [bounds.min.as_ref(), bounds.max.as_ref()])?;
     let bounds = convert_coordinates(&bounds)?;
     // `min` and `max` ignore a NaN bound.
-    Ok((min.max(bounds.value(0)), max.min(bounds.value(1))))
+    let (min, max) = (min.max(bounds.value(0)), max.min(bounds.value(1)));
+    let step = choose_step(min, max);
+    Ok((((min / step).floor() * step).max(f64::MIN), ((max / step).ceil() * step).min(f64::MAX)))
+}
+
+/// Returns a power of two, of which the edges of a root are multiples. So an edge is not the value of some row, which
+/// would outlive that row's purge.
+fn choose_step(min: f64, max: f64) -> f64 {
+    let magnitude = min.abs().max(max.abs());
+    let half_width =
+        if min == max { magnitude } else { (max / 2.0 - min / 2.0).max(magnitude * MIN_RELATIVE_WIDTH) };
+    let power_of_two = f64::from_bits(half_width.to_bits() & f64::INFINITY.to_bits());
+    (power_of_two / STEPS_PER_HALF_WIDTH).max(f64::MIN_POSITIVE)
+}
+
+/// Returns false if an edge can be the value of a row, as in a tree of storage format 3.
+pub(crate) fn has_round_edges(root: &BoundingBox) -> bool {
+    let is_round = |min: f64, max: f64| {
+        // Rounding can have doubled the width.
+        let step = choose_step(min, max) / 2.0;
+        [min, max].into_iter().all(|edge| edge % step == 0.0 || edge.abs() == f64::MAX)
+    };
+    *root == BoundingBox::GEOGRAPHIC || (is_round(root.x_min, root.x_max) && is_round(root.y_min, root.y_max))
 }

@@ -69,8 +69,10 @@ pub struct Plan {
     /// See [`LayoutChange::max_index_share`].
     pub(crate) max_index_share: Option<f64>,
     pub(crate) indexed_blocks: Vec<Arc<BlockDescriptor>>,
-    /// Only [`Layout::Copy`] leaves them out.
+    /// Only [`Layout::Copy`] and [`Layout::NewTree`] get any.
     pub(crate) purged_rows: PurgedRows,
+    /// The blocks that stay, with the cells that a removed quad-tree block gave them.
+    pub(crate) kept_leaves: Vec<(Grid, Cell, BlockId)>,
     removed_indexes: Vec<BlockId>,
     touched_blocks: BTreeSet<BlockId>,
 }
@@ -204,25 +206,33 @@ pub fn plan_reorganization(
 /// Plans to write every data block again with its zones, its leaf and the container's indexes, but with whole
 /// row offsets. The result can replace the same rows in another container.
 pub fn plan_copy(view: &ContainerView) -> Result<Option<Plan>> {
-    plan_block_copies(view, view.manifest.iter_data_blocks().map(|(block, _)| block).collect())
+    let leaves = map_leaves(&read_quad_trees(view)?);
+    let rewrites = view.manifest.iter_data_blocks().map(|(block, _)| plan_block_copy(block, &leaves));
+    Ok(Plan::from_rewrites(view.manifest, rewrites.collect()))
 }
 
-fn plan_block_copies(view: &ContainerView, blocks: Vec<&Arc<BlockDescriptor>>) -> Result<Option<Plan>> {
+type LeafMap = BTreeMap<BlockId, (Grid, Cell)>;
+
+fn map_leaves(trees: &[QuadTree]) -> LeafMap {
     let mut leaves = BTreeMap::new();
-    for tree in read_quad_trees(view)? {
+    for tree in trees {
         for (cell, blocks) in &tree.leaves {
             leaves.extend(blocks.iter().map(|block| (block.id, (tree.grid, *cell))));
         }
     }
-    let plan_block = |block: &Arc<BlockDescriptor>| Rewrite {
-        inputs: vec![block.clone()],
-        layout: Layout::Copy(leaves.get(&block.id).copied()),
-    };
-    Ok(Plan::from_rewrites(view.manifest, blocks.into_iter().map(plan_block).collect()))
+    leaves
+}
+
+fn plan_block_copy(block: &Arc<BlockDescriptor>, leaves: &LeafMap) -> Rewrite {
+    Rewrite { inputs: vec![block.clone()], layout: Layout::Copy(leaves.get(&block.id).copied()) }
 }
 
 pub(crate) fn get_column(schema: &TableSchema, id: ColumnId) -> Result<&Column> {
-    schema.get_column(id).ok_or_else(|| Error::invalid_input(format!("the table has no column with id {id}")))
+    schema.get_column(id).ok_or_else(|| create_missing_column_error(id))
+}
+
+pub(crate) fn create_missing_column_error(id: ColumnId) -> Error {
+    Error::invalid_input(format!("the table has no column with id {id}"))
 }
 
 fn check_distinct_columns(schema: &TableSchema, columns: &[ColumnId]) -> Result<()> {

@@ -1,13 +1,14 @@
-//! Plans the rewrite that leaves out deleted rows.
+//! Plans the rewrite that leaves out deleted rows and dropped columns.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use restow_format::DeletedRows;
-use restow_types::{ContainerId, IndexDefinition, Result};
+use restow_types::{BlockDescriptor, ContainerId, IndexDefinition, Result};
 
 use super::index::find_live_covered_blocks;
-use super::{Plan, plan_block_copies, sort_by_arrival};
-use crate::ContainerView;
+use super::{Layout, Plan, Rewrite, map_leaves, plan_block_copy, sort_by_arrival};
+use crate::execute::has_round_edges;
+use crate::{ContainerView, read_quad_trees};
 
 /// The rows that a reorganization of `container` may leave out.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +21,17 @@ impl PurgedRows {
     pub fn count_rows(&self) -> u64 {
         self.rows.count_rows(self.container.get_row_ids())
     }
+
+    /// Returns whether `block` is a data block with one of these rows. It can read the block's row offsets.
+    pub fn overlaps_block(&self, view: &ContainerView, block: &BlockDescriptor) -> Result<bool> {
+        let Some(data) = block.as_data() else { return Ok(false) };
+        let first_row_id = self.container.get_first_row_id();
+        let row_ids =
+            first_row_id as u64 + data.row_offsets.start..first_row_id as u64 + data.row_offsets.end;
+        let row_id_base = first_row_id + data.row_offset_base as i64;
+        Ok(self.rows.may_overlap(row_ids)
+            && self.rows.overlaps_block(&view.open_data_block(block)?, row_id_base)?)
+    }
 }
 
 impl Plan {
@@ -29,38 +41,55 @@ impl Plan {
     }
 }
 
-/// Plans to copy each block that has one of `purged_rows` without them, in the same layout. Returns `None` if none has.
+/// Plans to copy each block that has one of `purged_rows` or a dropped column without them, in the same layout, and to
+/// replace the indexes that can have their values. Returns `None` if no block has any.
 pub fn plan_purge(view: &ContainerView, purged_rows: PurgedRows) -> Result<Option<Plan>> {
-    let first_row_id = purged_rows.container.get_first_row_id();
-    let mut blocks = Vec::new();
-    for (block, data) in view.manifest.iter_data_blocks() {
-        let row_ids =
-            first_row_id as u64 + data.row_offsets.start..first_row_id as u64 + data.row_offsets.end;
-        let row_id_base = first_row_id + data.row_offset_base as i64;
-        if purged_rows.rows.may_overlap(row_ids)
-            && purged_rows.rows.overlaps_block(&view.open_data_block(block)?, row_id_base)?
-        {
-            blocks.push(block);
+    let ContainerView { schema, manifest, .. } = *view;
+    let mut blocks = BTreeMap::new();
+    for (block, _) in manifest.iter_data_blocks() {
+        if block.has_any_column(&schema.dropped_columns) || purged_rows.overlaps_block(view, block)? {
+            blocks.insert(block.id, block);
         }
     }
-    let Some(mut plan) = plan_block_copies(view, blocks)? else { return Ok(None) };
-    // An index keeps the entries of every block that it has covered, also of one that an earlier rewrite has replaced.
+    if blocks.is_empty() && !manifest.blocks.iter().any(|it| it.has_any_column(&schema.dropped_columns)) {
+        return Ok(None);
+    }
+    let mut rewrites = Vec::new();
+    let mut trees = read_quad_trees(view)?;
+    for tree in trees.extract_if(.., |tree| !has_round_edges(&tree.grid.root)) {
+        let inputs = Vec::from_iter(tree.leaves.into_values().flatten());
+        inputs.iter().for_each(|block| _ = blocks.remove(&block.id));
+        rewrites.push(Rewrite { inputs, layout: Layout::NewTree { x: tree.grid.x, y: tree.grid.y } });
+    }
+    let leaves = map_leaves(&trees);
+    rewrites.extend(blocks.into_values().map(|block| plan_block_copy(block, &leaves)));
+    let mut plan = Plan::from_rewrites(manifest, rewrites).unwrap_or_default();
+
+    // An index keeps the entries or the cells of every block that it has covered, also of one that is long replaced.
+    let rewritten_ids = plan.touched_blocks.clone();
     let mut indexed_ids = BTreeSet::new();
-    for (block, index) in view.manifest.iter_index_blocks() {
-        let live_ids = find_live_covered_blocks(view.manifest, index);
-        if !matches!(index.definition, IndexDefinition::QuadTree { .. })
-            && (live_ids.len() < index.covered_blocks.len() || !live_ids.is_disjoint(&plan.touched_blocks))
+    let mut kept_leaves = BTreeMap::new();
+    for (block, index) in manifest.iter_index_blocks() {
+        let live_ids = find_live_covered_blocks(manifest, index);
+        let kept_ids = &live_ids - &rewritten_ids;
+        let is_tree = matches!(index.definition, IndexDefinition::QuadTree { .. });
+        if kept_ids.len() == index.covered_blocks.len()
+            && !block.has_any_column(&schema.dropped_columns)
+            && (!is_tree || kept_ids.iter().all(|id| leaves.contains_key(id)))
         {
-            plan.removed_indexes.push(block.id);
-            indexed_ids.extend(live_ids.difference(&plan.touched_blocks).copied());
-            if !plan.index_definitions.contains(&index.definition) {
-                plan.index_definitions.push(index.definition.clone());
-            }
+            continue;
+        }
+        plan.removed_indexes.push(block.id);
+        plan.touched_blocks.extend(&kept_ids);
+        if is_tree {
+            kept_leaves.extend(kept_ids.iter().filter_map(|id| Some((*id, *leaves.get(id)?))));
+        } else {
+            indexed_ids.extend(kept_ids);
+            plan.index_definitions.push(index.definition.clone());
         }
     }
-    plan.indexed_blocks =
-        indexed_ids.iter().filter_map(|id| view.manifest.find_block(*id).cloned()).collect();
+    plan.kept_leaves = kept_leaves.into_iter().map(|(id, (grid, cell))| (grid, cell, id)).collect();
+    plan.indexed_blocks = indexed_ids.iter().filter_map(|id| manifest.find_block(*id).cloned()).collect();
     sort_by_arrival(&mut plan.indexed_blocks);
-    plan.touched_blocks.extend(indexed_ids);
     Ok(Some(plan.without_rows(purged_rows)))
 }

@@ -36,7 +36,7 @@ pub fn create_schema(types: &[ColumnType]) -> TableSchema {
         column_type: column_type.clone(),
         logical_type: None,
     };
-    TableSchema { columns: types.iter().zip(1..).map(create_column).collect() }
+    TableSchema::new(types.iter().zip(1..).map(create_column).collect())
 }
 
 pub struct Container {

@@ -53,8 +53,10 @@ pub enum ContainerCommand {
     SetSealDeferred(bool),
     /// Replaces consecutive, published deletion blocks with one that has their contents.
     MergeDeletions { block: DeletionBlock, replaced_blocks: Vec<BlockId> },
-    /// [`Self::Commit`], whose added blocks may lack rows. The leader has verified that those are deleted.
+    /// [`Self::Commit`], whose added blocks may lack deleted rows or dropped columns. The leader has verified that.
     CommitPurge(Box<Commit>),
+    /// Removes the predicates and boxes from the descriptions of the commits up to `last_version`.
+    EraseConstants { last_version: ContainerVersion },
 }
 
 /// `version` was published at least `age_ms` before the log entry that says so was proposed.

@@ -183,6 +183,7 @@ impl ContainerState {
             ContainerCommand::MergeDeletions { block, replaced_blocks } => {
                 self.merge_deletion_blocks(block, &replaced_blocks)?
             }
+            ContainerCommand::EraseConstants { last_version } => self.erase_constants(last_version),
             ContainerCommand::Seal(publication) => self.seal_at_publication(*publication)?,
             ContainerCommand::StageDescriptors { upload, blocks } => {
                 self.stage_descriptors(upload, blocks)?

@@ -22,6 +22,20 @@ impl ContainerState {
         (self.statistics, self.purged_row_count) = compute_statistics(&manifest);
     }
 
+    /// Returns whether [`ContainerCommand::EraseConstants`](super::ContainerCommand) would have an effect.
+    pub fn has_constants(&self, last_version: ContainerVersion) -> bool {
+        let mut summaries = self.history.iter().filter(|summary| summary.receipt.version <= last_version);
+        summaries.any(|summary| summary.annotation.find_constants().is_some())
+    }
+
+    pub(super) fn erase_constants(&mut self, last_version: ContainerVersion) {
+        for summary in self.history.iter_mut().filter(|summary| summary.receipt.version <= last_version) {
+            if let Some(index) = summary.annotation.find_constants() {
+                summary.annotation.description.truncate(index);
+            }
+        }
+    }
+
     /// Returns the number of purged rows in `version`, or `None` if a later version has purged more.
     pub fn find_purged_row_count(&self, version: ContainerVersion) -> Option<u64> {
         (version >= self.purge_version).then_some(self.purged_row_count)

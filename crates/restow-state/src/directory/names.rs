@@ -175,7 +175,7 @@ impl DirectoryState {
         let change = self.names.pending_changes.remove(&table);
         if !matches!(change, None | Some(NameChange::Rename { .. })) {
             // The entry stays forever, and a table can be replaced every minute.
-            entry.initial_schema = TableSchema { columns: Vec::new() };
+            entry.initial_schema = TableSchema::default();
         }
         match change {
             Some(NameChange::Replace { successor } | NameChange::ReplaceUnchanged { successor, .. })

@@ -161,7 +161,7 @@ impl DirectoryState {
             self.tables.add_entry(TableEntry {
                 id,
                 name: String::new(),
-                initial_schema: TableSchema { columns: Vec::new() },
+                initial_schema: TableSchema::default(),
                 initial_lineage: Default::default(),
                 options: Default::default(),
                 request_id: 0,

@@ -7,9 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use restow_types::{
-    ContainerId, Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes, IndexChangeRecord,
-    KeyCell, MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition, PartitionId, PartitionState,
-    PrimaryOnlyRows, Result, RowIdSet, Statistics, TableSchema, TableVersion, serialize,
+    ColumnId, ContainerId, Error, GlobalIndex, GlobalIndexDefinition, GlobalIndexId, GlobalIndexes,
+    IndexChangeRecord, KeyCell, KeyInterval, MAX_KD_TREE_COLUMNS, MAX_LAYOUT_BYTES, NodeId, Partition,
+    PartitionId, PartitionState, PrimaryOnlyRows, Result, RowIdSet, SplitPoint, Statistics, TableSchema,
+    TableVersion, serialize,
 };
 
 use super::{
@@ -49,6 +50,14 @@ impl TableState {
                 snapshot.version
             )));
         }
+        let has_sampled_keys = |change: &GlobalIndexChange| {
+            matches!(change, GlobalIndexChange::Create { .. } | GlobalIndexChange::Split { .. })
+        };
+        if snapshot.is_purged_since(base_version) && changes.iter().any(has_sampled_keys) {
+            return Err(Error::conflict(format!(
+                "a purge has begun since base version {base_version}, so a new split point can be a purged value"
+            )));
+        }
         let version = TableVersion(snapshot.version.0 + 1);
         let mut counts = BTreeMap::new();
         changes.iter().for_each(|change| *counts.entry(change.get_kind()).or_default() += 1);
@@ -68,6 +77,22 @@ impl TableState {
         snapshot.global_indexes = Arc::new(indexes);
         snapshot.version = version;
         Ok(version)
+    }
+
+    /// Replaces each index that stores a dropped column with one on the same cells and nodes, in the current version.
+    pub(super) fn remove_dropped_columns_from_indexes(&mut self) {
+        let TableSnapshot { schema, global_indexes, version, .. } = &mut self.snapshot;
+        let is_affected =
+            |index: &GlobalIndex| index.definition.columns.iter().any(|id| schema.is_dropped(*id));
+        if !global_indexes.indexes.iter().any(is_affected) {
+            return;
+        }
+        let indexes = GlobalIndexes { changed_at: *version, ..GlobalIndexes::clone(global_indexes) };
+        let mut editor = Editor { indexes, base_version: *version, version: *version };
+        for index in Vec::from_iter(editor.indexes.indexes.extract_if(.., |index| is_affected(index))) {
+            editor.add_narrower_index(index, schema);
+        }
+        *global_indexes = Arc::new(editor.indexes);
     }
 }
 
@@ -89,7 +114,13 @@ impl Editor {
                 let halves = parent.cell.split_at(point).ok_or_else(|| {
                     Error::invalid_input(format!("{point:?} is not inside the cell of partition {partition}"))
                 })?;
-                self.replace_partitions(index, &[partition], halves.into(), &parent);
+                self.replace_partitions(
+                    index,
+                    &[partition],
+                    halves.into(),
+                    &parent,
+                    self.get_next_partition_id(),
+                );
                 Ok(())
             }
             GlobalIndexChange::Merge { lower, upper } => {
@@ -102,7 +133,13 @@ impl Editor {
                         "partitions {lower} and {upper} are not the halves of one cell"
                     ))
                 })?;
-                self.replace_partitions(index, &[lower, upper], vec![cell], &lower_half);
+                self.replace_partitions(
+                    index,
+                    &[lower, upper],
+                    vec![cell],
+                    &lower_half,
+                    self.get_next_partition_id(),
+                );
                 Ok(())
             }
             GlobalIndexChange::SetNodes { partition, nodes } => {
@@ -130,7 +167,82 @@ impl Editor {
                 index.primary_only_rows = describe_old_rows(table, first_container, &index.definition);
                 Ok(())
             }
+            GlobalIndexChange::ReplaceConstants { index: id, moved_points, predicates } => {
+                let index = self.indexes.indexes.iter().position(|index| index.id == id);
+                let index =
+                    index.ok_or_else(|| Error::conflict(format!("global index {id} does not exist")))?;
+                let definition = Arc::make_mut(&mut self.indexes.indexes[index].definition);
+                if let Some(order) = &mut definition.order {
+                    order.predicates = predicates;
+                }
+                check_definition(definition, &table.schema)?;
+                self.move_split_points(index, &moved_points)
+            }
         }
+    }
+
+    /// The split points of each axis keep their order, so the cells still form the same k-d tree.
+    fn move_split_points(&mut self, index: usize, moved_points: &[(SplitPoint, i64)]) -> Result<()> {
+        let new_keys = BTreeMap::from_iter(moved_points.iter().map(|(it, key)| ((it.axis, it.key), *key)));
+        let move_key =
+            |axis, key| new_keys.get(&(axis, key)).copied().filter(|_| key != i64::MIN).unwrap_or(key);
+        let earlier = self.indexes.indexes[index].clone();
+        for axis in 0..earlier.definition.axes.len() {
+            let keys = [i64::MIN].into_iter().chain(earlier.list_split_keys(axis));
+            if !keys.map(|key| move_key(axis, key)).is_sorted_by(|lower, upper| lower < upper) {
+                return Err(Error::conflict(format!(
+                    "moved_points would reorder the split points of axis {axis} of global index {}",
+                    earlier.id
+                )));
+            }
+        }
+        let change = self.get_next_partition_id();
+        for partition in &earlier.partitions {
+            let move_side = |(axis, side): (usize, &KeyInterval)| KeyInterval {
+                min: move_key(axis, side.min),
+                max: side.max.checked_add(1).map_or(side.max, |end| move_key(axis, end) - 1),
+            };
+            let cell = KeyCell(partition.cell.0.iter().enumerate().map(move_side).collect());
+            if cell != partition.cell {
+                self.find_serving_partition(partition.id)?;
+                self.replace_partitions(index, &[partition.id], vec![cell], partition, change);
+            }
+        }
+        Ok(())
+    }
+
+    /// Starts to build `index` again without the dropped columns of `schema`, unless one of them is a key.
+    fn add_narrower_index(&mut self, index: GlobalIndex, schema: &TableSchema) {
+        let GlobalIndexDefinition { axes, mut columns, order } =
+            Arc::unwrap_or_clone(index.definition.clone());
+        if axes.iter().any(|axis| schema.is_dropped(axis.column)) {
+            return;
+        }
+        columns.retain(|id| !schema.is_dropped(*id));
+        let order = order.and_then(|order| order.without_dropped_columns(schema));
+        let id = GlobalIndexId(self.allocate_id());
+        let state = PartitionState::Building(self.get_next_partition_id());
+        // In a first build, no partition is readable and all of them tile key space.
+        let cells = index.partitions.iter().filter(|it| it.is_readable() || !index.is_readable());
+        let partitions = Vec::from_iter(cells.map(|partition| Partition {
+            primary_node: partition.primary_node,
+            ..self.create_partition(partition.cell.clone(), partition.nodes.clone(), state)
+        }));
+        let primary_only_rows = index.primary_only_rows.map(|rows| {
+            let mut rows = Arc::unwrap_or_clone(rows);
+            retain_columns(&mut rows.statistics, &columns);
+            Arc::new(rows)
+        });
+        let definition = Arc::new(GlobalIndexDefinition { axes, columns, order });
+        self.indexes.indexes.push(GlobalIndex {
+            excluded_row_ids: index.excluded_row_ids,
+            primary_only_rows,
+            ..GlobalIndex::new(id, definition, self.version, partitions)
+        });
+    }
+
+    fn get_next_partition_id(&self) -> PartitionId {
+        PartitionId(self.indexes.id_count)
     }
 
     fn start_coverage_change(&mut self, id: GlobalIndexId) -> Result<&mut GlobalIndex> {
@@ -153,6 +265,9 @@ impl Editor {
         tree: Vec<PartitionTreeNode>,
         schema: &TableSchema,
     ) -> Result<()> {
+        if let Some(id) = definition.columns.iter().find(|id| schema.is_dropped(**id)) {
+            return Err(Error::conflict(format!("the index has column {id}, which has been dropped")));
+        }
         check_definition(&definition, schema)?;
         let is_conflicting = |index: &&GlobalIndex| {
             index.definition.axes == definition.axes
@@ -170,7 +285,7 @@ impl Editor {
         }
         let create_tree_error = || Error::invalid_input("the partition tree does not divide key space");
         let id = GlobalIndexId(self.allocate_id());
-        let state = PartitionState::Building(PartitionId(self.indexes.id_count));
+        let state = PartitionState::Building(self.get_next_partition_id());
         let mut cells = vec![KeyCell::for_whole_space(definition.axes.len())];
         let mut partitions = Vec::new();
         for node in tree {
@@ -192,15 +307,15 @@ impl Editor {
         Ok(())
     }
 
-    /// Starts to build `cells`, which together equal the cells of `retired`, on the nodes of `parent`.
+    /// Starts to build `cells` on the nodes of `parent`. Together, the cells of `change` equal those that it retires.
     fn replace_partitions(
         &mut self,
         index: usize,
         retired: &[PartitionId],
         cells: Vec<KeyCell>,
         parent: &Partition,
+        change: PartitionId,
     ) {
-        let change = PartitionId(self.indexes.id_count);
         let state = PartitionState::Building(change);
         let added = Vec::from_iter(cells.into_iter().map(|cell| Partition {
             primary_node: parent.primary_node,
@@ -299,9 +414,13 @@ fn describe_old_rows(
     let row_ids = RowIdSet::for_containers(iter_sealed_containers(table, end).map(|it| it.definition.id));
     let mut statistics = Statistics::default();
     iter_sealed_containers(table, end).for_each(|entry| statistics.merge(&entry.publication.statistics));
-    let columns = statistics.columns.into_vec().into_iter();
-    statistics.columns = columns.filter(|(id, _)| definition.columns.contains(id)).collect();
+    retain_columns(&mut statistics, &definition.columns);
     (!row_ids.is_empty()).then(|| Arc::new(PrimaryOnlyRows { row_ids, statistics, lineage: table.lineage }))
+}
+
+fn retain_columns(statistics: &mut Statistics, ids: &[ColumnId]) {
+    let columns = std::mem::take(&mut statistics.columns).into_vec().into_iter();
+    statistics.columns = columns.filter(|(id, _)| ids.contains(id)).collect();
 }
 
 fn check_nodes(mut nodes: Vec<NodeId>) -> Result<Vec<NodeId>> {

@@ -25,7 +25,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use restow_types::{
-    Column, ColumnId, ContainerId, Error, Lineage, LogPosition, Result, TableId, TableSchema, TableVersion,
+    Column, ContainerId, Error, Lineage, LogPosition, Result, TableId, TableSchema, TableVersion,
     WitnessRecord,
 };
 
@@ -192,6 +192,7 @@ impl TableState {
             }
             TableCommand::Restore(step) => self.apply_restore_step(step)?,
             TableCommand::SetLayout(layout) => {
+                let layout = layout.without_dropped_columns(&self.snapshot.schema);
                 layout.validate(&self.snapshot.schema)?;
                 self.snapshot.version.0 += 1;
                 (self.snapshot.layout, self.snapshot.layout_version) =
@@ -427,13 +428,23 @@ impl TableState {
         let mut schema = TableSchema::clone(&self.snapshot.schema);
         match change {
             SchemaChange::AddColumn { name, column_type, logical_type } => {
-                let id = ColumnId(schema.columns.len() as u32 + 1);
+                let id = schema.get_next_column_id();
                 schema.columns.push(Column { id, name, column_type, logical_type });
             }
             SchemaChange::RenameColumn { column, name } => {
                 let renamed = schema.columns.iter_mut().find(|candidate| candidate.id == column);
                 renamed.ok_or_else(|| Error::invalid_input(format!("no column has id {column}")))?.name =
                     name;
+            }
+            SchemaChange::DropColumns { columns } => {
+                if let Some(id) = columns.into_iter().find(|id| !schema.drop_column(*id)) {
+                    return Err(Error::invalid_input(format!("no column has id {id}")));
+                }
+                if schema.columns.is_empty() {
+                    return Err(Error::invalid_input(
+                        "cannot drop the last column of a table; use DROP TABLE",
+                    ));
+                }
             }
             SchemaChange::SetAutomaticStreams => self.set_automatic_streams()?,
             SchemaChange::SetRetention { retention_ms } => {
@@ -448,6 +459,12 @@ impl TableState {
         self.snapshot.schema_version = self.snapshot.version;
         self.history.schemas.push((self.snapshot.version, self.snapshot.schema.clone()));
         self.schema_changes.insert(request_id, self.snapshot.version);
+        let layout = self.snapshot.layout.without_dropped_columns(&self.snapshot.schema);
+        if layout != *self.snapshot.layout {
+            self.snapshot.layout = Arc::new(layout);
+            self.snapshot.layout_version = self.snapshot.version;
+        }
+        self.remove_dropped_columns_from_indexes();
         Ok(self.snapshot.version)
     }
 }

@@ -52,7 +52,9 @@ impl TableState {
         } else if self.has_planned_purge() {
             self.is_plan_due(delay_ms).then_some(PurgeStep::StartPlanned { min_age_ms: delay_ms })
         } else {
-            self.get_change_count().and_then(|_| self.describe_next_purge()).map(|_| PurgeStep::Plan)
+            let may_be_due =
+                self.get_change_count().is_some() || !self.snapshot.schema.dropped_columns.is_empty();
+            may_be_due.then(|| self.describe_next_purge()).flatten().map(|_| PurgeStep::Plan)
         }
     }
 
@@ -71,18 +73,22 @@ impl TableState {
         let published =
             self.snapshot.get_container(container).map_or(0, |it| it.publication.purged_row_count);
         if self.recovery.is_some() && publication.purged_row_count > published {
-            let position = self.snapshot.purge.map(|purge| purge.position).unwrap_or_default();
-            self.snapshot.purge =
-                Some(Purge { version: TableVersion(self.snapshot.version.0 + 1), position });
+            let version = TableVersion(self.snapshot.version.0 + 1);
+            self.snapshot.purge = Some(Purge { version, ..self.snapshot.purge.unwrap_or_default() });
             self.purges.plan = None;
         }
     }
 
-    /// Returns `None` unless a row has been deleted since the latest purge.
+    /// Returns `None` unless a row has been deleted, or a column dropped, since the latest purge.
     fn describe_next_purge(&self) -> Option<Purge> {
-        let position = self.snapshot.get_deletion_view()?.position;
-        let is_later = self.snapshot.purge.is_none_or(|purge| position > purge.position);
-        is_later.then_some(Purge { version: self.snapshot.version, position })
+        let latest = self.snapshot.purge.unwrap_or_default();
+        let position = self.snapshot.get_deletion_view().map(|view| view.position).unwrap_or_default();
+        let column_count = self.snapshot.schema.dropped_columns.len();
+        (position > latest.position || column_count > latest.column_count).then_some(Purge {
+            version: self.snapshot.version,
+            position: position.max(latest.position),
+            column_count,
+        })
     }
 
     fn is_plan_due(&self, min_age_ms: u64) -> bool {

@@ -300,7 +300,7 @@ impl TableState {
     fn add_lost_columns(&mut self, columns: &BTreeMap<ColumnId, ColumnType>) {
         let mut schema = TableSchema::clone(&self.snapshot.schema);
         let last_id = columns.keys().last().map_or(0, |id| id.0);
-        for id in (schema.columns.len() as u32 + 1..=last_id).map(ColumnId) {
+        for id in (schema.get_next_column_id().0..=last_id).map(ColumnId) {
             let mut name = format!("{RECOVERED_COLUMN_PREFIX}{id}");
             while schema.find_column(&name).is_ok() {
                 name.push('_');
@@ -310,7 +310,8 @@ impl TableState {
             schema.columns.push(Column::new(id, name, column_type));
         }
         for (id, column_type) in columns {
-            let known_type = &mut schema.columns[id.0 as usize - 1].column_type;
+            let Some(index) = schema.find_position(*id) else { continue };
+            let known_type = &mut schema.columns[index].column_type;
             if rank_recovered_type(column_type) >= rank_recovered_type(known_type) {
                 *known_type = column_type.clone();
             }

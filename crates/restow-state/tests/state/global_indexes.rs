@@ -68,7 +68,8 @@ fn is_applicable(change: &GlobalIndexChange, touched: &[Partition]) -> bool {
         GlobalIndexChange::SetNodes { .. }
         | GlobalIndexChange::Drop { .. }
         | GlobalIndexChange::SetCoverage { .. }
-        | GlobalIndexChange::SetSecondaryCoverage { .. } => true,
+        | GlobalIndexChange::SetSecondaryCoverage { .. }
+        | GlobalIndexChange::ReplaceConstants { .. } => true,
     }
 }
 

@@ -10,6 +10,7 @@ mod late_requests;
 mod limits;
 mod model;
 mod planner;
+mod purges;
 mod recent_appends;
 mod specification;
 mod streams;

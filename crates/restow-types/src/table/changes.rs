@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     ColumnId, ColumnType, ContainerId, GlobalIndexDefinition, GlobalIndexId, IndexChangeKind, LogPosition,
-    NodeId, PartitionId, SplitPoint,
+    NodeId, PartitionId, SplitPoint, WeightedPredicate,
 };
 
 pub const MAX_GLOBAL_INDEX_COUNT: usize = 6;
@@ -30,6 +30,10 @@ pub enum SchemaChange {
     },
     /// Only for a table with one stream, which becomes the range of all hashes.
     SetAutomaticStreams,
+    /// Also drops the global indexes with a key among `columns`, and builds the others that store one again.
+    DropColumns {
+        columns: Vec<ColumnId>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -105,6 +109,15 @@ pub enum GlobalIndexChange {
         index: GlobalIndexId,
         first_container: ContainerId,
     },
+    /// Replaces the values of purged rows that an index was designed from. The partitions beside a moved split point
+    /// are built again on their nodes.
+    ReplaceConstants {
+        index: GlobalIndexId,
+        /// Each with its new key. The split points of an axis keep their order.
+        moved_points: Vec<(SplitPoint, i64)>,
+        /// Those of the definition's `order`.
+        predicates: Vec<WeightedPredicate>,
+    },
 }
 
 impl GlobalIndexChange {
@@ -117,6 +130,7 @@ impl GlobalIndexChange {
             Self::Activate { .. } => IndexChangeKind::Activate,
             Self::Drop { .. } => IndexChangeKind::Drop,
             Self::SetCoverage { .. } | Self::SetSecondaryCoverage { .. } => IndexChangeKind::SetCoverage,
+            Self::ReplaceConstants { .. } => IndexChangeKind::ReplaceConstants,
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{ContainerEntry, TableCut, TableSnapshot};
-use crate::{ContainerId, ContainerVersion, Lineage, RowIdSet, TableVersion};
+use crate::{Column, ContainerId, ContainerVersion, Lineage, RowIdSet, TableVersion};
 
 /// The source and the routing key of every change. Its end offset is the number of changes that the table has had.
 pub const CHANGE_SOURCE: &str = "\0changes";
@@ -76,14 +76,21 @@ impl TableSnapshot {
 }
 
 /// Rows that were deleted up to `position` may be missing from any later container version and from any partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Purge {
     /// A table version that has those deletions. No earlier one can be read through a later layout.
     pub version: TableVersion,
     pub position: DeletionPosition,
+    /// It also erases this many of the schema's first dropped columns.
+    pub column_count: usize,
 }
 
 impl TableSnapshot {
+    /// Returns the dropped columns that no new block may have values of.
+    pub fn get_purged_columns(&self) -> &[Column] {
+        &self.schema.dropped_columns[..self.purge.map_or(0, |purge| purge.column_count)]
+    }
+
     /// Returns the rows that a reorganization may leave out.
     pub fn get_purged_view(&self) -> Option<DeletionView> {
         let position = self.purge?.position;

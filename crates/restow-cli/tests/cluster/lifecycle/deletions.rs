@@ -1,18 +1,26 @@
 //! A deleted row does not return when containers expire or tables are replaced, and no deletion names a later row.
 
+use std::ops::Bound::Included;
+
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use restow_client::{ErrorKind, ReorganizationRequest, ScanOptions, SqlOptions, TableOptions, TableView};
+use restow_client::{
+    ErrorKind, GlobalIndexChange, ReorganizationRequest, ScanOptions, SqlOptions, TableOptions, TableView,
+};
 use restow_format::{RowIdBitmap, encode_deletion_blocks};
 use restow_protocol::messages::container::{
     AppendPurpose, OpenUpload, OpenUploadResponse, UploadPurpose, WriteBlock,
 };
 use restow_protocol::messages::purge::StartPurge;
+use restow_protocol::messages::workload::SetTableLayout;
 use restow_rewrite::{PurgedRows, plan_copy};
 use restow_scan::{ScanOutput, ScanPlan};
 use restow_types::container::{CommitId, SourceRange};
 use restow_types::table::CHANGE_SOURCE;
-use restow_types::{BlockId, ColumnId, ContainerId, Error, GroupId};
+use restow_types::{
+    BlockId, ColumnId, ContainerId, Error, GlobalIndexDefinition, GroupId, KdTreeLayout, KeyAxis, RangeTest,
+    SplitPoint, TableLayout, Value, WeightedPredicate,
+};
 
 use super::run_sql;
 use crate::support::{start_cluster, wait_until};
@@ -155,4 +163,65 @@ async fn a_reorganization_can_leave_out_only_the_rows_of_a_purge_that_has_begun(
     assert_eq!(run_sql(&cluster, "SELECT count(*), sum(value) FROM events", &[]).await, "7,37");
     let publication = client.get_table_snapshot(TABLE).await.unwrap().containers[0].publication.clone();
     assert_eq!((publication.purged_row_count, publication.get_next_offset()), (2, 10));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_purge_replaces_the_purged_constants_of_an_order_and_of_the_layout() {
+    let cluster = start_cluster().await;
+    let client = cluster.create_client();
+    create_table(&client, 1000).await;
+    append_batches(&client, 0..100).await;
+    let create_order = |ranges: [(i64, i64); 2]| {
+        let create_predicate = |(start, end)| WeightedPredicate {
+            weight: 1,
+            tests: vec![RangeTest {
+                column: ColumnId(1),
+                ranges: vec![(Included(Value::Int(start)), Included(Value::Int(end)))],
+            }],
+        };
+        KdTreeLayout {
+            columns: vec![ColumnId(1)],
+            zone_rows: 1024,
+            predicates: ranges.map(create_predicate).into(),
+        }
+    };
+    let order = create_order([(10, 20), (30, 40)]);
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let layout = TableLayout { kd_tree: Some(order.clone()), ..TableLayout::default() };
+    let request = SetTableLayout { table: snapshot.id, layout, base_version: snapshot.version };
+    client
+        .get_pool()
+        .call_leader(GroupId::Table(snapshot.id), &[], &request, client.get_call_deadline())
+        .await
+        .unwrap();
+    let axes = vec![KeyAxis { column: ColumnId(1), is_hashed: false }];
+    let definition = GlobalIndexDefinition { axes, columns: vec![ColumnId(1)], order: Some(order) };
+    let creation = client.plan_global_index(&snapshot.clone().into(), definition).await.unwrap();
+    client.change_global_indexes(snapshot.id, snapshot.version, vec![creation]).await.unwrap();
+    client.activate_global_indexes(snapshot.id).await.unwrap();
+    let before = client.get_table_snapshot(TABLE).await.unwrap();
+    let [split_key] = before.global_indexes.indexes[0].list_split_keys(0)[..] else {
+        panic!("expected two partitions")
+    };
+
+    // Another row keeps the value 30.
+    run_sql(&cluster, &format!("DELETE FROM events WHERE value IN (10, 30, {split_key})"), &[]).await;
+    run_sql(&cluster, "INSERT INTO events VALUES (30)", &[]).await;
+    crate::support::run_restow_json(&cluster, &["merge", TABLE]).await;
+    client.purge_table(TABLE, &Default::default()).await.unwrap();
+    let after = client.get_table_snapshot(TABLE).await.unwrap();
+    let index = &after.global_indexes.indexes[0];
+    let expected = Some(create_order([(11, 20), (30, 40)]));
+    assert_eq!((&after.layout.kd_tree, &index.definition.order), (&expected, &expected));
+    assert_eq!(index.list_split_keys(0), [split_key - 1]);
+    let query =
+        format!("SELECT count(*) FROM events WHERE value BETWEEN {split_key} - 2 AND {split_key} + 2");
+    assert_eq!(run_sql(&cluster, &query, &[]).await, "4");
+
+    let split = GlobalIndexChange::Split {
+        partition: index.partitions[1].id,
+        point: SplitPoint { axis: 0, key: split_key },
+    };
+    let error = client.change_global_indexes(before.id, before.version, vec![split]).await.unwrap_err();
+    assert!(error.kind == ErrorKind::Conflict && error.message.contains("purge"), "{error}");
 }

@@ -366,6 +366,30 @@ async fn the_status_names_a_quarantine_whose_rows_can_be_exported_and_imported()
     .await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_export_of_a_quarantine_leaves_out_deleted_rows_and_dropped_columns() {
+    let mut fork = Fork::start(1000).await;
+    for statement in [
+        "ALTER TABLE events ADD COLUMN note TEXT",
+        "INSERT INTO events VALUES (100, 'private'), (101, 'private')",
+        "DELETE FROM events WHERE value IN (3, 100)",
+        "UPDATE events SET value = 200 WHERE value = 4",
+        "ALTER TABLE events DROP COLUMN note",
+    ] {
+        fork.run_sql(statement).await;
+    }
+    super::forced_recovery::wait_for_replicas(&fork.cluster, &fork.create_client(), fork.returning).await;
+    append_batches(&fork.continue_from_old_disks().await, 10..20).await;
+    let quarantine = fork.return_node().await;
+    let report =
+        run_restow_json(&fork.cluster, &["export-quarantine", quarantine.to_str().unwrap(), "saved"]).await;
+    let file = &report["files"][0];
+    assert_eq!((&file["row_count"], &file["has_all_deletions"]), (&10.into(), &true.into()), "{report}");
+    run_restow_json(&fork.cluster, &["import", "saved", file["path"].as_str().unwrap()]).await;
+    let expected = ["0", "1", "2", "5", "6", "7", "8", "9", "101", "200"];
+    assert_eq!(fork.run_sql("SELECT * FROM saved ORDER BY value").await, expected);
+}
+
 /// Its containers were sealed before the histories parted, so they can have the only copies of rows of both.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_returning_node_keeps_the_sealed_containers_of_both_histories() {

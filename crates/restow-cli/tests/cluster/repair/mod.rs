@@ -4,6 +4,7 @@ mod dead_nodes;
 mod emptied_disks;
 mod forced_recovery;
 mod joined_nodes;
+mod lost_deletions;
 pub mod lost_history;
 mod majority_outages;
 mod membership;

@@ -1,5 +1,6 @@
 //! The data directories, export and backups of earlier releases, which tests/fixtures/write_fixture.py wrote.
 
+mod changes;
 mod later_versions;
 mod released_cluster;
 mod released_files;

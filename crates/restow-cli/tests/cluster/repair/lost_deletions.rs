@@ -1,0 +1,120 @@
+//! A forced recovery repeats the lost deletions that a node has in memory, and reports the others.
+
+use std::os::unix::fs::FileExt;
+
+use restow_format::{RowIdBitmap, encode_deletion_blocks};
+use serde_json::{Value, json};
+
+use super::forced_recovery::wait_for_replicas;
+use super::*;
+use crate::support::{assert_exit_code, parse_json, run_restow};
+
+async fn delete_values(cluster: &ProcessCluster, condition: &str) {
+    assert_exit_code(
+        &run_restow(cluster, &["sql", &format!("DELETE FROM {TABLE} WHERE {condition}")]).await,
+        0,
+    );
+}
+
+#[track_caller]
+fn assert_reports_lost_deletions(report: &Value, expected_repetitions: Value) {
+    let mut groups = report["groups"].as_array().unwrap().iter();
+    let group = groups.find(|group| group["loses_deletions"] == true);
+    assert!(group.is_some_and(|group| group["loss"].as_str().unwrap().contains("may RETURN")), "{report}");
+    assert_eq!(report["repeated_deletions"], expected_repetitions, "{report}");
+}
+
+/// The second of three deletions is corrupt on every replica.
+async fn check_corrupt_deletion_block(is_cached: bool) {
+    let (mut cluster, client) = start_with_table(3, None).await;
+    for condition in ["value >= 90", "value BETWEEN 80 AND 89", "value < 10"] {
+        delete_values(&cluster, condition).await;
+    }
+    assert_values(&cluster, 10..80).await;
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let holder = snapshot.iter_deletion_holders().next().unwrap().definition.id;
+    let first_row_id = restow_types::ContainerId(4).get_first_row_id() as u64;
+    let block = encode_deletion_blocks(RowIdBitmap::from_iter(first_row_id..first_row_id + 10))
+        .unwrap()
+        .remove(0)
+        .bytes;
+    assert_replicas_agree(&cluster).await;
+    for index in 0..3 {
+        let path =
+            cluster.get_data_directory(index).join(format!("containers/{}-{holder}.restow", snapshot.id));
+        let offset =
+            std::fs::read(&path).unwrap().windows(block.len()).position(|bytes| bytes == block).unwrap();
+        let file = std::fs::File::options().write(true).open(path).unwrap();
+        file.write_all_at(&[!block[block.len() / 2]], (offset + block.len() / 2) as u64).unwrap();
+    }
+    if !is_cached {
+        for index in 0..3 {
+            cluster.kill_node(index);
+            cluster.restart_stopped_nodes().await.unwrap();
+        }
+    }
+    assert!(!run_restow(&cluster, &["verify", TABLE]).await.status.success());
+
+    let report = run_restow_json(&cluster, &["cluster", "recover", "--accept-data-loss"]).await;
+    assert_reports_lost_deletions(&report, if is_cached { json!({ TABLE: 10 }) } else { json!({}) });
+    assert_values(&cluster, 10..if is_cached { 80 } else { 90 }).await;
+    assert_replicas_agree(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_deletion_block_is_replaced_from_the_memory_of_a_node() {
+    check_corrupt_deletion_block(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_corrupt_deletion_block_that_no_node_has_in_memory_is_given_up() {
+    check_corrupt_deletion_block(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_that_a_lagging_survivor_lacks_is_repeated_from_the_memory_of_another_node() {
+    let options = ClusterOptions { node_count: 5, no_merge: true, ..ClusterOptions::default() };
+    let mut cluster = start_cluster_with(options).await;
+    let client = cluster.create_client();
+    create_table(&client, 60).await;
+    append_batches(&client, 0..30).await;
+    // Its partitions make the other nodes read the deletions.
+    run_restow_json(&cluster, &["global-index", "create", TABLE, "--key", "value", "--hash"]).await;
+    let snapshot = client.get_table_snapshot(TABLE).await.unwrap();
+    let replicas = &snapshot.containers[0].replicas;
+    let other_node =
+        cluster.get_nodes().iter().map(|node| node.id).find(|id| !replicas.contains(id)).unwrap();
+    let moves = snapshot.global_indexes.iter_partitions().map(|(_, partition)| {
+        restow_client::GlobalIndexChange::SetNodes { partition: partition.id, nodes: vec![other_node] }
+    });
+    client.change_global_indexes(snapshot.id, snapshot.version, moves.collect()).await.unwrap();
+    let [first, second, survivor] = [0, 1, 2].map(|index| replicas[index].0 as usize - 1);
+    wait_for_replicas(&cluster, &client, survivor).await;
+    // Longer than the survivor takes to store a checkpoint, which makes it apply the commits after its restart.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    cluster.kill_node(survivor);
+    delete_values(&cluster, "value >= 20").await;
+    wait_until("a partition has answered", async || {
+        let query = format!("SELECT value FROM {TABLE} WHERE value = 5");
+        let mut result = client.sql(&query, &Default::default()).await.unwrap();
+        result.collect_batches().await.is_ok() && result.get_scan_summary().partitions_scanned > 0
+    })
+    .await;
+    cluster.kill_node(first);
+    cluster.wipe_node(second).unwrap();
+    cluster.spawn_node(survivor).unwrap();
+    cluster.spawn_node(second).unwrap();
+
+    let recover = ["cluster", "recover", "--lost", &cluster.get_nodes()[first].name];
+    wait_until("only the container needs force", async || {
+        let output = run_restow(&cluster, &[&recover[..], &["--json"]].concat()).await;
+        output.status.success() && {
+            let groups = &parse_json(&output)["groups"];
+            groups.as_array().unwrap().len() == 1 && groups[0]["loses_deletions"] == true
+        }
+    })
+    .await;
+    let report = run_restow_json(&cluster, &[&recover[..], &["--accept-data-loss"]].concat()).await;
+    assert_reports_lost_deletions(&report, json!({ TABLE: 10 }));
+    assert_values(&cluster, 0..20).await;
+}
