@@ -183,6 +183,9 @@ impl KdTreeLayout {
 
 impl TableLayout {
     pub fn without_dropped_columns(&self, schema: &TableSchema) -> Self {
+        if schema.dropped_columns.is_empty() {
+            return self.clone();
+        }
         let mut indexes = Vec::new();
         for definition in self.indexes.iter().filter_map(|it| it.without_dropped_columns(schema)) {
             if !indexes.contains(&definition) {

@@ -1,207 +1,193 @@
 //! The deleted rows of one table version.
 //!
-//! Queries read many successive versions at once, and test the ids of scattered rows. So the set is a radix tree whose
-//! versions share their unchanged pages, and a page finds an id without a search. journal/deletions.md compares it with a
-//! Roaring bitmap.
+//! Queries read many successive versions at once, and test the ids of scattered rows. So the versions share one large
+//! set, and each has only its own short list of the latest ids. journal/deletions.md has the alternatives.
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use multiversion::multiversion;
+
 use super::RowIdBitmap;
+use super::paged_rows::{PagedRows, WORD_BITS, hash_to_index};
 use crate::Bitmask;
 
-const WORD_BITS: u64 = u64::BITS as u64;
-const PAGE_WORDS: u64 = 1024;
-const PAGE_ROWS: u64 = PAGE_WORDS * WORD_BITS;
-const GROUP_PAGES: usize = 256;
-const GROUP_ROWS: u64 = GROUP_PAGES as u64 * PAGE_ROWS;
+/// Each change copies the list, and moving the list into the pages copies each page that it touches.
+const MAX_RECENT_ROW_COUNT: usize = 1 << 15;
+/// One id in this many that the list lacks needs a search.
+const FILTER_BITS_PER_ROW: usize = 32;
 
-type Group = [Option<Arc<Page>>; GROUP_PAGES];
-/// Sorted by their numbers.
-type Groups = Vec<(u64, Arc<Group>)>;
-
-/// A bit for each of [`PAGE_ROWS`] ids, without the words that have always been zero.
-#[derive(Clone, Debug, Default)]
-struct Page {
-    /// A bit for each word that is in `words`.
-    stored: [u64; (PAGE_WORDS / WORD_BITS) as usize],
-    /// The number of set bits before each element of `stored`.
-    ranks: [u16; (PAGE_WORDS / WORD_BITS) as usize],
-    words: Vec<u64>,
+#[derive(Debug, Default)]
+struct Parts {
+    paged: Arc<PagedRows>,
+    /// Sorted. `paged` has none of them.
+    recent: Vec<u64>,
+    /// Has the bit of the hash of each of `recent`. Its length is a power of two.
+    filter: Vec<u64>,
 }
 
-impl Page {
-    /// Returns the index in `words` that the word has or would have, and whether it is stored.
-    #[inline]
-    fn find_word(&self, word_number: u64) -> (usize, bool) {
-        let index = (word_number % PAGE_WORDS / WORD_BITS) as usize;
-        let bit = 1 << (word_number % WORD_BITS);
-        let rank = usize::from(self.ranks[index]) + (self.stored[index] & (bit - 1)).count_ones() as usize;
-        (rank, self.stored[index] & bit != 0)
-    }
-
-    #[inline]
-    fn get_word(&self, word_number: u64) -> u64 {
-        let (rank, is_stored) = self.find_word(word_number);
-        // Without a branch, since about half of the words are stored if 1% of the rows are deleted.
-        self.words[rank.min(self.words.len() - 1)] & u64::from(is_stored).wrapping_neg()
-    }
-
-    fn get_word_mut(&mut self, word_number: u64) -> &mut u64 {
-        let (rank, is_stored) = self.find_word(word_number);
-        if !is_stored {
-            let index = (word_number % PAGE_WORDS / WORD_BITS) as usize;
-            self.stored[index] |= 1 << (word_number % WORD_BITS);
-            self.ranks[index + 1..].iter_mut().for_each(|rank| *rank += 1);
-            // A page is copied at its exact size, which doubling would then waste.
-            if self.words.len() == self.words.capacity() {
-                self.words.reserve_exact(4 + self.words.len() / 8);
-            }
-            self.words.insert(rank, 0);
+impl Parts {
+    fn new(paged: Arc<PagedRows>, recent: Vec<u64>) -> Self {
+        let mut filter =
+            vec![0; (recent.len() * FILTER_BITS_PER_ROW).div_ceil(WORD_BITS as usize).next_power_of_two()];
+        for row_id in &recent {
+            let bit = hash_to_index(*row_id, filter.len() * WORD_BITS as usize);
+            filter[bit / WORD_BITS as usize] |= 1 << (bit % WORD_BITS as usize);
         }
-        &mut self.words[rank]
+        Self { paged, recent, filter }
+    }
+
+    #[inline]
+    fn may_be_recent(&self, row_id: u64) -> bool {
+        let bit = hash_to_index(row_id, self.filter.len() * WORD_BITS as usize);
+        self.filter[bit / WORD_BITS as usize] >> (bit % WORD_BITS as usize) & 1 == 1
+    }
+
+    #[inline]
+    fn is_recent(&self, row_id: u64) -> bool {
+        self.may_be_recent(row_id) && self.recent.binary_search(&row_id).is_ok()
+    }
+
+    fn slice_recent(&self, row_ids: &Range<u64>) -> &[u64] {
+        let later_ids = &self.recent[self.recent.partition_point(|row_id| *row_id < row_ids.start)..];
+        &later_ids[..later_ids.partition_point(|row_id| *row_id < row_ids.end)]
     }
 }
 
-/// A set of `_row_id`s. A clone is cheap, and a change copies only the pages that it touches.
+#[allow(unsafe_code)]
+#[multiversion(targets = "simd")]
+fn mark_deleted_rows(parts: &Parts, row_ids: &[i64]) -> Vec<u64> {
+    let has_pages = parts.paged.may_overlap(0..u64::MAX);
+    let mut words = Vec::with_capacity(row_ids.len().div_ceil(WORD_BITS as usize));
+    for row_ids in row_ids.chunks(WORD_BITS as usize) {
+        let mut word = if has_pages { parts.paged.test_rows(row_ids) } else { 0 };
+        let mut candidates = 0_u64;
+        for (index, row_id) in row_ids.iter().enumerate().filter(|_| !parts.recent.is_empty()) {
+            candidates |= u64::from(parts.may_be_recent(*row_id as u64)) << index;
+        }
+        while candidates != 0 {
+            let index = candidates.trailing_zeros();
+            word |= u64::from(parts.is_recent(row_ids[index as usize] as u64)) << index;
+            candidates &= candidates - 1;
+        }
+        words.push(word);
+    }
+    words
+}
+
+/// Merges two sorted sequences.
+fn merge_row_ids(
+    left: impl Iterator<Item = u64>,
+    right: impl Iterator<Item = u64>,
+) -> impl Iterator<Item = u64> {
+    let mut left = left.peekable();
+    let mut right = right.peekable();
+    std::iter::from_fn(move || {
+        left.next_if(|row_id| right.peek().is_none_or(|other| row_id < other)).or_else(|| right.next())
+    })
+}
+
+/// A set of `_row_id`s. A clone is cheap, and so is adding a few ids to it.
 #[derive(Clone, Debug, Default)]
 pub struct DeletedRows {
     /// `None` costs a table without deletions no allocation.
-    groups: Option<Arc<Groups>>,
+    parts: Option<Arc<Parts>>,
 }
 
 impl DeletedRows {
     /// For rows that belong to no table, and for a version without deletions.
-    pub const NONE: &'static Self = &Self { groups: None };
+    pub const NONE: &'static Self = &Self { parts: None };
 
     pub fn add_rows(&mut self, row_ids: &RowIdBitmap) {
-        self.change_words(row_ids, |word, bits| *word |= bits);
+        if row_ids.is_empty() {
+            return;
+        }
+        let parts = self.parts.take().unwrap_or_else(|| Arc::new(Parts::new(Arc::default(), Vec::new())));
+        let recent = parts.recent.iter().copied();
+        self.parts = Some(Arc::new(if parts.recent.len() + row_ids.len() as usize > MAX_RECENT_ROW_COUNT {
+            let paged = parts.paged.change_rows(merge_row_ids(recent, row_ids.iter()), true);
+            Parts::new(Arc::new(paged), Vec::new())
+        } else {
+            let earlier = Self { parts: Some(parts.clone()) };
+            let new_ids = Vec::from_iter(row_ids.iter().filter(|row_id| !earlier.contains_row(*row_id)));
+            Parts::new(parts.paged.clone(), merge_row_ids(recent, new_ids.into_iter()).collect())
+        }));
     }
 
     pub fn remove_rows(&mut self, row_ids: &RowIdBitmap) {
-        self.change_words(row_ids, |word, bits| *word &= !bits);
+        let Some(parts) = &self.parts else { return };
+        let mut paged_ids = row_ids.iter().filter(|row_id| !parts.is_recent(*row_id)).peekable();
+        let paged = match paged_ids.peek() {
+            None => parts.paged.clone(),
+            Some(_) => Arc::new(parts.paged.change_rows(paged_ids, false)),
+        };
+        let mut removed_ids = row_ids.iter().peekable();
+        let mut recent = parts.recent.clone();
+        recent.retain(|row_id| {
+            while removed_ids.next_if(|removed| removed < row_id).is_some() {}
+            removed_ids.peek() != Some(row_id)
+        });
+        self.parts = Some(Arc::new(Parts::new(paged, recent)));
     }
 
     #[inline]
     pub fn contains_row(&self, row_id: u64) -> bool {
-        self.get_word(row_id / WORD_BITS) >> (row_id % WORD_BITS) & 1 == 1
+        self.parts.as_ref().is_some_and(|parts| parts.paged.contains_row(row_id) || parts.is_recent(row_id))
     }
 
     /// Returns false only if none of `row_ids` is deleted.
     pub fn may_overlap(&self, row_ids: Range<u64>) -> bool {
-        self.iter_pages(row_ids).next().is_some()
+        (self.parts.as_ref()).is_some_and(|parts| {
+            parts.paged.may_overlap(row_ids.clone()) || !parts.slice_recent(&row_ids).is_empty()
+        })
     }
 
     /// Returns a bit for each of `row_ids`, set unless it is deleted.
     pub fn mark_live_rows(&self, row_ids: &[i64]) -> Bitmask {
-        Bitmask::from_values(row_ids, |row_id| !self.contains_row(row_id as u64))
+        let Some(parts) = &self.parts else { return Bitmask::new_filled(row_ids.len(), true) };
+        let mut mask = Bitmask { words: mark_deleted_rows(parts, row_ids), length: row_ids.len() };
+        mask.invert_bits();
+        mask
     }
 
     /// The same for `length` consecutive ids.
     pub fn mark_live_range(&self, first_row_id: u64, length: usize) -> Bitmask {
+        let Some(parts) = &self.parts else { return Bitmask::new_filled(length, true) };
         let first_word = first_row_id / WORD_BITS;
-        let mut low_word = self.get_word(first_word);
-        let get_shifted_word = |word_number| {
-            let high_word = self.get_word(word_number);
-            let pair =
-                u128::from(high_word) << WORD_BITS | u128::from(std::mem::replace(&mut low_word, high_word));
-            (pair >> (first_row_id % WORD_BITS)) as u64
+        let aligned_words =
+            parts.paged.list_words(first_word..first_word + 1 + length.div_ceil(WORD_BITS as usize) as u64);
+        let shift_word = |pair: &[u64]| {
+            ((u128::from(pair[1]) << WORD_BITS | u128::from(pair[0])) >> (first_row_id % WORD_BITS)) as u64
         };
-        let words =
-            (first_word + 1..).take(length.div_ceil(WORD_BITS as usize)).map(get_shifted_word).collect();
+        let words = aligned_words.windows(2).map(shift_word).collect();
         let mut mask = Bitmask { words, length };
         mask.invert_bits();
+        for row_id in parts.slice_recent(&(first_row_id..first_row_id + length as u64)) {
+            mask.set_bit((row_id - first_row_id) as usize, false);
+        }
         mask
     }
 
     /// Returns the deleted ones of `row_ids`.
     pub fn list_rows(&self, row_ids: Range<u64>) -> RowIdBitmap {
-        RowIdBitmap::from_sorted_iter(self.iter_rows(row_ids)).expect("pages are in order")
+        RowIdBitmap::from_sorted_iter(self.iter_rows(row_ids))
+            .expect("both parts are sorted, and have no id in common")
     }
 
     /// Iterates over the deleted ones of `row_ids`, in order.
     pub fn iter_rows(&self, row_ids: Range<u64>) -> impl Iterator<Item = u64> {
-        let words = self.iter_pages(row_ids.clone()).flat_map(|(page_number, page)| {
-            (page_number * PAGE_WORDS..(page_number + 1) * PAGE_WORDS)
-                .map(|number| (number, page.get_word(number)))
-        });
-        let deleted_ids = words.flat_map(|(number, word)| {
-            let remainders = std::iter::successors(Some(word), |word| Some(word & word.wrapping_sub(1)));
-            remainders
-                .take_while(|word| *word != 0)
-                .map(move |it| number * WORD_BITS + u64::from(it.trailing_zeros()))
-        });
-        deleted_ids.filter(move |row_id| row_ids.contains(row_id))
+        self.parts.iter().flat_map(move |parts| {
+            merge_row_ids(
+                parts.paged.iter_rows(row_ids.clone()),
+                parts.slice_recent(&row_ids).iter().copied(),
+            )
+        })
     }
 
     /// Counts the deleted ones of `row_ids`.
     pub fn count_rows(&self, row_ids: Range<u64>) -> u64 {
-        let count_page = |(number, page): (u64, &Page)| {
-            let page_ids = number * PAGE_ROWS..(number + 1) * PAGE_ROWS;
-            match row_ids.start.max(page_ids.start)..row_ids.end.min(page_ids.end) {
-                part if part == page_ids => page.words.iter().map(|word| u64::from(word.count_ones())).sum(),
-                part => self.list_rows(part).len(),
-            }
-        };
-        self.iter_pages(row_ids.clone()).map(count_page).sum()
-    }
-
-    #[inline]
-    fn get_groups(&self) -> &[(u64, Arc<Group>)] {
-        self.groups.as_ref().map_or(&[], |groups| groups)
-    }
-
-    #[inline]
-    fn get_word(&self, word_number: u64) -> u64 {
-        let groups = self.get_groups();
-        let page_number = word_number / PAGE_WORDS;
-        let Ok(index) =
-            groups.binary_search_by_key(&(page_number / GROUP_PAGES as u64), |(number, _)| *number)
-        else {
-            return 0;
-        };
-        groups[index].1[page_number as usize % GROUP_PAGES]
-            .as_ref()
-            .map_or(0, |page| page.get_word(word_number))
-    }
-
-    /// Iterates over the pages that overlap `row_ids`, with their numbers.
-    fn iter_pages(&self, row_ids: Range<u64>) -> impl Iterator<Item = (u64, &Page)> {
-        let Range { start, end } = row_ids;
-        let groups = self.get_groups();
-        let later_groups = &groups[groups.partition_point(|(number, _)| *number < start / GROUP_ROWS)..];
-        later_groups.iter().take_while(move |(number, _)| number * GROUP_ROWS < end).flat_map(
-            move |(number, group)| {
-                let first_page = number * GROUP_PAGES as u64;
-                let pages = first_page.max(start / PAGE_ROWS)
-                    ..end.div_ceil(PAGE_ROWS).min(first_page + GROUP_PAGES as u64);
-                pages.filter_map(|number| Some((number, group[number as usize % GROUP_PAGES].as_deref()?)))
-            },
-        )
-    }
-
-    fn change_words(&mut self, row_ids: &RowIdBitmap, change: impl Fn(&mut u64, u64)) {
-        let mut row_ids = row_ids.iter().peekable();
-        while let Some(page_number) = row_ids.peek().map(|row_id| row_id / PAGE_ROWS) {
-            let page = self.get_page_mut(page_number);
-            while let Some(row_id) = row_ids.next_if(|row_id| row_id / PAGE_ROWS == page_number) {
-                change(page.get_word_mut(row_id / WORD_BITS), 1 << (row_id % WORD_BITS));
-            }
-        }
-    }
-
-    /// The caller must store a word in a new page.
-    fn get_page_mut(&mut self, page_number: u64) -> &mut Page {
-        let groups = Arc::make_mut(self.groups.get_or_insert_default());
-        let group_number = page_number / GROUP_PAGES as u64;
-        let index =
-            groups.binary_search_by_key(&group_number, |(number, _)| *number).unwrap_or_else(|index| {
-                groups.insert(index, (group_number, Arc::new([const { None }; GROUP_PAGES])));
-                index
-            });
-        Arc::make_mut(
-            Arc::make_mut(&mut groups[index].1)[page_number as usize % GROUP_PAGES].get_or_insert_default(),
-        )
+        (self.parts.as_ref())
+            .map_or(0, |parts| parts.slice_recent(&row_ids).len() as u64 + parts.paged.count_rows(row_ids))
     }
 }
 
@@ -218,6 +204,7 @@ mod tests {
     use rand::{Rng, SeedableRng};
     use rand_chacha::ChaCha8Rng;
 
+    use super::super::paged_rows::PAGE_ROWS;
     use super::*;
 
     #[test]
@@ -225,14 +212,16 @@ mod tests {
         let mut random = ChaCha8Rng::seed_from_u64(1);
         let draw_range = |random: &mut ChaCha8Rng| {
             let start =
-                [0, PAGE_ROWS, GROUP_ROWS, 5 << 40][random.random_range(0..4)] + random.random_range(0..2000);
+                [0, PAGE_ROWS, 1 << 24, 5 << 40][random.random_range(0..4)] + random.random_range(0..2000);
             start.saturating_sub(1000)..start + [1, 70, 3000, 70_000][random.random_range(0..4)]
         };
         let mut versions = vec![(DeletedRows::default(), RowIdBitmap::new())];
         for step in 0..60 {
             let (mut rows, mut expected) = versions[step].clone();
             let range = draw_range(&mut random);
-            let row_ids = RowIdBitmap::from_iter((0..200).map(|_| random.random_range(range.clone())));
+            // The larger count can move the recent ids into the pages.
+            let id_count = [200, MAX_RECENT_ROW_COUNT][step % 2];
+            let row_ids = RowIdBitmap::from_iter((0..id_count).map(|_| random.random_range(range.clone())));
             if step % 3 == 2 {
                 rows.remove_rows(&row_ids);
                 expected -= row_ids;

@@ -2,6 +2,7 @@
 
 mod block_rows;
 mod deleted_rows;
+mod paged_rows;
 
 use std::collections::BTreeMap;
 

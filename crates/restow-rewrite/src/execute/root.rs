@@ -48,9 +48,16 @@ fn derive_range(mut values: Vec<f64>, column: &Column, statistics: &Statistics) 
     let bounds = build_array(&column.column_type, [bounds.min.as_ref(), bounds.max.as_ref()])?;
     let bounds = convert_coordinates(&bounds)?;
     // `min` and `max` ignore a NaN bound.
-    let (min, max) = (min.max(bounds.value(0)), max.min(bounds.value(1)));
+    Ok(round_range(min.max(bounds.value(0)), max.min(bounds.value(1))))
+}
+
+fn round_range(min: f64, max: f64) -> (f64, f64) {
     let step = choose_step(min, max);
-    Ok((((min / step).floor() * step).max(f64::MIN), ((max / step).ceil() * step).min(f64::MAX)))
+    // The quotient of a tiny value can underflow to zero.
+    let round_up = |value: f64| {
+        ((value / step).ceil().max(if value > 0.0 { 1.0 } else { f64::MIN }) * step).min(f64::MAX)
+    };
+    (-round_up(-min), round_up(max))
 }
 
 /// Returns a power of two, of which the edges of a root are multiples. So an edge is not the value of some row, which
@@ -71,4 +78,34 @@ pub(crate) fn has_round_edges(root: &BoundingBox) -> bool {
         [min, max].into_iter().all(|edge| edge % step == 0.0 || edge.abs() == f64::MAX)
     };
     *root == BoundingBox::GEOGRAPHIC || (is_round(root.x_min, root.x_max) && is_round(root.y_min, root.y_max))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rounded_range_contains_its_values_and_has_round_edges() {
+        let values = [
+            f64::MIN,
+            -1e300,
+            -1234.567,
+            -1e-310,
+            0.0,
+            0.1,
+            1023.9,
+            1024.0,
+            1.7e18,
+            1.7e18 + 4096.0,
+            f64::MAX,
+        ];
+        for (index, low) in values.into_iter().enumerate() {
+            for &high in &values[index..] {
+                let (min, max) = round_range(low, high);
+                let root = BoundingBox { x_min: min, y_min: min, x_max: max, y_max: max };
+                assert!(min <= low && high <= max && has_round_edges(&root), "{low} to {high}: {root:?}");
+            }
+        }
+        assert!(!has_round_edges(&BoundingBox { x_min: 0.0, y_min: 0.0, x_max: 1234.567, y_max: 1.0 }));
+    }
 }

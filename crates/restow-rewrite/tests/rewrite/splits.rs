@@ -107,7 +107,7 @@ fn other_numeric_coordinates_get_a_root_that_ignores_outliers() {
     container.reorganize(&create_whole_split());
     let root = container.read_tree().grid.root;
     assert!((4800.0..=5000.0).contains(&root.x_min), "{root:?}");
-    assert_eq!((root.x_max, root.y_min, root.y_max), (5099.0, 0.0, 990.0));
+    assert_eq!((root.x_max, root.y_min, root.y_max), (5104.0, 0.0, 992.0));
     assert_eq!(container.count_leaf_rows().iter().sum::<u64>(), 10_000);
 }
 

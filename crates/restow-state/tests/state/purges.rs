@@ -227,7 +227,7 @@ impl Model for PurgeModel {
                 let is_verified = state.table.get_snapshot().get_purged_view().is_some();
                 match phase {
                     Phase::Rewrite if is_verified => state.phase = NEW_ROUND,
-                    Phase::Start if !self.follows(Rule::StartBeforeRewrite) => {}
+                    Phase::Start if !self.follows(Rule::StartBeforeRewrite) => state.has_constant = false,
                     Phase::ReplaceConstants if !self.follows(Rule::ReplaceConstantsBeforeRewrite) => {}
                     _ => return None,
                 }
