@@ -36,9 +36,30 @@ a query. Three shortcuts skip the scan, and each checks the same set: answers fr
 A request names its deletions by a `DeletionView`, which is a position and not a bitmap. A node fetches only what a snapshot of its own has published, so no client can
 hide rows from another. Index partitions keep deleted rows and mask them in the same way, so the feed carries no deletions, and no partition can lag behind them.
 
-`DeletedRows` is not a Roaring bitmap, although the stored blocks are. At 1% density a Roaring container is a sorted array of 655 ids, so each row of an index lookup
-would need a binary search, and each version would copy the whole map. A page of `DeletedRows` finds a word by one population count, and versions share
-their unchanged pages. The two were not timed against each other.
+## The set in memory
+
+The rows of a partition's zone have scattered ids, so each costs the set's cache misses, and each node applies each change. The table has the thread CPU time of a
+standalone program on a loaded host: a billion rows in 4,000 containers, uniformly random ids, 272 changes of 1,000 ids, and 16 versions kept.
+
+| Design | ns for an id, 20,000 deleted | ns for an id, 1% deleted | µs for a change, 1% deleted |
+|---|---|---|---|
+| The first: sorted groups of 256 pages, each with its nonzero words and their ranks | 53 to 57 | 181 to 241 | 4,600 to 6,300 |
+| A hash table of those pages, prefetching in passes over 64 ids, and the latest 32,768 ids in a list with a bit filter | 2.7 | 27 to 37 | 1,060 |
+| Pages as cache lines of 32 offsets, so that an id reads one line | 4.0 | 18 to 20 | 7,100 |
+| **The same, inserting into a line in place of encoding its page again** | 4.0 | 17 to 22 | 740 |
+
+With 20 containers the first design took 100 to 121 ns and 2,900 µs, and the last 19 to 20 ns and 730 µs. A Roaring bitmap, which the stored blocks are, would need a binary
+search for each id and a copy for each version, and was not timed.
+
+Cached masks of live rows were not built. A mask is valid for one version, so at 20 changes a second it must be combined with a test of each id against the later changes. That
+test costs as much as the lookup once those are a minute's worth, and a cold zone would pay for all its rows.
+
+## Lost deletions
+
+A forced recovery can lose a change, or a corrupt block of ids. The source has the longest log, so no survivor's file has more; but every node that has scanned the table has
+the ids in memory. The client reads them from the node with the latest position before the recovery, and commits the missing ones as a change before any salvage.
+A node that has followed a lost history restarts, so its ids never name other rows. Of a lost update only the deletion can be repeated; a missing row was preferred to an
+overwritten value that returns.
 
 ## Hazards
 
@@ -74,4 +95,3 @@ script's node CPU time per query with 1% deleted ranged from 0.6 to 2.3 times th
 - Measure that target. A mask of live rows that is cached for each block and position would restore the caches.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - An exchange task with a cold cache gets `VersionExpired` if a container expires during its query. So changes, which cannot fall back, do not use exchanges.
-- A forced recovery does not look for a deletion block that is corrupt on all replicas.

@@ -39,12 +39,33 @@ The price: the ids stay in memory, and a purged block is still masked and never 
 
 A partition can be filled from a node that has purged before this one knows of it. So a fill reads the table's version before it adds a segment.
 
+## Values that were learned
+
+The first purge left values in what had been derived from rows and queries. A test gave deleted numbers a marker of 42 bits and searched every file for it, as raw
+bytes, as a varint and as text. The old purge failed it for each of the four patterns.
+
+| Place | Options | Choice |
+|---|---|---|
+| Split points of a global index | Rounding them hides nothing between dense keys, and leaves the indexes of format 3. Designing the index again loses its splits and copies, on most days: with 1% deleted, one of 500 points nearly always matches. | Move only the points that purged rows alone have, to the nearest sampled key. The points of an axis keep their order, so the cells stay one k-d tree, and only the partitions beside a moved point are built again. |
+| Predicates of the layout, and of an index's order | Clearing them loses the order of new rows after each purge. | A purged number becomes the next sampled one, and a range with a purged string goes. A partition's fingerprint now leaves out the predicates, so no segment is rebuilt. |
+| The nodes' record of queries, from which a layout would learn the value again | | Discarded first. The purge then sets the layout even if it is equal, so a review that has read the record conflicts. |
+| The root of a quad-tree, which was the least and greatest value | Comparing it with the purged rows would rebuild a tree whenever an extreme row goes. | New roots are multiples of a power of two near 1/16 of their width. A purge rebuilds a tree whose root is not. |
+| The cells of replaced leaves | | The purge writes the tree's blocks again. |
+| The bounds of the rows that only primary copies hold | | `SetSecondaryCoverage` computes them again after the rewrites. |
+| `--where` and `--box` in a commit's description | | `EraseConstants`, before the checkpoints |
+
+Only the stored rows show which constants are their values, so this step precedes the rewrites, and an interrupted purge repeats it. Later samples skip purged rows,
+and a creation or split whose base version precedes the purge conflicts.
+
+## The model
+
+`state/purges.rs` runs one purge beside a replica's move, a fill, a late append and a query of an earlier version. It has the real table log, and one flag for each
+file. It finds no violation, and finds one without each of its eight rules. It does not model node failures, or two purges at once.
+
 ## Left to do
 
-- **`DROP COLUMN`.** A column's id is its position in many places, such as `list_rewritten_columns` and `get_schema_with_columns`. The least change keeps a dropped
-  column in the stored schema, without a name, and hides it from SQL, appends and exports. `Purge` would list such columns, the rewrite would write nulls for them, the
-  verifier would leave them out of the removed rows' digest, and layouts and indexes on them would be dropped first. The erase step needs no change.
 - A rebuilt covering index is in key order, until an organizer orders it again.
-- Split points, quad-tree bounds and learned constants can equal a deleted value.
+- A constant stays if its row's container expires before the purge. A restore keeps the root of a tree of format 3 until a later purge of that container.
+- A gateway's query log has the text of statements, in memory. It would need the tables of each entry, and to learn of their purges.
 - Each purge compacts the log of every container of the table, because a rejected append leaves its bounds there.
-- The purge has no model. The fault harness runs it, but does not search the files.
+- The fault harness runs purges, but does not search the files.

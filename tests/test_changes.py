@@ -282,3 +282,16 @@ def test_a_transaction_commits_or_discards_its_change(cluster, gateway, client, 
             connection.execute(f"UPDATE {table} SET value = 31 WHERE key = 3")
         connection.rollback()
     assert list_rows(client, table) == [(1, 7), (3, 31)]
+
+
+@pytest.mark.parametrize("outlier", [100_000, 10**15])
+@pytest.mark.parametrize("step", [1, 300])
+def test_a_merge_finds_its_keys_whether_few_or_many_rows_lie_between_them(client, table_name, outlier, step):
+    """A distant outlier makes the table's bounds underestimate those rows."""
+    keys = [*range(100_000), outlier]
+    client.append(table_name, pa.table({"key": keys, "value": [0] * len(keys)}), create=True)
+    client.append(
+        table_name, pa.table({"key": range(0, 300 * step, step), "value": [1] * 300}), merge_on=["key"]
+    )
+    totals = client.sql(f"SELECT count(*), sum(value) FROM {table_name}").to_arrow()
+    assert [column[0].as_py() for column in totals] == [len(keys), 300]

@@ -10,7 +10,12 @@ ROW_COUNT = 50_000
 
 def create_rows(start, end, names=("a", "b", "c", "d")):
     numbers = np.arange(start, end)
-    columns = {"a": numbers, "b": numbers.astype(str), "c": numbers * 7919 % 1000 / 10, "d": numbers * 31 % 997}
+    columns = {
+        "a": numbers,
+        "b": numbers.astype(str),
+        "c": numbers * 7919 % 1000 / 10,
+        "d": numbers * 31 % 997,
+    }
     return pa.table({name: columns[name] for name in names})
 
 
@@ -86,7 +91,9 @@ def test_reorganizations_backups_and_exports_follow_the_column_ids(cluster, clie
     cluster.run_command("import", f"{table_name}_imported", *(tmp_path / "export").glob("*.restow"))
 
     for number in range(100):
-        client.sql(f"SELECT sum(a) FROM {table_name} WHERE c BETWEEN {number} AND {number + 1} AND d < 50").to_arrow()
+        client.sql(
+            f"SELECT sum(a) FROM {table_name} WHERE c BETWEEN {number} AND {number + 1} AND d < 50"
+        ).to_arrow()
     cluster.run_command("organize", table_name, "--recurrence", "100000")
     tables = [table_name, f"{table_name}_restored", f"{table_name}_imported"]
     for table in tables:

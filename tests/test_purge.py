@@ -127,7 +127,10 @@ def test_a_purged_table_keeps_its_ids_layout_and_backups(cluster, client, table_
 
 def list_encodings(marker):
     """Returns the first bytes of a number whose low 42 bits are `marker`: little-endian, and as a signed varint."""
-    return [marker.to_bytes(6, "little")[:5], bytes(marker << 1 >> shift & 0x7F | 0x80 for shift in range(0, 42, 7))]
+    return [
+        marker.to_bytes(6, "little")[:5],
+        bytes(marker << 1 >> shift & 0x7F | 0x80 for shift in range(0, 42, 7)),
+    ]
 
 
 def test_a_purge_erases_split_points_tree_bounds_layouts_and_descriptions(tmp_path):
@@ -151,7 +154,9 @@ def test_a_purge_erases_split_points_tree_bounds_layouts_and_descriptions(tmp_pa
             client.sql(f"SELECT sum(x) FROM learned WHERE key BETWEEN {key} AND {key + (4 << 42)}").to_arrow()
         cluster.run_command("organize", "learned", "--recurrence", "100000")
         for _ in range(3):
-            cluster.run_command("split", "indexed", "--columns", "x,y", f"--box=0,0,{float(columns['x'][1])},1e12")
+            cluster.run_command(
+                "split", "indexed", "--columns", "x,y", f"--box=0,0,{float(columns['x'][1])},1e12"
+            )
         cluster.run_command("index", "indexed", "--column", "number", "--where", f"key <> {deleted_keys[0]}")
         cluster.run_command("global-index", "create", "indexed", "--key", "key")
         cluster.run_command("global-index", "create", "indexed", "--key", "x,y", "--include", "number")
@@ -164,7 +169,10 @@ def test_a_purge_erases_split_points_tree_bounds_layouts_and_descriptions(tmp_pa
         cluster.run_command("organize", "learned", "--recurrence", "100000")
         assert [list_directories_with(cluster, value) for value in values] == [set()] * len(values)
         assert all(list_directories_with(cluster, value) for value in list_encodings(kept_marker))
-        for condition in [f"key BETWEEN 0 AND {deleted_keys[0]}", "x BETWEEN 1e4 AND 1e9 AND y BETWEEN 0 AND 1e8"]:
+        for condition in [
+            f"key BETWEEN 0 AND {deleted_keys[0]}",
+            "x BETWEEN 1e4 AND 1e9 AND y BETWEEN 0 AND 1e8",
+        ]:
             query = f"SELECT number FROM indexed WHERE {condition} ORDER BY number"
             assert cluster.fetch_column(query) == cluster.fetch_column(query, "--no-index") != []
         indexes = json.loads(cluster.run_command("inspect", "indexed", "--json").stdout)["global_indexes"]
@@ -176,7 +184,9 @@ def test_a_purge_erases_a_dropped_column_from_blocks_and_every_kind_of_index(tmp
     query = "SELECT _row_id, * FROM drivers WHERE key BETWEEN 100 AND 50000 ORDER BY key"
     with start_cluster(tmp_path) as cluster:
         create_drivers(cluster)
-        cluster.run_command("split", "drivers", "--columns", "x,reading_0", "--box=0,0,9,1", "--where", "key > 70000")
+        cluster.run_command(
+            "split", "drivers", "--columns", "x,reading_0", "--box=0,0,9,1", "--where", "key > 70000"
+        )
         cluster.run_command("index", "drivers", "--column", "name")
         cluster.run_command("index", "drivers", "--column", "key", "--include", "name,reading_1")
         cluster.run_command("global-index", "create", "drivers", "--key", "name", "--hash")

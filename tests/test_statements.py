@@ -68,7 +68,7 @@ BAD_STATEMENTS = {
     "INSERT INTO appended VALUES (1)": "list the columns",
     "INSERT INTO appended (id, ID) VALUES (1, 2)": "twice",
     "WITH t AS (SELECT 1) DELETE FROM appended": "cannot change rows",
-    "ALTER TABLE appended DROP COLUMN id": "ADD COLUMN",
+    "ALTER TABLE appended ALTER COLUMN id TYPE TEXT": "ADD COLUMN",
     "SET datafusion.execution.batch_size = 1": "not supported",
     "EXPLAIN ANALYZE DROP TABLE appended": "only to a SELECT",
     "SELECT " + "(" * 20_000 + "1" + ")" * 20_000: "nested",

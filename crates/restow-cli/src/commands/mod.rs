@@ -66,7 +66,7 @@ pub enum Command {
     /// Create, split and drop global indexes by hand
     #[command(subcommand)]
     GlobalIndex(global_index::Command),
-    /// Erase a table's deleted and overwritten rows from the files of all nodes now
+    /// Erase a table's deleted rows, overwritten values and dropped columns from the files of all nodes now
     Purge(purge::Arguments),
     /// Write each container of a table to a file
     Export(transfer::ExportArguments),

@@ -14,7 +14,8 @@ use restow_format::{RowIdBitmap, find_min_max, get_array_value};
 use restow_scan::{ComparisonOperator, Expression, ScanOutput, ScanPlan, canonicalize_floats};
 use restow_sql::measure_batch;
 use restow_types::{
-    Column, ColumnId, ContentHash, Error, Result, TableSchema, Value, measure_serialized, serialize,
+    Column, ColumnId, ContentHash, Error, Result, Statistics, TableSchema, Value, measure_serialized,
+    serialize,
 };
 
 use crate::append::convert_columns;
@@ -25,6 +26,10 @@ const MAX_INPUT_BYTES: usize = 2 << 30;
 /// The limits of the lists of one lookup, within those of a scan plan. Past them, a column is tested by its range.
 const MAX_LIST_VALUE_COUNT: usize = 1 << 16;
 const MAX_LIST_BYTES: usize = 2 << 20;
+/// Reading up to this many stored rows for each key costs less than a lookup by lists, which every node must compile.
+const MAX_BOUNDED_ROWS_PER_KEY: usize = 8;
+/// Shorter lists cost little, and an index may serve only them.
+const MIN_BOUNDED_KEY_COUNT: usize = 256;
 
 /// The keys of an append's rows.
 pub(crate) struct MergeKeys {
@@ -32,8 +37,15 @@ pub(crate) struct MergeKeys {
     converter: RowConverter,
     /// In Arrow's row format, each with the position of its last row. A key with a null equals no other, and is absent.
     keys: HashMap<Box<[u8]>, usize, ahash::RandomState>,
-    /// True for every stored row with one of the keys, and maybe for others.
-    filter: Expression,
+    /// Empty if `keys` is.
+    key_columns: Arc<[KeyColumn]>,
+}
+
+struct KeyColumn {
+    column: Column,
+    array: ArrayRef,
+    /// The least and the greatest value of `array`.
+    bounds: (Value, Value),
 }
 
 fn list_key_columns(schema: &TableSchema, names: &[String]) -> Result<Vec<Column>> {
@@ -68,10 +80,25 @@ fn convert_keys(columns: &[Column], batch: &RecordBatch) -> Result<Vec<ArrayRef>
     convert_columns(&TableSchema::new(columns.to_vec()), &batch.project(&indexes)?)
 }
 
-fn create_filter(columns: &[Column], arrays: &[ArrayRef]) -> Result<Expression> {
+/// Returns `None` if the bounds are too long for a scan plan.
+fn create_range_filter(
+    column: &Column,
+    (min, max): &(Value, Value),
+    column_count: usize,
+) -> Option<Expression> {
+    (measure_serialized(&(min, max)) <= MAX_LIST_BYTES / column_count).then(|| {
+        Expression::And(vec![
+            Expression::compare_column(column, ComparisonOperator::GreaterOrEqual, min.clone()),
+            Expression::compare_column(column, ComparisonOperator::LessOrEqual, max.clone()),
+        ])
+    })
+}
+
+/// Returns a filter that is true for every stored row with one of the keys, and that an index can serve.
+fn create_list_filter(keys: &[KeyColumn]) -> Result<Expression> {
     let mut conjuncts = Vec::new();
-    let max_value_count = MAX_LIST_VALUE_COUNT / columns.len();
-    for (column, array) in columns.iter().zip(arrays) {
+    let max_value_count = MAX_LIST_VALUE_COUNT / keys.len();
+    for KeyColumn { column, array, bounds } in keys {
         let mut values = HashSet::<Value, ahash::RandomState>::default();
         for row in 0..array.len() {
             values.extend(get_array_value(array, row)?);
@@ -79,17 +106,32 @@ fn create_filter(columns: &[Column], arrays: &[ArrayRef]) -> Result<Expression> 
                 break;
             }
         }
-        if values.len() <= max_value_count && measure_serialized(&values) <= MAX_LIST_BYTES / columns.len() {
-            let input = Box::new(Expression::Column(column.id));
-            conjuncts.push(Expression::InList { input, values: values.into_iter().map(Some).collect() });
-        } else if let Some((min, max)) = find_min_max(array)?
-            && measure_serialized(&(&min, &max)) <= MAX_LIST_BYTES / columns.len()
-        {
-            conjuncts.push(Expression::compare_column(column, ComparisonOperator::GreaterOrEqual, min));
-            conjuncts.push(Expression::compare_column(column, ComparisonOperator::LessOrEqual, max));
+        if values.len() <= max_value_count && measure_serialized(&values) <= MAX_LIST_BYTES / keys.len() {
+            // Each node sorts the list, which is then linear.
+            let mut values = Vec::from_iter(values.into_iter().map(Some));
+            values.sort_unstable();
+            conjuncts.push(Expression::InList { input: Box::new(Expression::Column(column.id)), values });
+        } else {
+            conjuncts.extend(create_range_filter(column, bounds, keys.len()));
         }
     }
     Ok(Expression::And(conjuncts))
+}
+
+/// Estimates the stored rows within the bounds of `keys`, as if each container's values were uniform.
+fn estimate_rows_in_bounds(keys: &[KeyColumn], snapshot: &TableSnapshot) -> f64 {
+    let estimate_share = |key: &KeyColumn, statistics: &Statistics| {
+        let stored = statistics.get_column(key.column.id)?;
+        let first = i128::from(stored.min.as_ref()?.get_coarse_key());
+        let last = i128::from(stored.max.as_ref().map_or(i64::MAX, Value::get_coarse_key));
+        let [min, max] = [&key.bounds.0, &key.bounds.1].map(|value| i128::from(value.get_coarse_key()));
+        Some((max.min(last) - min.max(first) + 1).max(0) as f64 / (last - first + 1) as f64)
+    };
+    let estimate_rows = |statistics: &Statistics| {
+        let shares = keys.iter().map(|key| estimate_share(key, statistics).unwrap_or(0.0));
+        statistics.row_count as f64 * shares.fold(1.0, f64::min)
+    };
+    snapshot.containers.iter().map(|entry| estimate_rows(&entry.publication.statistics)).sum()
 }
 
 impl MergeKeys {
@@ -148,7 +190,12 @@ impl MergeKeys {
             filter_record_batch(batch, &is_kept.slice(end - batch.num_rows(), batch.num_rows()))
         };
         let batches = batches.iter().map(filter_batch).collect::<Result<_, _>>()?;
-        Ok((Self { filter: create_filter(&columns, &arrays)?, columns, converter, keys }, batches))
+        let mut key_columns = Vec::new();
+        for (column, array) in columns.iter().cloned().zip(arrays).filter(|_| !keys.is_empty()) {
+            let bounds = find_min_max(&array)?.ok_or_else(|| Error::internal("a key has a null"))?;
+            key_columns.push(KeyColumn { column, array, bounds });
+        }
+        Ok((Self { columns, converter, keys, key_columns: key_columns.into() }, batches))
     }
 
     /// Identifies the key's columns, whatever their names and their order.
@@ -160,19 +207,50 @@ impl MergeKeys {
 
     /// Returns the rows of `snapshot` that have one of the keys.
     pub async fn find_rows(&self, client: &Client, snapshot: Arc<TableSnapshot>) -> Result<RowIdBitmap> {
-        let mut row_ids = RowIdBitmap::new();
         if self.keys.is_empty() {
+            return Ok(RowIdBitmap::new());
+        }
+        // Keys that follow the order of arrival, as a time does, have few other rows between them.
+        let max_row_count = self.keys.len() * MAX_BOUNDED_ROWS_PER_KEY;
+        let ranges = self
+            .key_columns
+            .iter()
+            .map(|key| create_range_filter(&key.column, &key.bounds, self.columns.len()));
+        if self.keys.len() >= MIN_BOUNDED_KEY_COUNT
+            && estimate_rows_in_bounds(&self.key_columns, &snapshot) <= max_row_count as f64
+            && let Some(ranges) = ranges.collect()
+            && let Some(row_ids) =
+                self.scan_rows(client, &snapshot, Expression::And(ranges), 2 * max_row_count).await?
+        {
             return Ok(row_ids);
         }
+        let key_columns = self.key_columns.clone();
+        let filter = tokio::task::spawn_blocking(move || create_list_filter(&key_columns));
+        let row_ids =
+            self.scan_rows(client, &snapshot, filter.await.map_err(Error::internal)??, usize::MAX).await?;
+        Ok(row_ids.expect("no scan has usize::MAX rows"))
+    }
+
+    /// Returns the rows that pass `filter` and have one of the keys, or `None` once over `max_row_count` have passed.
+    async fn scan_rows(
+        &self,
+        client: &Client,
+        snapshot: &Arc<TableSnapshot>,
+        filter: Expression,
+        mut max_row_count: usize,
+    ) -> Result<Option<RowIdBitmap>> {
+        let mut row_ids = RowIdBitmap::new();
         let projection = [ColumnId::ROW_ID].into_iter().chain(self.columns.iter().map(|column| column.id));
         let plan = ScanPlan {
             columns: self.columns.clone(),
-            filter: Some(self.filter.clone()),
+            filter: Some(filter),
             output: ScanOutput::Rows { projection: projection.collect(), top_k: None },
             use_pruning: true,
         };
-        let mut batches = client.scan(&snapshot.into(), plan, Vec::new(), ScanOptions::default())?;
+        let mut batches = client.scan(&snapshot.clone().into(), plan, Vec::new(), ScanOptions::default())?;
         while let Some(batch) = batches.try_next().await? {
+            let Some(remaining_count) = max_row_count.checked_sub(batch.num_rows()) else { return Ok(None) };
+            max_row_count = remaining_count;
             let arrays = Vec::from_iter(batch.columns()[1..].iter().map(canonicalize_floats));
             let rows = self.converter.convert_columns(&arrays)?;
             let candidates = batch.column(0).as_primitive::<Int64Type>().values().iter().zip(&rows);
@@ -180,6 +258,6 @@ impl MergeKeys {
                 candidates.filter(|(_, key)| self.keys.contains_key(key.data())).map(|(id, _)| *id as u64),
             );
         }
-        Ok(row_ids)
+        Ok(Some(row_ids))
     }
 }
