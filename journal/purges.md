@@ -54,13 +54,13 @@ bytes, as a varint and as text. The old purge failed it for each of the four pat
 | The bounds of the rows that only primary copies hold | | `SetSecondaryCoverage` computes them again after the rewrites. |
 | `--where` and `--box` in a commit's description | | `EraseConstants`, before the checkpoints |
 
-Only the stored rows show which constants are their values, so this step precedes the rewrites, and an interrupted purge repeats it. Later samples skip purged rows,
+Only the stored rows show which constants are their values, so this step precedes the rewrites, and an interrupted purge repeats it. Samples skip deleted rows,
 and a creation or split whose base version precedes the purge conflicts.
 
 ## The model
 
 `state/purges.rs` runs one purge beside a replica's move, a fill, a late append and a query of an earlier version. It has the real table log, and one flag for each
-file. It finds no violation, and finds one without each of its eight rules. It does not model node failures, or two purges at once.
+file. It finds no violation in 465 states, and finds one without each of its eight rules. It does not model node failures, or two purges at once.
 
 ## Left to do
 

@@ -126,7 +126,7 @@ def test_a_purged_table_keeps_its_ids_layout_and_backups(cluster, client, table_
 
 
 def list_encodings(marker):
-    """Returns the first bytes of a number whose low 42 bits are `marker`: little-endian, and as a signed varint."""
+    """Returns the first bytes of a number with these low 42 bits: little-endian, and as a signed varint."""
     return [
         marker.to_bytes(6, "little")[:5],
         bytes(marker << 1 >> shift & 0x7F | 0x80 for shift in range(0, 42, 7)),

@@ -53,20 +53,23 @@ impl DeletionLog {
     fn add_blocks(&mut self, blocks: Vec<(DeletionPosition, Bytes)>) -> Result<()> {
         let decode = |(position, bytes): (_, Bytes)| Ok((position, decode_deletion_block(&bytes)?));
         let blocks = blocks.into_iter().map(decode).collect::<Result<Vec<_>>>();
+        // Each change of `rows` copies a part of it, so all the blocks make one.
+        let mut added_ids = RowIdBitmap::new();
         for (position, mut row_ids) in blocks.map_err(|error| error.with_kind(ErrorKind::Corruption))? {
             assert!(self.get_position() <= Some(position), "deletions arrive in the order of their commits");
-            row_ids -=
-                RowIdBitmap::from_iter(row_ids.iter().filter(|row_id| self.rows.contains_row(*row_id)));
-            self.rows.add_rows(&row_ids);
+            let is_known = |row_id: &u64| self.rows.contains_row(*row_id) || added_ids.contains(*row_id);
+            row_ids -= RowIdBitmap::from_iter(row_ids.iter().filter(is_known));
+            added_ids |= &row_ids;
             self.blocks.push((position, row_ids));
         }
+        self.rows.add_rows(&added_ids);
         Ok(())
     }
 
     fn compute_rows(&self, position: DeletionPosition) -> DeletedRows {
         let mut rows = self.rows.clone();
         let later_blocks = self.blocks.iter().rev().take_while(|(added_at, _)| *added_at > position);
-        later_blocks.for_each(|(_, row_ids)| rows.remove_rows(row_ids));
+        rows.remove_rows(&later_blocks.fold(RowIdBitmap::new(), |all, (_, row_ids)| all | row_ids));
         rows
     }
 }

@@ -19,7 +19,7 @@ use restow_protocol::page_payload::decode_batches;
 use restow_protocol::{Backoff, ReplicaFailures};
 use restow_types::{Column, ColumnId, Error, ErrorKind, NodeId, Result};
 
-use crate::{Client, TableSnapshot, TableView};
+use crate::{Client, TableSnapshot};
 
 /// The sample has this many points, evenly spread. Each costs the read of one zone.
 const POINT_COUNT: u64 = 4096;
@@ -129,9 +129,8 @@ impl Client {
             pending.sort_by_key(|(sample, _)| sample.manifest.container);
         }
         // An index must not be designed from the values that a running purge erases.
-        let purged_rows =
-            self.load_deleted_rows(&TableView::for_purged_rows(Arc::new(snapshot.clone()))).await?;
-        let rows = purged_rows.filter_batch(concat_batches(&schema, &batches)?, 0)?;
+        let deleted_rows = self.load_deleted_rows(&Arc::new(snapshot.clone()).into()).await?;
+        let rows = deleted_rows.filter_batch(concat_batches(&schema, &batches)?, 0)?;
         let rows = take_record_batch(&rows, &sort_to_indices(rows.column(0), None, None)?)?;
         Ok(columns.iter().map(|column| column.id).zip(rows.columns().to_vec()).skip(1).collect())
     }

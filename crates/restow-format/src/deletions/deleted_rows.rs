@@ -115,7 +115,7 @@ impl DeletedRows {
     }
 
     pub fn remove_rows(&mut self, row_ids: &RowIdBitmap) {
-        let Some(parts) = &self.parts else { return };
+        let Some(parts) = self.parts.as_ref().filter(|_| !row_ids.is_empty()) else { return };
         let mut paged_ids = row_ids.iter().filter(|row_id| !parts.is_recent(*row_id)).peekable();
         let paged = match paged_ids.peek() {
             None => parts.paged.clone(),

@@ -297,10 +297,10 @@ impl GlobalIndexService {
         // A split point must not be a value that a purge has erased from the index.
         let deadline = std::time::Instant::now() + crate::node::CALL_TIMEOUT;
         let snapshot = self.node.versions.get_handle(request.table).read_snapshot(deadline).await?;
-        let purged_rows = self.node.load_deleted_rows(request.table, snapshot.get_purged_view()).await?;
+        let deleted_rows = self.node.load_deleted_rows(request.table, snapshot.get_deletion_view()).await?;
         let sample = move || {
             Ok(PartitionSample {
-                keys: copy.store.sample_keys(SAMPLE_ROW_COUNT, &purged_rows)?,
+                keys: copy.store.sample_keys(SAMPLE_ROW_COUNT, &deleted_rows)?,
                 queries: copy.list_queries(),
             })
         };
