@@ -1,11 +1,13 @@
 //! Reorganizations of a table: one plan, one reservation and one commit per container.
 
 mod backup;
+mod backup_views;
 mod cancellable_store;
 mod container;
 mod operations;
 mod output_directory;
 mod purge;
+mod purged_constants;
 mod restore;
 mod salvage;
 mod selection;

@@ -5,6 +5,7 @@ mod emptied_disks;
 mod forced_recovery;
 mod joined_nodes;
 mod local_incarnations;
+mod lost_deletions;
 pub mod lost_history;
 mod majority_outages;
 mod membership;
