@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use restow_types::directory::{Incarnation, IncarnationLists, TableBranch};
-use restow_types::{LogPosition, NodeId, TableId};
+use restow_types::directory::{HistoryDifference, Incarnation, IncarnationLists, TableBranch};
+use restow_types::{GroupId, LogPosition, NodeId, TableId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const TABLE: TableId = TableId(0);
@@ -76,7 +76,7 @@ impl State {
     /// Quarantines as `BranchLimits` of the node does.
     fn adopt_lists(&mut self, index: usize, lists: IncarnationLists) {
         let node = &mut self.nodes[index];
-        let shared = restow_types::directory::HistoryDifference::new(&node.lists.directory, &lists.directory);
+        let shared = HistoryDifference::new(&node.lists.directory, &lists.directory);
         let difference = node.lists.compare_tables(&lists).remove(&TABLE).unwrap_or(shared);
         let is_missed = |it: &&&Incarnation| {
             it.participants.get(&NodeId(index as u32)).is_none_or(|run| !node.run_ids.contains(run))
@@ -212,8 +212,8 @@ impl Model for LocalIncarnationModel {
             }
             Action::Connect { node, peer } => {
                 let [own, other] = [node, peer].map(|node| &old.nodes[node].lists);
-                let has_incarnation = |holder: NodeId, id| match self.bug {
-                    Some(Bug::OrderById) => own.iter_table(TABLE).all(|it| id < it.id),
+                let has_incarnation = |holder: NodeId, id: (GroupId, u64)| match self.bug {
+                    Some(Bug::OrderById) => own.iter_table(TABLE).all(|it| id.1 < it.id),
                     _ => own.list_first_missed_ids(&old.nodes[holder.0 as usize].lists).contains(&id),
                 };
                 state.adopt_lists(node, own.merge_lists(other, has_incarnation));

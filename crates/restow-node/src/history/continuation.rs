@@ -136,7 +136,7 @@ pub async fn continue_table_log(
         let request = create_request(last, replicas);
         let continuation = match node.call_directory(&request).await {
             Ok(continuation) => Ok(continuation),
-            Err(_) => continue_without_directory(node, request.clone()).await.map_err(Error::from),
+            Err(_) => continue_without_directory(node, request.clone()).await,
         };
         match continuation {
             Ok(Continuation::Granted { incarnation_count }) => {
@@ -146,7 +146,7 @@ pub async fn continue_table_log(
                 }
             }
             Ok(Continuation::Behind(position)) => group.report_observation(position),
-            Err(error) => tracing::debug!("a table's log cannot continue yet: {error}"),
+            Err(error) => tracing::debug!("a table's log cannot continue yet: {error:?}"),
         }
         sleep(RETRY_DELAY).await;
     }
@@ -284,7 +284,7 @@ pub async fn create_forced_incarnation(
 /// Until a participant has it, that node keeps its connections to the silent ones. One that misses it reads it later.
 pub async fn spread_incarnations(node: &Node, directory: &Replicated<DirectoryState>) -> usize {
     let request = &AdoptIncarnations {
-        incarnations: directory.read_applied(|state| state.get_incarnations().directory.clone()),
+        incarnations: directory.read_applied(|state| state.get_incarnations().to_vec()),
     };
     let participants = request.incarnations.last().into_iter().flat_map(|it| it.participants.keys());
     join_all(participants.map(|id| timeout(ANSWER_TIMEOUT, node.pool.call(*id, request)))).await;
@@ -346,7 +346,7 @@ impl DirectoryService {
         request: AddIncarnation,
     ) -> Result<usize, HandlerError> {
         let AddIncarnation { incarnation, replica_runs, copied_versions } = request;
-        let known = self.node.history.fence.get_incarnations().to_vec();
+        let known = self.node.history.fence.get_incarnations().directory.clone();
         let command = Box::new(StartIncarnation { known, incarnation, replica_runs, copied_versions });
         let directory = self.get_open_replica()?;
         directory

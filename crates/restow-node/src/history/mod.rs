@@ -69,6 +69,8 @@ struct PendingQuarantine {
     lost_logs: BTreeSet<GroupId>,
 }
 
+type Conflict = (BTreeSet<(GroupId, u64)>, Instant);
+
 pub enum IncarnationSource {
     Directory(Vec<Incarnation>),
     Peer(NodeId, IncarnationLists),
@@ -83,7 +85,7 @@ pub struct History {
     stored: tokio::sync::Mutex<StoredHistory>,
     /// For each peer with a history that is not known to be older or newer: the first own incarnation of each of its
     /// lists, and when it last connected.
-    conflicts: Mutex<BTreeMap<NodeId, (BTreeSet<u64>, Instant)>>,
+    conflicts: Mutex<BTreeMap<NodeId, Conflict>>,
     local_continuations: ContinuationQueue,
     quarantines: Arc<Quarantines>,
 }

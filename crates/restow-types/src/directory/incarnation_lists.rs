@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{HistoryDifference, Incarnation};
-use crate::{ContentHash, NodeId, TableId, serialize};
+use crate::{ContentHash, GroupId, NodeId, TableId, serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IncarnationLists {
@@ -98,29 +98,35 @@ impl IncarnationLists {
         self.tables.keys().chain(other.tables.keys()).map(compare_table).collect()
     }
 
-    /// Returns the ids that tell the histories of `other` from these; see [`Self::merge_lists`].
-    pub fn list_first_missed_ids(&self, other: &Self) -> BTreeSet<u64> {
-        let differences = self.compare_tables(other).into_values();
-        let differences = differences.chain([HistoryDifference::new(&self.directory, &other.directory)]);
-        differences.filter_map(|difference| Some(difference.missed.first()?.id)).collect()
+    /// Returns the first id of each list of `other` that these lack. A list is the directory's, or a table's.
+    pub fn list_first_missed_ids(&self, other: &Self) -> BTreeSet<(GroupId, u64)> {
+        let tables = self.compare_tables(other).into_iter().map(|(table, it)| (GroupId::Table(table), it));
+        let shared = HistoryDifference::new(&self.directory, &other.directory);
+        let differences = tables.chain([(GroupId::Directory, shared)]);
+        differences.filter_map(|(log, difference)| Some((log, difference.missed.first()?.id))).collect()
     }
 
     /// Returns these lists with each one of `other` that is newer. `has_incarnation` says whether a node is known to hold
-    /// the incarnation with an id.
-    pub fn merge_lists(&self, other: &Self, has_incarnation: impl Fn(NodeId, u64) -> bool) -> Self {
-        let is_superseded = |difference: &HistoryDifference| {
-            difference.is_superseded(|node| has_incarnation(node, difference.missed[0].id))
+    /// an item of [`Self::list_first_missed_ids`].
+    pub fn merge_lists(
+        &self,
+        other: &Self,
+        has_incarnation: impl Fn(NodeId, (GroupId, u64)) -> bool,
+    ) -> Self {
+        let is_superseded = |log, difference: &HistoryDifference| {
+            difference.is_superseded(|node| has_incarnation(node, (log, difference.missed[0].id)))
         };
         let shared = HistoryDifference::new(&self.directory, &other.directory);
         if !shared.own.is_empty() {
-            return if is_superseded(&shared) { other.clone() } else { self.clone() };
+            return if is_superseded(GroupId::Directory, &shared) { other.clone() } else { self.clone() };
         }
         let mut lists = Self { directory: other.directory.clone(), ..Self::default() };
         for (table, difference) in self.compare_tables(other) {
             let iter_ids = |lists: &Self| Vec::from_iter(lists.iter_table(table).map(|it| it.id));
             let is_duplicate = difference.own.is_empty() && iter_ids(other) < iter_ids(self);
-            let takes_list =
-                is_duplicate || is_superseded(&difference) || is_lost_table(table, &shared.missed);
+            let takes_list = is_duplicate
+                || is_superseded(GroupId::Table(table), &difference)
+                || is_lost_table(table, &shared.missed);
             let source = if takes_list { other } else { self };
             if source.has_own_list(table) || !is_lost_table(table, &shared.missed) {
                 lists.set_list(table, source.iter_table(table));
@@ -165,7 +171,8 @@ mod tests {
     /// Merges in both directions, as two handshakes do.
     fn connect_lists(mut lists: [IncarnationLists; 2], held_id: u64) -> Option<IncarnationLists> {
         for _ in 0..2 {
-            lists = [0, 1].map(|index| lists[index].merge_lists(&lists[1 - index], |_, id| id == held_id));
+            lists =
+                [0, 1].map(|index| lists[index].merge_lists(&lists[1 - index], |_, (_, id)| id == held_id));
         }
         let [first, second] = lists;
         (first.compute_id() == second.compute_id()).then_some(first)

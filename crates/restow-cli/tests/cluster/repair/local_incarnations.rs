@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use restow_sql::SqlOptions;
+use restow_client::SqlOptions;
 
 use super::lost_history::wait_for_quarantine;
 use super::old_disks::{
