@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use crate::mi_option_set;
 
-const HUGE_PAGE_BYTES: usize = 2 << 20;
+pub(crate) const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// `mi_option_minimal_purge_size`, in KiB. With 0 it is mimalloc's default.
 const MINIMAL_PURGE_SIZE_OPTION: c_int = 44;
 

@@ -5,6 +5,8 @@
 //! that was freed last, which is still cached. See journal/allocator.md.
 #![allow(unsafe_code)]
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod hot_code;
 mod huge_pages;
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -14,6 +16,8 @@ use std::ptr::null_mut;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub use hot_code::collapse_hot_code;
 pub use huge_pages::{collapse_heap, set_huge_pages};
 use mimalloc::MiMalloc;
 
@@ -39,6 +43,9 @@ unsafe extern "C" {
     safe fn mi_option_get(option: c_int) -> c_long;
     safe fn mi_option_set(option: c_int, value: c_long);
 }
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+pub fn collapse_hot_code() {}
 
 /// With `is_immediate`, each page returns to the system as soon as it is free, so its next use costs page faults.
 /// Otherwise it stays for a second, and threads that replace large buffers keep many times their size resident.

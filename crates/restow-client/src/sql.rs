@@ -1,6 +1,7 @@
 //! Runs SQL statements on the cluster. `restow-sql` plans them.
 
 use std::any::Any;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -76,7 +77,7 @@ impl Client {
     ) -> Result<SqlResult> {
         let (client, _permit) = self.admit_query().await?;
         let database = ClusterDatabase::new(client, commit.clone());
-        self.delegate_future(restow_sql::run_statement(Box::new(database), statement, options)).await
+        self.delegate_future(pin!(restow_sql::run_statement(Box::new(database), statement, options))).await
     }
 
     /// Parses a statement and plans a `SELECT`, without running either.

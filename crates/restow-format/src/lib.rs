@@ -27,8 +27,9 @@ pub use deletions::{
     DeletedRows, RowIdBitmap, decode_deletion_block, encode_deletion_blocks, list_last_row_ids,
 };
 pub use encoding::{
-    Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, collect_mapped, collect_zipped,
-    convert_to_strings, prefetch_value, read_wire_array, write_signed, write_unsigned, write_wire_array,
+    Bitmask, Chunk, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, WireEncoding, collect_mapped,
+    collect_zipped, convert_to_strings, prefetch_value, read_wire_array, write_signed, write_unsigned,
+    write_wire_array,
 };
 pub use envelope::{
     BlockBuilder, BlockKind, EncodedBlock, FORMAT_VERSION, MAX_BLOCK_BYTES, Section, check_section_layout,

@@ -6,23 +6,35 @@
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{DataType, SchemaRef};
 use bytes::Bytes;
-use restow_format::{read_wire_array, write_wire_array};
+use restow_format::{WireEncoding, read_wire_array, write_wire_array};
 use restow_types::{ColumnType, Error, ErrorKind, Result};
 
 type Header = [[u8; 4]; 3];
 
 /// Room for the headers of a column, and for the whole vectors that its encoder writes.
 const SPARE_BYTES_PER_COLUMN: usize = 96;
+/// With a few columns, a plain batch of this many rows still fits one packet.
+const MAX_PLAIN_ROWS: usize = 32;
 
 /// Every column must have the Arrow type of a [`ColumnType`].
 pub fn encode_batches(batches: &[RecordBatch]) -> Result<Bytes> {
+    encode_batches_with(batches, WireEncoding::Packed)
+}
+
+/// Like [`encode_batches`], for the result of a query, whose CPU time matters more than a few bytes.
+pub fn encode_result(batches: &[RecordBatch]) -> Result<Bytes> {
+    let is_short = batches.iter().map(RecordBatch::num_rows).sum::<usize>() <= MAX_PLAIN_ROWS;
+    encode_batches_with(batches, if is_short { WireEncoding::Plain } else { WireEncoding::Packed })
+}
+
+fn encode_batches_with(batches: &[RecordBatch], encoding: WireEncoding) -> Result<Bytes> {
     let columns = batches.iter().flat_map(RecordBatch::columns);
     let mut output =
         Vec::with_capacity(columns.map(|it| measure_column(it) / 2 + SPARE_BYTES_PER_COLUMN).sum());
     for batch in batches {
         let header = output.len()..output.len() + size_of::<Header>();
         output.resize(header.end, 0);
-        batch.columns().iter().try_for_each(|column| write_wire_array(&mut output, column))?;
+        batch.columns().iter().try_for_each(|column| write_wire_array(&mut output, column, encoding))?;
         let counts =
             [batch.num_rows(), batch.columns().iter().map(measure_column).sum(), output.len() - header.end];
         for (field, count) in output[header].as_chunks_mut().0.iter_mut().zip(counts) {
@@ -123,6 +135,8 @@ mod tests {
         for batch in [batch.project(&[]).unwrap(), batch] {
             let batches = [batch.clone(), batch.slice(3, 17), batch.slice(9, 0), batch.slice(2, 3)];
             assert_eq!(decode_batches(&batch.schema(), encode_batches(&batches).unwrap()).unwrap(), batches);
+            let payload = encode_result(&batches[1..]).unwrap();
+            assert_eq!(decode_batches(&batch.schema(), payload).unwrap(), batches[1..]);
         }
     }
 
@@ -140,8 +154,9 @@ mod tests {
     fn a_truncated_payload_is_an_error_and_a_corrupt_one_does_not_panic() {
         let batch = create_batch();
         let schema = batch.schema();
-        let payload = encode_batches(&[batch]).unwrap();
-        for index in 1..payload.len() {
+        let payloads =
+            [encode_batches, encode_result].map(|encode| encode(std::slice::from_ref(&batch)).unwrap());
+        for (payload, index) in payloads.iter().flat_map(|it| (1..it.len()).map(move |index| (it, index))) {
             assert!(decode_batches(&schema, payload.slice(..index)).is_err());
             for mask in [1, 0x80] {
                 let mut corrupt = payload.to_vec();

@@ -140,7 +140,9 @@ impl Connection {
             ..SqlOptions::default()
         };
         let commit = commit.0.clone();
-        Query::start(parameters.py(), client.get_deadline(), async move {
+        let deadline = client.get_deadline();
+        // The future has several kilobytes, which each wrapper would copy.
+        let statement = Box::pin(async move {
             for (name, source) in programs {
                 match source {
                     ProgramSource::Contents(bytes) => options.add_program(&name, &bytes)?,
@@ -148,7 +150,8 @@ impl Connection {
                 }
             }
             client.sql_with_commit(&statement, &options, &commit).await
-        })
+        });
+        Query::start(parameters.py(), deadline, statement)
     }
 
     fn append_streams(

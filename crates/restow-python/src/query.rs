@@ -10,6 +10,7 @@ use std::time::Instant;
 use arrow::array::{RecordBatch, RecordBatchIterator};
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
+use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use pyo3::prelude::*;
@@ -67,7 +68,7 @@ impl Query {
     pub fn start(
         py: Python<'_>,
         deadline: Option<Instant>,
-        statement: impl Future<Output = Result<SqlResult>> + Send + 'static,
+        statement: BoxFuture<'static, Result<SqlResult>>,
     ) -> CallResult<Self> {
         let (schema_sender, schema_receiver) = oneshot::channel();
         let (sender, receiver) = mpsc::unbounded_channel();
@@ -94,7 +95,7 @@ impl Query {
 }
 
 async fn run_statement(
-    statement: impl Future<Output = Result<SqlResult>>,
+    statement: BoxFuture<'static, Result<SqlResult>>,
     schema_sender: oneshot::Sender<Result<SchemaRef>>,
     sender: mpsc::UnboundedSender<Message>,
     prefetch: Arc<Semaphore>,

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -22,33 +23,51 @@ use crate::network::Network;
 const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A query that lasts longer on its caller's thread becomes a task, so that `sql` returns and signals are handled.
 const CALLER_THREAD_TIMEOUT: Duration = Duration::from_millis(20);
+/// Huge pages for the code of queries take a few milliseconds, which a short script would not win back.
+const HUGE_PAGE_OPERATION_COUNT: u64 = 64;
 
 pub struct Runtimes {
     pub network: Network,
     tasks: Runtime,
+    operation_count: AtomicU64,
 }
 
-/// With the id of the process that has their threads. They are never dropped, so exit waits for no task.
-static RUNTIMES: OnceLock<(u32, std::io::Result<Runtimes>)> = OnceLock::new();
+/// They are never dropped, so exit waits for no task.
+static RUNTIMES: OnceLock<std::io::Result<Runtimes>> = OnceLock::new();
+/// Comparing process ids instead would take nine system calls for each query.
+static IS_FORKED: AtomicBool = AtomicBool::new(false);
 
 /// Returns whether this process is a fork of one that had started the runtime.
 ///
 /// Such a process inherits locks and wait queues of threads that it lacks, including the process-wide ones of
 /// parking_lot and rayon, so even a new runtime could deadlock.
 fn is_forked() -> bool {
-    RUNTIMES.get().is_some_and(|(process_id, _)| *process_id != std::process::id())
+    IS_FORKED.load(Ordering::Relaxed)
+}
+
+#[allow(unsafe_code)]
+fn register_fork_handler() -> std::io::Result<()> {
+    extern "C" fn mark_forked() {
+        IS_FORKED.store(true, Ordering::Relaxed);
+    }
+    // SAFETY: the handler only stores to an atomic, which the child of a fork may do, and Python never unloads a module.
+    match unsafe { libc::pthread_atfork(None, None, Some(mark_forked)) } {
+        0 => Ok(()),
+        code => Err(std::io::Error::from_raw_os_error(code)),
+    }
 }
 
 /// Starts the runtimes at the first call.
 pub fn get_runtimes() -> Result<&'static Runtimes> {
     check_process()?;
     let start_runtimes = || {
+        register_fork_handler()?;
         // After `faulthandler.enable()`, a trap's signal would end the process.
         restow_sandbox::disable_signal_handlers();
         let tasks = Builder::new_multi_thread().enable_all().thread_name("restow").build()?;
-        Ok(Runtimes { network: Network::start()?, tasks })
+        Ok(Runtimes { network: Network::start()?, tasks, operation_count: AtomicU64::new(0) })
     };
-    let (_, runtimes) = RUNTIMES.get_or_init(|| (std::process::id(), start_runtimes()));
+    let runtimes = RUNTIMES.get_or_init(start_runtimes);
     runtimes.as_ref().map_err(|error| Error::internal(format!("cannot start the client's threads: {error}")))
 }
 
@@ -60,6 +79,9 @@ impl Runtimes {
 
     /// Runs `operation` on the calling thread while it is short. Returns its task if it has not ended by then.
     pub fn start_operation(&'static self, mut operation: BoxFuture<'static, ()>) -> Option<Task<()>> {
+        if self.operation_count.fetch_add(1, Ordering::Relaxed) == HUGE_PAGE_OPERATION_COUNT {
+            self.tasks.spawn_blocking(restow_allocator::collapse_hot_code);
+        }
         let poll_operation = poll_fn(|context| poll_on_caller_thread(operation.as_mut(), context));
         let outcome = self.network.block_on(async { timeout(CALLER_THREAD_TIMEOUT, poll_operation).await });
         (outcome != Ok(Some(()))).then(|| self.spawn(operation))

@@ -18,6 +18,7 @@ use crate::index_lookup::IndexedRows;
 use crate::interruption::check_interruption;
 use crate::predicate::Predicate;
 use crate::scanner::PageState;
+use crate::selectivity::Selectivity;
 use crate::zone::{Zone, ZoneIndexes};
 use crate::zone_pruning::{ZoneBounds, retain_undecided_zones, retain_zones};
 
@@ -74,7 +75,7 @@ impl<'a> BlockScan<'a> {
 
     /// Scans the zones from `start_position` of the zone list, and returns the position at which the page
     /// became full, or `None` at the end.
-    pub fn scan_zones(mut self, start_position: usize, page: &mut PageState) -> Result<Option<usize>> {
+    pub fn scan_zones(self, start_position: usize, page: &mut PageState) -> Result<Option<usize>> {
         let zones = self.list_zones()?;
         self.scan_listed_zones(&zones, start_position, page)
     }
@@ -139,10 +140,10 @@ impl<'a> BlockScan<'a> {
         Some(cache.get_or_create(key, self.columns.get_zone_count()))
     }
 
-    /// Returns the zones to scan, and orders the predicates by the share of the zones that they exclude.
+    /// Returns the zones to scan.
     ///
     /// Cursors refer to this list, so it does not depend on the top-k bound.
-    pub fn list_zones(&mut self) -> Result<Vec<usize>> {
+    pub fn list_zones(&self) -> Result<Vec<usize>> {
         let zone_count = self.columns.get_zone_count();
         let row_id_base = self.columns.row_id_base;
         // The only zone of a block has the bounds of the block, which the access path has tested.
@@ -158,20 +159,12 @@ impl<'a> BlockScan<'a> {
             }
             None => reader.load_columns(&self.scan.filter_columns)?,
         }
-        let mut candidate_count = candidates.count_set_bits();
-        let mut ranked_predicates = Vec::with_capacity(self.predicates.len());
-        for predicate in &self.predicates {
-            if !self.is_indexed_test(predicate) {
-                retain_zones(reader, row_id_base, predicate, &mut candidates)?;
-            }
-            let tested_count = std::mem::replace(&mut candidate_count, candidates.count_set_bits());
-            if candidate_count == 0 {
+        for predicate in self.predicates.iter().filter(|predicate| !self.is_indexed_test(predicate)) {
+            retain_zones(reader, row_id_base, predicate, &mut candidates)?;
+            if candidates.count_set_bits() == 0 {
                 return Ok(Vec::new());
             }
-            ranked_predicates.push((candidate_count * zone_count / tested_count, *predicate));
         }
-        ranked_predicates.sort_by_key(|(share, _)| *share);
-        self.predicates = ranked_predicates.into_iter().map(|(_, predicate)| predicate).collect();
         let mut zones = candidates.map_set_bits(|zone| zone);
         if let Some(top_k) = self.scan.get_prunable_top_k() {
             let bounds = ZoneBounds::load(reader, top_k.get_first_column(), row_id_base)?;
@@ -204,16 +197,18 @@ impl<'a> BlockScan<'a> {
                 read_flags[position - start] = true;
             }
         }
-        if zones.len() <= MAX_SPECULATIVE_ZONES {
+        let zone_count = zones.len();
+        if zone_count <= MAX_SPECULATIVE_ZONES && page.selectivity.is_match_likely() {
             let indexes = ZoneIndexes::from_iter(zones.iter().map(|zone| zone.index));
             self.columns.take_cached_chunks(&self.scan.read_slots, &indexes)?;
         }
         let start_time = Instant::now();
         // A bound soon rejects nearly every row, so it goes first.
         if let Some(bound) = &bound {
-            self.apply_predicate(bound, &mut zones)?;
+            self.apply_predicate(bound, &mut zones, None)?;
         }
-        self.apply_predicates(&mut zones)?;
+        self.apply_predicates(&mut zones, &mut page.selectivity)?;
+        page.selectivity.record_zones(zone_count, zones.len());
         // The next page would repeat the predicates for the zones that this one leaves.
         let filter_end_time = Instant::now();
         page.min_end_time = Some(filter_end_time + (filter_end_time - start_time));
@@ -244,9 +239,10 @@ impl<'a> BlockScan<'a> {
     }
 
     /// Deselects the deleted rows too, so no residual conjunct sees them. Removes the zones in which no row remains.
-    pub fn apply_predicates(&mut self, zones: &mut Vec<Zone>) -> Result<()> {
+    pub fn apply_predicates(&mut self, zones: &mut Vec<Zone>, selectivity: &mut Selectivity) -> Result<()> {
+        selectivity.sort_predicates(&mut self.predicates, &self.scan.columns);
         (0..self.predicates.len())
-            .try_for_each(|index| self.apply_predicate(self.predicates[index], zones))?;
+            .try_for_each(|index| self.apply_predicate(self.predicates[index], zones, Some(selectivity)))?;
         let Some(deleted_rows) = self.deleted_rows else { return Ok(()) };
         self.load_chunks(&[ROW_ID_SLOT], zones)?;
         zones.iter_mut().try_for_each(|zone| self.columns.deselect_rows(deleted_rows, zone))?;
@@ -254,7 +250,12 @@ impl<'a> BlockScan<'a> {
         Ok(())
     }
 
-    fn apply_predicate(&mut self, predicate: &Predicate, zones: &mut Vec<Zone>) -> Result<()> {
+    fn apply_predicate(
+        &mut self,
+        predicate: &Predicate,
+        zones: &mut Vec<Zone>,
+        mut selectivity: Option<&mut Selectivity>,
+    ) -> Result<()> {
         check_interruption()?;
         let is_indexed_test = self.is_indexed_test(predicate);
         let untested_zones = zones.iter().filter(|zone| !(is_indexed_test && zone.is_selected_by_index));
@@ -272,7 +273,11 @@ impl<'a> BlockScan<'a> {
         for zone in zones.iter_mut() {
             if undecided.next_if_eq(&zone.index).is_some() {
                 undecided.peek().inspect(|next| self.columns.prefetch_chunks(&slots, **next, None));
+                let tested_count = zone.get_selected_count();
                 zone.retain_rows(self.columns.evaluate_predicate(predicate, zone)?);
+                if let Some((selectivity, test)) = selectivity.as_mut().zip(predicate.as_test()) {
+                    selectivity.record_test(test.slot, zone.get_selected_count(), tested_count);
+                }
             }
         }
         zones.retain(|zone| zone.get_selected_count() > 0);

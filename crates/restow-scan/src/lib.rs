@@ -29,6 +29,7 @@ mod query_shape;
 mod region;
 mod row_builder;
 mod scanner;
+mod selectivity;
 mod slow_programs;
 mod spill;
 mod summary;

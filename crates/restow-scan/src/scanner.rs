@@ -16,6 +16,7 @@ use crate::output::{OutputBuffer, OutputKind};
 use crate::partial_cache::{BlockGroups, GroupKey, MIN_CACHED_ROWS};
 use crate::predicate::{ColumnTest, Predicate, RowSetBounds};
 use crate::row_builder::RowBuilder;
+use crate::selectivity::Selectivity;
 use crate::{
     ArrayTarget, CompiledScan, Page, PageOptions, ScanCache, ScanCursor, ScanStatistics, ScanTarget,
 };
@@ -35,6 +36,7 @@ pub(crate) struct PageState<'a> {
     /// Collects the input of the residual conjuncts. It is empty between groups of zones.
     pub residual_rows: RowBuilder,
     pub statistics: ScanStatistics,
+    pub selectivity: Selectivity,
     /// The row of the current zone at which to continue. `None` unless a program is slow.
     pub row_index: Option<u32>,
     pub options: &'a PageOptions,
@@ -137,6 +139,7 @@ impl CompiledScan {
             residual_rows: RowBuilder::new(&self.residual_slots, &self.columns)
                 .with_batch_rows(RESIDUAL_BATCH_ROWS),
             statistics: ScanStatistics::default(),
+            selectivity: Selectivity::default(),
             row_index,
             options,
             start_time: Instant::now(),
@@ -181,11 +184,6 @@ impl CompiledScan {
                 _ => predicates.push(predicate),
             }
         }
-        // Bounds do not tell which predicate rejects the most rows. A list usually does, and strings cost the most.
-        predicates.sort_by_key(|predicate| {
-            let test = predicate.as_test();
-            test.map_or((true, true), |it| (!it.set.is_list(), self.columns[it.slot].column_type.has_bytes()))
-        });
         predicates.extend(&row_limit);
         page.finish_setup(self);
         page.row_index = page.row_index.map(|_| target.cursor.row_index.unwrap_or(0));

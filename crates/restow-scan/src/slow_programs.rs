@@ -36,7 +36,7 @@ impl BlockScan<'_> {
             let first_row = page.row_index.unwrap_or(0);
             let mut zones = vec![self.create_zone(index, position)];
             self.columns.release_chunks(index);
-            self.apply_predicates(&mut zones)?;
+            self.apply_predicates(&mut zones, &mut page.selectivity)?;
             if let Some(zone) = zones.first() {
                 let rows = zone.map_selected_rows(|row| row as u32);
                 let mut start = rows.partition_point(|row| Some(*row) < page.row_index);

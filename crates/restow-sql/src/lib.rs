@@ -123,7 +123,7 @@ async fn start_statement(statement: &str, context: Arc<QueryContext>) -> Result<
             let Some(TemplateQuery { query, literals }) = TemplateQuery::from_template(template) else {
                 return Ok(DirectStart::Declined(None));
             };
-            context.run_until_deadline(start_directly(&query, &literals, &context)).await
+            context.run_until_deadline(pin!(start_directly(&query, &literals, &context))).await
         });
         match stack::poll_with_depth(max_depth, start).await? {
             DirectStart::Started(plan, batches) => {

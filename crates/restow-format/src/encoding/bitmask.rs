@@ -1,6 +1,6 @@
 //! Bitmasks, and the vectorized comparisons that produce them.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use arrow::buffer::{BooleanBuffer, Buffer};
 use multiversion::multiversion;
@@ -64,6 +64,25 @@ impl Bitmask {
         *word = *word & !(1 << (index % 64)) | u64::from(is_set) << (index % 64);
     }
 
+    pub(super) fn set_range(&mut self, Range { start, end }: Range<usize>) {
+        let word_indexes = start / 64..end.div_ceil(64);
+        for (index, word) in word_indexes.clone().zip(&mut self.words[word_indexes]) {
+            let get_bits_from = |bit: usize| u64::MAX.unbounded_shl(bit.saturating_sub(64 * index) as u32);
+            *word |= get_bits_from(start) & !get_bits_from(end);
+        }
+    }
+
+    /// Replaces each of `indexes`, which ascend and are at most the length, by the number of set bits before it.
+    pub(super) fn convert_to_ranks(&self, indexes: &mut [usize]) {
+        rank_indexes(&self.words, indexes);
+    }
+
+    /// Returns the index after the last set bit, or 0.
+    pub(super) fn find_end(&self) -> usize {
+        let index = self.words.iter().rposition(|word| *word != 0);
+        index.map_or(0, |index| 64 * (index + 1) - self.words[index].leading_zeros() as usize)
+    }
+
     pub fn count_set_bits(&self) -> usize {
         count_bits(&self.words)
     }
@@ -72,13 +91,18 @@ impl Bitmask {
     #[inline]
     pub fn map_set_bits<T>(&self, mut convert: impl FnMut(usize) -> T) -> Vec<T> {
         let mut output = Vec::with_capacity(self.count_set_bits());
+        self.for_each_set_bit(|index| output.push(convert(index)));
+        output
+    }
+
+    #[inline]
+    pub(super) fn for_each_set_bit(&self, mut visit: impl FnMut(usize)) {
         for (word_index, mut word) in self.words.iter().copied().enumerate() {
             while word != 0 {
-                output.push(convert(word_index * 64 + word.trailing_zeros() as usize));
+                visit(word_index * 64 + word.trailing_zeros() as usize);
                 word &= word - 1;
             }
         }
-        output
     }
 
     /// `other` has the same length.
@@ -150,6 +174,20 @@ impl Bitmask {
 #[multiversion(targets("x86_64+popcnt"))]
 fn count_bits(words: &[u64]) -> usize {
     words.iter().map(|word| word.count_ones() as usize).sum()
+}
+
+#[multiversion(targets("x86_64+popcnt+bmi1+bmi2"))]
+fn rank_indexes(words: &[u64], indexes: &mut [usize]) {
+    let mut word_count = 0;
+    let mut rank = 0;
+    for index in indexes {
+        while word_count < *index / 64 {
+            rank += words[word_count].count_ones();
+            word_count += 1;
+        }
+        let bits_before = words.get(word_count).map_or(0, |word| word & !(u64::MAX << (*index % 64)));
+        *index = (rank + bits_before.count_ones()) as usize;
+    }
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]

@@ -7,7 +7,7 @@ use restow_types::Result;
 use smallvec::SmallVec;
 
 use super::Selection;
-use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, write_codes};
+use super::bit_packing::{PackedCodes, get_bit_width, get_max_code, get_packed_size, write_codes};
 use super::bitmask::{Bitmask, MAX_VECTORIZED_RANGES, find_overlapping_ranges};
 use super::cursor::{Cursor, write_signed, write_unsigned};
 use super::vector_loops::collect_mapped;
@@ -133,6 +133,18 @@ impl<'a> Frame<'a> {
 
     pub fn get_count(&self) -> usize {
         self.codes.count
+    }
+
+    /// Returns true only if every value is zero.
+    #[inline]
+    pub fn is_zero(&self) -> bool {
+        self.codes.width == 0 && self.base == 0
+    }
+
+    /// Returns the frame of the first `count` values, which exist.
+    pub fn truncate(self, count: usize) -> Self {
+        let bytes = &self.codes.bytes[..get_packed_size(count, self.codes.width)];
+        Self { codes: PackedCodes { count, bytes, ..self.codes }, ..self }
     }
 
     #[inline(always)]

@@ -32,6 +32,7 @@ mod integers;
 mod member_filter;
 mod numbers;
 mod patches;
+mod runs;
 mod scatter;
 mod sequence;
 mod shared_dictionary;
@@ -57,7 +58,7 @@ pub use shared_dictionary::EncodedDictionary;
 pub(crate) use shared_dictionary::{decode_shared_dictionary, share_dictionary};
 pub use vector_loops::{collect_mapped, collect_zipped, prefetch_value};
 pub(crate) use vector_loops::{prefetch_address, prefetch_start};
-pub use wire::{read_wire_array, write_wire_array};
+pub use wire::{WireEncoding, read_wire_array, write_wire_array};
 
 /// The rows of a chunk to decode, or its stored values. The two differ if null rows have no stored value.
 #[derive(Clone, Copy)]

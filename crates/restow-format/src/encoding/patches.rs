@@ -1,6 +1,9 @@
 //! Values that replace the decoded ones at a few indexes.
 
+use std::convert::identity;
+
 use restow_types::Result;
+use smallvec::SmallVec;
 
 use super::Selection;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
@@ -8,6 +11,8 @@ use super::frame::{Frame, FramePlan};
 
 /// The stored size of a patch, apart from its value.
 pub(super) const PATCH_INDEX_BYTES: usize = 2;
+/// Unpacking this many values in vectors repays their buffer.
+const MIN_UNPACKED_PATCH_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(super) struct PatchList {
@@ -60,6 +65,28 @@ impl<'a> Patches<'a> {
         Ok(Self { indexes, values: Some(Frame::parse(cursor, count)?) })
     }
 
+    pub fn get_count(&self) -> usize {
+        self.indexes.len()
+    }
+
+    /// Returns the index that the patch at `position` replaces.
+    #[inline]
+    pub fn find_index(&self, position: usize) -> Option<usize> {
+        Some(u16::from_le_bytes(*self.indexes.get(position)?).into())
+    }
+
+    /// Appends the value of each patch.
+    pub fn append_values(&self, output: &mut Vec<i64>) {
+        self.values.iter().for_each(|values| values.append_values(output, Selection::All, identity));
+    }
+
+    /// Returns the patches of the first `value_count` values.
+    pub fn truncate(self, value_count: usize) -> Self {
+        let count =
+            self.indexes.partition_point(|index| usize::from(u16::from_le_bytes(*index)) < value_count);
+        Self { indexes: &self.indexes[..count], values: self.values.map(|values| values.truncate(count)) }
+    }
+
     /// Patches `values`, which were decoded for `selection`.
     #[inline(always)]
     pub fn apply_patches<T>(&self, values: &mut [T], selection: Selection, convert: impl Fn(i64) -> T) {
@@ -73,19 +100,20 @@ impl<'a> Patches<'a> {
         let indexes = match selection {
             Selection::All => return self.for_each_patch(|index, value| values[index] = convert(value)),
             Selection::Mask(mask) => {
-                let mut counted_words = 0;
-                let mut rank = 0;
-                return self.for_each_patch(|index, value| {
+                let mut patches = SmallVec::<[usize; 16]>::new();
+                let mut positions = SmallVec::<[usize; 16]>::new();
+                for (patch, index) in self.indexes.iter().enumerate() {
+                    let index = usize::from(u16::from_le_bytes(*index));
                     if mask.get_bit(index) {
-                        rank += mask.words[counted_words..index / 64]
-                            .iter()
-                            .map(|word| word.count_ones())
-                            .sum::<u32>();
-                        counted_words = index / 64;
-                        let bits_before = mask.words[index / 64] & !(u64::MAX << (index % 64));
-                        values[(rank + bits_before.count_ones()) as usize] = convert(value);
+                        patches.push(patch);
+                        positions.push(index);
                     }
-                });
+                }
+                mask.convert_to_ranks(&mut positions);
+                for (patch, position) in patches.iter().zip(&positions) {
+                    values[*position] = convert(patch_values.get_value(*patch));
+                }
+                return;
             }
             Selection::Indexes(indexes) => indexes,
         };
@@ -109,9 +137,15 @@ impl<'a> Patches<'a> {
     #[inline]
     pub fn for_each_patch(&self, mut apply_patch: impl FnMut(usize, i64)) {
         let Some(values) = self.values else { return };
-        for (patch, index) in self.indexes.iter().enumerate() {
-            apply_patch(u16::from_le_bytes(*index).into(), values.get_value(patch));
+        let indexes = self.indexes.iter().map(|index| usize::from(u16::from_le_bytes(*index)));
+        if self.indexes.len() < MIN_UNPACKED_PATCH_COUNT {
+            return indexes
+                .enumerate()
+                .for_each(|(patch, index)| apply_patch(index, values.get_value(patch)));
         }
+        let mut unpacked = Vec::new();
+        self.append_values(&mut unpacked);
+        indexes.zip(unpacked).for_each(|(index, value)| apply_patch(index, value));
     }
 }
 

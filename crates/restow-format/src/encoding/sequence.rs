@@ -14,6 +14,7 @@ use super::bitmask::{Bitmask, contains_key, filter_keys};
 use super::cursor::{Cursor, write_signed};
 use super::frame::{Frame, FramePlan, KeyFunction, KeyMap};
 use super::patches::{PATCH_INDEX_BYTES, PatchList, Patches};
+use super::runs::Runs;
 use super::vector_loops::extend_mapped;
 
 const SAMPLE_SIZE: usize = 64;
@@ -24,6 +25,8 @@ const FRAME_HEADER_BYTES: usize = 8;
 const DELTA_GAIN: f64 = 1.25;
 /// Patches are applied one at a time, so they must be smaller by this factor.
 const PATCH_GAIN: f64 = 1.1;
+/// For a selection this sparse, deltas are summed only up to its last row.
+const MIN_ROWS_PER_SPARSE_VALUE: usize = 16;
 
 /// The codes from `first` that fit in `width` bits. The others become patches.
 #[derive(Clone, Copy)]
@@ -189,12 +192,30 @@ impl<'a> Sequence<'a> {
         if self.delta_origin.is_none() {
             return self.append_frame(output, selection, convert);
         }
-        let values = self.decode_integers();
-        if let Selection::All = selection {
-            return extend_mapped(output, &values, convert);
+        if let Some(runs) = self.find_runs() {
+            return runs.append_values(output, selection, convert);
         }
-        PackedCodes::from_integers(&values)
-            .append_mapped(output, selection, move |value: u64| convert(value as i64));
+        match selection {
+            Selection::All => extend_mapped(output, &self.decode_integers(), convert),
+            Selection::Mask(mask) if mask.count_set_bits() * MIN_ROWS_PER_SPARSE_VALUE <= mask.length => {
+                let values = self.truncate(mask.find_end()).decode_integers();
+                mask.for_each_set_bit(|index| output.push(convert(values[index])));
+            }
+            _ => PackedCodes::from_integers(&self.decode_integers()).append_mapped(
+                output,
+                selection,
+                move |value: u64| convert(value as i64),
+            ),
+        }
+    }
+
+    fn find_runs(&self) -> Option<Runs<'a>> {
+        Runs::from_deltas(self.delta_origin.filter(|_| self.frame.is_zero())?, self.patches, self.get_count())
+    }
+
+    /// Returns the first `count` values, which exist.
+    fn truncate(self, count: usize) -> Self {
+        Self { frame: self.frame.truncate(count), patches: self.patches.truncate(count), ..self }
     }
 
     fn append_frame<T: Copy>(
@@ -231,7 +252,10 @@ impl<'a> Sequence<'a> {
             });
             return mask;
         }
-        filter_keys(&self.decode_integers(), keys.get_key, ranges)
+        match self.find_runs() {
+            Some(runs) => runs.filter_values(keys.get_key, ranges),
+            None => filter_keys(&self.decode_integers(), keys.get_key, ranges),
+        }
     }
 
     /// Decodes the sequence as indexes into a dictionary of `entry_count` entries, at least one.
@@ -262,5 +286,71 @@ fn accumulate_deltas(values: &mut [i64], mut sum: i64) {
     for value in values {
         sum = sum.wrapping_add(*value);
         *value = sum;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn scramble_index(index: usize) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&index.to_le_bytes())
+    }
+
+    /// Returns whether the sequence is read as runs.
+    fn check_selections_and_filters(values: &[i64]) -> bool {
+        let mut bytes = Vec::new();
+        SequencePlan::new(values).write_to(&mut bytes);
+        let sequence = Sequence::parse(&mut Cursor(&bytes), values.len()).unwrap();
+        assert_eq!(sequence.decode_values(Selection::All, identity), values);
+        let rows = Vec::from_iter(0..values.len());
+        let last_row = values.len() - 1;
+        let mut masks = Vec::from_iter(
+            [1, 2, 7, 40, 300]
+                .map(|period| Bitmask::from_values(&rows, |row| scramble_index(row) % period == 0)),
+        );
+        masks.extend(
+            [0, 63, 64, last_row, usize::MAX].map(|only| Bitmask::from_values(&rows, |row| row == only)),
+        );
+        for mask in &masks {
+            let expected = mask.map_set_bits(|row| values[row]);
+            let mut appended = vec![-1];
+            sequence.append_values(&mut appended, Selection::Mask(mask), identity);
+            assert_eq!(appended[1..], expected);
+            let mut indexes = mask.map_set_bits(|row| row as u32);
+            indexes.reverse();
+            let reversed = sequence.decode_values(Selection::Indexes(&indexes), identity);
+            assert!(reversed.iter().rev().eq(&expected));
+        }
+        let keys =
+            KeyMap { get_key: identity, monotonic_domain: i64::MIN..=i64::MAX, estimate_integer: identity };
+        for value in [values[0], values[last_row / 2], values[last_row]] {
+            for range in [value..=value, i64::MIN..=value, value..=i64::MAX] {
+                let expected = Bitmask::from_values(values, |value| range.contains(&value));
+                assert_eq!(sequence.filter_values(&keys, &[range]), expected);
+            }
+        }
+        sequence.find_runs().is_some()
+    }
+
+    #[test]
+    fn runs_deltas_and_patches_give_the_values_of_any_selection_or_filter() {
+        for row_count in [128, 1000, 1024, 4099] {
+            for run_length in [1, 3, 20, 64, 100] {
+                // With the offset, the first run has one row.
+                for offset in [0, run_length - 1] {
+                    let get_run = |row: usize| (row + offset) / run_length;
+                    let check = |create_value: &dyn Fn(usize) -> i64| {
+                        check_selections_and_filters(&Vec::from_iter((0..row_count).map(create_value)))
+                    };
+                    let is_read_as_runs = check(&|row| scramble_index(get_run(row)) as i64);
+                    assert_eq!(is_read_as_runs, run_length >= 20, "{row_count} rows in runs of {run_length}");
+                    check(&|row| {
+                        (scramble_index(get_run(row)) >> 30) as i64 + (row * row % 7 + 9 * row) as i64
+                    });
+                    check(&|row| (scramble_index(row) >> if row % run_length == 0 { 20 } else { 58 }) as i64);
+                }
+            }
+        }
     }
 }

@@ -2,7 +2,8 @@
 //! cost less than sending the bytes that they save. Nothing here is stored.
 //!
 //! ```text
-//! array    = flag, validity bits if it is set, then booleans | integers | floats | decimals | strings
+//! array    = flags, validity bits if it has nulls, then booleans | integers | floats | decimals | strings | plain
+//! plain    = 8 bytes for each number, 16 for each decimal, or 4 for each string's length and then the bytes
 //! integers = a frame of reference for each `FRAME_ROWS` rows; null rows have values too
 //! floats   = for each `FRAME_ROWS` rows: 0 and a frame of bit patterns, or 1 + decimal digits, patches and a frame
 //! decimals = 0 and 16 bytes for each row, or 1 and integers
@@ -47,15 +48,29 @@ const MIN_VALUES_PER_PATCH: usize = 8;
 /// Bounds the time that is lost on strings that seldom repeat.
 const MAX_DICTIONARY_ENTRIES: usize = 256;
 const MIN_ROWS_PER_ENTRY: usize = 4;
+const NULLS_FLAG: usize = 1;
+const PLAIN_FLAG: usize = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WireEncoding {
+    Packed,
+    /// For a few rows, whose packing would take longer to load into the CPU's caches than their bytes take to send.
+    Plain,
+}
 
 /// Appends `array`, which has the Arrow type of a [`ColumnType`]. The reader must know that type and the length.
-pub fn write_wire_array(output: &mut Vec<u8>, array: &dyn Array) -> Result<()> {
+pub fn write_wire_array(output: &mut Vec<u8>, array: &dyn Array, encoding: WireEncoding) -> Result<()> {
     let column_type = get_column_type(array)?;
     let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
-    output.push(nulls.is_some().into());
+    let is_plain = encoding == WireEncoding::Plain;
+    output.push((usize::from(nulls.is_some()) * NULLS_FLAG + usize::from(is_plain) * PLAIN_FLAG) as u8);
     nulls.inspect(|nulls| write_bits(output, nulls.inner()));
     if column_type == ColumnType::Boolean {
         write_bits(output, array.as_boolean().values());
+        return Ok(());
+    }
+    if is_plain {
+        write_plain_values(output, array, &column_type);
         return Ok(());
     }
     match_column_type!(column_type,
@@ -73,20 +88,57 @@ pub fn read_wire_array(input: &mut &[u8], column_type: &ColumnType, row_count: u
         return Err(report_malformed(format_args!("{} bytes cannot hold {row_count} rows", input.len())));
     }
     let cursor = &mut Cursor(input);
-    let nulls = cursor.read_flag()?.then(|| read_bits(cursor, row_count)).transpose()?.map(NullBuffer::new);
+    let flags = cursor.read_bounded("the flags of an array", NULLS_FLAG | PLAIN_FLAG)?;
+    let is_plain = flags & PLAIN_FLAG != 0;
+    let nulls =
+        (flags & NULLS_FLAG != 0).then(|| read_bits(cursor, row_count)).transpose()?.map(NullBuffer::new);
     let array: ArrayRef = match column_type {
         ColumnType::Boolean => Arc::new(BooleanArray::new(read_bits(cursor, row_count)?, nulls)),
         _ => match_column_type!(column_type,
-            T => T::build_array(read_numbers(cursor, row_count)?, nulls, column_type),
+            T => {
+                let convert = |bytes| T::from_stored(i64::from_le_bytes(bytes));
+                let values =
+                    if is_plain { read_plain_values(cursor, row_count, convert) } else { read_numbers(cursor, row_count) };
+                T::build_array(values?, nulls, column_type)
+            },
             decimal => {
-                let values = read_decimals(cursor, row_count)?;
+                let values = match !is_plain && cursor.read_flag()? {
+                    true => read_integers(cursor, row_count, i128::from)?,
+                    false => read_plain_values(cursor, row_count, i128::from_le_bytes)?,
+                };
                 Arc::new(Decimal128Array::new(values.into(), nulls).with_data_type(column_type.to_arrow()))
             },
-            bytes => read_strings(cursor, row_count, nulls, column_type)?,
+            bytes => match is_plain {
+                true => {
+                    let lengths = read_plain_values(cursor, row_count, u32::from_le_bytes)?;
+                    build_listed_strings(read_string_bytes(cursor, &lengths)?, nulls, column_type)?
+                }
+                false => read_strings(cursor, row_count, nulls, column_type)?,
+            },
         ),
     };
     *input = cursor.0;
     Ok(array)
+}
+
+fn write_plain_values(output: &mut Vec<u8>, array: &dyn Array, column_type: &ColumnType) {
+    match_column_type!(column_type,
+        T => T::get_values(array).iter().for_each(|value| output.extend(value.to_stored().to_le_bytes())),
+        decimal => output.extend_from_slice(array.as_primitive::<Decimal128Type>().values().to_byte_slice()),
+        bytes => {
+            let StringBuffers { offsets, bytes, .. } = StringBuffers::new(array);
+            offsets.windows(2).for_each(|range| output.extend((range[1] - range[0]).to_le_bytes()));
+            output.extend_from_slice(&bytes[offsets[0] as usize..offsets[array.len()] as usize]);
+        },
+    )
+}
+
+fn read_plain_values<T, const N: usize>(
+    cursor: &mut Cursor,
+    count: usize,
+    convert: impl Fn([u8; N]) -> T,
+) -> Result<Vec<T>> {
+    Ok(cursor.read_bytes(count * N)?.as_chunks().0.iter().copied().map(convert).collect())
 }
 
 fn write_bits(output: &mut Vec<u8>, bits: &BooleanBuffer) {
@@ -256,13 +308,6 @@ fn write_decimals(output: &mut Vec<u8>, values: &[i128]) {
     }
 }
 
-fn read_decimals(cursor: &mut Cursor, count: usize) -> Result<Vec<i128>> {
-    if cursor.read_flag()? {
-        return read_integers(cursor, count, i128::from);
-    }
-    Ok(collect_mapped(cursor.read_bytes(count * size_of::<i128>())?.as_chunks().0, i128::from_le_bytes))
-}
-
 fn write_strings(output: &mut Vec<u8>, strings: &StringBuffers) {
     let row_count = strings.offsets.len() - 1;
     let bytes = &strings.bytes[strings.offsets[0] as usize..strings.offsets[row_count] as usize];
@@ -285,10 +330,27 @@ fn write_strings(output: &mut Vec<u8>, strings: &StringBuffers) {
 
 fn read_string_list<'a>(cursor: &mut Cursor<'a>, count: usize) -> Result<(OffsetBuffer<i32>, &'a [u8])> {
     let lengths = read_integers(cursor, count, |length| length as u32)?;
+    read_string_bytes(cursor, &lengths)
+}
+
+fn read_string_bytes<'a>(cursor: &mut Cursor<'a>, lengths: &[u32]) -> Result<(OffsetBuffer<i32>, &'a [u8])> {
     let offsets = OffsetBuffer::try_from_lengths(lengths.iter().map(|length| *length as usize))
         .map_err(|_| report_malformed("the strings exceed 2 GiB"))?;
-    let bytes = cursor.read_bytes(offsets[count] as usize)?;
+    let bytes = cursor.read_bytes(offsets[lengths.len()] as usize)?;
     Ok((offsets, bytes))
+}
+
+fn build_listed_strings(
+    (offsets, bytes): (OffsetBuffer<i32>, &[u8]),
+    nulls: Option<NullBuffer>,
+    column_type: &ColumnType,
+) -> Result<ArrayRef> {
+    let array = BinaryArray::try_new(offsets, bytes.to_vec().into(), nulls)?;
+    Ok(if *column_type == ColumnType::String {
+        Arc::new(convert_to_strings(array)?)
+    } else {
+        Arc::new(array)
+    })
 }
 
 fn read_strings(
@@ -300,9 +362,7 @@ fn read_strings(
     let is_utf8 = *column_type == ColumnType::String;
     let entry_count = cursor.read_bounded("the dictionary size", MAX_DICTIONARY_ENTRIES)?;
     if entry_count == 0 {
-        let (offsets, bytes) = read_string_list(cursor, row_count)?;
-        let array = BinaryArray::try_new(offsets, bytes.to_vec().into(), nulls)?;
-        return Ok(if is_utf8 { Arc::new(convert_to_strings(array)?) } else { Arc::new(array) });
+        return build_listed_strings(read_string_list(cursor, row_count)?, nulls, column_type);
     }
     let (offsets, bytes) = read_string_list(cursor, entry_count)?;
     if is_utf8 && !are_strings_utf8(&offsets, bytes) {
@@ -332,10 +392,12 @@ mod tests {
         for null_period in [1, 2, 50, usize::MAX] {
             let create_row = |row| (row % null_period != null_period - 1).then(|| create_value(row));
             let array: A = (0..ROW_COUNT).map(create_row).collect();
-            for (start, length) in [(9, 0), (3, 1), (5, 21), (13, FRAME_ROWS + 1), (0, ROW_COUNT)] {
+            let ranges = [(9, 0), (3, 1), (5, 21), (13, FRAME_ROWS + 1), (0, ROW_COUNT)];
+            let cases = [WireEncoding::Plain, WireEncoding::Packed].map(|it| ranges.map(|range| (it, range)));
+            for (encoding, (start, length)) in cases.concat() {
                 let slice = array.slice(start, length);
                 let mut bytes = Vec::new();
-                write_wire_array(&mut bytes, &slice).unwrap();
+                write_wire_array(&mut bytes, &slice, encoding).unwrap();
                 let input = &mut &bytes[..];
                 let decoded = read_wire_array(input, &get_column_type(&slice).unwrap(), length).unwrap();
                 decoded.to_data().validate_full().unwrap();

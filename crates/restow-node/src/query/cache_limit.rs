@@ -55,6 +55,7 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
                 let max_bytes = (memory.get_bytes() as f64 * PRESSURE_SHARE) as u64;
                 let may_grow = move || read_resident_bytes().is_some_and(|bytes| bytes < max_bytes);
                 tokio::task::spawn_blocking(move || restow_allocator::collapse_heap(may_grow));
+                tokio::task::spawn_blocking(restow_allocator::collapse_hot_code);
             }
         }
         let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;

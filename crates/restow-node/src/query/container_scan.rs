@@ -10,7 +10,7 @@ use restow_protocol::messages::query::{
     LONG_SCAN_SERVICE_TIME, MAX_HOT_SCAN_TASKS, MAX_SCAN_TASKS, NodeLoad, ScanPage, ScanPageResponse,
     ScanTask,
 };
-use restow_protocol::page_payload::{encode_batches, get_decoded_size};
+use restow_protocol::page_payload::{encode_result, get_decoded_size};
 use restow_protocol::{Authenticated, Caller};
 use restow_scan::{ScanCursor, ScanPlan, ScanTarget};
 use restow_scheduler::{estimate_thread_cpu_time, read_thread_cpu_time};
@@ -82,7 +82,8 @@ impl QueryService {
         for task in &request.tasks {
             let deleted_rows = self.node.load_deleted_rows(table, task.deletions).await?;
             versions.push(if uses_read_cache {
-                let version = self.read_cache.open_version(table, task.manifest, read_cache_sources).await;
+                let version =
+                    Box::pin(self.read_cache.open_version(table, task.manifest, read_cache_sources)).await;
                 version.map(|(store, manifest)| (Arc::new(store) as _, manifest, deleted_rows))
             } else {
                 let version = self.open_version(table, task.manifest, arrival_time + MAX_LAG_WAIT).await;
@@ -191,7 +192,7 @@ impl QueryService {
             Ok(_) => cursors.next().ok_or_else(|| Error::internal("the page has too few cursors")),
             Err(error) => Err(error.clone()),
         });
-        let payload = encode_batches(&page.batches)?;
+        let payload = encode_result(&page.batches)?;
         let cpu_time = read_thread_cpu_time().saturating_sub(start_cpu_time);
         let response = ScanPageResponse {
             outcomes: outcomes.collect(),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use restow_partition::{LookupKey, PartitionContents, Segment};
 use restow_protocol::Caller;
 use restow_protocol::messages::global_index::{MAX_PARTITION_RESULT_BYTES, ScanPartitions};
-use restow_protocol::page_payload::encode_batches;
+use restow_protocol::page_payload::encode_result;
 use restow_scan::{
     ArrayTarget, CompiledScan, DeletedRows, PageOptions, ScanCursor, ScanPlan, ScanStatistics, ScanTarget,
 };
@@ -209,7 +209,7 @@ impl PartitionScan {
         self.batches.extend(page.batches);
         self.statistics += page.statistics;
         let is_finished = self.tails.is_empty() && self.segments.is_empty();
-        let payload = is_finished.then(|| encode_batches(&self.batches)).transpose()?;
+        let payload = is_finished.then(|| encode_result(&self.batches)).transpose()?;
         let cpu_time = read_thread_cpu_time().saturating_sub(start_cpu_time);
         service.scans.record_page(connection_id, thread, self.service_time, cpu_time);
         self.service_time += cpu_time;

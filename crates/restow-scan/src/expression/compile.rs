@@ -81,7 +81,7 @@ pub(crate) enum Operation {
     },
     /// The operands are each condition and its value, and then the value for the other rows.
     Case,
-    Call(Box<dyn ScalarFunction>),
+    Call(Arc<dyn ScalarFunction>),
     /// Lookups with the same `probe_id` have the same keys, and the same columns as their inputs.
     Lookup {
         table: Box<LookupTable>,

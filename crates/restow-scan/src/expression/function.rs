@@ -1,10 +1,11 @@
 //! The interface to the scalar functions that have no kernel in this crate, and the limit on their work.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use arrow::array::ArrayRef;
-use restow_types::{ColumnType, Error, ErrorCode, ErrorKind, Result};
+use quick_cache::sync::Cache;
+use restow_types::{ColumnType, Error, ErrorCode, ErrorKind, Result, serialize};
 
 use crate::interruption::check_interruption;
 
@@ -33,6 +34,12 @@ pub trait ScalarFunction: Send + Sync {
 pub type FunctionCompiler = fn(&[u8], &[ColumnType]) -> Result<Box<dyn ScalarFunction>>;
 
 static FUNCTION_COMPILER: OnceLock<FunctionCompiler> = OnceLock::new();
+/// By their serialized definitions and argument types. Compiling one costs a client and a node as much as a short scan.
+static FUNCTIONS: LazyLock<Cache<Vec<u8>, Arc<dyn ScalarFunction>>> =
+    LazyLock::new(|| Cache::new(MAX_CACHED_FUNCTION_COUNT));
+const MAX_CACHED_FUNCTION_COUNT: usize = 512;
+/// Bounds the cache's memory, since a definition holds its constants.
+const MAX_CACHED_DEFINITION_BYTES: usize = 256;
 
 /// Lets the scans of this process call functions. Only the first call has an effect.
 pub fn install_function_compiler(compiler: FunctionCompiler) {
@@ -42,11 +49,19 @@ pub fn install_function_compiler(compiler: FunctionCompiler) {
 pub(super) fn compile_function(
     definition: &[u8],
     argument_types: &[ColumnType],
-) -> Result<Box<dyn ScalarFunction>> {
+) -> Result<Arc<dyn ScalarFunction>> {
     let compile = FUNCTION_COMPILER.get().ok_or_else(|| {
         Error::invalid_input("the scan plan calls a function, but no function compiler is installed")
     })?;
-    compile(definition, argument_types).map_err(|error| error.with_kind(ErrorKind::InvalidInput))
+    let key =
+        (definition.len() <= MAX_CACHED_DEFINITION_BYTES).then(|| serialize(&(definition, argument_types)));
+    if let Some(function) = key.as_ref().and_then(|key| FUNCTIONS.get(key)) {
+        return Ok(function);
+    }
+    let function: Arc<dyn ScalarFunction> =
+        compile(definition, argument_types).map_err(|error| error.with_kind(ErrorKind::InvalidInput))?.into();
+    key.into_iter().for_each(|key| FUNCTIONS.insert(key, function.clone()));
+    Ok(function)
 }
 
 /// The work that remains for one batch. A unit is a byte that is read or allocated, or a step of about as long.

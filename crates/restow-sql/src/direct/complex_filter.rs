@@ -44,6 +44,11 @@ impl FilterTranslator {
         scope: &Scope,
         table: &Arc<QueryTable>,
     ) -> Option<Vec<Expression>> {
+        // All or none, since the order of the conjuncts that can fail decides whether the query does.
+        let converted = conjuncts.iter().map(|conjunct| scope.convert_float_conjunct(conjunct));
+        if let Some(converted) = converted.collect::<Option<Vec<_>>>() {
+            return Some(converted.concat());
+        }
         let operands = conjuncts.iter().map(|conjunct| Expr::Nested(Box::new(Expr::clone(conjunct))));
         let mut filter = operands.reduce(|left, right| Expr::BinaryOp {
             left: Box::new(left),

@@ -161,7 +161,7 @@ pub(super) fn flatten_chain<'a>(chain: &'a Expr, operator: &BinaryOperator) -> V
     operands
 }
 
-fn convert_operator(operator: &BinaryOperator) -> Option<ComparisonOperator> {
+pub(super) fn convert_operator(operator: &BinaryOperator) -> Option<ComparisonOperator> {
     Some(match operator {
         BinaryOperator::Eq => ComparisonOperator::Equal,
         BinaryOperator::NotEq => ComparisonOperator::NotEqual,

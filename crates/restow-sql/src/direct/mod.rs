@@ -5,6 +5,7 @@
 
 mod complex_filter;
 mod filter;
+mod float_filter;
 mod literal;
 mod plan;
 mod reuse;

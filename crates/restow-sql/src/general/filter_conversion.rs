@@ -9,8 +9,10 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::optimizer::Optimizer;
 use datafusion::sql::sqlparser::ast::Query;
 use restow_scan::Expression;
+use restow_types::{Value, serialize};
 
 use super::analyze_plan;
+use super::node_functions::{Operation, Step, install_scan_functions};
 use super::optimizer::OptimizerState;
 use super::provider::ScanProvider;
 use super::reusable::{find_volatility, plan_one_table};
@@ -46,4 +48,22 @@ pub(crate) fn convert_filter(query: &Query, table: &Arc<QueryTable>) -> Option<C
         conjuncts: conjuncts.collect::<Option<_>>()?,
         is_immutable: volatility == Volatility::Immutable,
     })
+}
+
+/// Returns a scan's call of the function `name`, whose `operands` and result are all `DOUBLE`.
+pub(crate) fn create_double_call(name: String, operands: Vec<Expression>) -> Option<Expression> {
+    install_scan_functions();
+    let operation = Operation::Function { name, operand_count: operands.len() };
+    let mut steps = Vec::new();
+    let mut arguments = Vec::new();
+    for operand in operands {
+        if let Expression::Literal { value: Some(Value::Float(value)), .. } = operand {
+            steps.push(Step::from_literal(&value.into())?);
+        } else {
+            steps.push(Step::Argument(arguments.len()));
+            arguments.push(operand);
+        }
+    }
+    steps.push(Step::Operation(operation));
+    Some(Expression::Call { definition: serialize(&steps), arguments })
 }

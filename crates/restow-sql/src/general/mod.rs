@@ -110,7 +110,7 @@ use futures::future::BoxFuture;
 use restow_types::{Error, LogicalType, Result};
 
 pub use self::bounded::measure_batch;
-pub(crate) use self::filter_conversion::{ConvertedFilter, convert_filter};
+pub(crate) use self::filter_conversion::{ConvertedFilter, convert_filter, create_double_call};
 pub use self::memory::{MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory};
 pub(crate) use self::node_functions::describe_definition;
 pub use self::node_functions::install_scan_functions;
