@@ -36,6 +36,14 @@ impl From<&TableSnapshot> for NameValidator {
     }
 }
 
+/// How much of a table version to read.
+#[derive(Clone, Copy)]
+pub(crate) enum SnapshotScope {
+    Whole,
+    /// See [`Client::find_append_view`].
+    AppendView,
+}
+
 impl Client {
     /// Creates a table, and waits until its containers are placed. Fails with `InvalidInput` if it exists.
     pub async fn create_table(
@@ -168,7 +176,15 @@ impl Client {
 
     /// Like [`Self::get_table_snapshot`], but a missing table is `None`.
     pub async fn find_table_snapshot(&self, name: &str) -> Result<Option<Arc<TableSnapshot>>> {
-        match self.find_any_snapshot(name).await? {
+        self.find_scoped_snapshot(name, SnapshotScope::Whole).await
+    }
+
+    pub(crate) async fn find_scoped_snapshot(
+        &self,
+        name: &str,
+        scope: SnapshotScope,
+    ) -> Result<Option<Arc<TableSnapshot>>> {
+        match self.find_any_snapshot(name, scope).await? {
             Some(snapshot) if snapshot.options.is_restoring => Err(Error::invalid_input(format!(
                 "table {name:?} is being restored; wait for `restow restore`, or if that has stopped, drop the \
                  table and run it again"
@@ -178,11 +194,21 @@ impl Client {
     }
 
     /// Also returns a table that is being restored.
-    async fn find_any_snapshot(&self, name: &str) -> Result<Option<Arc<TableSnapshot>>> {
+    async fn find_any_snapshot(
+        &self,
+        name: &str,
+        scope: SnapshotScope,
+    ) -> Result<Option<Arc<TableSnapshot>>> {
+        let read_snapshot = |handle: Arc<TableHandle>| async move {
+            match scope {
+                SnapshotScope::Whole => handle.read_snapshot_unless_dropped(self.get_call_deadline()).await,
+                SnapshotScope::AppendView => Box::pin(self.read_append_view(&handle)).await,
+            }
+        };
         if let Some((handle, validator)) = self.find_cached_table(name) {
             let result = tokio::select! {
                 biased;
-                result = handle.read_snapshot_unless_dropped(self.get_call_deadline()) => result,
+                result = read_snapshot(handle.clone()) => result,
                 () = self.wait_until_name_moves(name, handle.get_location().id) => Ok(None),
             };
             let snapshot = match result {
@@ -195,9 +221,6 @@ impl Client {
             }
             self.shared.tables_by_name.write().remove(&name.to_ascii_lowercase());
         }
-        let read_snapshot = |handle: Arc<TableHandle>| async move {
-            handle.read_snapshot_unless_dropped(self.get_call_deadline()).await
-        };
         Box::pin(self.resolve_name(name, read_snapshot, |snapshot| snapshot.as_ref().into())).await
     }
 

@@ -73,7 +73,7 @@ pub(crate) struct SharedState {
     pub scan_resources: ScanResources,
     pub stream_queues: crate::upload::StreamQueues,
     pub backlogs: crate::upload::Backlogs,
-    pub route_read_permits: tokio::sync::Semaphore,
+    pub append_views: crate::append::AppendViews,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
 }
@@ -133,7 +133,7 @@ impl Client {
             routes: RouteCache::default(),
             stream_queues: Default::default(),
             backlogs: Default::default(),
-            route_read_permits: tokio::sync::Semaphore::new(crate::append::MAX_CONCURRENT_ROUTE_READS),
+            append_views: Default::default(),
             organizer,
             use_filter_cache,
         };

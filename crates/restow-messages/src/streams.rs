@@ -2,14 +2,21 @@
 
 use std::collections::BTreeMap;
 use std::ops::AddAssign;
+use std::sync::Arc;
 use std::time::Duration;
 
-use restow_types::table::TableSnapshot;
-use restow_types::{ContainerId, ContainerKey, Lineage, NodeId, TableId, TableVersion};
+use restow_types::container::ContainerDefinition;
+use restow_types::table::{ContainerEntry, TableOptions, TableSnapshot};
+use restow_types::{
+    ContainerKey, Error, Lineage, NodeId, Result, TableId, TableLayout, TableSchema, TableVersion,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::table::TableUpdate;
 use crate::{Access, Request, Right};
+
+/// The time that one [`ReportStreamLoad`] covers.
+pub const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// What the appends to a write stream did during some time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,45 +125,93 @@ impl Request for ReadSourceOffsets {
     }
 }
 
-/// A linearizable read of what an append needs to know of the current version.
+/// A linearizable read of what an append needs to know of the current version. Its cost does not grow with the table.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadAppendRoute {
     pub table: TableId,
-    pub routing_key: String,
+    /// Of the schema and the layout that the caller has.
+    pub known_versions: Option<DefinitionVersions>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AppendRoute {
-    pub lineage: Lineage,
-    /// The versions that last changed the table's name, its schema and its layout.
-    pub definition_versions: [TableVersion; 3],
-    /// The open container of the routing key.
-    pub container: ContainerId,
-    pub replicas: Vec<NodeId>,
+/// While these are equal, an append encodes the same blocks for the same table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DefinitionVersions {
+    lineage: Lineage,
+    name_version: TableVersion,
+    schema_version: TableVersion,
+    layout_version: TableVersion,
 }
 
-impl AppendRoute {
-    pub fn find(snapshot: &TableSnapshot, routing_key: &str) -> Option<Self> {
-        let entry = snapshot.route_append(routing_key).filter(|_| !snapshot.options.is_restoring)?;
-        Some(Self {
-            lineage: snapshot.lineage,
-            definition_versions: [snapshot.name_version, snapshot.schema_version, snapshot.layout_version],
-            container: entry.definition.id,
-            replicas: entry.replicas.clone(),
-        })
+impl From<&TableSnapshot> for DefinitionVersions {
+    fn from(snapshot: &TableSnapshot) -> Self {
+        let TableSnapshot { lineage, name_version, schema_version, layout_version, .. } = *snapshot;
+        Self { lineage, name_version, schema_version, layout_version }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct AppendRoutes {
+    version: TableVersion,
+    options: TableOptions,
+    definition_versions: DefinitionVersions,
+    /// Omitted if the caller has them.
+    definition: Option<(Arc<TableSchema>, Arc<TableLayout>)>,
+    /// Each with its stream and its replicas.
+    open_containers: Vec<(ContainerDefinition, u32, Vec<NodeId>)>,
+    /// The likely leaders of the containers that open next.
+    pub next_leaders: Vec<NodeId>,
+}
+
+impl AppendRoutes {
+    pub fn new(snapshot: &TableSnapshot, request: &ReadAppendRoute, next_leaders: Vec<NodeId>) -> Self {
+        let definition_versions = snapshot.into();
+        let open_containers = snapshot.iter_open_containers();
+        Self {
+            version: snapshot.version,
+            options: snapshot.options,
+            definition_versions,
+            definition: (request.known_versions != Some(definition_versions))
+                .then(|| (snapshot.schema.clone(), snapshot.layout.clone())),
+            open_containers: open_containers
+                .map(|it| (it.definition, it.stream, it.replicas.clone()))
+                .collect(),
+            next_leaders,
+        }
     }
 
-    /// Returns whether an append would encode the same blocks for the same table.
-    pub fn has_same_definition(&self, other: &Self) -> bool {
-        (self.lineage, self.definition_versions) == (other.lineage, other.definition_versions)
+    /// Returns the **append view** of the version: a snapshot that has only the open containers, as if they were empty,
+    /// and no global index. `known` has the request's `known_versions`.
+    pub fn into_view(self, table: TableId, known: Option<&TableSnapshot>) -> Result<TableSnapshot> {
+        let Self { version, options, definition_versions, definition, open_containers, .. } = self;
+        let known = known.filter(|known| definition_versions == (*known).into());
+        let definition = definition.or_else(|| known.map(|it| (it.schema.clone(), it.layout.clone())));
+        let (schema, layout) = definition
+            .ok_or_else(|| Error::internal(format!("the routes of table {table} lack its schema")))?;
+        let DefinitionVersions { lineage, name_version, schema_version, layout_version } =
+            definition_versions;
+        let mut view = TableSnapshot {
+            lineage,
+            version,
+            name_version,
+            schema_version,
+            layout,
+            layout_version,
+            ..TableSnapshot::new(table, schema, options)
+        };
+        for (definition, stream, replicas) in open_containers {
+            let publication = Default::default();
+            let entry = ContainerEntry { definition, stream, replicas, publication, changed_at: version };
+            view.containers.insert(Arc::new(entry));
+        }
+        Ok(view)
     }
 }
 
 impl Request for ReadAppendRoute {
     const METHOD: &'static str = "table.read_append_route";
     const IS_READ_ONLY: bool = true;
-    /// `None` if the table takes no appends.
-    type Response = Option<AppendRoute>;
+    /// `None` for a dropped table.
+    type Response = Option<AppendRoutes>;
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Table(self.table, Right::Reader)

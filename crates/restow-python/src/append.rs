@@ -53,7 +53,7 @@ impl AppendRequest {
     }
 
     async fn needs_table(&self, client: &Client) -> Result<bool> {
-        Ok(self.create && client.find_append_table(&self.table, &self.commit.0).await?.is_none())
+        Ok(self.create && client.find_append_view(&self.table, &self.commit.0).await?.is_none())
     }
 
     /// Fails if the append would, whatever its rows.
@@ -61,7 +61,7 @@ impl AppendRequest {
         self.create_options()?;
         match self.create {
             true => self.needs_table(&client).await.map(drop),
-            false => client.get_append_table(&self.table, &self.commit.0).await.map(drop),
+            false => client.get_append_view(&self.table, &self.commit.0).await.map(drop),
         }
     }
 
@@ -169,7 +169,7 @@ async fn open_file(
 ) -> Result<(InputFile, Option<Arc<TableSnapshot>>)> {
     let table = match request.needs_table(&client).await? {
         true => None,
-        false => Some(client.get_append_table(&request.table, &request.commit.0).await?),
+        false => Some(client.get_append_view(&request.table, &request.commit.0).await?),
     };
     let open = move |path: &Path, schema: Option<&TableSchema>| InputFile::open(path, schema, &text_options);
     let target = table.as_deref().map(|table| (table, request.commit.0.get_options()));

@@ -34,7 +34,9 @@ impl MessageBatch {
         options: &TextOptions,
     ) -> CallResult<Self> {
         let name = table.clone();
-        let snapshot = run_task(py, async move { client.get_table_snapshot(&name).await })?;
+        let snapshot = run_task(py, async move {
+            client.get_append_view(&name, &restow_client::StatementCommit::new(None)).await
+        })?;
         let parsed = py.detach(|| parse_json_messages(messages, &snapshot.schema, options))?;
         Ok(Self { table, snapshot, parsed })
     }

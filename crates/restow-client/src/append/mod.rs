@@ -24,6 +24,7 @@ use restow_protocol::messages::append_stages::{AppendStage, StageTimer};
 use restow_protocol::messages::container::{AppendSize, MAX_SINGLE_BLOCK_BYTES};
 use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
 use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
+use tokio::sync::SetOnce;
 
 pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
@@ -31,7 +32,7 @@ use self::decoded_size::choose_slice_rows;
 pub use self::renamed_tables::{
     StatedTable, create_dropped_retry_error, format_table_id, needs_retry_hint, parse_table_id,
 };
-pub(crate) use self::route::MAX_CONCURRENT_ROUTE_READS;
+pub(crate) use self::route::AppendViews;
 use self::segments::{Segment, SegmentBuilder};
 pub use self::table_creation::TableCreation;
 use crate::change::MergeKeys;
@@ -136,7 +137,7 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<Receipt> {
         let upload = if commit.stated_table.is_some() {
-            let snapshot = self.get_append_table(table, commit).await?;
+            let snapshot = self.get_append_view(table, commit).await?;
             self.upload_rows(table, &snapshot, batches.boxed(), commit, CommitTime::Immediate).await?
         } else {
             self.upload_to_current_version(table, batches.boxed(), commit).await?
@@ -166,6 +167,20 @@ impl Client {
         &self,
         table: &str,
         snapshot: &Arc<TableSnapshot>,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        commit: &StatementCommit,
+        commit_time: CommitTime,
+    ) -> Result<Upload> {
+        let routes = SetOnce::new_with(Some(snapshot.clone()));
+        self.encode_and_upload(table, snapshot, &routes, batches, commit, commit_time).await
+    }
+
+    /// Encodes under `snapshot`, and sends nothing before it has `routes`, which have the same definition.
+    async fn encode_and_upload(
+        &self,
+        table: &str,
+        snapshot: &Arc<TableSnapshot>,
+        routes: &SetOnce<Arc<TableSnapshot>>,
         mut batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
         commit_time: CommitTime,
@@ -193,10 +208,10 @@ impl Client {
             builder: SegmentBuilder::default(),
         };
         let mut blocks = input.encode_blocks().peekable();
-        let create_upload = |min_size| {
+        let create_upload = |routes, min_size| {
             let source = commit.get_source();
             let mut upload =
-                self.create_append(snapshot, &options.id, options.get_routing_key(), source, min_size);
+                self.create_append(routes, &options.id, options.get_routing_key(), source, min_size);
             upload.backlog_entry = Some(backlog_entry);
             upload
         };
@@ -205,12 +220,18 @@ impl Client {
             match tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, &mut first_segment).await {
                 Ok(segment) => {
                     let segment = segment?;
-                    (create_upload(Some(measure_blocks(segment.as_deref().unwrap_or_default())?)), segment)
+                    let size = measure_blocks(segment.as_deref().unwrap_or_default())?;
+                    timer.finish_stage(AppendStage::Encoding);
+                    (create_upload(routes.wait().await, Some(size)), segment)
                 }
-                Err(_) => futures::try_join!(create_upload(None).open(), first_segment)?,
+                Err(_) => {
+                    let upload = create_upload(routes.wait().await, None);
+                    let result = futures::try_join!(upload.open(), first_segment)?;
+                    timer.finish_stage(AppendStage::Encoding);
+                    result
+                }
             }
         };
-        timer.finish_stage(AppendStage::Encoding);
         upload.timer = timer;
         upload.merge_keys = merge_keys;
         let needs_one_call = commit_time == CommitTime::Immediate

@@ -10,6 +10,7 @@ use restow_protocol::messages::placement::GetPlacement;
 use restow_types::directory::create_missing_table_error;
 use restow_types::{Error, ErrorCode, ErrorKind, GroupId, Result, TableId, TableVersion};
 
+use crate::catalog::SnapshotScope;
 use crate::statement_commit::compute_digest;
 use crate::{Client, Receipt, StatementCommit, TableSnapshot};
 
@@ -54,12 +55,28 @@ pub fn needs_retry_hint(error: &Error) -> bool {
 impl Client {
     /// Returns the table that an append with `commit` goes to, or `None` if no table has `name`. That is the table that
     /// has the name, unless the id names a renamed table in which it has committed.
-    pub async fn find_append_table(
+    ///
+    /// The result serves only appends: it may lack the sealed containers, the statistics and the global indexes.
+    pub async fn find_append_view(
         &self,
         name: &str,
         commit: &StatementCommit,
     ) -> Result<Option<Arc<TableSnapshot>>> {
-        let mut holder = self.find_table_snapshot(name).await?;
+        self.find_append_table(name, commit, SnapshotScope::AppendView).await
+    }
+
+    /// Like [`Self::find_append_view`], but a missing table is an error.
+    pub async fn get_append_view(&self, name: &str, commit: &StatementCommit) -> Result<Arc<TableSnapshot>> {
+        self.find_append_view(name, commit).await?.ok_or_else(|| create_missing_table_error(name))
+    }
+
+    async fn find_append_table(
+        &self,
+        name: &str,
+        commit: &StatementCommit,
+        scope: SnapshotScope,
+    ) -> Result<Option<Arc<TableSnapshot>>> {
+        let mut holder = self.find_scoped_snapshot(name, scope).await?;
         // The stated table is read after it has lost the name, so a rename hides no commit.
         let Some(table) =
             commit.stated_table.filter(|it| holder.as_ref().is_none_or(|holder| holder.id != *it))
@@ -74,14 +91,15 @@ impl Client {
                 }
             }
             // It may have got the name back.
-            StatedTable::Unchanged => holder = self.find_table_snapshot(name).await?,
+            StatedTable::Unchanged => holder = self.find_scoped_snapshot(name, scope).await?,
         }
         Ok(holder)
     }
 
-    /// Like [`Self::find_append_table`], but a missing table is an error.
+    /// Like [`Self::get_append_view`], but returns the whole snapshot.
     pub async fn get_append_table(&self, name: &str, commit: &StatementCommit) -> Result<Arc<TableSnapshot>> {
-        self.find_append_table(name, commit).await?.ok_or_else(|| create_missing_table_error(name))
+        let table = self.find_append_table(name, commit, SnapshotScope::Whole).await?;
+        table.ok_or_else(|| create_missing_table_error(name))
     }
 
     /// Like [`Self::find_named_append`], but prefers the renamed table that the id names if that has the commit.

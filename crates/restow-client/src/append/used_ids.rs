@@ -76,7 +76,7 @@ impl Client {
         let mut result = read(table.clone()).await?;
         while result.is_none() && Instant::now() < deadline {
             backoff.wait_before_retry().await;
-            result = read(Arc::unwrap_or_clone(self.refresh_table_snapshot(table.id).await?)).await?;
+            result = read(Arc::unwrap_or_clone(self.refresh_append_view(table.id).await?)).await?;
         }
         result.ok_or_else(|| Error::unavailable("the successor of a sealed container is not open yet; retry"))
     }

@@ -22,10 +22,9 @@ use restow_protocol::messages::container::{
     CommitUploadResponse, DeferSeal, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit,
     UploadPurpose,
 };
-use restow_protocol::messages::streams::AppendRoute;
 use restow_protocol::{Backoff, CallError};
 use restow_types::container::{CommitId, Rejection, SourceRange};
-use restow_types::table::hash_routing_key;
+use restow_types::table::{ContainerEntry, hash_routing_key};
 use restow_types::{
     BlockId, ContainerId, ContainerKey, ContainerVersion, Error, ErrorCode, ErrorKind, GroupId, Result,
     TableId, TableVersion, UploadId,
@@ -135,6 +134,7 @@ enum Phase {
 /// An append or a reorganization in progress. It renews itself until it is committed, aborted or dropped.
 pub struct Upload {
     client: Client,
+    /// That of an append to a stream can be an append view.
     snapshot: Arc<TableSnapshot>,
     /// That of the first snapshot, which the table's name led to.
     name_version: TableVersion,
@@ -159,8 +159,6 @@ pub struct Upload {
     /// Until then, `write_block` only keeps its block.
     has_opened: bool,
     single_call_count: u32,
-    /// For a single call. It can be newer than `snapshot`.
-    route: Option<AppendRoute>,
     attempt: Option<Attempt>,
     /// The first attempt's id, which the block ids given to the caller contain.
     original_upload: Option<UploadId>,
@@ -264,7 +262,6 @@ impl Upload {
             timer: StageTimer::default(),
             has_opened: false,
             single_call_count: 0,
-            route: None,
             attempt: None,
             original_upload: None,
             sealed_container: None,
@@ -607,14 +604,11 @@ impl Upload {
     async fn wait_for_stream_turn(&mut self) -> Result<Option<StreamTurn>> {
         let Some(stream) = self.find_stream() else { return Ok(None) };
         let queues = &self.client.shared.stream_queues;
-        let turn = queues.wait_for_turn(self.snapshot.id, stream, || self.client.get_call_deadline()).await?;
-        // The stream may have been sealed during the wait.
-        self.adopt_cached_snapshot();
-        Ok(Some(turn))
+        queues.wait_for_turn(self.snapshot.id, stream, || self.client.get_call_deadline()).await.map(Some)
     }
 
-    fn adopt_cached_snapshot(&mut self) {
-        if let Some(latest) = self.client.get_cached_snapshot(self.snapshot.id)
+    fn adopt_cached_view(&mut self) {
+        if let Some(latest) = self.client.shared.append_views.find_cached_view(self.snapshot.id)
             && latest.lineage == self.snapshot.lineage
             && latest.version > self.snapshot.version
         {
@@ -632,23 +626,25 @@ impl Upload {
             Target::Stream(routing_key) => routing_key,
         };
         let routing_key = routing_key.clone();
-        let sealed_container = self.sealed_container;
-        let find_open_container = |snapshot: &TableSnapshot| {
-            let entry = snapshot.route_append(&routing_key)?;
-            let is_open = Some(entry.definition.id) != sealed_container && !entry.replicas.is_empty();
-            is_open.then_some(entry.definition.id)
-        };
-        if find_open_container(&self.snapshot).is_none() {
-            self.refresh_snapshot().await?;
-        }
-        find_open_container(&self.snapshot)
-            .ok_or_else(|| Error::unavailable("the successor of a sealed container is not open yet; retry"))
+        let entry = self.find_open_container(&routing_key).await?;
+        let entry = entry.ok_or_else(|| {
+            Error::unavailable("the successor of a sealed container is not open yet; retry")
+        })?;
+        Ok(entry.definition.id)
     }
 
-    async fn refresh_snapshot(&mut self) -> Result<()> {
-        self.client.get_table_handle(self.snapshot.id)?.bypass_relays_once();
-        self.snapshot = self.client.refresh_table_snapshot(self.snapshot.id).await?;
-        Ok(())
+    async fn find_open_container(&mut self, routing_key: &str) -> Result<Option<Arc<ContainerEntry>>> {
+        let sealed_container = self.sealed_container;
+        let find_entry = |snapshot: &TableSnapshot| {
+            let entry = snapshot.route_append(routing_key)?;
+            (Some(entry.definition.id) != sealed_container && !entry.replicas.is_empty())
+                .then(|| entry.clone())
+        };
+        self.adopt_cached_view();
+        if find_entry(&self.snapshot).is_none() {
+            self.snapshot = self.client.refresh_append_view(self.snapshot.id).await?;
+        }
+        Ok(find_entry(&self.snapshot))
     }
 
     fn needs_seal_deferral(&self) -> bool {

@@ -4,7 +4,6 @@ use std::sync::atomic::Ordering;
 
 use restow_protocol::messages::append_stages::AppendStage;
 use restow_protocol::messages::container::{AppendUpload, CommitAppend, CommitAppendResponse};
-use restow_protocol::messages::streams::AppendRoute;
 use restow_protocol::{CallError, Request};
 use restow_types::{ContainerKey, ErrorKind, GroupId, NodeId, Result};
 
@@ -16,40 +15,26 @@ use super::{Target, Upload, may_have_committed};
 const MAX_CALL_COUNT: u32 = 3;
 
 impl Upload {
-    pub(crate) fn with_route(self, route: Option<AppendRoute>) -> Self {
-        Self { route, ..self }
-    }
-
     /// Returns without a receipt if the caller must open an upload.
     pub(super) async fn try_single_call(&mut self, seal_watch: &mut SealWatch) -> Result<()> {
         let Target::Stream(routing_key) = &self.target else { unreachable!("only an append is unopened") };
         let routing_key = routing_key.clone();
-        self.adopt_cached_snapshot();
-        let snapshot_route = AppendRoute::find(&self.snapshot, &routing_key);
-        self.route = self.route.take().or_else(|| snapshot_route.clone());
-        self.call_leaders(&routing_key, seal_watch).await?;
-        // An upload takes its route from the snapshot, whose container may be long gone.
-        if self.published.is_none() && self.route.is_some() && self.route != snapshot_route {
-            self.refresh_snapshot().await?;
-        }
-        Ok(())
-    }
-
-    async fn call_leaders(&mut self, routing_key: &str, seal_watch: &mut SealWatch) -> Result<()> {
         let pool = self.client.get_pool().clone();
         // It would overtake the appends that wait, and the leader would not admit it.
         while self.single_call_count < MAX_CALL_COUNT && !self.has_queued_appends() {
-            let is_open =
-                |it: &AppendRoute| Some(it.container) != self.sealed_container && !it.replicas.is_empty();
-            let Some(AppendRoute { container, replicas, .. }) = self.route.clone().filter(is_open) else {
-                break;
-            };
+            let entry = self.find_open_container(&routing_key).await?;
+            if self.sealed_container.is_some() {
+                self.timer.finish_stage(AppendStage::Seal);
+            }
+            let Some(entry) = entry else { break };
+            let container = entry.definition.id;
+            let replicas = &entry.replicas;
             let key = self.snapshot.get_container_key(container);
             let group = GroupId::Container(key);
             // A table's first container is not placed in advance, so it may have no leader yet.
             let first_replica = replicas.first().copied().filter(|_| container.0 > 0);
             let Some(leader) = pool.find_likely_leader(group, first_replica) else { break };
-            let other_leader = wait_for_other_leader(&pool, key, leader, 0, &replicas);
+            let other_leader = wait_for_other_leader(&pool, key, leader, 0, replicas);
             self.single_call_count += 1;
             let result = tokio::select! {
                 biased;
@@ -67,8 +52,6 @@ impl Upload {
                 }
                 Ok(CommitAppendResponse::Sealed) => {
                     self.sealed_container = Some(container);
-                    self.find_successor(routing_key).await?;
-                    self.timer.finish_stage(AppendStage::Seal);
                     continue;
                 }
                 Err(CallError::NotLeader { leader: Some(leader) }) => pool.record_leader(group, leader),
@@ -80,16 +63,6 @@ impl Upload {
                 Ok(CommitAppendResponse::NotAdmitted) | Err(_) => self.single_call_count = MAX_CALL_COUNT,
             }
             self.timer.finish_stage(AppendStage::Retry);
-        }
-        Ok(())
-    }
-
-    async fn find_successor(&mut self, routing_key: &str) -> Result<()> {
-        let route = self.client.read_append_route(self.snapshot.id, routing_key).await;
-        self.route = route.filter(|route| route.lineage == self.snapshot.lineage);
-        if self.route.is_none() {
-            self.refresh_snapshot().await?;
-            self.route = AppendRoute::find(&self.snapshot, routing_key);
         }
         Ok(())
     }

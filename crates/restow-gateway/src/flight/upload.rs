@@ -161,7 +161,7 @@ pub(super) async fn ingest_rows(
         }
         let creation = TableCreation::default();
         let append = async {
-            if !exists && may_create && client.find_append_table(table, &commit).await?.is_none() {
+            if !exists && may_create && client.find_append_view(table, &commit).await?.is_none() {
                 client
                     .find_or_create_append_table(table, &schema, TableOptions::default(), &creation)
                     .await?;

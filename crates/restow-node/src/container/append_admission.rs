@@ -5,6 +5,8 @@
 //! | Would fill the container | It would be uploaded again to the successor. |
 //! | Have more bytes than the leader handles in about half a second | All would be slow, and none faster. |
 //! | Are being drained for a split or a merge | The seal would discard it. |
+//!
+//! It also waits while the upkeep of the table's global indexes is overloaded, since queries would wait for its rows.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -115,13 +117,20 @@ impl Leadership {
             admission.queued_count.fetch_add(1, Ordering::Relaxed);
             let _queue_guard = QueueGuard(&admission.queued_count);
             let guard = admission.queue.lock().await;
-            admission.wait_until(|| self.can_admit_append()).await;
+            let window_bytes =
+                self.replica.find_index_admission_limit().unwrap_or(u64::MAX).min(*WINDOW_BYTES);
+            admission.wait_until(|| self.can_admit_append(window_bytes)).await;
+            if !self.replica.storage.state.read().is_sealed() {
+                self.replica.wait_for_index_capacity().await;
+                // A drain can have begun meanwhile.
+                admission.wait_until(|| self.can_admit_append(window_bytes)).await;
+            }
             guard
         };
         tokio::time::timeout(ADMISSION_TIMEOUT, wait_for_capacity).await.ok()
     }
 
-    fn can_admit_append(&self) -> bool {
+    fn can_admit_append(&self, window_bytes: u64) -> bool {
         let now = Instant::now();
         let uploads = self.uploads.lock();
         let state = self.replica.storage.state.read();
@@ -151,11 +160,11 @@ impl Leadership {
             count += u64::from(append.min_size.is_some() || append.staged_size.byte_count > 0);
             total.row_count =
                 total.row_count.saturating_add(size.row_count.max(append.staged_size.row_count));
-            total.byte_count =
-                total.byte_count.saturating_add(size.byte_count.max(append.staged_size.byte_count));
+            // One large append leaves room for others.
+            total.byte_count +=
+                size.byte_count.max(append.staged_size.byte_count).min(window_bytes.div_ceil(2));
         }
         let has_rows = state.is_seal_deferred() || total.row_count < free_row_count;
-        let has_bytes = count < 2 || total.byte_count < *WINDOW_BYTES;
-        has_rows && has_bytes && count < MAX_ADMITTED_COUNT
+        has_rows && total.byte_count < window_bytes && count < MAX_ADMITTED_COUNT
     }
 }

@@ -15,6 +15,10 @@ impl ContainerReplica {
         }
     }
 
+    pub(super) fn find_index_admission_limit(&self) -> Option<u64> {
+        self.shared.node.global_indexes.get()?.find_admission_limit(self.key.table)
+    }
+
     /// `block` has been validated as the rows at `row_positions` of an append.
     pub(super) async fn feed_indexes(&self, block: EncodedBlock, row_positions: Range<u64>) {
         if let Some(indexes) = self.shared.node.global_indexes.get() {

@@ -3,12 +3,11 @@
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use restow_protocol::messages::streams::{ReportStreamLoad, StreamLoad};
+use restow_protocol::messages::streams::{REPORT_INTERVAL, ReportStreamLoad, StreamLoad};
 
 use super::leadership::{Leadership, get_call_deadline};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
-const REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A lighter load counts as none, and is not reported.
 const MIN_REPORTED_BYTES: u64 = 16 << 10;
 const MIN_REPORTED_APPEND_COUNT: u64 = 8;

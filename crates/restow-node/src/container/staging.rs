@@ -71,7 +71,6 @@ pub(super) async fn handle_open_upload(
         }
         UploadPurpose::Append(append) => {
             append.source.iter().try_for_each(SourceRange::validate)?;
-            replica.wait_for_index_capacity().await;
             let Some(guard) = leadership.wait_for_admission(append).await else {
                 return Ok(OpenUploadResponse::Busy { retry_delay: RETRY_DELAY });
             };

@@ -32,14 +32,16 @@ const MAX_INDEX_AGE: Duration = Duration::from_secs(15);
 const HEAD_START: Duration = Duration::from_millis(50);
 /// The parts of a block with this many rows take longer than a commit.
 const MIN_LARGE_BLOCK_ROW_COUNT: u64 = 1 << 15;
-/// In an overload, an append waits at most this long for its admission, and for that of each large block.
-const MAX_ADMISSION_WAIT: Duration = Duration::from_secs(2);
+/// A bulk block waits at most this long for half of the nodes.
+const MAX_BULK_WAIT: Duration = Duration::from_secs(5);
 /// The rest of a larger append would only evict its own first parts, so `fill` fetches it.
 const MAX_PUSHED_ROW_COUNT: u64 = 1 << 24;
 /// From this row of an append on, its parts become segments before its commit. Tails take the rows before it at once.
 const MIN_BULK_ROW_COUNT: u64 = 1 << 19;
 /// The parts of a block are taken to have this many times its bytes, until it has been split.
 const SPLIT_GROWTH_FACTOR: usize = 4;
+/// The parts of one container's admitted appends may take this share of the memory for new rows.
+const ADMISSION_DIVISOR: usize = 2;
 /// Up to this many nodes get their parts directly.
 const MAX_DIRECT_NODE_COUNT: usize = 16;
 /// So does a part of this size, whose bytes cost more than a call.
@@ -100,8 +102,14 @@ impl GlobalIndexService {
     /// Delays the admission of an append while the upkeep of the table's indexes is overloaded.
     pub async fn wait_for_feed_capacity(&self, table: TableId) {
         if let Some(routes) = self.feed_routes.find_routes(table).filter(|_| self.has_indexes(table)) {
-            _ = timeout(MAX_ADMISSION_WAIT, self.links.wait_for_capacity(&routes.nodes)).await;
+            self.links.wait_for_capacity(table, &routes.nodes).await;
         }
+    }
+
+    /// Returns the bytes that the admitted appends of one container may have. The feed learns of them only later.
+    pub fn find_admission_limit(&self, table: TableId) -> Option<u64> {
+        self.has_indexes(table)
+            .then_some((self.new_row_bytes / ADMISSION_DIVISOR / SPLIT_GROWTH_FACTOR) as u64)
     }
 
     /// `block` has been validated as the rows at `row_positions` of an append.
@@ -135,13 +143,10 @@ impl GlobalIndexService {
             }
             return;
         }
-        let wait_for_admission = async {
-            let part_count = push.await.unwrap_or_default();
-            if size == BlockSize::Bulk {
-                _ = pending_parts.wait_for(|count| *count <= part_count / 2).await;
-            }
-        };
-        _ = timeout(MAX_ADMISSION_WAIT, wait_for_admission).await;
+        let part_count = push.await.unwrap_or_default();
+        if size == BlockSize::Bulk {
+            _ = timeout(MAX_BULK_WAIT, pending_parts.wait_for(|count| *count <= part_count / 2)).await;
+        }
         _ = timeout(HEAD_START, pending_parts.wait_for(|count| *count == 0)).await;
     }
 
@@ -161,7 +166,7 @@ impl GlobalIndexService {
         };
         let turn = match size {
             BlockSize::Small => None,
-            _ => timeout(MAX_ADMISSION_WAIT, links.wait_for_block_turn(&routes.nodes)).await.ok(),
+            _ => Some(links.wait_for_block_turn(table, &routes.nodes).await),
         };
         let charge = links.charge_bytes(None, block.bytes.len() * SPLIT_GROWTH_FACTOR);
         let _charge = charge.ok_or_else(|| Error::overloaded("too many blocks wait for their split"))?;

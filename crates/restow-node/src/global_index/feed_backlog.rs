@@ -4,11 +4,14 @@
 //! slow or faulty looks just like that, so appends wait only while most nodes are behind (invariant I12). It does no I/O.
 
 use std::collections::HashMap;
+use std::time::{Duration, Instant};
 
-use restow_types::NodeId;
+use restow_types::{NodeId, TableId};
 
 /// Appends wait at this share of the bytes at which parts are dropped.
 const BACKPRESSURE_DIVISOR: usize = 4;
+/// Working nodes catch up within this time once appends wait. After it, most are faulty, and appends pass them.
+const MAX_OVERLOAD_DURATION: Duration = Duration::from_secs(5);
 
 pub(super) struct FeedBacklog {
     max_bytes: usize,
@@ -73,9 +76,42 @@ impl FeedBacklog {
     }
 }
 
+/// For each table, when appends first and last found the current overload.
+#[derive(Default)]
+pub(super) struct Overloads(HashMap<TableId, (Instant, Instant)>);
+
+impl Overloads {
+    /// Returns the time from which appends no longer wait for the overload.
+    pub fn record_overload(&mut self, table: TableId, now: Instant) -> Instant {
+        // An overload can end while no append arrives.
+        self.0.retain(|_, (_, last_time)| now < *last_time + 2 * MAX_OVERLOAD_DURATION);
+        let (start_time, last_time) = self.0.entry(table).or_insert((now, now));
+        *last_time = now;
+        *start_time + MAX_OVERLOAD_DURATION
+    }
+
+    pub fn record_capacity(&mut self, table: TableId) {
+        self.0.remove(&table);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn appends_pass_an_overload_only_while_it_has_lasted_without_a_break() {
+        let mut overloads = Overloads::default();
+        let start_time = Instant::now();
+        let get_time = |seconds| start_time + Duration::from_secs(seconds);
+        for seconds in 0..60 {
+            assert!(overloads.record_overload(TableId(1), get_time(seconds)) > get_time(seconds));
+            overloads.record_capacity(TableId(1));
+            let deadline = overloads.record_overload(TableId(2), get_time(seconds));
+            assert_eq!(deadline, start_time + MAX_OVERLOAD_DURATION);
+        }
+        assert!(overloads.record_overload(TableId(2), get_time(100)) > get_time(100));
+    }
 
     const MAX_BYTES: usize = 4000;
 

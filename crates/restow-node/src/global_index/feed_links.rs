@@ -12,11 +12,11 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use restow_protocol::ConnectionPool;
 use restow_protocol::messages::index_feed::{BlockPart, PushRows};
-use restow_types::NodeId;
+use restow_types::{NodeId, TableId};
 use tokio::sync::watch;
 
 use super::feed::start_feed_timer;
-use super::feed_backlog::FeedBacklog;
+use super::feed_backlog::{FeedBacklog, Overloads};
 use crate::process::metrics::metric;
 
 /// A call takes no further part once it has this size.
@@ -40,6 +40,7 @@ pub(super) struct FeedLinks {
     /// A link is present while its task runs.
     links: Mutex<HashMap<NodeId, Link>>,
     pub backlog: watch::Sender<FeedBacklog>,
+    overloads: Mutex<Overloads>,
     /// Its holder is the next large block to be admitted.
     block_queue: tokio::sync::Mutex<()>,
 }
@@ -81,22 +82,33 @@ impl FeedLinks {
             is_bulk,
             links: Mutex::default(),
             backlog,
+            overloads: Mutex::default(),
             block_queue: Default::default(),
         })
     }
 
-    /// `nodes` have the copies of a table's partitions.
-    pub async fn wait_for_capacity(&self, nodes: &[NodeId]) {
+    /// `nodes` have the copies of the partitions of `table`.
+    pub async fn wait_for_capacity(&self, table: TableId, nodes: &[NodeId]) {
         if self.backlog.borrow().is_overloaded(nodes) {
+            let deadline = self.overloads.lock().record_overload(table, Instant::now());
             let _timer = start_feed_timer("backpressure");
-            _ = self.backlog.subscribe().wait_for(|backlog| !backlog.is_overloaded(nodes)).await;
+            let mut backlog = self.backlog.subscribe();
+            let capacity = backlog.wait_for(|backlog| !backlog.is_overloaded(nodes));
+            if tokio::time::timeout_at(deadline.into(), capacity).await.is_err() {
+                return;
+            }
         }
+        self.overloads.lock().record_capacity(table);
     }
 
     /// The caller charges its block before it drops the guard, so that the same capacity admits no second one.
-    pub async fn wait_for_block_turn(&self, nodes: &[NodeId]) -> tokio::sync::MutexGuard<'_, ()> {
+    pub async fn wait_for_block_turn(
+        &self,
+        table: TableId,
+        nodes: &[NodeId],
+    ) -> tokio::sync::MutexGuard<'_, ()> {
         let guard = self.block_queue.lock().await;
-        self.wait_for_capacity(nodes).await;
+        self.wait_for_capacity(table, nodes).await;
         guard
     }
 

@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use restow_protocol::messages::recovery::FollowSeal;
 use restow_protocol::messages::streams::{
-    AppendRoute, ChangeStreams, DrainAppends, ReadAppendRoute, ReportStreamLoad, StreamLoad,
+    AppendRoutes, ChangeStreams, DrainAppends, REPORT_INTERVAL, ReadAppendRoute, ReportStreamLoad, StreamLoad,
 };
 use restow_protocol::{HandlerError, Request};
 use restow_scheduler::get_core_count;
@@ -24,9 +24,13 @@ use super::segment_tasks::SegmentedLog;
 use super::stream_policy::{StreamPolicy, get_max_stream_count, predict_seal_count};
 
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
+/// Between two reviews, reports that show a growing load are acted on at most this often.
+const GROWTH_REVIEW_INTERVAL: Duration = Duration::from_millis(100);
 /// Without reports, a table with one stream is reviewed this often, since another leader may have split it meanwhile.
 const IDLE_REVIEW_INTERVAL: Duration = Duration::from_secs(60);
 const CONTAINER_CALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Producers connect ahead to the leaders of this many pending containers.
+const NEXT_LEADER_COUNT: usize = 4;
 
 /// The loads since the last review.
 #[derive(Default)]
@@ -55,12 +59,14 @@ impl TableLogService {
 
     pub(super) async fn read_append_route(
         self: Arc<Self>,
-        ReadAppendRoute { table, routing_key }: ReadAppendRoute,
-    ) -> Result<Option<AppendRoute>, HandlerError> {
-        Ok(self
-            .read_version(table, |state| AppendRoute::find(state.get_snapshot(), &routing_key))
-            .await?
-            .flatten())
+        request: ReadAppendRoute,
+    ) -> Result<Option<AppendRoutes>, HandlerError> {
+        let describe_routes = |state: &TableState| {
+            let next_entries = state.get_pending_containers().iter().take(NEXT_LEADER_COUNT);
+            let next_leaders = next_entries.filter_map(|entry| entry.replicas.first().copied());
+            AppendRoutes::new(state.get_snapshot(), &request, next_leaders.collect())
+        };
+        self.read_version(request.table, describe_routes).await
     }
 
     pub(super) async fn change_streams(self: Arc<Self>, request: ChangeStreams) -> Result<(), HandlerError> {
@@ -99,6 +105,11 @@ pub(super) async fn follow_load(replica: Arc<SegmentedLog>) -> Result<()> {
     }
     let mut policy = StreamPolicy::new(get_core_count());
     let mut review_time = Instant::now();
+    let log_failure = |result: Result<(), HandlerError>| {
+        if let Err(error) = result {
+            tracing::debug!("cannot change the write streams of table {table}: {error:?}");
+        }
+    };
     loop {
         log.wait_until_leader().await?;
         let is_settled = log.read_applied(|state| {
@@ -116,30 +127,46 @@ pub(super) async fn follow_load(replica: Arc<SegmentedLog>) -> Result<()> {
             review_time = Instant::now();
             continue;
         }
-        tokio::time::sleep(REVIEW_INTERVAL).await;
+        // One stream takes all of a step of load until it splits, so its backlog grows with each moment of delay.
+        let period_end = Instant::now() + REVIEW_INTERVAL;
+        while Instant::now() + 2 * GROWTH_REVIEW_INTERVAL <= period_end {
+            let loads = stream_loads.by_range.lock().clone();
+            // The first report can begin before the period, so this overestimates no rate.
+            let duration = review_time.elapsed() + REPORT_INTERVAL;
+            if !loads.is_empty() {
+                log_failure(replica.grow_streams(&mut policy, &loads, duration).await.map(drop));
+            }
+            tokio::time::sleep(GROWTH_REVIEW_INTERVAL).await;
+            _ = tokio::time::timeout_at(period_end.into(), stream_loads.has_report.notified()).await;
+        }
+        tokio::time::sleep_until(period_end.into()).await;
         let loads = std::mem::take(&mut *stream_loads.by_range.lock());
         let duration = std::mem::replace(&mut review_time, Instant::now()).elapsed();
         // After a time as a follower, the loads of that time are unknown.
-        if duration < 10 * REVIEW_INTERVAL
-            && let Err(error) = replica.review_streams(&mut policy, loads, duration).await
-        {
-            tracing::debug!("cannot change the write streams of table {table}: {error:?}");
+        if duration < 10 * REVIEW_INTERVAL {
+            log_failure(replica.review_streams(&mut policy, loads, duration).await);
         }
     }
 }
 
 impl SegmentedLog {
-    async fn review_streams(
+    /// Plans the splits that `loads` need, places containers ahead, and carries out the splits whose parts are placed.
+    /// Returns the open containers whose streams need no split.
+    async fn grow_streams(
         &self,
         policy: &mut StreamPolicy,
-        reported_loads: BTreeMap<HashRange, StreamLoad>,
+        loads: &BTreeMap<HashRange, StreamLoad>,
         duration: Duration,
-    ) -> Result<(), HandlerError> {
+    ) -> Result<Vec<Arc<ContainerEntry>>, HandlerError> {
         self.log.check_leadership()?;
         self.log.read_applied(TableState::check_streams_changeable)?;
-        let (entries, planned_splits, pending_count) = self.log.read_applied(|state| {
-            let entries = Vec::from_iter(state.get_snapshot().iter_open_containers().cloned());
-            (entries, state.get_planned_splits().clone(), state.get_pending_containers().len() as u32)
+        let entries = self
+            .log
+            .read_applied(|state| Vec::from_iter(state.get_snapshot().iter_open_containers().cloned()));
+        let planned_splits = self.log.read_applied(|state| state.get_planned_splits().clone());
+        let (pending_count, mut placed_count) = self.log.read_applied(|state| {
+            let pending = state.get_pending_containers();
+            (pending.len() as u32, pending.iter().take_while(|it| !it.replicas.is_empty()).count() as u32)
         });
         policy.has_global_indexes =
             self.log.read_applied(|state| !state.get_snapshot().global_indexes.indexes.is_empty());
@@ -151,43 +178,71 @@ impl SegmentedLog {
                 false => 1,
             };
 
-        let mut loads = BTreeMap::new();
-        let mut commands = Vec::new();
-        let mut overdue_splits = Vec::new();
+        let mut plans = Vec::new();
+        let mut splits = Vec::new();
+        let mut steady_entries = Vec::new();
         let mut needed_count = 0;
         for entry in &entries {
             let range = HashRange(entry.stream);
-            let load = reported_loads.get(&range).copied().unwrap_or_default();
-            loads.insert(range, load);
-            let part_count = policy.choose_part_count(range, &load, duration, max_stream_count);
-            match planned_splits.get(&entry.stream) {
-                // The parts are placed by now, and the container has not filled by itself.
-                Some(_) if part_count > 1 => overdue_splits.push(entry),
-                None if part_count == 1 => {}
-                _ => commands.push(StreamCommand::PlanSplit { stream: entry.stream, part_count }),
-            }
+            let load = loads.get(&range).copied().unwrap_or_default();
             needed_count += predict_seal_count(entry, &load, duration);
-            if part_count > 1 {
-                policy.record_split();
-                needed_count += planned_splits.get(&entry.stream).unwrap_or(&part_count);
+            let part_count = policy.choose_part_count(range, &load, duration, max_stream_count);
+            if part_count == 1 {
+                steady_entries.push(entry.clone());
+                continue;
+            }
+            policy.record_split();
+            match planned_splits.get(&entry.stream) {
+                // A later report has confirmed the load, and the container has not filled by itself.
+                Some(&planned_count) => {
+                    needed_count += planned_count;
+                    if let Some(remaining_count) = placed_count.checked_sub(planned_count) {
+                        placed_count = remaining_count;
+                        splits.push(self.seal_drained(
+                            StreamCommand::Split { container: entry.definition.id },
+                            vec![entry],
+                        ));
+                    }
+                }
+                None => {
+                    needed_count += part_count;
+                    plans.push(StreamCommand::PlanSplit { stream: entry.stream, part_count });
+                }
             }
         }
-        try_join_all(commands.into_iter().map(|command| self.change_streams(command))).await?;
+        try_join_all(plans.into_iter().map(|command| self.change_streams(command))).await?;
         if needed_count > pending_count {
             self.change_streams(StreamCommand::ReserveContainers { pending_count: needed_count }).await?;
         }
+        join_all(splits).await.into_iter().collect::<Result<(), _>>()?;
+        Ok(steady_entries)
+    }
 
-        let splits = overdue_splits
-            .into_iter()
-            .map(|entry| (StreamCommand::Split { container: entry.definition.id }, vec![entry]));
-        let merges = policy.plan_merges(&loads, duration).into_iter().map(|range| {
+    /// Also cancels the plans that the load of a whole period no longer needs, and merges streams.
+    async fn review_streams(
+        &self,
+        policy: &mut StreamPolicy,
+        reported_loads: BTreeMap<HashRange, StreamLoad>,
+        duration: Duration,
+    ) -> Result<(), HandlerError> {
+        let steady_entries = self.grow_streams(policy, &reported_loads, duration).await?;
+        let planned_splits = self.log.read_applied(|state| state.get_planned_splits().clone());
+        let streams = steady_entries.iter().map(|entry| entry.stream);
+        let cancellations = streams
+            .filter(|stream| planned_splits.contains_key(stream))
+            .map(|stream| self.change_streams(StreamCommand::PlanSplit { stream, part_count: 1 }));
+        try_join_all(cancellations).await?;
+
+        let entries = self
+            .log
+            .read_applied(|state| Vec::from_iter(state.get_snapshot().iter_open_containers().cloned()));
+        let ranges = entries.iter().map(|entry| HashRange(entry.stream));
+        let loads = ranges.map(|range| (range, reported_loads.get(&range).copied().unwrap_or_default()));
+        let merges = policy.plan_merges(&loads.collect(), duration).into_iter().map(|range| {
             let parts = entries.iter().filter(|entry| range.contains_range(HashRange(entry.stream)));
-            (StreamCommand::Merge { stream: range.0 }, parts.collect())
+            self.seal_drained(StreamCommand::Merge { stream: range.0 }, parts.collect())
         });
-        let seals = Vec::from_iter(
-            splits.chain(merges).map(|(command, entries)| self.seal_drained(command, entries)),
-        );
-        join_all(seals).await.into_iter().collect()
+        join_all(Vec::from_iter(merges)).await.into_iter().collect()
     }
 
     /// Applies `command`, which seals `entries`, between their appends.

@@ -41,6 +41,7 @@ pub struct ContainerTotals {
     pub row_count: u64,
     pub size: StoredSize,
     pub unplaced_count: usize,
+    pub open_count: usize,
     /// The greatest.
     pub deletion_position: Option<DeletionPosition>,
 }
@@ -54,6 +55,7 @@ impl Sum for ContainerTotals {
                 index_bytes: total.size.index_bytes + part.size.index_bytes,
             },
             unplaced_count: total.unplaced_count + part.unplaced_count,
+            open_count: total.open_count + part.open_count,
             deletion_position: total.deletion_position.max(part.deletion_position),
         })
     }
@@ -96,6 +98,7 @@ impl ContainerChunk {
             row_count: entry.publication.statistics.row_count,
             size: entry.publication.size,
             unplaced_count: entry.needs_placement().into(),
+            open_count: (!entry.publication.is_sealed).into(),
             deletion_position: entry.get_deletion_position(),
         };
         *self.totals.get_or_init(|| self.entries.iter().map(describe_entry).sum())
@@ -149,6 +152,11 @@ impl ContainerList {
     pub fn iter_unplaced(&self) -> impl Iterator<Item = &Arc<ContainerEntry>> {
         let chunks = self.chunks.iter().filter(|chunk| chunk.get_totals().unplaced_count > 0);
         chunks.flat_map(|chunk| &chunk.entries).filter(|entry| entry.needs_placement())
+    }
+
+    pub(super) fn iter_open(&self) -> impl Iterator<Item = &Arc<ContainerEntry>> {
+        let chunks = self.chunks.iter().filter(|chunk| chunk.get_totals().open_count > 0);
+        chunks.flat_map(|chunk| &chunk.entries).filter(|entry| !entry.publication.is_sealed)
     }
 
     /// Returns the ids of the published rows.

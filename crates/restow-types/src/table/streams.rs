@@ -81,7 +81,7 @@ impl TableSnapshot {
     }
 
     pub fn iter_open_containers(&self) -> impl Iterator<Item = &Arc<ContainerEntry>> {
-        self.containers.iter().filter(|entry| !entry.publication.is_sealed)
+        self.containers.iter_open()
     }
 }
 

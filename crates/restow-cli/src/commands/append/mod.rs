@@ -146,9 +146,9 @@ async fn resolve_table(
     };
     options.validate()?;
     if !arguments.create {
-        return client.get_table_snapshot(&arguments.table).await;
+        return client.get_append_view(&arguments.table, &StatementCommit::new(None)).await;
     }
-    if let Some(snapshot) = client.find_table_snapshot(&arguments.table).await? {
+    if let Some(snapshot) = client.find_append_view(&arguments.table, &StatementCommit::new(None)).await? {
         return Ok(snapshot);
     }
     let input = first_input.insert(open_input(client, arguments, &arguments.files[0], None, progress).await?);
@@ -196,7 +196,7 @@ impl FileAppender {
     ) -> Result<UploadedFile> {
         let Self { client, arguments, progress } = self;
         // Another table can have taken the name since the previous file.
-        let table = client.get_table_snapshot(&arguments.table).await?;
+        let table = client.get_append_view(&arguments.table, &StatementCommit::new(None)).await?;
         check_retry_table(&client, &arguments.table, arguments.id.as_deref(), Some(table.id)).await?;
         let input = match input {
             Some(input) => input,

@@ -153,3 +153,30 @@ async fn a_producer_of_several_streams_follows_seals_and_column_names_with_reads
     fixture.client.sql(&statement, &Default::default()).await.unwrap();
     assert_eq!(append_rows(&other_client, "late", 0..1).await.unwrap_err().kind, ErrorKind::InvalidInput);
 }
+
+#[tokio::test]
+async fn a_new_producer_reads_only_the_open_containers_also_for_an_upload_of_several_blocks() {
+    let table_options = TableOptions { container_rows: 20, ..TableOptions::default() };
+    let fixture = Fixture::start_with(ClusterOptions::default(), table_options).await;
+    for start in (0..200).step_by(20) {
+        fixture.append_rows(&start.to_string(), start..start + 20).await;
+    }
+    let count_version_reads = async || {
+        let statuses = fixture.client.get_status().await.into_iter().map(|report| report.status.unwrap());
+        let methods = ["table.read", "table.read_replica", "table.relay_read"];
+        statuses
+            .flat_map(|it| methods.map(|method| it.request_counts.get(method).copied()))
+            .flatten()
+            .sum::<u64>()
+    };
+    let read_count = count_version_reads().await;
+    let producer = fixture.cluster.create_client();
+    for rows in [200..220, 220..600_000, 600_000..600_001] {
+        append_rows(&producer, &rows.start.to_string(), rows).await.unwrap();
+    }
+    let view = producer.get_append_view(TABLE, &StatementCommit::new(None)).await.unwrap();
+    assert_eq!(Vec::from_iter(view.containers.iter().map(|entry| entry.definition.id.0)), [12]);
+    assert_eq!(count_version_reads().await, read_count);
+    fixture.assert_rows(0..600_001).await;
+    assert!(count_version_reads().await > read_count);
+}
