@@ -167,6 +167,39 @@ impl Request for ListSegments {
     }
 }
 
+/// A kind of a copy's maintenance. A copy runs one job of each kind at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MaintenanceJob {
+    Flush,
+    /// A spill, or a merge that is smaller.
+    Spill,
+    Merge,
+}
+
+/// From a secondary copy that is about to run `job` on `row_ids`, to the primary. That finishes its own job of the kind,
+/// runs a flush or a spill if it has yet to, and lists the outputs.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ShareMaintenance {
+    pub table: TableId,
+    pub lineage: Lineage,
+    pub partition: PartitionId,
+    pub job: MaintenanceJob,
+    pub row_ids: RowIdSet,
+}
+
+impl Request for ShareMaintenance {
+    const METHOD: &'static str = "index.share_maintenance";
+    /// It submits no commit.
+    const IS_READ_ONLY: bool = true;
+    const CHANNEL: Channel = Channel::Bulk;
+    /// Each segment, and whether it is buffered.
+    type Response = Vec<(SegmentHeader, bool)>;
+
+    fn get_required_access(&self) -> Access<'_> {
+        Access::Node
+    }
+}
+
 /// The response's payload is the block. It fails with `Unavailable` once the segment has been merged.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ReadSegmentBlock {

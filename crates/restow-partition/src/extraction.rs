@@ -70,26 +70,6 @@ impl SourceBlock {
         Ok(RecordBatch::try_new(Arc::new(schema), arrays.collect::<Result<_>>()?)?)
     }
 
-    /// Returns the values of all rows, in the order in which they are stored.
-    pub(crate) fn decode_column(&self, column: &Column) -> Result<ArrayRef> {
-        let requests = Vec::from_iter((0..self.reader.get_zone_count()).map(|zone| (zone, column.id)));
-        let decode_zone = |(zone, chunk): (usize, Option<Chunk>)| {
-            let rows = self.reader.get_zone_rows(zone);
-            match chunk {
-                _ if column.id == ColumnId::ROW_ID => {
-                    let rows = Vec::from_iter(0..rows.len() as u32);
-                    Ok(Arc::new(Int64Array::from(self.decode_row_ids(zone, chunk.as_ref(), &rows)?))
-                        as ArrayRef)
-                }
-                Some(chunk) => chunk.decode_all(),
-                None => Ok(create_nulls(column, rows.len())),
-            }
-        };
-        let arrays = self.reader.read_chunks(&requests)?.into_iter().enumerate().map(decode_zone);
-        let arrays = arrays.collect::<Result<Vec<_>>>()?;
-        Ok(concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)))?)
-    }
-
     /// `chunk` is the zone's of `_row_id`, which only a reordered block has.
     fn decode_row_ids(&self, zone: usize, chunk: Option<&Chunk>, rows: &[u32]) -> Result<Vec<i64>> {
         let first_row = self.reader.get_zone_rows(zone).start as i64;
@@ -102,7 +82,11 @@ impl SourceBlock {
     }
 
     /// Returns the chunks of each zone, in the order of `columns`.
-    fn read_zone_chunks(&self, zones: &[usize], columns: &[ColumnId]) -> Result<Vec<Vec<Option<Chunk>>>> {
+    pub(crate) fn read_zone_chunks(
+        &self,
+        zones: &[usize],
+        columns: &[ColumnId],
+    ) -> Result<Vec<Vec<Option<Chunk>>>> {
         let requests = columns.iter().flat_map(|column| zones.iter().map(|zone| (*zone, *column)));
         let mut zone_chunks = vec![Vec::with_capacity(columns.len()); zones.len()];
         for (index, chunk) in self.reader.read_chunks(&Vec::from_iter(requests))?.into_iter().enumerate() {

@@ -1,6 +1,7 @@
 //! The columns of an index's rows, and their order within a segment.
 
 use std::cmp::Ordering;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, UInt32Array};
@@ -23,6 +24,10 @@ const MIN_ZONES_PER_SEGMENT: usize = 64;
 const BLOCK_BYTES: usize = 2 << 20;
 /// About 40 kB, which a disk delivers in the time of one more request.
 const STRIPE_ROWS: usize = 2048;
+
+const RADIX_BITS: usize = 11;
+/// With more passes, a comparison sort is faster.
+const MAX_RADIX_PASS_COUNT: usize = 3;
 
 /// A definition with the types of its columns. Rows are batches of `columns`, the first of which is `_row_id`.
 #[derive(Clone, Debug)]
@@ -103,8 +108,7 @@ impl IndexLayout {
 
 /// Returns the positions of `keys` in the order of `compare_rows`, which refines theirs.
 ///
-/// One word holds a position and the leading bits of its key, and such words sort several times faster than tuples. The
-/// stable sort finds the runs of a merge's inputs.
+/// One word holds a position and the leading bits of its key, and such words sort several times faster than tuples.
 fn sort_by_key_prefix(keys: &[i64], compare_rows: impl Fn(usize, usize) -> Ordering) -> Vec<u32> {
     let position_bits = usize::BITS - keys.len().leading_zeros();
     // One below the least key that is not null, which wraps to the greatest.
@@ -114,12 +118,36 @@ fn sort_by_key_prefix(keys: &[i64], compare_rows: impl Fn(usize, usize) -> Order
     let shift = position_bits.saturating_sub(max_distance.leading_zeros());
     let create_word = |(row, key): (usize, &i64)| get_distance(*key) >> shift << position_bits | row as u64;
     let mut words = Vec::from_iter(keys.iter().enumerate().map(create_word));
-    words.sort();
+    sort_words(
+        &mut words,
+        position_bits..position_bits + u64::BITS - (max_distance >> shift).leading_zeros(),
+    );
     let get_row = |word: &u64| (word & ((1 << position_bits) - 1)) as usize;
     for ties in words.chunk_by_mut(|left, right| (left ^ right) >> position_bits == 0) {
         ties.sort_by(|left, right| compare_rows(get_row(left), get_row(right)));
     }
     words.iter().map(|word| get_row(word) as u32).collect()
+}
+
+/// Sorts `words`, which differ only below the end of `key_bits`, and ascend in the bits below its start.
+fn sort_words(words: &mut Vec<u64>, key_bits: Range<u32>) {
+    if key_bits.len() > MAX_RADIX_PASS_COUNT * RADIX_BITS || words.len() < 1 << RADIX_BITS {
+        // The stable sort finds the runs of a merge's inputs.
+        return words.sort();
+    }
+    let mut output = vec![0; words.len()];
+    for shift in key_bits.step_by(RADIX_BITS) {
+        let get_digit = |word: u64| (word >> shift) as usize % (1 << RADIX_BITS);
+        let mut positions = [0_u32; 1 << RADIX_BITS];
+        words.iter().for_each(|word| positions[get_digit(*word)] += 1);
+        positions.iter_mut().fold(0, |total, count| total + std::mem::replace(count, total));
+        for word in words.iter() {
+            let position = &mut positions[get_digit(*word)];
+            output[*position as usize] = *word;
+            *position += 1;
+        }
+        std::mem::swap(words, &mut output);
+    }
 }
 
 fn create_missing_column_error(id: ColumnId) -> Error {
@@ -140,9 +168,11 @@ mod tests {
             let centers = [NULL_KEY, NULL_KEY + 1, -7, 1 << 40, i64::MAX, random.random()];
             let count = random.random_range(1..4);
             let centers = Vec::from_iter(centers.choose_multiple(&mut random, count).copied());
-            let length = *[0, 1, 2, 64, 1000].choose(&mut random).unwrap();
-            let create_key =
-                |_| centers.choose(&mut random).unwrap().saturating_add(random.random_range(-3..=3));
+            let length = *[0, 1, 2, 64, 1000, 3000].choose(&mut random).unwrap();
+            let spread = *[3, 3, 1 << 14, 1 << 30].choose(&mut random).unwrap();
+            let create_key = |_| {
+                centers.choose(&mut random).unwrap().saturating_add(random.random_range(-spread..=spread))
+            };
             let keys = Vec::from_iter((0..length).map(create_key));
             let compare_rows =
                 |left: usize, right: usize| keys[left].cmp(&keys[right]).then(right.cmp(&left));

@@ -2,9 +2,13 @@
 //!
 //! `keys` maps values to key space, and `extraction` selects the rows of some cells from blocks. A node keeps
 //! them in a [`PartitionStore`]: a few immutable [`Segment`]s, each of which holds all the cell's rows within a
-//! set of row ids, and a small unsorted tail.
+//! set of row ids, and a small unsorted tail. `buffering` decides when new rows are encoded and written, and `adoption`
+//! lets a copy take that work from another.
 
+mod adoption;
+mod block_decoder;
 mod block_summary;
+mod buffering;
 mod extraction;
 mod hung_writes;
 mod keys;

@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::ops::Range;
 
+use arrow::array::RecordBatch;
 use restow_format::{DeletedRows, get_array_value};
 use restow_types::{BlockDescriptor, KeyAxis, KeyCell, Result};
 
+use crate::block_decoder::BlockDecoder;
 use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter, compute_keys};
 
 /// One read from each open block of a merge takes, in all, about this share of its memory.
@@ -90,13 +92,26 @@ pub(crate) fn write_merged_segment(
     if layout.order.is_none() && input_bytes > memory_bytes {
         merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), purged_rows, memory_bytes)?;
     } else {
-        for (input, block) in blocks {
-            if writer.get_pending_bytes() as u64 > memory_bytes {
-                writer.write_run()?;
-                writer.store_blocks()?;
+        let mut blocks = blocks.peekable();
+        while blocks.peek().is_some() {
+            writer.write_run()?;
+            writer.store_blocks()?;
+            let mut sources = Vec::new();
+            let mut byte_count = 0;
+            while let Some((input, block)) = blocks.next_if(|_| byte_count <= memory_bytes) {
+                let source = input.blocks.open_block(block)?;
+                byte_count += source.reader.get_decoded_size();
+                if input.row_ids == input.blocks.stored_row_ids {
+                    sources.push(source);
+                } else {
+                    let rows = RowExtractor::read_cell(layout, &cell, &source, &input.row_ids)?;
+                    writer.add_rows(purged_rows.filter_batch(rows, 0)?);
+                }
             }
-            let rows =
-                RowExtractor::read_cell(layout, &cell, &input.blocks.open_block(block)?, &input.row_ids)?;
+            let row_count = sources.iter().map(|source| source.reader.get_row_count()).sum();
+            let mut decoder = BlockDecoder::new(&layout.columns, row_count);
+            sources.iter().try_for_each(|source| decoder.add_block(source))?;
+            let rows = RecordBatch::try_new(layout.create_schema(), decoder.into_arrays())?;
             writer.add_rows(purged_rows.filter_batch(rows, 0)?);
         }
     }

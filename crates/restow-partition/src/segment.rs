@@ -70,8 +70,11 @@ pub struct SegmentBlocks {
     pub decoded_bytes: u64,
     /// `None` for a small segment, which is only in memory.
     pub(crate) path: Option<PathBuf>,
-    /// See [`crate::PreparedSegment`]. Such a segment is only in memory, whatever its size.
-    pub(crate) is_prepared: bool,
+    /// Present for a **buffered** segment: one of new rows that is only in memory, whatever its size, until it is spilled
+    /// with others. It is when the first of them was encoded.
+    pub buffer_time: Option<Instant>,
+    /// Those that it was written for. A [`Segment`] can name fewer, as the input of a merge that drops the others.
+    pub(crate) stored_row_ids: RowIdSet,
     /// Those of all its blocks.
     pub(crate) statistics: Statistics,
     encoded_bytes: u64,
@@ -93,11 +96,6 @@ impl SegmentBlocks {
     /// Returns false only if no row has `key`. It reads nothing from the disk.
     pub fn may_contain(&self, key: &LookupKey) -> bool {
         self.keys.may_contain(key)
-    }
-
-    /// Returns the bytes in memory of a segment that was prepared before its rows were published, and otherwise 0.
-    pub(crate) fn get_prepared_bytes(&self) -> u64 {
-        if self.is_prepared { self.sum_encoded_bytes() } else { 0 }
     }
 
     pub fn record_scan(&self, now: Instant) {
@@ -161,13 +159,14 @@ impl Segment {
         let keys = KeyDirectory::new(layout, &manifest, summaries);
         let usage = Mutex::new(SegmentUsage { scan_count: 0, time: Instant::now() });
         Ok(Self {
-            row_ids,
+            row_ids: row_ids.clone(),
             blocks: Arc::new(SegmentBlocks {
                 manifest,
                 store,
                 decoded_bytes,
                 path,
-                is_prepared: false,
+                buffer_time: None,
+                stored_row_ids: row_ids,
                 statistics,
                 encoded_bytes,
                 keys,
@@ -200,11 +199,11 @@ impl Segment {
     }
 
     /// A scan that has the segment open can still read it. A file that remains is found again at the next start.
-    pub(crate) fn delete_file(&self) {
+    pub fn delete_file(&self) {
         self.blocks.path.iter().for_each(|path| _ = std::fs::remove_file(path));
     }
 
-    pub(crate) fn has_any_row(&self, rows: &DeletedRows) -> Result<bool> {
+    pub fn has_any_row(&self, rows: &DeletedRows) -> Result<bool> {
         for block in &self.blocks.manifest.blocks {
             let SourceBlock { reader, row_id_base } = self.blocks.open_block(block)?;
             if rows.overlaps_block(&reader, row_id_base)? {

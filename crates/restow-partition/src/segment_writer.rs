@@ -2,31 +2,31 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Instant;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat_batches, take_arrays, take_record_batch};
-use arrow::datatypes::Int64Type;
+use bytes::Bytes;
 use restow_format::{
     BlockStore, BlockStreamWriter, ContainerFile, DataBlockReader, EncodedBlock, ResidentBlockStore,
-    compute_statistics, find_key_bounds,
 };
 use restow_types::{
-    BlockContent, BlockDescriptor, BlockId, ContentHash, DataBlockInfo, Error, Manifest, Result, RowIdSet,
-    SegmentHeader, Statistics, Value, serialize,
+    BlockContent, BlockDescriptor, BlockId, Column, ColumnStatistics, ContentHash, DataBlockInfo, Error,
+    KeyCell, Manifest, Result, RowIdSet, SegmentHeader, Statistics, Value, serialize,
 };
 
 use crate::block_summary::BlockSummary;
 use crate::hung_writes::track_write;
 use crate::merge::write_merged_segment;
 use crate::segment::encode_header;
-use crate::{IndexLayout, PartitionFingerprint, Segment};
+use crate::{IndexLayout, PartitionFingerprint, RowExtractor, Segment, SourceBlock};
 
 /// A smaller segment stays in memory: it is soon merged, and is cheap to copy again after a restart.
 const MIN_FILE_BYTES: usize = 512 << 10;
 /// A small node never merges a segment in a k-d order of this decoded size, so it gets a file however well it compresses.
 const MIN_ORDERED_FILE_DECODED_BYTES: u64 = 3 << 19;
-/// Rows are reordered in pieces of this many, so that a run is in memory only once.
-const ROWS_PER_PIECE: usize = 1 << 16;
+/// Rows are reordered in pieces of this many, which stay in the CPU's cache until they are encoded.
+const ROWS_PER_PIECE: usize = 1 << 13;
 
 /// Each call of [`Self::write_run`] orders the pending rows, so the caller decides how much memory is used.
 pub struct SegmentWriter {
@@ -45,6 +45,8 @@ pub struct SegmentWriter {
     /// The blocks that are not in `file`.
     blocks: Vec<(BlockId, EncodedBlock)>,
     file: Option<(PathBuf, ContainerFile)>,
+    /// Present if the segment is to be buffered. See [`crate::SegmentBlocks::buffer_time`].
+    buffer_time: Option<Instant>,
 }
 
 impl SegmentWriter {
@@ -63,7 +65,14 @@ impl SegmentWriter {
             decoded_bytes: 0,
             blocks: Vec::new(),
             file: None,
+            buffer_time: None,
         }
+    }
+
+    /// With `buffer_time`, the segment gets no file, whatever its size.
+    pub fn with_buffer_time(mut self, buffer_time: Option<Instant>) -> Self {
+        self.buffer_time = buffer_time;
+        self
     }
 
     pub fn add_rows(&mut self, rows: RecordBatch) {
@@ -118,8 +127,31 @@ impl SegmentWriter {
         self.write_pieces([Ok(rows.columns().to_vec())].into_iter(), writer)
     }
 
-    /// Adds a block of another copy of the partition.
-    pub fn add_block(&mut self, block: EncodedBlock, info: DataBlockInfo) -> Result<()> {
+    /// Adds a block of another copy of the partition, after checking it against its hash.
+    pub fn copy_block(&mut self, descriptor: &BlockDescriptor, bytes: Bytes) -> Result<()> {
+        let (block, info) = check_copied_block(descriptor, bytes)?;
+        self.add_block(block, info.clone())?;
+        self.store_blocks()
+    }
+
+    /// Like [`Self::copy_block`], but adds only the rows that are in `cell` and in `row_ids`, as pending rows.
+    pub fn copy_block_rows(
+        &mut self,
+        descriptor: &BlockDescriptor,
+        bytes: Bytes,
+        cell: &KeyCell,
+        row_ids: &RowIdSet,
+    ) -> Result<()> {
+        let (block, info) = check_copied_block(descriptor, bytes)?;
+        let source = SourceBlock {
+            reader: DataBlockReader::from_block(&block)?,
+            row_id_base: info.row_offset_base as i64,
+        };
+        self.add_rows(RowExtractor::read_cell(&self.layout, cell, &source, row_ids)?);
+        Ok(())
+    }
+
+    fn add_block(&mut self, block: EncodedBlock, info: DataBlockInfo) -> Result<()> {
         let id = BlockId { index: self.descriptors.len() as u32, ..BlockId::default() };
         let content = BlockContent::Data(info);
         self.descriptors.push(Arc::new(BlockDescriptor { id, fingerprint: block.fingerprint, content }));
@@ -132,9 +164,9 @@ impl SegmentWriter {
 
     /// Moves the blocks to the segment's file, if they are large enough for one.
     pub fn store_blocks(&mut self) -> Result<()> {
-        let is_large = self.blocks.iter().map(|(_, it)| it.bytes.len()).sum::<usize>() >= MIN_FILE_BYTES
-            || (self.layout.order.is_some() && self.decoded_bytes >= MIN_ORDERED_FILE_DECODED_BYTES);
-        if self.file.is_none() && is_large {
+        let encoded_bytes = self.blocks.iter().map(|(_, it)| it.bytes.len()).sum();
+        let is_large = needs_file(&self.layout, encoded_bytes, self.decoded_bytes);
+        if self.file.is_none() && is_large && self.buffer_time.is_none() {
             let _write = track_write(0);
             std::fs::create_dir_all(&self.directory).map_err(|error| {
                 Error::unavailable(format!("cannot create {}: {error}", self.directory.display()))
@@ -191,7 +223,9 @@ impl SegmentWriter {
             Some((path, file)) => (Some(path), Box::new(file)),
             None => (None, Box::new(ResidentBlockStore::new(self.blocks.iter().map(|(_, block)| block))?)),
         };
-        Segment::new(&self.layout, header, &self.summaries, store, path)
+        let mut segment = Segment::new(&self.layout, header, &self.summaries, store, path)?;
+        Arc::get_mut(&mut segment.blocks).expect("the segment is new").buffer_time = self.buffer_time;
+        Ok(segment)
     }
 
     fn take_pending_rows(&mut self) -> Result<Option<RecordBatch>> {
@@ -205,43 +239,31 @@ impl SegmentWriter {
         pieces: impl Iterator<Item = Result<Vec<ArrayRef>>>,
         writer: &mut BlockStreamWriter,
     ) -> Result<()> {
-        // The rows that no finished block holds yet.
-        let mut open_pieces = Vec::new();
         for piece in pieces {
-            let piece = piece?;
-            let blocks = writer.write_batch(&piece)?;
-            open_pieces.push(piece);
-            blocks.into_iter().try_for_each(|block| self.describe_and_add_block(block, &mut open_pieces))?;
+            writer.write_batch(&piece?)?.into_iter().try_for_each(|it| self.describe_and_add_block(it))?;
         }
-        writer
-            .flush_blocks()?
-            .into_iter()
-            .try_for_each(|block| self.describe_and_add_block(block, &mut open_pieces))
+        writer.flush_blocks()?.into_iter().try_for_each(|block| self.describe_and_add_block(block))
     }
 
-    /// `block` holds the first rows of `pieces`, which are removed.
-    fn describe_and_add_block(&mut self, block: EncodedBlock, pieces: &mut Vec<Vec<ArrayRef>>) -> Result<()> {
-        let mut remaining_count = DataBlockReader::from_block(&block)?.get_row_count();
-        let mut statistics = Statistics::default();
-        let mut start = u64::MAX;
-        let mut end = 0;
-        for piece in pieces.iter_mut() {
-            let row_count = remaining_count.min(piece[0].len());
-            let rows = Vec::from_iter(piece.iter().map(|array| array.slice(0, row_count)));
-            piece.iter_mut().for_each(|array| *array = array.slice(row_count, array.len() - row_count));
-            remaining_count -= row_count;
-            let Some((min, max)) = find_key_bounds(rows[0].as_primitive::<Int64Type>().values(), |id| id)
-            else {
-                continue;
-            };
-            (start, end) = (start.min(min as u64), end.max(max as u64 + 1));
-            let columns = self.layout.columns.iter().zip(&rows).skip(1);
-            let columns = columns.map(|(column, array)| Ok((column.id, compute_statistics(array)?)));
-            statistics
-                .merge(&Statistics { row_count: row_count as u64, columns: columns.collect::<Result<_>>()? });
-        }
-        pieces.retain(|piece| !piece[0].is_empty());
-        self.add_block(block, DataBlockInfo { statistics, row_offset_base: 0, row_offsets: start..end })
+    fn describe_and_add_block(&mut self, block: EncodedBlock) -> Result<()> {
+        let reader = DataBlockReader::from_block(&block)?;
+        let merge_zones = |column: &Column| {
+            let zones = reader.get_zone_statistics(column.id)?;
+            let zones =
+                zones.ok_or_else(|| Error::internal(format!("a new block lacks column {}", column.id)))?;
+            let mut statistics = ColumnStatistics::default();
+            (0..reader.get_zone_count()).for_each(|zone| statistics.merge(&zones.get_zone(zone)));
+            Ok((column.id, statistics))
+        };
+        let ColumnStatistics { min: Some(Value::Int(min)), max: Some(Value::Int(max)), .. } =
+            merge_zones(&self.layout.columns[0])?.1
+        else {
+            return Err(Error::internal("a new block has no row id"));
+        };
+        let columns = self.layout.columns[1..].iter().map(merge_zones).collect::<Result<_>>()?;
+        let statistics = Statistics { row_count: reader.get_row_count() as u64, columns };
+        let row_offsets = min as u64..max as u64 + 1;
+        self.add_block(block, DataBlockInfo { statistics, row_offset_base: 0, row_offsets })
     }
 }
 
@@ -265,9 +287,7 @@ impl PreparedSegment {
                 return Err(Error::internal(format!("a prepared block has the ids {:?}", data.row_offsets)));
             }
         }
-        let mut segment = writer.assemble_segment(row_ids)?;
-        Arc::get_mut(&mut segment.blocks).expect("the segment is new").is_prepared = true;
-        Ok(segment)
+        writer.with_buffer_time(Some(Instant::now())).assemble_segment(row_ids)
     }
 }
 
@@ -275,6 +295,17 @@ impl Drop for SegmentWriter {
     fn drop(&mut self) {
         self.file.iter().for_each(|(path, _)| _ = std::fs::remove_file(path));
     }
+}
+
+fn check_copied_block(descriptor: &BlockDescriptor, bytes: Bytes) -> Result<(EncodedBlock, &DataBlockInfo)> {
+    let block = EncodedBlock::from_bytes(bytes)?;
+    let info = descriptor.as_data().filter(|_| block.fingerprint == descriptor.fingerprint);
+    Ok((block, info.ok_or_else(|| Error::corruption("a copied block has another hash"))?))
+}
+
+pub(crate) fn needs_file(layout: &IndexLayout, encoded_bytes: usize, decoded_bytes: u64) -> bool {
+    encoded_bytes >= MIN_FILE_BYTES
+        || (layout.order.is_some() && decoded_bytes >= MIN_ORDERED_FILE_DECODED_BYTES)
 }
 
 /// Counts only the bytes of the batch's own rows, since batches share the buffer that they were received in.

@@ -3,14 +3,14 @@
 //! Each column is decoded once for all indexes, and each row is copied once for each batch that it leaves in.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
 use arrow::datatypes::SchemaRef;
 use restow_format::{DataBlockReader, EncodedBlock};
-use restow_types::{ColumnId, GlobalIndex, GlobalIndexId, KeyCell, NodeId, PartitionId, Result, TableSchema};
+use restow_types::{Column, GlobalIndex, GlobalIndexId, KeyCell, NodeId, PartitionId, Result, TableSchema};
 
+use crate::block_decoder::BlockDecoder;
 use crate::routing::CellRouter;
 use crate::{IndexLayout, SourceBlock, compute_keys};
 
@@ -43,12 +43,17 @@ struct IndexRoutes {
 /// Creating it costs more than splitting a small block, so it serves all the blocks of one version of the indexes.
 pub struct BlockSplitter {
     indexes: Vec<IndexRoutes>,
+    /// `_row_id`, and those of any index.
+    columns: Vec<Column>,
 }
 
 impl BlockSplitter {
     pub fn new(indexes: &[GlobalIndex], schema: &TableSchema) -> Result<Self> {
         let indexes = indexes.iter().map(|index| IndexRoutes::new(index, schema));
-        Ok(Self { indexes: indexes.collect::<Result<_>>()? })
+        let indexes = indexes.collect::<Result<Vec<_>>>()?;
+        let columns = indexes.iter().flat_map(|index| &index.layout.columns[1..]);
+        let columns = BTreeMap::from_iter(columns.map(|column| (column.id, column.clone()))).into_values();
+        Ok(Self { columns: [Column::for_row_id()].into_iter().chain(columns).collect(), indexes })
     }
 
     /// Calls `send_batch` with batches that name each copy of each partition once. `block` has been validated.
@@ -58,13 +63,12 @@ impl BlockSplitter {
         mut send_batch: impl FnMut(PartitionBatch) -> Result<()>,
     ) -> Result<()> {
         let source = SourceBlock { reader: DataBlockReader::from_block(block)?, row_id_base: 0 };
-        let mut arrays = BTreeMap::<ColumnId, ArrayRef>::new();
+        let mut decoder = BlockDecoder::new(&self.columns, source.reader.get_row_count());
+        decoder.add_block(&source)?;
+        let arrays = BTreeMap::from_iter(self.columns.iter().map(|it| it.id).zip(decoder.into_arrays()));
         for index in &self.indexes {
-            let columns = index.layout.columns.iter().map(|column| match arrays.entry(column.id) {
-                Entry::Occupied(entry) => Ok(entry.get().clone()),
-                Entry::Vacant(entry) => Ok(entry.insert(source.decode_column(column)?).clone()),
-            });
-            let rows = RecordBatch::try_new(index.schema.clone(), columns.collect::<Result<_>>()?)?;
+            let columns = index.layout.columns.iter().map(|column| arrays[&column.id].clone());
+            let rows = RecordBatch::try_new(index.schema.clone(), columns.collect())?;
             index.split_rows(&rows, &mut send_batch)?;
         }
         Ok(())

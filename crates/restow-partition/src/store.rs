@@ -4,43 +4,29 @@
 //! ids of the segments and of the tail are disjoint, so no row is stored twice.
 
 use std::cmp::Reverse;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
-use arrow::array::{AsArray, BooleanArray, RecordBatch};
-use arrow::compute::filter_record_batch;
-use arrow::datatypes::Int64Type;
+use arrow::array::RecordBatch;
 use parking_lot::Mutex;
 use restow_format::{DEFAULT_ZONE_ROWS, DeletedRows};
 use restow_types::{
-    ColumnStatistics, ContainerId, InjectedBug, KeyAxis, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
+    ColumnStatistics, ContainerId, InjectedBug, KeyCell, PartitionSize, Result, RowIdSet, Statistics,
 };
 
+use crate::block_decoder::filter_rows;
+use crate::buffering::{BufferPolicy, MIN_FULL_TAIL_BYTES, ROW_FLUSH_COST, SEGMENT_QUERY_COST_ROWS};
 use crate::merge::{
     MIN_GROWTH_FACTOR, MergeInput, choose_merge, choose_paid_merge, sample_keys, write_merged_segment,
 };
-use crate::tail::{MIN_TAIL_BATCH_BYTES, RowSlice, Tail};
+use crate::tail::{RowSlice, Tail};
 use crate::{IndexLayout, PartitionFingerprint, Segment, SegmentWriter};
 
-/// A tail that queries seldom read grows to a size in this range, which spares its rows the smallest merges. The
-/// largest flushes straight into a file.
-const FULL_TAIL_BYTES: RangeInclusive<usize> = 1 << 20..=4 << 20;
-/// It grows past the least of those sizes only for this long, since a restart must fetch its rows again.
-const MAX_TAIL_GROWTH_TIME: Duration = Duration::from_secs(5);
-/// The segments without a file exceed this in all only while their merges are behind.
-const MAX_SMALL_SEGMENT_BYTES: usize = 4 << 20;
-/// A query tests this many rows of a tail in the time that it needs for one more segment.
-const SEGMENT_QUERY_COST_ROWS: usize = 4096;
-/// Testing a string takes as long as testing this many numbers.
-const STRING_TEST_COST: usize = 4;
-/// Flushing a row, with the merges that an early flush adds, costs as much as this many tests of it. A tail is flushed
-/// once that would have saved its queries as much.
-const ROW_FLUSH_COST: usize = 512;
 /// Queries in a k-d order skip whole segments by their bounds, so larger ones gain only in a partition with hundreds.
-const MAX_ORDERED_SEGMENT_BYTES: u64 = 32 << 20;
+pub(crate) const MAX_ORDERED_SEGMENT_BYTES: u64 = 32 << 20;
 const ORDERED_SEGMENT_DIVISOR: u64 = 256;
 /// A lookup reads one zone of each segment, so sorted segments grow to this many times a merge's memory, or to this
 /// share of the partition if that is more. A segment keeps up to half its size in expired rows.
@@ -55,13 +41,13 @@ pub struct PartitionContents {
     segments: Arc<[Segment]>,
     /// The merged statistics of each [`SEGMENT_GROUP_LENGTH`] of them, apart from a shorter last group.
     group_statistics: Arc<[Arc<Statistics>]>,
-    tail: Arc<Tail>,
-    tail_row_ids: RowIdSet,
+    pub(crate) tail: Arc<Tail>,
+    pub(crate) tail_row_ids: RowIdSet,
     coverage: RowIdSet,
-    /// The size of the segments that were prepared before their publication.
-    prepared_bytes: usize,
+    /// The size of the buffered segments.
+    pub(crate) buffered_bytes: usize,
     /// The size of the other segments without a file.
-    small_segment_bytes: usize,
+    pub(crate) small_segment_bytes: usize,
 }
 
 impl PartitionContents {
@@ -137,14 +123,18 @@ impl PartitionContents {
         })
     }
 
-    fn replace_segments(&mut self, removed: &[Segment], added: impl IntoIterator<Item = Segment>) {
+    pub(crate) fn replace_segments(&mut self, removed: &[Segment], added: impl IntoIterator<Item = Segment>) {
         let kept = self.segments.iter().filter(|segment| !removed.iter().any(|it| it.is_same_as(segment)));
         let mut segments = Vec::from_iter(kept.cloned().chain(added));
         segments.sort_by_key(|segment| segment.row_ids.get_ranges().first().map(|range| range.start));
         self.coverage = segments.iter().map(|segment| &segment.row_ids).chain([&self.tail_row_ids]).collect();
-        self.prepared_bytes = segments.iter().map(|it| it.blocks.get_prepared_bytes() as usize).sum();
-        let small_segments = segments.iter().filter(|it| it.blocks.path.is_none() && !it.blocks.is_prepared);
-        self.small_segment_bytes = small_segments.map(|it| it.blocks.sum_encoded_bytes() as usize).sum();
+        let sum_resident_bytes = |is_buffered: bool| {
+            let blocks = segments.iter().map(|segment| &segment.blocks);
+            let blocks = blocks.filter(|it| it.path.is_none() && it.buffer_time.is_some() == is_buffered);
+            blocks.map(|it| it.sum_encoded_bytes() as usize).sum()
+        };
+        self.buffered_bytes = sum_resident_bytes(true);
+        self.small_segment_bytes = sum_resident_bytes(false);
         let mut old_groups = self.segments.chunks_exact(SEGMENT_GROUP_LENGTH).zip(&*self.group_statistics);
         let describe_group = |group: &[Segment]| match old_groups.next() {
             Some((old, statistics)) if old.iter().zip(group).all(|(left, right)| left.is_same_as(right)) => {
@@ -169,13 +159,11 @@ pub struct PartitionStore {
     inherited_fingerprints: Mutex<Vec<(PartitionFingerprint, RowIdSet)>>,
     directory: PathBuf,
     contents: Mutex<Arc<PartitionContents>>,
-    /// Held during a flush, which alone removes rows from the tail.
-    flush_lock: Mutex<()>,
-    /// The tests of rows that a flush would have spared the queries since the last one.
-    tail_query_cost: AtomicUsize,
-    full_tail_bytes: AtomicUsize,
-    /// When the tail was first seen with the least of [`FULL_TAIL_BYTES`], since the last flush.
-    tail_growth_time: Mutex<Option<Instant>>,
+    /// Held during a flush or an adoption, which alone remove rows from the tail.
+    pub(crate) flush_lock: Mutex<()>,
+    /// See [`Self::get_generation`].
+    pub(crate) generation: Mutex<u64>,
+    pub(crate) policy: BufferPolicy,
 }
 
 impl PartitionStore {
@@ -194,9 +182,8 @@ impl PartitionStore {
             directory,
             contents: Mutex::default(),
             flush_lock: Mutex::default(),
-            tail_query_cost: AtomicUsize::new(0),
-            tail_growth_time: Mutex::default(),
-            full_tail_bytes: AtomicUsize::new(*FULL_TAIL_BYTES.start()),
+            generation: Mutex::default(),
+            policy: BufferPolicy::default(),
         }
     }
 
@@ -207,7 +194,8 @@ impl PartitionStore {
         inherited: Vec<(PartitionFingerprint, RowIdSet)>,
     ) {
         *self.inherited_fingerprints.lock() = inherited;
-        *self.fingerprint.lock() = current;
+        let is_changed = std::mem::replace(&mut *self.fingerprint.lock(), current) != current;
+        *self.generation.lock() += u64::from(is_changed);
     }
 
     fn accepts_file(&self, fingerprint: PartitionFingerprint, row_ids: &RowIdSet) -> bool {
@@ -271,6 +259,7 @@ impl PartitionStore {
             rows.retain(|slice| slice.count_rows() > 0);
             if !rows.is_empty() {
                 contents.tail = contents.tail.with_rows(rows)?;
+                self.policy.record_new_rows();
             }
             contents.tail_row_ids = contents.tail_row_ids.to_union(&new_row_ids);
             contents.coverage = contents.coverage.to_union(&new_row_ids);
@@ -280,6 +269,9 @@ impl PartitionStore {
 
     /// Discards `segment` if any of its row ids are covered already.
     pub fn add_segment(&self, segment: Segment) {
+        if segment.blocks.buffer_time.is_some() {
+            self.policy.record_new_rows();
+        }
         let is_added = self.update_contents(|contents| {
             let is_new = !contents.coverage.overlaps_set(&segment.row_ids);
             if is_new {
@@ -334,68 +326,16 @@ impl PartitionStore {
         writer.assemble_segment(contents.tail_row_ids.clone())
     }
 
-    /// Counts a query of `contents` toward a flush.
-    pub fn record_tail_scan(&self, contents: &PartitionContents) {
-        let is_string = |axis: &KeyAxis| {
-            self.layout.columns.iter().any(|it| it.id == axis.column && it.column_type.has_bytes())
-        };
-        let row_cost = if self.layout.axes.iter().any(is_string) { STRING_TEST_COST } else { 1 };
-        if let cost @ 1.. = (contents.tail.count_rows() * row_cost).saturating_sub(SEGMENT_QUERY_COST_ROWS) {
-            self.tail_query_cost.fetch_add(cost, Ordering::Relaxed);
-        }
-    }
-
-    /// Lets the tail grow toward `byte_count` before its flush.
-    pub fn set_tail_budget(&self, byte_count: usize) {
-        let byte_count = byte_count.clamp(*FULL_TAIL_BYTES.start(), *FULL_TAIL_BYTES.end());
-        self.full_tail_bytes.store(byte_count, Ordering::Relaxed);
-    }
-
-    fn get_full_tail_bytes(&self) -> usize {
-        self.full_tail_bytes.load(Ordering::Relaxed)
-    }
-
-    pub fn get_tail_bytes(&self) -> usize {
-        self.contents.lock().tail.estimate_bytes()
-    }
-
-    /// Returns the bytes in memory beyond those that a copy keeps when it has no flush or merge to do.
-    pub fn get_backlog_bytes(&self) -> usize {
-        let contents = self.get_contents();
-        let byte_counts = [contents.tail.estimate_bytes(), contents.prepared_bytes];
-        byte_counts.iter().map(|count| count.saturating_sub(self.get_full_tail_bytes())).sum::<usize>()
-            + contents.small_segment_bytes.saturating_sub(MAX_SMALL_SEGMENT_BYTES)
-    }
-
-    /// Returns adjacent prepared segments of about `max_bytes` decoded, once they have the size of a full tail in all.
-    pub fn choose_prepared_merge(&self, max_bytes: u64) -> Option<Vec<Segment>> {
-        let contents = self.get_contents();
-        let segments =
-            contents.segments.iter().filter(|_| contents.prepared_bytes >= *FULL_TAIL_BYTES.start());
-        let mut total_bytes = 0;
-        let run = segments.skip_while(|it| !it.blocks.is_prepared).take_while(|it| {
-            let has_room = total_bytes < max_bytes;
-            total_bytes += it.blocks.decoded_bytes;
-            it.blocks.is_prepared && has_room
-        });
-        Some(Vec::from_iter(run.cloned())).filter(|run| !run.is_empty())
-    }
-
-    pub fn is_flush_due(&self) -> bool {
-        let tail = self.get_contents().tail.clone();
-        let byte_count = tail.estimate_bytes();
-        let get_growth_duration = || self.tail_growth_time.lock().get_or_insert_with(Instant::now).elapsed();
-        byte_count >= self.get_full_tail_bytes()
-            || (byte_count >= *FULL_TAIL_BYTES.start() && get_growth_duration() >= MAX_TAIL_GROWTH_TIME)
-            || (byte_count >= MIN_TAIL_BATCH_BYTES
-                && self.tail_query_cost.load(Ordering::Relaxed) >= tail.count_rows() * ROW_FLUSH_COST)
-    }
-
     /// Turns the tail into a segment. After a failure its rows are no longer covered, so they take no memory.
     pub fn flush_tail(&self) -> Result<()> {
+        self.flush_tail_with(None)
+    }
+
+    /// With `buffer_time`, the segment is buffered.
+    pub(crate) fn flush_tail_with(&self, buffer_time: Option<Instant>) -> Result<()> {
         let _guard = self.flush_lock.lock();
         let before = self.get_contents();
-        let mut writer = self.create_writer();
+        let mut writer = self.create_writer().with_buffer_time(buffer_time);
         let segment = before.tail.list_batches().and_then(|batches| {
             batches.into_iter().for_each(|batch| writer.add_rows(batch));
             writer.finish(before.tail_row_ids.clone())
@@ -405,8 +345,7 @@ impl PartitionStore {
             contents.tail_row_ids = contents.tail_row_ids.to_difference(&before.tail_row_ids);
             contents.replace_segments(&[], segment.as_ref().ok().cloned());
         });
-        self.tail_query_cost.store(0, Ordering::Relaxed);
-        *self.tail_growth_time.lock() = None;
+        self.policy.record_flush();
         segment.map(drop)
     }
 
@@ -423,7 +362,14 @@ impl PartitionStore {
             None => sizes.end,
         };
         segments.retain(|it| sizes.start == 0 || it.blocks.decoded_bytes > sizes.start / MIN_GROWTH_FACTOR);
-        let byte_counts = Vec::from_iter(segments.iter().map(|segment| segment.blocks.decoded_bytes));
+        // Unless queries pay for it, a full tail's rows are encoded again only when they are spilled.
+        let awaits_spill = |Segment { blocks, .. }: &Segment| {
+            blocks.buffer_time.is_some()
+                && (sizes.start > 0 || blocks.decoded_bytes >= MIN_FULL_TAIL_BYTES as u64)
+        };
+        let byte_counts = Vec::from_iter(
+            segments.iter().map(|it| if awaits_spill(it) { max_bytes } else { it.blocks.decoded_bytes }),
+        );
         let describe_segment = |Segment { blocks, .. }: &Segment| MergeInput {
             byte_count: blocks.decoded_bytes,
             row_count: blocks.manifest.row_count,
@@ -440,11 +386,12 @@ impl PartitionStore {
     /// Replaces `inputs` by one segment, and holds about `memory_bytes` of rows at a time. After a failure the inputs
     /// are discarded, since one of them may be corrupt.
     pub fn merge_segments(&self, inputs: &[Segment], memory_bytes: u64) -> Result<()> {
-        self.rewrite_segments(inputs, DeletedRows::NONE, memory_bytes)
+        self.rewrite_segments(inputs, find_buffer_time(inputs), DeletedRows::NONE, memory_bytes)
     }
 
     /// Rewrites the segments that have any of `purged_rows` without them. Returns whether there was one.
     pub fn purge_rows(&self, purged_rows: &DeletedRows, memory_bytes: u64) -> Result<bool> {
+        *self.generation.lock() += 1;
         if !self.get_contents().tail_row_ids.is_empty() {
             self.flush_tail()?;
         }
@@ -455,7 +402,7 @@ impl PartitionStore {
             for segment in self.get_contents().get_segments() {
                 let segments = std::slice::from_ref(segment);
                 if segment.has_any_row(purged_rows).inspect_err(|_| self.remove_segments(segments))? {
-                    self.rewrite_segments(segments, purged_rows, memory_bytes)?;
+                    self.rewrite_segments(segments, find_buffer_time(segments), purged_rows, memory_bytes)?;
                     is_clean = false;
                 }
             }
@@ -466,14 +413,15 @@ impl PartitionStore {
         }
     }
 
-    fn rewrite_segments(
+    pub(crate) fn rewrite_segments(
         &self,
         inputs: &[Segment],
+        buffer_time: Option<Instant>,
         purged_rows: &DeletedRows,
         memory_bytes: u64,
     ) -> Result<()> {
-        let output =
-            write_merged_segment(self.create_writer(), &self.layout, inputs, purged_rows, memory_bytes);
+        let writer = self.create_writer().with_buffer_time(buffer_time);
+        let output = write_merged_segment(writer, &self.layout, inputs, purged_rows, memory_bytes);
         let output = output.inspect_err(|_| self.remove_segments(inputs))?;
         let is_replaced = self.update_contents(|contents| {
             let are_present =
@@ -489,12 +437,13 @@ impl PartitionStore {
         Ok(())
     }
 
-    fn update_contents<T>(&self, update: impl FnOnce(&mut PartitionContents) -> T) -> T {
+    pub(crate) fn update_contents<T>(&self, update: impl FnOnce(&mut PartitionContents) -> T) -> T {
         update(Arc::make_mut(&mut self.contents.lock()))
     }
 }
 
-fn filter_rows(batch: &RecordBatch, row_ids: &RowIdSet) -> Result<RecordBatch> {
-    let ids = batch.column(0).as_primitive::<Int64Type>();
-    Ok(filter_record_batch(batch, &BooleanArray::from_unary(ids, |id| row_ids.contains_row(id as u64)))?)
+/// The output of a merge is buffered if one of `inputs` is, unless another has a file.
+fn find_buffer_time(inputs: &[Segment]) -> Option<Instant> {
+    let buffer_time = inputs.iter().filter_map(|input| input.blocks.buffer_time).min();
+    buffer_time.filter(|_| inputs.iter().all(|input| input.blocks.path.is_none()))
 }

@@ -11,7 +11,7 @@ use restow_types::{ColumnStatistics, Result};
 use crate::segment_writer::measure_batch;
 
 /// Appended rows are copied out of their shared batches once they have this size, or this many slices.
-pub(crate) const MIN_TAIL_BATCH_BYTES: usize = 32 << 10;
+const MIN_BATCH_BYTES: usize = 128 << 10;
 const MAX_SLICE_COUNT: usize = 8;
 /// Each batch has a fixed cost for a query, so smaller ones are joined.
 const MAX_JOINED_BATCH_BYTES: usize = 256 << 10;
@@ -126,7 +126,7 @@ impl Tail {
         let mut tail = Self { batches: self.batches.clone(), slices, statistics, ..*self };
         if has_large_batch
             || tail.slices.len() >= MAX_SLICE_COUNT
-            || tail.estimate_bytes() - tail.batch_bytes >= MIN_TAIL_BATCH_BYTES
+            || tail.estimate_bytes() - tail.batch_bytes >= MIN_BATCH_BYTES
         {
             let mut batches = tail.list_batches()?;
             tail.slices.clear();
@@ -159,6 +159,18 @@ impl Tail {
         });
         let statistics = vec![OnceLock::new(); self.statistics.len()];
         Arc::new(Self { slices: slices.collect(), statistics, ..Self::from_batches(batches) })
+    }
+
+    /// Replaces the first `row_count` rows by `batches`.
+    pub fn with_first_batches(&self, row_count: usize, mut batches: Vec<RecordBatch>) -> Arc<Self> {
+        let rest = self.without_first_rows(row_count);
+        batches.retain(|batch| batch.num_rows() > 0);
+        batches.extend(rest.batches.iter().cloned());
+        Arc::new(Self {
+            slices: rest.slices.clone(),
+            statistics: rest.statistics.clone(),
+            ..Self::from_batches(batches)
+        })
     }
 
     /// Returns the statistics of the column at `position`, over all rows.

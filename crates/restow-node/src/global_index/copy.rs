@@ -1,13 +1,14 @@
 //! This node's copy of one partition, with what is known about its progress and its load.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
 use parking_lot::Mutex;
 use restow_advisor::global::{PartitionLoad, QueryExample};
 use restow_partition::PartitionStore;
+use restow_protocol::messages::index_feed::MaintenanceJob;
 use restow_types::{CopyReport, GlobalIndexId, KeyRegion, MAX_CONTAINER_ROWS, PartitionId, RowIdSet};
 
 const COLD_SEGMENT_TIME: Duration = Duration::from_hours(1);
@@ -31,6 +32,10 @@ pub struct PartitionCopy {
     is_built: AtomicBool,
     /// Set when the disk rejects a write of a fill, and cleared once the copy is built.
     pub(super) is_fill_rejected: AtomicBool,
+    /// By [`MaintenanceJob`].
+    job_locks: [Arc<tokio::sync::Mutex<()>>; 3],
+    /// The flushes and spills that wait for the primary.
+    pub(super) waiting_job_count: AtomicUsize,
     load: Mutex<PartitionLoad>,
 }
 
@@ -49,6 +54,8 @@ impl PartitionCopy {
             is_suspect: AtomicBool::new(false),
             is_built: AtomicBool::new(false),
             is_fill_rejected: AtomicBool::new(false),
+            job_locks: Default::default(),
+            waiting_job_count: AtomicUsize::new(0),
             load: Mutex::new(PartitionLoad::new(Instant::now())),
         })
     }
@@ -61,6 +68,10 @@ impl PartitionCopy {
     pub(super) fn set_built(&self, is_built: bool) {
         self.is_built.store(is_built, Ordering::Relaxed);
         self.is_fill_rejected.fetch_and(!is_built, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_job_lock(&self, job: MaintenanceJob) -> &Arc<tokio::sync::Mutex<()>> {
+        &self.job_locks[job as usize]
     }
 
     /// Calls `describe_query` only if the query is sampled.

@@ -1,7 +1,7 @@
 //! The queues of the row feed. Each node to which this one sends parts has a link.
 //!
 //! A link has one call in flight, which carries all that has queued meanwhile. It repeats no call, and drops the parts
-//! for an unresponsive node. A congested node takes its parts as fast as ever, since queries may already wait for
+//! for an unresponsive node. Once a call is late, another node forwards the parts of its group. A congested node takes its parts as fast as ever, since queries may already wait for
 //! them, and reports its congestion to `feed_backlog`.
 
 use std::collections::{HashMap, VecDeque};
@@ -12,11 +12,13 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use restow_protocol::ConnectionPool;
 use restow_protocol::messages::index_feed::{BlockPart, PushRows};
+use restow_scheduler::get_core_count;
 use restow_types::{NodeId, TableId};
 use tokio::sync::watch;
 
 use super::feed::start_feed_timer;
 use super::feed_backlog::{FeedBacklog, Overloads};
+use super::feed_pacing::FeedPacer;
 use crate::process::metrics::metric;
 
 /// A call takes no further part once it has this size.
@@ -26,8 +28,8 @@ const CALL_INTERVAL: Duration = Duration::from_millis(8);
 const MAX_SMALL_CALL_BYTES: usize = 64 << 10;
 /// A congested node is asked this often whether it still is.
 const CONGESTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Once a node's call has taken this long, another node forwards the parts of its group, also those of that call.
-const STALL_DURATION: Duration = Duration::from_millis(15);
+/// A group has one forwarder for this many of its nodes. More would batch less, and fewer would each make more calls.
+const NODES_PER_FORWARDER: usize = 6;
 
 /// The number of a block's parts that no first hop has acknowledged yet, and that have not been dropped.
 pub(super) type PendingPartCount = watch::Sender<usize>;
@@ -41,6 +43,7 @@ pub(super) struct FeedLinks {
     links: Mutex<HashMap<NodeId, Link>>,
     pub backlog: watch::Sender<FeedBacklog>,
     overloads: Mutex<Overloads>,
+    pacer: Mutex<FeedPacer>,
     /// Its holder is the next large block to be admitted.
     block_queue: tokio::sync::Mutex<()>,
 }
@@ -83,6 +86,7 @@ impl FeedLinks {
             links: Mutex::default(),
             backlog,
             overloads: Mutex::default(),
+            pacer: Mutex::new(FeedPacer::new(get_core_count())),
             block_queue: Default::default(),
         })
     }
@@ -139,17 +143,20 @@ impl FeedLinks {
         self.queue_parts(parts.filter_map(queue_part).collect());
     }
 
-    /// All senders choose the first node that is responsive, so that its calls carry the parts of many appends.
+    /// All senders choose among the first few nodes that are responsive, so that their calls carry the parts of many
+    /// appends. Each sender keeps to one of them, so that it needs few connections.
     fn queue_parts(self: &Arc<Self>, parts: Vec<QueuedPart>) {
         let mut links = self.links.lock();
         let is_stalled = |node: &NodeId| links.get(node).is_some_and(|link| link.is_stalled);
-        let destinations = parts.iter().map(|it| it.part.destination);
-        let Some(first_hop) = destinations.min_by_key(|node| (*node != self.own_id, is_stalled(node), *node))
-        else {
-            return;
-        };
+        let mut nodes =
+            Vec::from_iter(parts.iter().map(|it| it.part.destination).filter(|it| *it != self.own_id));
+        nodes.sort_unstable();
+        nodes.dedup();
+        let forwarder_count = nodes.len().div_ceil(NODES_PER_FORWARDER).max(1);
+        let position = self.own_id.0 as usize % forwarder_count;
+        let first_hop = nodes[position..].iter().min_by_key(|node| is_stalled(node)).copied();
         for queued in parts {
-            let node = if first_hop == self.own_id { queued.part.destination } else { first_hop };
+            let node = first_hop.filter(|_| queued.part.destination != self.own_id).unwrap_or(self.own_id);
             let link = links.entry(node).or_insert_with(|| {
                 tokio::spawn(self.clone().run_link(node));
                 Link::default()
@@ -160,7 +167,9 @@ impl FeedLinks {
 
     async fn run_link(self: Arc<Self>, node: NodeId) {
         let mut poll_time = Instant::now();
-        while let Some(parts) = self.take_parts(node) {
+        loop {
+            self.wait_for_turn(node).await;
+            let Some(parts) = self.take_parts(node) else { return };
             let start_time = Instant::now();
             let byte_count: usize = parts.iter().map(|it| it.charge.byte_count).sum();
             if !parts.is_empty() || poll_time <= start_time {
@@ -176,6 +185,20 @@ impl FeedLinks {
             }
             if byte_count <= MAX_SMALL_CALL_BYTES {
                 tokio::time::sleep_until((start_time + CALL_INTERVAL).into()).await;
+            }
+        }
+    }
+
+    async fn wait_for_turn(&self, node: NodeId) {
+        let is_small_call = self.links.lock().get(&node).is_some_and(|link| {
+            let mut sizes = link.queue.iter().map(|queued| queued.charge.byte_count);
+            sizes.try_fold(0, |total, size| Some(total + size).filter(|it| *it <= MAX_SMALL_CALL_BYTES))
+                > Some(0)
+        });
+        if is_small_call {
+            let delay = self.pacer.lock().reserve_call(Instant::now());
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
             }
         }
     }
@@ -213,14 +236,22 @@ impl FeedLinks {
                 _ = self.pool.wait_until_unresponsive(node, Duration::ZERO) => None,
             }
         });
-        let result = tokio::time::timeout(STALL_DURATION, &mut call).await;
-        if !matches!(result, Ok(Some(_))) {
+        let start_time = Instant::now();
+        let late_duration = self.pacer.lock().get_late_duration();
+        let result = tokio::time::timeout(late_duration, &mut call).await;
+        self.pacer.lock().record_call(start_time.elapsed());
+        let is_forwarder = parts.iter().any(|it| it.part.destination != node);
+        if result.is_err() && (!is_forwarder || self.pacer.lock().try_reroute()) {
             self.reroute_parts(node, &mut parts);
         }
-        match result {
+        let response = match result {
             Ok(response) => response,
             Err(_) => call.await,
+        };
+        if response.is_none() {
+            self.reroute_parts(node, &mut parts);
         }
+        response
     }
 
     /// Gives the parts that `node` would forward, of `sent_parts` and of its queue, to another node of their group.

@@ -11,8 +11,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{OptionFuture, try_join_all};
 use rand::seq::SliceRandom;
-use restow_format::{DataBlockReader, EncodedBlock};
-use restow_partition::{RowExtractor, SegmentWriter, SourceBlock};
+use restow_partition::SegmentWriter;
 use restow_protocol::FailoverPolicy;
 use restow_protocol::messages::index_feed::{ListSegments, MAX_ROW_SOURCES, ReadSegmentBlock, RowSource};
 use restow_protocol::messages::index_shuffle::ShuffleId;
@@ -80,9 +79,8 @@ impl IndexFollower {
                     // No query waits, so one later fill takes all the rows that are missed until the running ones end.
                 } else if may_defer && copy.is_built() && !unclaimed.is_empty() {
                     deferral_end.get_or_insert_with(|| {
-                        let node_count = state.outline.global_indexes.list_nodes().len();
                         Instant::now()
-                            + self.service.pacer.get_cycle_duration(node_count).mul_f64(rand::random())
+                            + self.service.pacer.get_cycle_duration(state.node_count).mul_f64(rand::random())
                     });
                 } else if !unclaimed.is_empty() {
                     *claimed = claimed.to_union(&unclaimed);
@@ -303,26 +301,15 @@ impl Fill {
         let mut writer = copy.store.create_writer();
         for descriptor in &header.manifest.blocks {
             self.check_writable(descriptor.fingerprint.length as usize)?;
-            let bytes = self.read_block(partition.id, donor, header, descriptor.id).await?;
+            let bytes = self.follower.read_segment_block(partition.id, donor, header, descriptor.id).await?;
             let copy = copy.clone();
             let descriptor = descriptor.clone();
             let row_ids = row_ids.clone();
             let add_block = move || {
-                let block = EncodedBlock::from_bytes(bytes)?;
-                let info = descriptor.as_data().filter(|_| block.fingerprint == descriptor.fingerprint);
-                let info = info.ok_or_else(|| Error::corruption("a copied block has another hash"))?;
-                if is_verbatim {
-                    writer.add_block(block, info.clone())?;
-                    return writer.store_blocks().map(|()| writer);
+                match is_verbatim {
+                    true => writer.copy_block(&descriptor, bytes)?,
+                    false => writer.copy_block_rows(&descriptor, bytes, &copy.store.cell, &row_ids)?,
                 }
-                let row_id_base = info.row_offset_base as i64;
-                let source = SourceBlock { reader: DataBlockReader::from_block(&block)?, row_id_base };
-                writer.add_rows(RowExtractor::read_cell(
-                    &copy.store.layout,
-                    &copy.store.cell,
-                    &source,
-                    &row_ids,
-                )?);
                 Ok(writer)
             };
             writer = self.run_write_job(add_block).await?;
@@ -332,17 +319,18 @@ impl Fill {
         }
         self.finish_segments(std::slice::from_ref(copy), vec![writer], &row_ids).await
     }
+}
 
-    async fn read_block(
+impl IndexFollower {
+    pub(super) async fn read_segment_block(
         &self,
         partition: PartitionId,
         donor: NodeId,
         header: &SegmentHeader,
         block: restow_types::BlockId,
     ) -> Result<bytes::Bytes> {
-        let request =
-            ReadSegmentBlock { table: self.follower.table, partition, segment: header.manifest.hash, block };
-        let pool = &self.follower.service.node.pool;
+        let request = ReadSegmentBlock { table: self.table, partition, segment: header.manifest.hash, block };
+        let pool = &self.service.node.pool;
         let donors = [donor];
         let call = pool.call_any_node(&donors, FailoverPolicy::default(), &request);
         Ok(tokio::time::timeout(BLOCK_TIMEOUT, call).await.map_err(Error::unavailable)??.0.1)

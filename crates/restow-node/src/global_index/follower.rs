@@ -28,6 +28,8 @@ const IDLE_BACKOFF: Backoff = Backoff::new(Duration::from_millis(500), Duration:
 const FED_READ_INTERVAL: Duration = Duration::from_millis(100);
 /// Rows that were pushed get this long after their publication to arrive, before they are fetched.
 const PUSH_GRACE_PERIOD: Duration = Duration::from_millis(25);
+/// Or this long for each node with a copy. In a larger cluster parts take longer, and all its nodes would fetch at once.
+const PUSH_GRACE_PERIOD_PER_NODE: Duration = Duration::from_micros(300);
 /// Longer than the pause between idle reads, so that it lasts from one to the next.
 const RECORD_SUSPENSION: Duration = Duration::from_secs(12);
 /// Queries stop waiting once no version read has succeeded for this long.
@@ -41,6 +43,8 @@ pub struct FollowerState {
     pub outline: TableOutline,
     pub copies: Arc<HashMap<PartitionId, Arc<PartitionCopy>>>,
     pub(super) directory: PathBuf,
+    /// The nodes that have a copy.
+    pub(super) node_count: usize,
     pub(super) layouts: Arc<HashMap<GlobalIndexId, (Arc<IndexLayout>, SchemaRef)>>,
 }
 
@@ -62,7 +66,10 @@ pub struct IndexFollower {
     /// Notified when a copy lacks rows that are probably on their way.
     lag_wakeup: Notify,
     pub(super) fill_wakeup: Notify,
+    pub(super) flush_wakeup: Notify,
     pub(super) merge_wakeup: Notify,
+    /// The table's copies run one large merge at a time.
+    pub(super) large_merge_lock: tokio::sync::Mutex<()>,
 }
 
 impl IndexFollower {
@@ -81,7 +88,9 @@ impl IndexFollower {
             part_wakeup: Notify::new(),
             lag_wakeup: Notify::new(),
             fill_wakeup: Notify::new(),
+            flush_wakeup: Notify::new(),
             merge_wakeup: Notify::new(),
+            large_merge_lock: Default::default(),
         });
         tokio::spawn(follower.clone().run_tasks());
         follower
@@ -152,7 +161,7 @@ impl IndexFollower {
 
     pub fn flush_tail_if_due(&self, copy: &PartitionCopy) {
         if copy.store.is_flush_due() {
-            self.merge_wakeup.notify_one();
+            self.flush_wakeup.notify_one();
         }
     }
 
@@ -186,6 +195,10 @@ impl IndexFollower {
                 Ok(Some(state)) => {
                     self.suspend_workload_record(&state);
                     state.copies.values().for_each(|copy| self.flush_tail_if_due(copy));
+                    let spill_bytes = self.service.get_spill_bytes();
+                    if state.copies.values().any(|copy| copy.store.choose_spill(spill_bytes).is_some()) {
+                        self.merge_wakeup.notify_one();
+                    }
                     if previous_version.replace(state.snapshot.version) != Some(state.snapshot.version) {
                         backoff.reset_delay();
                     }
@@ -215,7 +228,7 @@ impl IndexFollower {
         loop {
             self.lag_wakeup.notified().await;
             let Some(state) = self.get_state() else { continue };
-            sleep(PUSH_GRACE_PERIOD).await;
+            sleep(PUSH_GRACE_PERIOD.max(PUSH_GRACE_PERIOD_PER_NODE * state.node_count as u32)).await;
             if state.needs_fill() {
                 self.fill_wakeup.notify_one();
             }
@@ -267,9 +280,7 @@ impl IndexFollower {
         if state.needs_fill() {
             self.lag_wakeup.notify_one();
         }
-        if state.copies.values().any(|copy| copy.store.is_flush_due() || copy.store.get_backlog_bytes() > 0) {
-            self.merge_wakeup.notify_one();
-        }
+        state.copies.values().for_each(|copy| self.flush_tail_if_due(copy));
     }
 
     /// `previous` is an earlier version of the history of `snapshot`.
@@ -288,6 +299,7 @@ impl IndexFollower {
                 outline,
                 copies: state.copies.clone(),
                 directory: state.directory.clone(),
+                node_count: state.node_count,
                 layouts: state.layouts.clone(),
             });
         }
@@ -326,6 +338,7 @@ impl IndexFollower {
         }
         self.service.fan_out.remove_served_classes(self.table, &outline.global_indexes);
         Ok(FollowerState {
+            node_count: outline.global_indexes.list_nodes().len(),
             snapshot,
             outline,
             copies: Arc::new(copies),

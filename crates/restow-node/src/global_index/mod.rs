@@ -14,6 +14,7 @@ mod fan_out;
 mod feed;
 mod feed_backlog;
 mod feed_links;
+mod feed_pacing;
 mod fill;
 mod follower;
 mod key_search;
@@ -24,6 +25,7 @@ mod purge;
 mod pushed_rows;
 mod sample;
 mod shared_page;
+mod shared_segments;
 mod shuffle;
 mod shuffle_buffer;
 mod slices;
@@ -96,9 +98,11 @@ pub struct GlobalIndexService {
     build_permits: Semaphore,
     /// The same for the fills of copies that have fallen behind.
     catch_up_permits: Semaphore,
+    /// One for each KiB of decoded rows that spills may hold.
+    spill_permits: Semaphore,
     build_bytes: usize,
-    /// The limit of one fetch of new rows, of the pushed rows that wait for their publication, and of those that wait for a
-    /// flush.
+    /// The limit of one fetch of new rows, of the pushed rows that wait for their publication, of those that wait for a
+    /// flush, and of the buffered segments.
     new_row_bytes: usize,
     pacer: pacing::CallPacer,
     /// When the disk last rejected a write of a fill.
@@ -147,6 +151,7 @@ impl GlobalIndexService {
             ),
             build_permits: Semaphore::new(build::CONCURRENT_SLICE_COUNT as usize),
             catch_up_permits: Semaphore::new(build::CONCURRENT_SLICE_COUNT as usize),
+            spill_permits: Semaphore::new((build_bytes / merge::SPILL_DIVISOR) >> 10),
             fill_rejection_time: Mutex::default(),
         });
         service.node.global_indexes.get_or_init(|| service.clone());
@@ -168,6 +173,7 @@ impl GlobalIndexService {
         router.register(self, Self::digest_partition_copy);
         router.register(self, Self::find_key_containers);
         router.register(self, Self::list_segments);
+        router.register(self, Self::share_maintenance);
         router.register(self, Self::read_report);
         router.register(self, Self::relay_stale_outline);
         router.register(self, Self::sample_partition);

@@ -138,13 +138,13 @@ impl GlobalIndexService {
         &self,
         mut copies: impl Iterator<Item = &'a Arc<PartitionCopy>>,
     ) -> bool {
-        copies.any(|copy| is_tail_large(copy)) && self.sum_large_tail_bytes() > self.new_row_bytes
+        copies.any(|copy| is_tail_large(copy)) && self.sum_large_tail_bytes(|_| true) > self.new_row_bytes
     }
 
     /// Returns the bytes of published rows that wait for a flush, or for room in a tail, in all tables.
-    pub(super) fn sum_unflushed_bytes(&self) -> usize {
+    pub(super) fn sum_unflushed_bytes(&self, is_counted: fn(&PartitionCopy) -> bool) -> usize {
         let queued_bytes: usize = self.followers.read().values().map(|it| it.sum_queued_bytes()).sum();
-        queued_bytes + self.sum_large_tail_bytes()
+        queued_bytes + self.sum_large_tail_bytes(is_counted)
     }
 
     pub(super) fn count_copies(&self) -> usize {
@@ -152,11 +152,11 @@ impl GlobalIndexService {
     }
 
     /// Returns the bytes that wait for a flush, in all tables.
-    fn sum_large_tail_bytes(&self) -> usize {
+    fn sum_large_tail_bytes(&self, is_counted: fn(&PartitionCopy) -> bool) -> usize {
         let states =
             Vec::from_iter(self.followers.read().values().filter_map(|follower| follower.get_state()));
         let copies = states.iter().flat_map(|state| state.copies.values());
-        copies.map(|copy| copy.store.get_backlog_bytes()).sum()
+        copies.filter(|copy| is_counted(copy)).map(|copy| copy.store.get_backlog_bytes()).sum()
     }
 }
 

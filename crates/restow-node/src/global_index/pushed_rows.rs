@@ -6,6 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -195,8 +196,11 @@ impl GlobalIndexService {
         try_join_all(bulk_parts.into_iter().map(|part| self.prepare_part(part))).await?;
         let mut congested_nodes = self.links.backlog.borrow().list_congested_links();
         congested_nodes.retain(|node| *node != self.node.id);
+        // One slow primary must not make the nodes of all its secondaries look congested.
+        let unflushed_bytes =
+            self.sum_unflushed_bytes(|it| it.waiting_job_count.load(Ordering::Relaxed) == 0);
         // A node whose disk has failed would never drain.
-        if self.sum_unflushed_bytes() > self.new_row_bytes / CONGESTION_DIVISOR && self.check_disk().is_ok() {
+        if unflushed_bytes > self.new_row_bytes / CONGESTION_DIVISOR && self.check_disk().is_ok() {
             congested_nodes.push(self.node.id);
         }
         Ok(congested_nodes)

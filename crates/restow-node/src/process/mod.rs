@@ -3,6 +3,7 @@
 pub(crate) mod data_directory;
 pub(crate) mod disk;
 mod http;
+pub(crate) mod kernel_stalls;
 pub(crate) mod log_writer;
 pub(crate) mod memory;
 pub(crate) mod metrics;

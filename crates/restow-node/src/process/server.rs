@@ -81,6 +81,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let settings = &config.settings;
     // `limit_caches` enables them once the node serves queries.
     restow_allocator::set_huge_pages(false);
+    super::kernel_stalls::reserve_descriptors();
     let memory_limit = MemoryLimit::from_config(&config, id)?;
     let address = match (listen_address, settings.listen_ip) {
         (Some(address), _) => address,

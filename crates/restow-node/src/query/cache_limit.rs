@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use restow_format::BlockCache;
 
+use crate::process::kernel_stalls::start_heap_collapse;
 use crate::process::memory::{MemoryLimit, MemoryUse, read_resident_bytes};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -52,9 +53,7 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
         if std::mem::replace(&mut has_huge_pages, uses_huge_pages) != uses_huge_pages {
             restow_allocator::set_huge_pages(uses_huge_pages);
             if uses_huge_pages && !std::mem::replace(&mut is_heap_collapsed, true) {
-                let max_bytes = (memory.get_bytes() as f64 * PRESSURE_SHARE) as u64;
-                let may_grow = move || read_resident_bytes().is_some_and(|bytes| bytes < max_bytes);
-                tokio::task::spawn_blocking(move || restow_allocator::collapse_heap(may_grow));
+                start_heap_collapse((memory.get_bytes() as f64 * PRESSURE_SHARE) as u64);
             }
         }
         let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;

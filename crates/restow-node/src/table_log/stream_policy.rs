@@ -15,6 +15,8 @@ const BYTES_PER_CORE_SECOND: f64 = 4e6;
 const INDEXED_BYTES_PER_CORE_SECOND: f64 = 2e6;
 /// An append costs at least as much as this many bytes.
 const APPEND_OVERHEAD_BYTES: u64 = 4096;
+/// With global indexes it costs this many more for each node, which gets a part of it.
+const PART_OVERHEAD_BYTES: u64 = 256;
 /// A slower stream never splits, whatever keeps its appends waiting.
 const MIN_SPLIT_BYTES_PER_SECOND: f64 = 2e6;
 /// A slower table has no pending containers.
@@ -29,7 +31,8 @@ const MAX_MERGE_PERIOD: Duration = Duration::from_secs(1280);
 
 pub(super) struct StreamPolicy {
     core_count: usize,
-    pub has_global_indexes: bool,
+    /// The nodes that an append's rows are pushed to.
+    pub fed_node_count: usize,
     merge_period: Duration,
     /// The loads since the start of the current period, and its length so far.
     period_loads: BTreeMap<HashRange, StreamLoad>,
@@ -60,7 +63,7 @@ impl StreamPolicy {
     pub fn new(core_count: usize) -> Self {
         Self {
             core_count,
-            has_global_indexes: false,
+            fed_node_count: 0,
             merge_period: MIN_MERGE_PERIOD,
             period_loads: BTreeMap::new(),
             period_duration: Duration::ZERO,
@@ -68,9 +71,15 @@ impl StreamPolicy {
         }
     }
 
+    /// Returns the bytes per second that would cost the stream's leader as much as `load`.
+    fn compute_cost_rate(&self, load: &StreamLoad, duration: Duration) -> f64 {
+        let part_bytes = PART_OVERHEAD_BYTES * self.fed_node_count as u64 * load.append_count;
+        compute_byte_rate(load, duration) + part_bytes as f64 / duration.as_secs_f64()
+    }
+
     fn get_stream_byte_rate(&self) -> f64 {
         let core_rate =
-            if self.has_global_indexes { INDEXED_BYTES_PER_CORE_SECOND } else { BYTES_PER_CORE_SECOND };
+            if self.fed_node_count > 0 { INDEXED_BYTES_PER_CORE_SECOND } else { BYTES_PER_CORE_SECOND };
         core_rate * self.core_count as f64
     }
 
@@ -82,7 +91,7 @@ impl StreamPolicy {
         duration: Duration,
         max_stream_count: u32,
     ) -> u32 {
-        let byte_rate = compute_byte_rate(load, duration);
+        let byte_rate = self.compute_cost_rate(load, duration);
         let append_time = load.queue_time + load.upload_time;
         let concurrency = append_time.div_duration_f64(duration);
         let has_several_keys = load.key_hashes.is_some_and(|(min, max)| min != max);
@@ -145,7 +154,7 @@ impl StreamPolicy {
         if parts.inspect(|(_, load)| total += **load).count() < 2 {
             return Vec::new();
         }
-        let doubled_rate = 2.0 * compute_byte_rate(&total, self.period_duration);
+        let doubled_rate = 2.0 * self.compute_cost_rate(&total, self.period_duration);
         let has_queue = 10 * total.queue_time > total.upload_time;
         if doubled_rate < MIN_SPLIT_BYTES_PER_SECOND
             || (doubled_rate < self.get_stream_byte_rate() && !has_queue)
@@ -186,6 +195,20 @@ mod tests {
         assert_eq!(choose_count(31, create_load(5, 1, 500)), 2);
         assert_eq!(choose_count(63, create_load(5, 1, 500)), 1);
         assert_eq!([1, 3, 4, 120, 5000].map(get_max_stream_count), [1, 1, 4, 64, 1024]);
+    }
+
+    #[test]
+    fn small_appends_need_more_streams_the_more_nodes_their_rows_are_pushed_to() {
+        let load = StreamLoad { append_count: 58, ..create_load(1, 50, 0) };
+        let counts = [0, 12, 120, 1000].map(|fed_node_count| {
+            StreamPolicy { fed_node_count, ..StreamPolicy::new(1) }.choose_part_count(
+                HashRange::ALL,
+                &load,
+                SECOND,
+                64,
+            )
+        });
+        assert_eq!(counts, [1, 1, 2, 16]);
     }
 
     /// Returns the first merges, and the seconds until them.

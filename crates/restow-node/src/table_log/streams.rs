@@ -168,10 +168,11 @@ impl SegmentedLog {
             let pending = state.get_pending_containers();
             (pending.len() as u32, pending.iter().take_while(|it| !it.replicas.is_empty()).count() as u32)
         });
-        policy.has_global_indexes =
-            self.log.read_applied(|state| !state.get_snapshot().global_indexes.indexes.is_empty());
         let topology = self.node.pool.subscribe_to_topology();
         let node_count = topology.borrow().nodes.values().filter(|node| !node.is_removed).count();
+        let has_indexes =
+            self.log.read_applied(|state| !state.get_snapshot().global_indexes.indexes.is_empty());
+        policy.fed_node_count = if has_indexes { node_count } else { 0 };
         let max_stream_count =
             match self.log.read_applied(|state| state.get_snapshot().options.has_automatic_streams()) {
                 true => get_max_stream_count(node_count),

@@ -8,8 +8,8 @@ use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use restow_format::MAX_ZONE_ROWS;
-use restow_partition::{IndexLayout, PartitionFingerprint, PartitionStore, RowExtractor, RowSlice};
+use restow_format::{DeletedRows, MAX_ZONE_ROWS};
+use restow_partition::{IndexLayout, PartitionFingerprint, PartitionStore, RowExtractor, RowSlice, Segment};
 use restow_types::{
     ColumnId, GlobalIndexDefinition, KdTreeLayout, KeyAxis, KeyCell, Lineage, MAX_CONTAINER_ROWS, RowIdSet,
     SplitPoint, TableId, TableSchema,
@@ -105,21 +105,32 @@ fn assert_rows_match_coverage(store: &PartitionStore) {
     assert!(all_stored_ids == list_cell_rows(contents.get_coverage()));
 }
 
+fn create_segment(store: &PartitionStore, row_ids: RowIdSet) -> Segment {
+    let mut writer = store.create_writer();
+    writer.add_rows(create_rows(store, &list_cell_rows(&row_ids)));
+    writer.finish(row_ids).unwrap()
+}
+
 fn run_operation(store: &PartitionStore, random: &mut ChaCha8Rng) {
     let row_ids = choose_row_ids(random);
     let contents = store.get_contents();
-    match random.random_range(0..10) {
+    match random.random_range(0..13) {
         0..3 => store.append_rows(&row_ids, vec![create_rows(store, &list_cell_rows(&row_ids))]).unwrap(),
         kind @ 3..5 => {
             let row_ids = if kind == 3 { row_ids } else { row_ids.to_difference(contents.get_coverage()) };
-            let mut writer = store.create_writer();
-            writer.add_rows(create_rows(store, &list_cell_rows(&row_ids)));
-            store.add_segment(writer.finish(row_ids).unwrap());
+            store.add_segment(create_segment(store, row_ids));
         }
         5 | 6 => store.flush_tail().unwrap(),
         7 | 8 => {
             let inputs = Vec::from_iter(contents.get_segments().choose_multiple(random, 3).cloned());
             store.merge_segments(&inputs, *[1 << 16, 1 << 30].choose(random).unwrap()).unwrap();
+        }
+        9 => store.flush_new_rows(1 << 30).unwrap(),
+        10 => store.spill_segments(&store.list_spill_inputs(1 << 20)).unwrap(),
+        11 => {
+            let is_covered = random.random_ratio(3, 4);
+            let row_ids = if is_covered { row_ids.to_intersection(contents.get_coverage()) } else { row_ids };
+            store.adopt_segment(create_segment(store, row_ids), store.get_generation(), 1 << 16).unwrap();
         }
         _ => store.remove_segments(&Vec::from_iter(contents.get_segments().choose(random).cloned())),
     }
@@ -135,7 +146,7 @@ fn random_appends_fills_flushes_merges_and_restarts_keep_each_covered_row_once()
             let store = create_store(directory.path(), seed % 2 == 0);
             store.load_files();
             reloaded_count += store.get_contents().get_segments().len();
-            for _ in 0..25 {
+            for _ in 0..33 {
                 assert_rows_match_coverage(&store);
                 run_operation(&store, &mut random);
             }
@@ -151,7 +162,7 @@ fn concurrent_operations_keep_each_covered_row_once() {
     std::thread::scope(|scope| {
         for mut random in (0..4).map(ChaCha8Rng::seed_from_u64) {
             scope.spawn(move || {
-                for _ in 0..60 {
+                for _ in 0..80 {
                     run_operation(store, &mut random);
                     assert_rows_match_coverage(store);
                 }
@@ -267,15 +278,11 @@ fn read_tail_ids(store: &PartitionStore) -> Vec<i64> {
 fn the_zones_of_a_tail_have_every_row_and_are_few_and_short() {
     let directory = tempfile::tempdir().unwrap();
     let store = create_store(directory.path(), true);
-    let append_range = |range: std::ops::Range<u64>| {
-        let row_ids = RowIdSet::from_iter([range]);
-        store.append_rows(&row_ids, vec![create_rows(&store, &list_cell_rows(&row_ids))]).unwrap();
-    };
     for start in (0..1500).step_by(3) {
-        append_range(start..start + 3);
+        append_range(&store, start..start + 3);
         assert!(store.get_contents().list_tail_zones().len() <= 16);
     }
-    append_range(1500..20_000);
+    append_range(&store, 1500..20_000);
     let contents = store.get_contents();
     assert!(contents.list_tail_zones().iter().all(|(_, rows)| (1..=MAX_ZONE_ROWS).contains(&rows.len())));
     assert_eq!(read_tail_ids(&store), list_cell_rows(contents.get_coverage()));
@@ -298,11 +305,74 @@ fn prepared_segments_get_their_row_ids_and_are_merged_into_files() {
         assert_rows_match_coverage(&store);
         assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 0);
         assert!(store.get_backlog_bytes() > 0);
-        while let Some(inputs) = store.choose_prepared_merge(1 << 20) {
-            store.merge_segments(&inputs, 1 << 16).unwrap();
+        while let Some(inputs) = store.choose_spill(1 << 20) {
+            store.spill_segments(&inputs).unwrap();
         }
         assert_rows_match_coverage(&store);
         assert_eq!(store.get_backlog_bytes(), 0);
         assert!(std::fs::read_dir(directory.path()).unwrap().count() > 0);
     }
+}
+
+fn append_range(store: &PartitionStore, range: std::ops::Range<u64>) {
+    let row_ids = RowIdSet::from_iter([range]);
+    store.append_rows(&row_ids, vec![create_rows(store, &list_cell_rows(&row_ids))]).unwrap();
+}
+
+#[test]
+fn steady_appends_are_encoded_twice_and_written_once() {
+    const SPILL_BYTES: u64 = 12 << 20;
+    let directory = tempfile::tempdir().unwrap();
+    let store = create_store(directory.path(), true);
+    store.set_buffer_budget(64 << 20);
+    let mut spill_count = 0;
+    for start in (0..120_000).step_by(600) {
+        append_range(&store, start..start + 600);
+        if store.get_tail_bytes() >= 2 << 20 {
+            store.flush_new_rows(SPILL_BYTES).unwrap();
+        }
+        if let Some(inputs) = store.choose_spill(SPILL_BYTES) {
+            assert!(inputs.len() >= 4);
+            store.spill_segments(&inputs).unwrap();
+            spill_count += 1;
+        }
+        assert!(store.choose_merge(0..SPILL_BYTES).is_none());
+        assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), spill_count);
+    }
+    assert_eq!(spill_count, 3);
+    assert_rows_match_coverage(&store);
+}
+
+#[test]
+fn an_adoption_replaces_parts_of_segments_and_of_the_tail_and_keeps_the_coverage() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = create_store(directory.path(), false);
+    for start in [0, 3000] {
+        append_range(&store, start..start + 3000);
+        store.flush_tail().unwrap();
+    }
+    (6000..7000).step_by(100).for_each(|start| append_range(&store, start..start + 100));
+    let coverage = store.get_contents().get_coverage().clone();
+    let adopt_range = |range, generation| {
+        store
+            .adopt_segment(create_segment(&store, RowIdSet::from_iter([range])), generation, 1 << 20)
+            .unwrap()
+    };
+    let generation = store.get_generation();
+    store.purge_rows(DeletedRows::NONE, 1 << 20).unwrap();
+    append_range(&store, 7000..8000);
+    assert!(!adopt_range(2900..7450, generation), "it may have purged rows");
+    assert!(!adopt_range(2900..8001, store.get_generation()), "it has an id that is not covered");
+    assert!(adopt_range(2900..7450, store.get_generation()));
+
+    let contents = store.get_contents();
+    let ranges = contents.get_segments().iter().flat_map(|segment| segment.row_ids.get_ranges().to_vec());
+    assert_eq!(Vec::from_iter(ranges), [0..2900, 2900..7450]);
+    assert_eq!(
+        *contents.get_coverage(),
+        coverage.to_union(&RowIdSet::from_iter(std::iter::once(7000..8000)))
+    );
+    assert_eq!(read_tail_ids(&store), list_cell_rows(&RowIdSet::from_iter(std::iter::once(7450..8000))));
+    assert_eq!(std::fs::read_dir(directory.path()).unwrap().count(), 2);
+    assert_rows_match_coverage(&store);
 }

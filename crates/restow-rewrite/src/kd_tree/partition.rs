@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use super::demand::{Demand, Shape, measure_sides};
-use super::{NULL_COORDINATE, Point, PointBounds};
+use super::{NULL_COORDINATE, Point, PointBounds, PointSummary, summarize_points};
 
 /// Each aligned group of this many zones is a subtree, so one order shows the cost of two zone sizes.
 pub const ZONE_GROUP_LENGTH: usize = 4;
 /// A split may be at each multiple of this fraction of the points.
 const SPLIT_POSITION_COUNT: usize = 8;
 const SAMPLE_LENGTH: usize = 96;
+const SELECTION_CHUNK_LENGTH: usize = 256;
 /// Points stay in input order, which is usually that of time, unless a split saves this share of their cost.
 const MIN_SAVING: f32 = 0.005;
 
@@ -28,58 +29,117 @@ pub(super) enum Subtree {
     },
 }
 
-pub(super) struct Partitioner {
+pub(super) struct Partitioner<const N: usize> {
     axis_count: usize,
-    /// The axes on which some point is null.
-    nullable_axes: Vec<usize>,
     zone_length: usize,
+    /// Buffers of [`Self::split_points`].
+    keys: Vec<u64>,
+    upper_points: Vec<Point<N>>,
 }
 
-impl Partitioner {
+impl<const N: usize> Partitioner<N> {
+    /// `points` are in input order, and so is each zone afterwards.
     pub fn order_points(
-        points: &mut [Point],
+        points: &mut [Point<N>],
         axis_count: usize,
         zone_length: usize,
         demand: Demand,
     ) -> Subtree {
-        let nullable_axes = (0..axis_count).filter(|axis| count_nulls(points, *axis) > 0).collect();
-        Self { axis_count, nullable_axes, zone_length }.order_subtree(points, 0, demand)
+        let summary = summarize_points(points);
+        Self { axis_count, zone_length, keys: Vec::new(), upper_points: Vec::new() }
+            .order_subtree(points, &summary, 0, demand)
     }
 
     /// `start` is the position of `points` among all.
-    fn order_subtree(&self, points: &mut [Point], start: usize, mut demand: Demand) -> Subtree {
+    fn order_subtree(
+        &mut self,
+        points: &mut [Point<N>],
+        summary: &PointSummary,
+        start: usize,
+        mut demand: Demand,
+    ) -> Subtree {
         if points.len() <= self.zone_length {
             return Subtree::Zone { points: start..start + points.len(), shapes: demand.shapes };
         }
-        let bounds = PointBounds::from_points(points);
-        demand.retain_repeats(&bounds);
-        let (axis, position) = self.choose_split(points, &bounds, &demand);
-        // Equal coordinates divide by input order, which keeps the rows of a frequent value in time order.
-        match axis {
-            Some(axis) => points.select_nth_unstable_by_key(position, |point| {
-                u64::from(point.coordinates[axis]) << u32::BITS | u64::from(point.row)
-            }),
-            None => points.select_nth_unstable_by_key(position, |point| point.row),
+        demand.retain_repeats(&summary.bounds);
+        let (axis, position) = self.choose_split(points, summary, &demand);
+        let split_row = match axis {
+            Some(axis) => self.split_points(points, axis, position),
+            None => points[position].get_row(),
         };
         // No test matches a null, so only the other points attract the queries of the axis.
-        let nullable_axis = axis.filter(|axis| self.nullable_axes.contains(axis));
-        let count_values =
-            |part: &[Point]| part.len() - nullable_axis.map_or(0, |axis| count_nulls(part, axis));
-        let split_row = points[position].row;
-        let value_count = count_values(points).max(1) as f32;
+        let count_values = |part: &[Point<N>], summary: &PointSummary| {
+            part.len() - axis.map_or(0, |axis| summary.null_counts[axis] as usize)
+        };
+        let value_count = count_values(points, summary).max(1) as f32;
+        let outer_sides = measure_sides(&summary.bounds);
         let (lower, upper) = points.split_at_mut(position);
         let sides = [(lower, start), (upper, start + position)].map(|(part, start)| {
-            let share = count_values(part) as f32 / value_count;
-            self.order_subtree(part, start, demand.narrow_to_part(axis, &measure_sides(&bounds), share))
+            let summary = summarize_points(part);
+            let share = count_values(part, &summary) as f32 / value_count;
+            self.order_subtree(part, &summary, start, demand.narrow_to_part(axis, &outer_sides, share))
         });
         Subtree::Split { axis, split_row, split_position: start + position, sides: Box::new(sides) }
     }
 
-    /// Returns the axis, and the number of points on the lower side. `bounds` are those of `points`.
+    /// Moves the `position` least points on `axis` to the front, without reordering either side, and returns the row of
+    /// the next least. Equal coordinates divide by input order, which keeps the rows of a frequent value in time order.
+    fn split_points(&mut self, points: &mut [Point<N>], axis: usize, position: usize) -> u32 {
+        let split_key = self.select_key(points, axis, position);
+        let upper_count = points.len() - position;
+        if self.upper_points.len() <= upper_count {
+            self.upper_points.resize(upper_count + 1, points[0]);
+        }
+        let upper_points = &mut self.upper_points[..];
+        let mut lower_count = 0;
+        for index in 0..points.len() {
+            // Writing to both sides avoids a branch that cannot be predicted.
+            let point = points[index];
+            points[lower_count] = point;
+            upper_points[index - lower_count] = point;
+            lower_count += usize::from(point.get_key(axis) < split_key);
+        }
+        points[position..].copy_from_slice(&upper_points[..upper_count]);
+        split_key as u32
+    }
+
+    /// Returns the key with `rank` smaller ones. A sample brackets it, so one pass leaves few keys to search.
+    fn select_key(&mut self, points: &[Point<N>], axis: usize, rank: usize) -> u64 {
+        let sample_length = (points.len().isqrt() * 2).min(points.len());
+        let stride = points.len() / sample_length;
+        let keys = &mut self.keys;
+        keys.clear();
+        keys.extend((0..sample_length).map(|index| points[index * stride].get_key(axis)));
+        // Three standard deviations of the rank within a random sample.
+        let margin = sample_length.isqrt() * 3 / 2;
+        let sample_rank = rank * sample_length / points.len();
+        let min = sample_rank.checked_sub(margin).map_or(0, |rank| *keys.select_nth_unstable(rank).1);
+        let max = Some(sample_rank + margin).filter(|rank| *rank < sample_length);
+        let max = max.map_or(u64::MAX, |rank| *keys.select_nth_unstable(rank).1);
+        let mut select_within = |min: u64, max: u64| {
+            keys.clear();
+            let mut lower_count = 0;
+            let mut buffer = [0; SELECTION_CHUNK_LENGTH];
+            for chunk in points.chunks(SELECTION_CHUNK_LENGTH) {
+                let mut count = 0;
+                for key in chunk.iter().map(|point| point.get_key(axis)) {
+                    buffer[count % SELECTION_CHUNK_LENGTH] = key;
+                    count += usize::from(key.wrapping_sub(min) <= max - min);
+                    lower_count += usize::from(key < min);
+                }
+                keys.extend_from_slice(&buffer[..count]);
+            }
+            let rank = rank.checked_sub(lower_count).filter(|rank| *rank < keys.len())?;
+            Some(*keys.select_nth_unstable(rank).1)
+        };
+        select_within(min, max).or_else(|| select_within(0, u64::MAX)).expect("rank is below the point count")
+    }
+
+    /// Returns the axis, and the number of points on the lower side.
     fn choose_split(
         &self,
-        points: &[Point],
-        bounds: &PointBounds,
+        points: &[Point<N>],
+        PointSummary { bounds, null_counts }: &PointSummary,
         demand: &Demand,
     ) -> (Option<usize>, usize) {
         let group_length = self.zone_length * ZONE_GROUP_LENGTH;
@@ -96,9 +156,8 @@ impl Partitioner {
         let sample_bounds = PointBounds::from_points(&sample);
         let mut least_cost = 1.0 - MIN_SAVING;
         let mut best_split = (None, step_count / 2 * step);
-        for axis in 0..self.axis_count {
+        for (axis, null_count) in null_counts[..self.axis_count].iter().map(|it| *it as usize).enumerate() {
             // The values of a column that is nearly always null are too few for the sample and for `positions`.
-            let null_count = if self.nullable_axes.contains(&axis) { count_nulls(points, axis) } else { 0 };
             let null_position = null_count.min(points.len() - 1) / step * step;
             if null_position > 0 {
                 let sides = measure_sides(bounds);
@@ -113,7 +172,7 @@ impl Partitioner {
                     best_split = (Some(axis), null_position);
                 }
             }
-            sample.sort_unstable_by_key(|point| point.coordinates[axis]);
+            sample.sort_unstable_by_key(|point| point.0[axis % N]);
             // A few points that the sample misses can widen the bounds of every zone, so the ends are exact.
             let mut lower_end = PointBounds::EMPTY;
             let mut upper_end = PointBounds::EMPTY;
@@ -151,6 +210,31 @@ impl Partitioner {
     }
 }
 
-fn count_nulls(points: &[Point], axis: usize) -> usize {
-    points.iter().filter(|point| point.coordinates[axis] == NULL_COORDINATE).count()
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn a_split_takes_exactly_the_least_points_and_keeps_their_order() {
+        let mut partitioner =
+            Partitioner { axis_count: 1, zone_length: 1, keys: Vec::new(), upper_points: Vec::new() };
+        for mut random in (0..400).map(ChaCha8Rng::seed_from_u64) {
+            let length = random.random_range(2..3000_u32);
+            // A period that equals the stride of the sample makes it miss the rank.
+            let period = random.random_range(1..30);
+            let spread = 1 << random.random_range(0..12);
+            let create_point = |row| Point([row % period * 1000 + random.random_range(0..spread), 0, 0, row]);
+            let mut points = Vec::from_iter((0..length).map(create_point));
+            let position = random.random_range(1..points.len());
+            let mut expected = Vec::from_iter(0..length);
+            expected.sort_by_key(|row| points[*row as usize].0[0]);
+            assert_eq!(partitioner.split_points(&mut points, 0, position), expected[position]);
+            expected[..position].sort_unstable();
+            expected[position..].sort_unstable();
+            assert_eq!(Vec::from_iter(points.iter().map(Point::get_row)), expected);
+        }
+    }
 }

@@ -10,7 +10,7 @@ use restow_types::{ColumnId, KdTreeLayout, MAX_KD_TREE_COLUMNS, Result, get_f64_
 use super::axis::{Axis, convert_to_numbers, get_prefix, normalize_number};
 use super::demand::{Demand, QueryBox, Shape, Sides, collect_shapes, measure_sides};
 use super::partition::{Partitioner, Subtree};
-use super::{KdTreePoints, PointBounds, RANK_SAMPLE_LENGTH};
+use super::{KdTreePoints, Point, PointBounds, WIDE_LANE_COUNT, order_with_shapes};
 
 /// The values of one column, in a form that compares like them. Null is the least.
 pub struct ComparableColumn {
@@ -64,7 +64,8 @@ impl KdTree {
         let read_column = |id| {
             arrays.next().ok_or_else(|| restow_types::Error::internal(format!("column {id} has no sample")))
         };
-        let KdTreePoints { axes, mut points } = KdTreePoints::new(layout, usize::MAX, read_column)?;
+        let KdTreePoints { axes, mut points } =
+            KdTreePoints::<WIDE_LANE_COUNT>::new(layout, usize::MAX, read_column)?;
         let queries = QueryBox::list_from_layout(layout, &axes);
         let demand = Demand::new(&queries, collect_shapes(layout, &axes));
         let mut root = Partitioner::order_points(&mut points, axes.len(), leaf_length, demand);
@@ -92,7 +93,7 @@ impl KdTree {
             axes,
             sample: sample.iter().map(ComparableColumn::new).collect::<Result<_>>()?,
             root,
-            sample_order: points.iter().map(|point| point.row).collect(),
+            sample_order: points.iter().map(Point::get_row).collect(),
             leaves,
         })
     }
@@ -174,9 +175,12 @@ impl KdTree {
         zone_rows: usize,
         read_column: impl FnMut(ColumnId) -> Result<ArrayRef>,
     ) -> Result<Vec<u32>> {
-        let points = KdTreePoints::new(&self.layout, RANK_SAMPLE_LENGTH, read_column)?;
+        order_with_shapes(&self.layout, zone_rows, read_column, |axes| self.magnify_shapes(leaf, axes))
+    }
+
+    fn magnify_shapes(&self, leaf: &Leaf, leaf_axes: &[Axis]) -> Vec<Shape> {
         let mut shapes = leaf.shapes.clone();
-        for (index, axes) in self.axes.iter().zip(&points.axes).enumerate() {
+        for (index, axes) in self.axes.iter().zip(leaf_axes).enumerate() {
             let magnification = match axes {
                 (Axis::Linear { scale, .. }, Axis::Linear { scale: leaf_scale, .. }) => {
                     (leaf_scale / scale) as f32
@@ -186,7 +190,7 @@ impl KdTree {
             let widths = shapes.iter_mut().filter_map(|shape| shape.widths[index].as_mut());
             widths.for_each(|width| *width = super::demand::magnify_width(*width, magnification));
         }
-        Ok(points.into_order(&self.layout, shapes, zone_rows))
+        shapes
     }
 }
 

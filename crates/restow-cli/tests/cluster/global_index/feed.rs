@@ -7,7 +7,7 @@ use restow_format::{BlockStreamWriter, StoredColumn, StreamOptions};
 use restow_protocol::messages::index_feed::PushRows;
 use restow_protocol::messages::node::GetMetrics;
 use restow_protocol::{ClusterConfig, ConnectionPool, Credentials};
-use restow_types::{ContainerId, DiskFault, GroupId};
+use restow_types::{ContainerId, DiskFault, GroupId, Partition};
 
 use super::*;
 
@@ -224,6 +224,46 @@ async fn each_row_counts_once_when_nodes_fail_between_its_push_and_its_commit() 
     fixture.append_ids(next_id + KEY_COUNT..next_id + 2 * KEY_COUNT).await;
     fixture.cluster.resume_node(other_node).unwrap();
     fixture.assert_row_count(next_id + 2 * KEY_COUNT).await;
+    fixture.assert_copies_are_exact().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn secondary_copies_adopt_the_segments_of_their_primaries_and_flush_alone_without_them() {
+    const APPEND_ROWS: i64 = 30_000;
+    let options = ClusterOptions { memory_limit_bytes: Some(1 << 30), ..Default::default() };
+    let fixture = Fixture::start_with_fixed_layout(options).await;
+    fixture.create_table(1 << 24).await;
+    fixture.create_index([1, 2, 3, 4].map(|id| vec![NodeId(id), NodeId(id % 4 + 1)])).await;
+    let end = Cell::new(0);
+    let append_and_count_jobs = async |index: usize, outcome: &str| {
+        fixture.append_ids(end.replace(end.get() + APPEND_ROWS)..end.get()).await;
+        fixture.read_metric(index, &format!("restow_secondary_jobs_total {outcome}")).await
+    };
+    let list_nodes = |partition: &Partition| {
+        let primary = partition.get_primary_node();
+        [primary, *partition.nodes.iter().find(|node| **node != primary).unwrap()].map(|it| it.0 as usize - 1)
+    };
+    let pairs = Vec::from_iter(fixture.list_partitions().await.iter().map(list_nodes));
+    for &[_, index] in &pairs {
+        wait_until("a copy adopts segments", async || append_and_count_jobs(index, "adopted").await >= 2.0)
+            .await;
+    }
+    fixture.assert_row_count(end.get()).await;
+    fixture.assert_copies_are_exact().await;
+
+    let leader = fixture.find_container_leader().await;
+    let [primary, secondary] = pairs.into_iter().find(|[primary, _]| *primary != leader).unwrap();
+    let repeated_count = append_and_count_jobs(secondary, "repeated").await;
+    fixture.cluster.pause_node(primary).unwrap();
+    wait_until("a copy flushes alone", async || {
+        append_and_count_jobs(secondary, "repeated").await > repeated_count
+    })
+    .await;
+    fixture.cluster.resume_node(primary).unwrap();
+    let adopted_count = append_and_count_jobs(secondary, "adopted").await;
+    wait_until("it adopts again", async || append_and_count_jobs(secondary, "adopted").await > adopted_count)
+        .await;
+    fixture.assert_row_count(end.get()).await;
     fixture.assert_copies_are_exact().await;
 }
 

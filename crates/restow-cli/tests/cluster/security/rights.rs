@@ -188,7 +188,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,
         directory::AnnounceChange, directory::SetContainerWeights, token::ReadAccess, token::ReadPeerAccess, token::ReadTokenVersion,
         directory::ReleaseContainer, container::CheckDisk, container::FindGarbage,
-        index_feed::PushRows, index_feed::ExtractRows, index_feed::ListSegments, index_shuffle::ShuffleRows, index_feed::ReadSegmentBlock,
+        index_feed::PushRows, index_feed::ExtractRows, index_feed::ListSegments, index_feed::ShareMaintenance, index_shuffle::ShuffleRows, index_feed::ReadSegmentBlock,
         global_index::ReadStaleOutline, table::InvalidateName, table::DropTable, container::FenceAppends, container::CheckVoter, directory::CanPlaceContainer, directory::ListContainers,
         table::ReadTableHeader, table::UpdateWitness, table::SetReplicas, table::RewindContainer,
         placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);
