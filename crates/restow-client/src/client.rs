@@ -74,6 +74,9 @@ pub(crate) struct SharedState {
     pub stream_queues: crate::upload::StreamQueues,
     pub backlogs: crate::upload::Backlogs,
     pub append_views: crate::append::AppendViews,
+    pub seal_polls: crate::upload::SharedPolls<restow_types::ContainerKey>,
+    /// By the container, the leader that may have been replaced, and its term.
+    pub leader_polls: crate::upload::SharedPolls<(restow_types::ContainerKey, restow_types::NodeId, u64)>,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
 }
@@ -134,6 +137,8 @@ impl Client {
             stream_queues: Default::default(),
             backlogs: Default::default(),
             append_views: Default::default(),
+            seal_polls: Default::default(),
+            leader_polls: Default::default(),
             organizer,
             use_filter_cache,
         };
