@@ -2,8 +2,13 @@
 //!
 //! For invalid text the result is arbitrary, but it depends only on that text.
 
+use arrow::array::{Array, BooleanArray, StringArray, StringBuilder};
 use jiter::Jiter;
+use multiversion::multiversion;
+use restow_types::Result;
 use wide::u8x16;
+
+use crate::convert_to_text;
 
 const BLOCK_BYTES: usize = u64::BITS as usize;
 
@@ -108,20 +113,50 @@ fn iter_set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
     })
 }
 
-/// Returns the text of the last field `name` of `json`, if that is an object and has one.
-pub fn find_field<'a>(json: &'a str, name: &str) -> Option<&'a str> {
+/// Returns the last field `name` of each document: its JSON, or with `is_text` the result of [`convert_to_text`].
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+lzcnt+popcnt"))]
+pub fn extract_fields(documents: &StringArray, name: &str, is_text: bool) -> Result<StringArray> {
+    let mut fields = StringBuilder::with_capacity(documents.len(), 8 * documents.len());
+    for row in 0..documents.len() {
+        match find_field(documents, row, name) {
+            Some(value) if is_text => fields.append_option(convert_to_text(value)?),
+            value => fields.append_option(value),
+        }
+    }
+    Ok(fields.finish())
+}
+
+/// Returns whether each document is an object with the field `name`. `test_other` decides for any other value.
+pub fn test_fields(
+    documents: &StringArray,
+    name: &str,
+    test_other: impl Fn(&str) -> Result<bool>,
+) -> Result<BooleanArray> {
+    let test_row = |(row, json): (usize, Option<&str>)| match json {
+        Some(json) if json.starts_with('{') => Ok(Some(find_field(documents, row, name).is_some())),
+        json => json.map(&test_other).transpose(),
+    };
+    documents.iter().enumerate().map(test_row).collect()
+}
+
+#[inline(always)]
+fn find_field<'a>(documents: &'a StringArray, row: usize, name: &str) -> Option<&'a str> {
+    let json = documents.is_valid(row).then(|| documents.value(row))?;
     let bytes = json.as_bytes();
+    // Reading past the document spares a copy of its last block.
+    let padded_bytes = &documents.value_data()[documents.value_offsets()[row] as usize..];
     let last_byte = name.bytes().last().unwrap_or(b'"');
     let mut classifier = Classifier::default();
     let mut depth = 0;
     let mut string_start = 0;
     let mut value = None;
     for offset in (0..bytes.len()).step_by(BLOCK_BYTES) {
-        let vectors = Vectors::load(&bytes[offset..]);
+        let vectors = Vectors::load(&padded_bytes[offset..]);
         let block = classifier.classify_block(&vectors);
+        let own_bytes = u64::MAX >> (offset + BLOCK_BYTES).saturating_sub(bytes.len());
         let candidates =
             block.closing_quotes & (vectors.find_byte(last_byte, 0) << 1 | 1) | block.escaped_ends;
-        for index in iter_set_bits(candidates) {
+        for index in iter_set_bits(candidates & own_bytes) {
             let earlier_bytes = (1 << index) - 1;
             let start = block.find_last_string(earlier_bytes).map_or(string_start, |start| offset + start);
             let (text, rest) = bytes[start..].split_at(offset + index + 1 - start);
@@ -137,21 +172,21 @@ pub fn find_field<'a>(json: &'a str, name: &str) -> Option<&'a str> {
         depth += block.sum_brackets(u64::MAX);
         string_start = block.find_last_string(u64::MAX).map_or(string_start, |start| offset + start);
     }
-    let value = value?;
-    json.get(bytes.len() - value.len()..)?.get(..measure_value(value)?)
+    let start = bytes.len() - value?.len();
+    json.get(start..start + measure_value(&padded_bytes[start..], bytes.len() - start)?)
 }
 
-/// Returns the length of the value with which `bytes` start.
+/// Returns the length of the value with which `bytes` start. It is not searched past `max_length`.
 #[inline(always)]
-fn measure_value(bytes: &[u8]) -> Option<usize> {
+fn measure_value(bytes: &[u8], max_length: usize) -> Option<usize> {
     let is_string = match bytes.first()? {
         b'"' => true,
         b'{' | b'[' => false,
-        _ => return bytes.iter().position(|byte| matches!(byte, 0..=b' ' | b',' | b'}')),
+        _ => return bytes[..max_length].iter().position(|byte| matches!(byte, 0..=b' ' | b',' | b'}')),
     };
     let mut classifier = Classifier::default();
     let mut depth = 0;
-    for offset in (0..bytes.len()).step_by(BLOCK_BYTES) {
+    for offset in (0..max_length).step_by(BLOCK_BYTES) {
         let block = classifier.classify_block(&Vectors::load(&bytes[offset..]));
         let ends = if is_string { block.closing_quotes } else { block.closing_brackets };
         let is_end = |index: &usize| depth + block.sum_brackets(u64::MAX >> (63 - index)) == 0;
@@ -196,17 +231,20 @@ mod tests {
 
         #[test]
         fn the_search_agrees_with_the_parser(json in generate_document()) {
+            let documents = StringArray::from(vec![&*json; 2]);
             for name in NAMES {
                 let mut expected = None;
                 visit_members(&json, |key| key == JsonKey::Name(name), |value| expected = Some(value)).unwrap();
-                prop_assert_eq!(find_field(&json, name), expected, "name {:?}", name);
+                prop_assert_eq!(find_field(&documents, 0, name), expected, "name {:?}", name);
+                prop_assert_eq!(find_field(&documents, 1, name), expected, "name {:?}", name);
             }
         }
 
         #[test]
-        fn invalid_text_gives_a_part_of_that_text(text in r#"([{}\[\]":\\ aé]|"a":){0,150}"#) {
+        fn the_result_for_invalid_text_does_not_depend_on_the_next_row(text in r#"([{}\[\]":\\ aé]|"a":){0,150}"#) {
             for name in NAMES {
-                prop_assert!(find_field(&text, name).is_none_or(|value| text.contains(value)));
+                let documents = StringArray::from(vec![&*text; 2]);
+                prop_assert_eq!(find_field(&documents, 0, name), find_field(&documents, 1, name));
             }
         }
     }

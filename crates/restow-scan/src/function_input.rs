@@ -2,12 +2,15 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, DictionaryArray, ListArray, UInt32Array, new_null_array};
-use arrow::compute::{concat, take};
-use arrow::datatypes::{DataType, UInt32Type};
+use arrow::array::{
+    Array, ArrayRef, AsArray, DictionaryArray, ListArray, StringArray, UInt32Array, new_null_array,
+};
+use arrow::compute::{cast, concat, take};
+use arrow::datatypes::{DataType, Field, UInt32Type};
 use restow_format::{ColumnBuilder, DictionaryChunk, collect_mapped};
 use restow_types::{Column, LogicalType, Result};
 
+use crate::ArrayUse;
 use crate::block_columns::BlockColumns;
 use crate::columns::Slot;
 use crate::expression::compile::{Node, Operation};
@@ -23,6 +26,8 @@ pub(crate) struct SlotUses {
     function_slots: Vec<Slot>,
     /// Of the columns that are read other than as an array.
     stored_slots: Vec<Slot>,
+    /// Of the arrays of which more than the length is read.
+    element_slots: Vec<Slot>,
 }
 
 impl SlotUses {
@@ -32,8 +37,9 @@ impl SlotUses {
         uses
     }
 
-    pub fn add_array(&mut self, slot: Slot) {
+    pub fn add_array(&mut self, slot: Slot, array_use: ArrayUse) {
         self.function_slots.push(slot);
+        self.element_slots.extend((array_use == ArrayUse::Elements).then_some(slot));
     }
 
     fn add_expression(&mut self, node: &Node) {
@@ -44,8 +50,10 @@ impl SlotUses {
         }
         for (index, operand) in node.operands.iter().enumerate() {
             match (&node.operation, &operand.operation) {
-                (Operation::Call(function), Operation::Column(slot)) if function.is_array_argument(index) => {
-                    self.add_array(*slot);
+                (Operation::Call(function), Operation::Column(slot))
+                    if let Some(array_use) = function.get_array_use(index) =>
+                {
+                    self.add_array(*slot, array_use);
                     continue;
                 }
                 (Operation::Call(_) | Operation::Like { .. }, Operation::Column(slot))
@@ -69,6 +77,7 @@ impl SlotUses {
         };
         (self.function_slots.contains(&slot) && column.column_type.has_bytes()).then(|| FunctionInput {
             element_type: element_type.map(|element_type| element_type.to_arrow()),
+            has_elements: self.element_slots.contains(&slot),
             parts: Vec::new(),
             part_bytes: 0,
             builder: ColumnBuilder::new(&column.column_type),
@@ -96,6 +105,8 @@ struct BatchDictionary {
 pub(crate) struct FunctionInput {
     /// Set if the column is read only as an array.
     element_type: Option<DataType>,
+    /// False if only the lengths of the arrays are read.
+    has_elements: bool,
     parts: Vec<Part>,
     /// About the size of the stored values of `parts`.
     part_bytes: usize,
@@ -111,9 +122,10 @@ impl FunctionInput {
     }
 
     pub fn append_zone(&mut self, columns: &BlockColumns, slot: Slot, zone: &Zone) -> Result<()> {
-        let lists = self.element_type.as_ref().map(|it| columns.decode_lists(slot, zone, it)).transpose()?;
+        let lists = self.element_type.as_ref().map(|it| if self.has_elements { it } else { &DataType::Null });
+        let lists = lists.map(|element_type| columns.decode_lists(slot, zone, element_type)).transpose()?;
         let part = if let Some(lists) = lists.flatten() {
-            self.part_bytes += lists.get_buffer_memory_size();
+            self.part_bytes += measure_lists(&lists);
             Part::Lists(lists)
         } else if let Some(chunk) = columns.decode_dictionary(slot, zone)? {
             self.part_bytes += measure_rows(&chunk);
@@ -146,19 +158,31 @@ impl FunctionInput {
         if let Some(array) = self.combine_codes(&parts)? {
             return Ok(array);
         }
+        if let [Part::Lists(lists)] = &parts[..] {
+            return Ok(Arc::new(lists.clone()));
+        }
         let has_lists = parts.iter().any(|part| matches!(part, Part::Lists(_)));
         let decode_part = |part| {
             let stored = match part {
-                Part::Lists(lists) => return Ok(Arc::new(lists) as ArrayRef),
+                Part::Lists(lists) => return expand_codes(&(Arc::new(lists) as ArrayRef)),
                 Part::Stored(stored) => stored,
                 Part::Codes(chunk) => chunk.decode_values()?,
             };
-            match self.element_type.as_ref().filter(|_| has_lists) {
-                Some(element_type) => {
-                    Ok(Arc::new(restow_nested::decode_arrays(stored.as_binary(), element_type)?))
-                }
-                None => Ok(stored),
+            let Some(element_type) = self.element_type.as_ref().filter(|_| has_lists) else {
+                return Ok(stored);
+            };
+            let lists = restow_nested::decode_arrays(stored.as_binary(), element_type)?;
+            if self.has_elements {
+                return Ok(Arc::new(lists));
             }
+            let (_, offsets, elements, nulls) = lists.into_parts();
+            let field = Field::new_list_field(DataType::Null, true).into();
+            Ok(Arc::new(ListArray::try_new(
+                field,
+                offsets,
+                new_null_array(&DataType::Null, elements.len()),
+                nulls,
+            )?))
         };
         let arrays = parts.into_iter().map(decode_part).collect::<Result<Vec<ArrayRef>>>()?;
         Ok(concat(&Vec::from_iter(arrays.iter().map(AsRef::as_ref)))?)
@@ -198,6 +222,30 @@ impl FunctionInput {
     }
 }
 
+/// Returns about the size of `lists` without a dictionary.
+fn measure_lists(lists: &ListArray) -> usize {
+    let entries = lists.values().as_dictionary_opt::<UInt32Type>().map(|it| it.values().as_string::<i32>());
+    let max_length = entries.and_then(|entries| entries.offsets().lengths().max());
+    lists.get_buffer_memory_size() + max_length.unwrap_or(0) * lists.values().len()
+}
+
+/// Returns the codes of a dictionary of strings in the form that a chunk has, if it has few entries.
+pub(crate) fn convert_codes(array: &ArrayRef) -> Option<DictionaryChunk> {
+    let dictionary = array.as_dictionary_opt::<UInt32Type>()?;
+    let entries = dictionary.values().as_string_opt::<i32>()?;
+    let null_code =
+        u16::try_from(entries.len()).ok().filter(|count| (1..=array.len()).contains(&usize::from(*count)))?;
+    let mut codes = collect_mapped(dictionary.keys().values(), |code| code as u16);
+    if let Some(nulls) = dictionary.logical_nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| codes[row] = null_code);
+    }
+    let values = match entries.nulls() {
+        Some(_) => Arc::new(StringArray::new(entries.offsets().clone(), entries.values().clone(), None)),
+        None => dictionary.values().clone(),
+    };
+    Some(DictionaryChunk { codes, values })
+}
+
 /// Returns the size of the values of the rows of `chunk`, or a close upper bound.
 fn measure_rows(chunk: &DictionaryChunk) -> usize {
     const MAX_UNMEASURED_BYTES: usize = 64;
@@ -214,8 +262,13 @@ fn measure_rows(chunk: &DictionaryChunk) -> usize {
     }
 }
 
-/// Replaces the codes of a dictionary by their entries, and returns any other array as it is.
-pub(crate) fn expand_codes(array: &ArrayRef) -> Result<ArrayRef> {
+/// Replaces the codes of a dictionary, or of lists of one, by their entries. Returns any other array as it is.
+pub fn expand_codes(array: &ArrayRef) -> Result<ArrayRef> {
+    if let DataType::List(item) = array.data_type()
+        && let DataType::Dictionary(_, element_type) = item.data_type()
+    {
+        return Ok(cast(array, &DataType::new_list((**element_type).clone(), true))?);
+    }
     match array.as_dictionary_opt::<UInt32Type>() {
         Some(dictionary) => Ok(take(dictionary.values(), dictionary.keys(), None)?),
         None => Ok(array.clone()),

@@ -43,12 +43,13 @@ pub use cache::ScanCache;
 pub use compiled::CompiledScan;
 pub use expression::evaluate::compute_arithmetic;
 pub use expression::function::{
-    FunctionCompiler, ScalarFunction, WorkBudget, install_function_compiler, is_work_limit_error,
+    ArrayUse, FunctionCompiler, ScalarFunction, WorkBudget, install_function_compiler, is_work_limit_error,
 };
 pub use expression::lookup::LookupTable;
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction,
 };
+pub use function_input::expand_codes;
 pub use interruption::{CancellationFlag, CancellationSource, LimitGuard};
 pub use order::{canonicalize_floats, compare_arrays};
 pub use output::ResultMerger;

@@ -13,6 +13,8 @@ use crate::zone::Zone;
 
 /// Amortizes the fixed cost of each array and kernel call, while the arrays still fit the L2 cache.
 const DEFAULT_BATCH_ROWS: usize = 4096;
+/// A zone with half of its rows is a batch, so that long strings and lists need no concatenation.
+const FUNCTION_BATCH_ROWS: usize = 2048;
 const BATCH_BYTES: usize = 1 << 20;
 const GROWTH_FACTOR: usize = 16;
 
@@ -54,11 +56,18 @@ impl RowBuilder {
             let input = uses.create_input(*slot, &columns[*slot]);
             input.map(|input| builder.function_inputs.push((*slot, input))).is_none()
         });
+        if !builder.function_inputs.is_empty() {
+            builder.batch_rows = FUNCTION_BATCH_ROWS;
+        }
         builder
     }
 
+    /// Has no effect if functions read a column.
     pub fn with_batch_rows(self, batch_rows: usize) -> Self {
-        Self { batch_rows, ..self }
+        Self {
+            batch_rows: if self.function_inputs.is_empty() { batch_rows } else { self.batch_rows },
+            ..self
+        }
     }
 
     pub fn get_row_count(&self) -> usize {

@@ -8,9 +8,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, ListArray, make_array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, BinaryArray, DictionaryArray, ListArray, NullArray, UInt32Array, make_array,
+};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
-use arrow::compute::filter;
+use arrow::compute::{concat, filter};
 use arrow::datatypes::{DataType, Field};
 use restow_nested::{decode_arrays, encode_arrays};
 use restow_types::{ColumnType, Result};
@@ -19,8 +21,8 @@ use super::cursor::{Cursor, report_malformed, write_unsigned};
 use super::sequence::{Sequence, SequencePlan};
 use super::string_list::{DecodedStrings, check_decoded_size};
 use super::validity::Validity;
-use super::vector_loops::{collect_mapped, sum_lengths};
-use super::{Bitmask, ChunkEncoder, ChunkView, ColumnBuilder, Selection};
+use super::vector_loops::{collect_mapped, extend_mapped, sum_lengths};
+use super::{Bitmask, ChunkEncoder, ChunkView, ColumnBuilder, DictionaryChunk, Selection};
 use crate::values::get_slot_size;
 use crate::{MAX_ZONE_DECODED_BYTES, MAX_ZONE_ROWS};
 
@@ -36,6 +38,8 @@ static ELEMENT_TYPES: [ColumnType; 7] = [
 ];
 /// That of each chunk but the last.
 const CHUNK_ELEMENT_COUNT: usize = MAX_ZONE_ROWS;
+/// If at most this share of the rows is selected, only their strings are decoded, and not the dictionaries.
+const SPARSE_ROW_DIVISOR: usize = 16;
 /// The element type is chosen by the first values of about this size.
 const SAMPLE_BYTES: i32 = 8 << 10;
 
@@ -150,6 +154,51 @@ impl<'a> Arrays<'a> {
         Ok((compute_offsets(&collect_mapped(&rows, |row| self.lengths[row])), builder.take_array()))
     }
 
+    /// Like [`Self::decode_elements`], as codes into a dictionary. Returns `None` unless every chunk has one.
+    fn decode_codes(&self, mask: Option<&Bitmask>) -> Result<Option<(Vec<i32>, ArrayRef)>> {
+        if self.chunks.is_empty()
+            || mask.is_some_and(|it| it.count_set_bits() <= it.length / SPARSE_ROW_DIVISOR)
+        {
+            return Ok(None);
+        }
+        let mut offsets = compute_offsets(&self.lengths);
+        let mut dictionaries: Vec<ArrayRef> = Vec::new();
+        let mut codes = Vec::with_capacity(offsets[self.lengths.len()] as usize);
+        let (mut entry_count, mut entry_bytes) = (0, 0);
+        for chunk in &self.chunks {
+            let Some(DictionaryChunk { codes: chunk_codes, values }) = chunk.decode_dictionary(None)? else {
+                return Ok(None);
+            };
+            let null_code = values.len() as u16;
+            let convert_code =
+                move |code| if code == null_code { u32::MAX } else { entry_count + u32::from(code) };
+            extend_mapped(&mut codes, &chunk_codes, convert_code);
+            entry_count += values.len() as u32;
+            entry_bytes += values.as_string::<i32>().value_data().len();
+            check_decoded_size(entry_bytes)?;
+            dictionaries.push(values);
+        }
+        if let Some(mask) = mask {
+            let rows = mask.map_set_bits(|row| row);
+            let mut selected = Vec::with_capacity(codes.len());
+            for run in rows.chunk_by(|left, right| left + 1 == *right) {
+                selected.extend_from_slice(
+                    &codes[offsets[run[0]] as usize..offsets[run[run.len() - 1] + 1] as usize],
+                );
+            }
+            codes = selected;
+            offsets = compute_offsets(&collect_mapped(&rows, |row| self.lengths[row]));
+        }
+        let nulls = Validity::from_mask(Bitmask::from_values(&codes, |code| code != u32::MAX)).mask;
+        if nulls.is_some() {
+            codes = collect_mapped(&codes, move |code| code.min(entry_count - 1));
+        }
+        let keys = UInt32Array::new(codes.into(), nulls.map(|mask| mask.into_buffer().into()));
+        let entries = concat(&Vec::from_iter(dictionaries.iter().map(AsRef::as_ref)))?;
+        // SAFETY: `decode_dictionary` clamps each code to its dictionary, and the codes of nulls are clamped above.
+        Ok(Some((offsets, Arc::new(unsafe { DictionaryArray::new_unchecked(keys, entries) }))))
+    }
+
     pub fn decode_strings(&self, selection: Selection) -> Result<DecodedStrings> {
         let mask = match selection {
             Selection::All => None,
@@ -173,8 +222,7 @@ impl<'a> Arrays<'a> {
         Ok(strings)
     }
 
-    /// Returns what [`decode_arrays`] would for the stored values, or `None` if their elements have another width.
-    /// `validity` marks one row for each selected value.
+    /// See [`ChunkView::decode_lists`]. `validity` marks one row for each selected value.
     pub fn decode_lists(
         &self,
         selection: Selection,
@@ -185,13 +233,24 @@ impl<'a> Arrays<'a> {
         let has_same_width =
             element_type.is_primitive() && element_type.primitive_width() == stored_type.primitive_width();
         let mask = match selection {
-            _ if *element_type != stored_type && !has_same_width => return Ok(None),
+            _ if *element_type != stored_type && !has_same_width && !element_type.is_null() => {
+                return Ok(None);
+            }
             Selection::All => None,
             Selection::Mask(mask) => Some(mask),
             Selection::Indexes(_) => return Ok(None),
         };
-        let (offsets, mut elements) = self.decode_elements(mask)?;
-        if *element_type != stored_type {
+        let (offsets, mut elements) = match element_type {
+            DataType::Null => {
+                let selected = mask.map(|mask| mask.map_set_bits(|row| self.lengths[row]));
+                let offsets = compute_offsets(selected.as_ref().unwrap_or(&self.lengths));
+                let elements = Arc::new(NullArray::new(offsets[offsets.len() - 1] as usize));
+                (offsets, elements as ArrayRef)
+            }
+            DataType::Utf8 if let Some(decoded) = self.decode_codes(mask)? => decoded,
+            _ => self.decode_elements(mask)?,
+        };
+        if has_same_width && *element_type != stored_type {
             elements = make_array(elements.to_data().into_builder().data_type(element_type.clone()).build()?);
         }
         let offsets = validity.expand_offsets(offsets);
@@ -211,9 +270,12 @@ pub(super) fn compute_offsets(lengths: &[u32]) -> Vec<i32> {
     offsets
 }
 
+/// `offsets` are from [`compute_offsets`], possibly with repeats.
 fn create_lists(offsets: Vec<i32>, elements: ArrayRef, nulls: Option<NullBuffer>) -> Result<ListArray> {
     let field = Arc::new(Field::new_list_field(elements.data_type().clone(), true));
-    Ok(ListArray::try_new(field, OffsetBuffer::new(offsets.into()), elements, nulls)?)
+    // SAFETY: the offsets start at 0 and never decrease.
+    let offsets = unsafe { OffsetBuffer::new_unchecked(offsets.into()) };
+    Ok(ListArray::try_new(field, offsets, elements, nulls)?)
 }
 
 #[cfg(test)]
@@ -222,7 +284,7 @@ mod tests {
         BooleanArray, Date32Array, Decimal128Array, Float32Array, Float64Array, Int16Array, Int64Array,
         StringArray, UInt32Array,
     };
-    use arrow::compute::take;
+    use arrow::compute::{cast, take};
 
     use super::*;
     use crate::{Chunk, ValueSet};
@@ -237,7 +299,8 @@ mod tests {
             || (0..sum_lengths(&lengths) as i64).map(|n| (n % 97 != 5).then_some(n * n % 9973 - 50));
         let special_floats = [-0.0, f64::from_bits(u64::MAX), f64::INFINITY];
         let convert_float = |n: i64| *special_floats.get(n as usize).unwrap_or(&(n as f64 / 10.0));
-        let elements: [ArrayRef; 7] = [
+        let elements: [ArrayRef; 8] = [
+            Arc::new(StringArray::from_iter(numbers().map(|n| Some(format!("tag{}", n? % 90))))),
             Arc::new(StringArray::from_iter(numbers().map(|n| Some(format!("é{}", n?))))),
             Arc::new(Int64Array::from_iter(numbers())),
             Arc::new(Float64Array::from_iter(numbers().map(|n| n.map(convert_float)))),
@@ -262,6 +325,16 @@ mod tests {
         }
     }
 
+    fn decode_lists(
+        chunk: &Chunk,
+        rows: Option<&Bitmask>,
+        element_type: &DataType,
+    ) -> Result<Option<ListArray>> {
+        let list_type = DataType::new_list(element_type.clone(), true);
+        let lists = chunk.as_view().decode_lists(rows, element_type)?;
+        Ok(lists.map(|lists| cast(&lists, &list_type).unwrap().as_list().clone()))
+    }
+
     #[test]
     fn every_operation_agrees_with_the_stored_values() {
         for lists in list_cases(ROW_COUNT) {
@@ -269,16 +342,18 @@ mod tests {
             let chunk = encode_chunk(&stored);
             let element_type = lists.value_type();
             assert_eq!(chunk.decode_all().unwrap().as_binary::<i32>(), &stored, "{element_type}");
-            assert_eq!(chunk.as_view().decode_lists(None, &element_type).unwrap().as_ref(), Some(&lists));
-            assert_eq!(chunk.as_view().decode_lists(None, &DataType::UInt8).unwrap(), None);
+            assert_eq!(decode_lists(&chunk, None, &element_type).unwrap().as_ref(), Some(&lists));
+            assert_eq!(decode_lists(&chunk, None, &DataType::UInt8).unwrap(), None);
             let rows = [2999, 3, 14, 3, 1700];
             let expected = take(&stored, &UInt32Array::from(rows.to_vec()), None).unwrap();
             assert_eq!(&chunk.decode_rows(&rows).unwrap(), &expected);
             for step in [2, 1499, 5000] {
                 let mask = Bitmask::from_values(&Vec::from_iter(0..ROW_COUNT), |row| row % step == 1 % step);
                 let expected = filter(&lists, &BooleanArray::new(mask.clone().into_buffer(), None)).unwrap();
-                let selected = chunk.as_view().decode_lists(Some(&mask), &element_type).unwrap();
+                let selected = decode_lists(&chunk, Some(&mask), &element_type).unwrap();
                 assert_eq!(selected.as_ref(), Some(expected.as_list()));
+                let lengths = chunk.as_view().decode_lists(Some(&mask), &DataType::Null).unwrap().unwrap();
+                assert_eq!(lengths.offsets(), expected.as_list::<i32>().offsets());
             }
             let key = restow_types::Value::Bytes(stored.value(5).into());
             let set = ValueSet::from_values(&ColumnType::Binary, [key]).unwrap();
@@ -307,7 +382,7 @@ mod tests {
                 let mut bytes = original.bytes.to_vec();
                 bytes[index] ^= flipped_bits;
                 let chunk = Chunk { bytes: bytes.into(), ..original.clone() };
-                let decoded_lists = chunk.as_view().decode_lists(None, &lists.value_type());
+                let decoded_lists = decode_lists(&chunk, None, &lists.value_type());
                 let Ok(stored) = chunk.decode_all() else { continue };
                 assert_eq!(&chunk.decode_rows(&[3, 4]).unwrap(), &stored.slice(3, 2));
                 if let Some(decoded) = decoded_lists.unwrap() {

@@ -245,6 +245,8 @@ impl<'a> ChunkView<'a> {
     }
 
     /// Decodes `rows` of an array column, if the chunk stores their elements in the width of `element_type`.
+    ///
+    /// Strings can be a dictionary with `UInt32` codes, all of which are in range. For `Null`, only the lengths are decoded.
     pub fn decode_lists(self, rows: Option<&Bitmask>, element_type: &DataType) -> Result<Option<ListArray>> {
         let (validity, StoredValues::Arrays { cursor, count }) = self.parse()? else { return Ok(None) };
         let arrays = Arrays::parse(cursor, count)?;

@@ -14,6 +14,8 @@ use crate::{MAX_VALUE_BYTES, MAX_ZONE_DECODED_BYTES, ValueSet};
 
 /// Decompressing in bulk takes 12 bytes of memory for each code, so longer lists go string by string.
 const MAX_BULK_CODES: usize = 1 << 20;
+/// A branch at the end of a longer string costs less than the offset of each of its codes.
+const MAX_BULK_STRING_CODES: usize = 24;
 /// With more keys than this, most symbols start or end one of them.
 const MAX_SEARCHED_KEYS: usize = 8;
 /// Copying an entry to a slot of fixed size pays once it is gathered about this often.
@@ -177,7 +179,9 @@ impl<'a> StringList<'a> {
             (Selection::All, None) => {
                 DecodedStrings { offsets: self.compute_offsets(), bytes: self.bytes.to_vec() }
             }
-            (Selection::All, Some(symbols)) if self.bytes.len() <= MAX_BULK_CODES => {
+            (Selection::All, Some(symbols))
+                if self.bytes.len() <= MAX_BULK_CODES.min(MAX_BULK_STRING_CODES * self.get_count()) =>
+            {
                 symbols.decompress_strings(self.bytes, &self.compute_offsets())?
             }
             (Selection::All, Some(_)) => self.decode_each(0..self.get_count())?,

@@ -46,11 +46,12 @@ use crate::block_columns::BlockColumns;
 use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Operation, check_limit};
 use crate::expression::evaluate::Evaluator;
-use crate::function_input::SlotUses;
+use crate::function_input::{SlotUses, convert_codes};
 use crate::row_builder::RowBuilder;
 use crate::zone::Zone;
 use crate::{
-    Aggregate, AggregateFunction, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, Unnest, WorkBudget,
+    Aggregate, AggregateFunction, ArrayUse, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, Unnest,
+    WorkBudget,
 };
 
 /// Limits the keys and states of a page on a node to 32 MiB.
@@ -127,7 +128,7 @@ impl Aggregation {
             let output_slots = deduplicate_slots(slots.clone());
             slots.retain(|slot| !unnest.is_computed_slot(*slot));
             slots.push(unnest.array_slot);
-            slot_uses.add_array(unnest.array_slot);
+            slot_uses.add_array(unnest.array_slot, ArrayUse::Elements);
             (unnest, output_slots)
         });
         Ok(Self {
@@ -407,7 +408,11 @@ impl Aggregator {
             if let Some(memoized) = &mut self.memoized_keys[position] {
                 memoized.add_keys(key, &rows, aggregation.work_limit, &mut self.groups, position)?;
             } else if aggregation.find_chunk_slot(key).is_none() {
-                self.groups.add_key_values(position, &evaluator.evaluate_rows(key, None)?);
+                let values = evaluator.evaluate_codes(key)?;
+                match convert_codes(&values) {
+                    Some(chunk) => self.groups.add_key_codes(position, chunk),
+                    None => self.groups.add_key_values(position, &evaluator.expand_codes(&values)?),
+                }
             }
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }

@@ -57,17 +57,16 @@ impl CompiledUnnest {
         work_limit: u64,
         mut visit: impl FnMut(DecodedRows) -> Result<()>,
     ) -> Result<()> {
-        let arrays = expand_codes(rows.get_array(self.array_slot)?)?;
+        let arrays = rows.get_array(self.array_slot)?;
         let lists = match arrays.as_list_opt::<i32>() {
             Some(lists) => lists.clone(),
-            None => restow_nested::decode_arrays(arrays.as_binary(), &self.element_type)?,
+            None => restow_nested::decode_arrays(expand_codes(arrays)?.as_binary(), &self.element_type)?,
         };
         // The lists have been decoded, so their offsets start at 0, and a null has no elements.
         let offsets = lists.value_offsets();
         let element_rows = list_element_rows(offsets);
         let copied_slots = slots.iter().filter(|slot| !self.is_computed_slot(**slot));
-        let row_bytes =
-            copied_slots.map(|slot| Ok(measure_longest_value(&expand_codes(rows.get_array(*slot)?)?)));
+        let row_bytes = copied_slots.map(|slot| Ok(measure_longest_value(rows.get_array(*slot)?)));
         let batch_rows =
             (MAX_BATCH_BYTES / row_bytes.sum::<Result<usize>>()?.max(1)).clamp(1, MAX_BATCH_ROWS);
         for start in (0..element_rows.len()).step_by(batch_rows) {
@@ -116,6 +115,7 @@ fn measure_longest_value(array: &ArrayRef) -> usize {
             let get_bytes = get_bytes_accessor(array);
             (0..array.len()).map(|row| get_bytes(row).len()).max().unwrap_or(0)
         }
+        DataType::Dictionary(..) => measure_longest_value(array.as_any_dictionary().values()),
         DataType::List(_) => {
             let lists = array.as_list::<i32>();
             lists.offsets().lengths().max().unwrap_or(0) * measure_longest_value(lists.values())

@@ -104,12 +104,12 @@ impl<'a> Evaluator<'a> {
         let rows = self.rows;
         if !node.operands.is_empty() {
             check_interruption()?;
-            if let Some(array) = self.evaluate_entries(node)? {
-                return Ok(Operand { array, is_constant: false });
+            if let Some(codes) = self.evaluate_entries(node)? {
+                return Ok(Operand { array: self.expand_codes(&codes)?, is_constant: false });
             }
         }
         let array = match &node.operation {
-            Operation::Column(slot) => expand_codes(rows.get_array(*slot)?)?,
+            Operation::Column(slot) => self.expand_codes(rows.get_array(*slot)?)?,
             Operation::Literal(array) => return Ok(Operand { array: array.clone(), is_constant: true }),
             Operation::And => Arc::new(self.evaluate_connective(node, false, selection)?),
             Operation::Or => Arc::new(self.evaluate_connective(node, true, selection)?),
@@ -138,9 +138,11 @@ impl<'a> Evaluator<'a> {
                 Arc::new(filter.evaluate(&arguments.collect::<Vec<_>>(), rows.row_count, selection)?)
             }
             Operation::Case => self.evaluate_case(node, selection)?,
-            Operation::Call(function) => {
-                self.call_function(&**function, self.evaluate_arrays(node, selection)?, selection)?
-            }
+            Operation::Call(function) => self.expand_codes(&self.call_function(
+                &**function,
+                self.evaluate_arrays(node, selection)?,
+                selection,
+            )?)?,
             Operation::Lookup { table, probe_id } => {
                 let known = self.last_probe.take().filter(|(id, _)| Some(id) == probe_id.as_ref());
                 let indices = match known {
@@ -180,7 +182,7 @@ impl<'a> Evaluator<'a> {
         Ok(Operand { array, is_constant: false })
     }
 
-    /// Evaluates `node` once for each entry, if its only column has a dictionary. Returns `None` also if an entry
+    /// Evaluates `node` once for each entry, if its only column has a dictionary, and returns a dictionary. Returns `None` also if an entry
     /// fails, since no selected row need have that entry.
     fn evaluate_entries(&self, node: &Node) -> Result<Option<ArrayRef>> {
         let slot = (self.has_dictionary && node.stage < Stage::Program).then(|| node.find_only_slot());
@@ -188,6 +190,10 @@ impl<'a> Evaluator<'a> {
         let Some(column) = self.rows.get_array(slot)?.as_dictionary_opt::<UInt32Type>() else {
             return Ok(None);
         };
+        // A null element of an array has no entry.
+        if column.null_count() > 0 {
+            return Ok(None);
+        }
         let entries = column.values();
         let lock_results = || node.entry_results.lock().unwrap_or_else(PoisonError::into_inner);
         let known = lock_results().take().filter(|known| Arc::ptr_eq(&known.entries, entries));
@@ -199,12 +205,31 @@ impl<'a> Evaluator<'a> {
             Box::new(EntryResults { entries: entries.clone(), results })
         });
         let Some(results) = lock_results().insert(known).results.clone() else { return Ok(None) };
-        if node.column_type.has_bytes() {
-            let get_bytes = crate::aggregate::get_bytes_accessor(&results);
-            let lengths = column.keys().values().iter().map(|code| get_bytes(*code as usize).len() as u64);
+        Ok(Some(Arc::new(column.with_values(results))))
+    }
+
+    /// Charges for the copies of long strings. Lists keep their dictionary.
+    pub fn expand_codes(&self, array: &ArrayRef) -> Result<ArrayRef> {
+        let Some(dictionary) = array.as_dictionary_opt::<UInt32Type>() else { return Ok(array.clone()) };
+        if let DataType::Utf8 | DataType::Binary = dictionary.values().data_type() {
+            let get_bytes = crate::aggregate::get_bytes_accessor(dictionary.values());
+            let lengths =
+                dictionary.keys().iter().flatten().map(|code| get_bytes(code as usize).len() as u64);
             self.budget.charge_work(lengths.sum())?;
         }
-        Ok(Some(take(&results, column.keys(), None)?))
+        expand_codes(array)
+    }
+
+    /// Like [`Self::evaluate_rows`], but the result can be a dictionary.
+    pub fn evaluate_codes(&self, node: &Node) -> Result<ArrayRef> {
+        match &node.operation {
+            Operation::Column(slot) => Ok(self.rows.get_array(*slot)?.clone()),
+            _ if let Some(codes) = self.evaluate_entries(node)? => Ok(codes),
+            Operation::Call(function) => {
+                self.call_function(&**function, self.evaluate_arrays(node, None)?, None)
+            }
+            _ => self.evaluate_rows(node, None),
+        }
     }
 
     fn evaluate_operands(&self, node: &Node, selection: Option<&BooleanBuffer>) -> Result<Vec<Operand>> {

@@ -13,6 +13,14 @@ pub(crate) const NODE_WORK_LIMIT: u64 = 256 << 20;
 const WORK_LIMIT_MESSAGE: &str =
     "the expressions of the scan plan exceed a node's work limit for one batch of rows";
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ArrayUse {
+    /// The elements of the lists can have the type `Null`.
+    Lengths,
+    /// Strings can be a dictionary with `UInt32` codes.
+    Elements,
+}
+
 /// A function whose result for a row depends only on the arguments of that row.
 pub trait ScalarFunction: Send + Sync {
     fn get_result_type(&self) -> &ColumnType;
@@ -20,10 +28,10 @@ pub trait ScalarFunction: Send + Sync {
     /// Returns false only if no argument is an error.
     fn can_fail(&self) -> bool;
 
-    /// Returns true if the argument at `index` is read only as an array, so that it may be passed as lists.
-    fn is_array_argument(&self, index: usize) -> bool;
+    /// Returns `None` unless the argument at `index` is read only as an array, so that it may be passed as lists.
+    fn get_array_use(&self, index: usize) -> Option<ArrayUse>;
 
-    /// Returns `row_count` values. Each step must be charged to `budget` before it runs.
+    /// Returns `row_count` values. Strings can be a dictionary with `UInt32` codes. Each step must be charged to `budget` before it runs.
     fn evaluate_rows(
         &self,
         arguments: &[ArrayRef],

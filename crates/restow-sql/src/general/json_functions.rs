@@ -10,7 +10,9 @@ use datafusion::common::{Result, exec_datafusion_err, plan_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
-use restow_nested::{JsonKey, convert_to_text, encode_as_json, find_field, validate_json, visit_members};
+use restow_nested::{
+    JsonKey, convert_to_text, encode_as_json, extract_fields, test_fields, validate_json, visit_members,
+};
 
 use super::functions::{cast_strictly, define_function};
 use super::session::SESSION;
@@ -31,21 +33,12 @@ const UNCHECKED_NAMES: [(&str, &str); 3] = [
 ];
 
 pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
-    let unchecked_functions = [
-        define_function(UNCHECKED_NAMES[0].1, get_member_type, |arguments, _| {
-            extract_members::<false>(arguments, |value| Ok(Some(value.into())))
-        }),
-        define_function(UNCHECKED_NAMES[1].1, get_member_type, |arguments, _| {
-            extract_members::<false>(arguments, convert_to_text)
-        }),
-        define_function(UNCHECKED_NAMES[2].1, get_existence_type, find_keys::<false>),
-    ];
     let mut functions = vec![
         define_function(JSON_VALUE, get_member_type, |arguments, _| {
-            extract_members::<true>(arguments, |value| Ok(Some(value.into())))
+            extract_members(arguments, |value| Ok(Some(value.into())))
         }),
         define_function(JSON_TEXT, get_member_type, |arguments, _| {
-            extract_members::<true>(arguments, convert_to_text)
+            extract_members(arguments, convert_to_text)
         }),
         define_function(CAST_TO_JSON, get_cast_type, |arguments, _| {
             let documents = convert_to_documents(&arguments[0])?;
@@ -60,9 +53,12 @@ pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
                 count_elements(json)
             })
         }),
-        define_function(JSON_EXISTS, get_existence_type, find_keys::<true>),
+        define_function(JSON_EXISTS, get_existence_type, find_keys),
     ];
-    functions.extend(unchecked_functions.map(|function| Arc::new(UncheckedFunction(function).into())));
+    for (checked_name, name) in UNCHECKED_NAMES {
+        let checked = functions.iter().find(|function| function.name() == checked_name).cloned();
+        functions.extend(checked.map(|checked| Arc::new(UncheckedFunction { name, checked }.into())));
+    }
     functions
 }
 
@@ -79,28 +75,42 @@ pub(super) fn find_checked_name(name: &str) -> Option<&'static str> {
 
 /// Names its results as the function that it replaces does, so that references to them stay valid.
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct UncheckedFunction(Arc<ScalarUDF>);
+struct UncheckedFunction {
+    name: &'static str,
+    checked: Arc<ScalarUDF>,
+}
 
 impl ScalarUDFImpl for UncheckedFunction {
     fn name(&self) -> &str {
-        self.0.name()
+        self.name
     }
 
     fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
-        SESSION.scalar_functions()[find_checked_name(self.name()).unwrap_or(JSON_VALUE)]
-            .schema_name(arguments)
+        self.checked.schema_name(arguments)
     }
 
     fn signature(&self) -> &Signature {
-        self.0.signature()
+        self.checked.signature()
     }
 
     fn return_type(&self, types: &[DataType]) -> Result<DataType> {
-        self.0.inner().return_type(types)
+        self.checked.inner().return_type(types)
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        self.0.invoke_with_args(call)
+        if let [ColumnarValue::Array(documents), ColumnarValue::Scalar(key)] = &call.args[..]
+            && let (Some(documents), Some(Some(name))) = (documents.as_string_opt(), key.try_as_str())
+        {
+            let results = match self.checked.name() {
+                JSON_EXISTS => test_fields(documents, name, |json| has_key(json, name))
+                    .map(|it| Arc::new(it) as ArrayRef),
+                function => {
+                    extract_fields(documents, name, function == JSON_TEXT).map(|it| Arc::new(it) as ArrayRef)
+                }
+            };
+            return Ok(results.map_err(super::wrap_error)?.into());
+        }
+        self.checked.invoke_with_args(call)
     }
 }
 
@@ -164,7 +174,7 @@ fn convert_to_documents(values: &ArrayRef) -> Result<ArrayRef> {
     })
 }
 
-fn extract_members<const VALIDATES: bool>(
+fn extract_members(
     arguments: &[ArrayRef],
     convert: impl Fn(&str) -> restow_types::Result<Option<Cow<'_, str>>>,
 ) -> Result<ArrayRef> {
@@ -177,9 +187,6 @@ fn extract_members<const VALIDATES: bool>(
             (_, Some(names)) if names.is_valid(row) => Some(JsonKey::Name(names.value(row))),
             _ => None,
         };
-        if let (Some(JsonKey::Name(name)), false) = (key, VALIDATES) {
-            return find_field(json, name).map_or(Ok(None), &convert);
-        }
         // The last of several fields with one name counts, as in PostgreSQL.
         let mut member = None;
         visit_members(json, |candidate| Some(candidate) == key, |value| member = Some(value))?;
@@ -187,23 +194,23 @@ fn extract_members<const VALIDATES: bool>(
     })
 }
 
-/// Returns whether each key is a field name, a string element or the whole value of its document.
-fn find_keys<const VALIDATES: bool>(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
+fn find_keys(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
     let keys = cast(&arguments[1], &DataType::Utf8)?;
     let keys = keys.as_string::<i32>();
     map_documents::<_, BooleanArray>(&convert_to_documents(&arguments[0])?, |json, row| {
-        let Some(key) = keys.is_valid(row).then(|| keys.value(row)) else { return Ok(None) };
-        if !VALIDATES && json.starts_with('{') {
-            return Ok(Some(find_field(json, key).is_some()));
-        }
-        let (mut has_field, mut has_element) = (false, false);
-        let is_element = |candidate: JsonKey| {
-            has_field |= candidate == JsonKey::Name(key);
-            matches!(candidate, JsonKey::Index(_))
-        };
-        visit_members(json, is_element, |value| has_element |= is_string_equal(value, key))?;
-        Ok(Some(has_field || has_element || is_string_equal(json.trim_ascii(), key)))
+        keys.is_valid(row).then(|| has_key(json, keys.value(row))).transpose()
     })
+}
+
+/// Returns whether `key` is a field name, a string element or the whole value of `json`.
+fn has_key(json: &str, key: &str) -> restow_types::Result<bool> {
+    let (mut has_field, mut has_element) = (false, false);
+    let is_element = |candidate: JsonKey| {
+        has_field |= candidate == JsonKey::Name(key);
+        matches!(candidate, JsonKey::Index(_))
+    };
+    visit_members(json, is_element, |value| has_element |= is_string_equal(value, key))?;
+    Ok(has_field || has_element || is_string_equal(json.trim_ascii(), key))
 }
 
 /// A negative `index` counts from the end.

@@ -363,6 +363,9 @@ fn parse_values(texts: &StringArray, target: &DataType) -> Result<ArrayRef> {
                 |text: &str| text.parse().ok().filter(|value: &f32| is_in_range(text, value.is_infinite()));
             Arc::new(texts().map(|text| parse(text?)).collect::<Float32Array>())
         }
+        _ if target.is_signed_integer() => {
+            cast(&texts().map(|text| text?.parse::<i64>().ok()).collect::<Int64Array>(), target)?
+        }
         DataType::Decimal128(precision, scale) => {
             let values: Decimal128Array = texts().map(|text| parse_decimal(text?, *scale)).collect();
             let values: arrow::array::PrimitiveArray<Decimal128Type> =

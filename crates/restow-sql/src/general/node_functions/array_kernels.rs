@@ -9,14 +9,16 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, UInt32Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use restow_format::{ValueSet, get_array_value};
+use restow_format::{Bitmask, ValueSet, get_array_value};
 use restow_types::{ColumnType, Result};
 
 /// Each value of `array_has_all` takes a pass over the elements.
 const MAX_REQUIRED_VALUE_COUNT: usize = 16;
+/// Comparing all codes with one of them is vectorized, and looking each up is not.
+const MAX_COMPARED_CODE_COUNT: usize = 8;
 /// One unaligned word of a bitmap holds this many bits from any position.
 const MAX_WORD_BITS: usize = 56;
 
@@ -71,6 +73,12 @@ impl ArrayKernel {
         }
     }
 
+    /// The result is no larger than `lists`.
+    pub fn estimate_work(&self, lists: &ListArray) -> u64 {
+        let pass_count = if let Self::Search(sets) = self { sets.len() } else { 1 };
+        (lists.get_buffer_memory_size() * pass_count) as u64
+    }
+
     /// Returns `None` if DataFusion must compute the result.
     pub fn evaluate_rows(&self, lists: &ListArray) -> Result<Option<ArrayRef>> {
         Ok(Some(match self {
@@ -83,7 +91,7 @@ impl ArrayKernel {
             Self::Search(sets) => {
                 let mut matches = BooleanBuffer::new_set(lists.len());
                 for set in sets {
-                    matches &= &find_matching_rows(lists, &set.filter_array(lists.values())?);
+                    matches &= &find_matching_rows(lists, &find_matching_elements(lists.values(), set)?);
                 }
                 Arc::new(BooleanArray::new(matches, lists.nulls().cloned()))
             }
@@ -110,6 +118,25 @@ fn locate_elements(lists: &ListArray, index: i32) -> UInt32Array {
     let last_index = lists.values().len() as u32 - 1;
     let indexes = origins.iter().map(|origin| (origin.wrapping_add(distance) as u32).min(last_index));
     UInt32Array::new(indexes.collect(), find_long_rows(lists, index.unsigned_abs()))
+}
+
+fn find_matching_elements(elements: &ArrayRef, set: &ValueSet) -> Result<BooleanBuffer> {
+    let Some(dictionary) = elements.as_dictionary_opt::<UInt32Type>() else {
+        return set.filter_array(elements);
+    };
+    let entries = set.filter_array(dictionary.values())?;
+    let codes = dictionary.keys().values();
+    let mut matches = Bitmask::new_unset(codes.len());
+    if entries.count_set_bits() <= MAX_COMPARED_CODE_COUNT {
+        for entry in entries.set_indices_u32() {
+            matches.unite_with(&Bitmask::from_values(codes, move |code| code == entry));
+        }
+    } else {
+        let flags = Vec::from_iter(&entries);
+        matches = Bitmask::from_values(codes, |code| flags.get(code as usize) == Some(&true));
+    }
+    let matches = matches.into_buffer();
+    Ok(dictionary.nulls().map_or_else(|| matches.clone(), |nulls| &matches & nulls.inner()))
 }
 
 /// Marks the rows that have an element whose bit is set in `elements`.

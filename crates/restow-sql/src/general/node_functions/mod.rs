@@ -20,7 +20,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
-use restow_scan::{ScalarFunction, WorkBudget};
+use restow_scan::{ArrayUse, ScalarFunction, WorkBudget, expand_codes};
 use restow_types::{ColumnType, Error, Result, deserialize};
 
 use self::array_kernels::ArrayKernel;
@@ -199,7 +199,11 @@ impl Term {
             Self::ArrayArgument(index, element_type)
                 if let Some(lists) = arguments[*index].as_list_opt::<i32>() =>
             {
-                if lists.value_type() != *element_type {
+                let stored_type = match lists.value_type() {
+                    DataType::Dictionary(_, stored_type) => *stored_type,
+                    stored_type => stored_type,
+                };
+                if stored_type != *element_type && !stored_type.is_null() {
                     return Err(Error::invalid_input(format!(
                         "a column is not an array of the type {element_type}"
                     )));
@@ -218,12 +222,14 @@ impl Term {
         };
         let values = operands.iter().map(|operand| operand.evaluate_rows(arguments, row_count, budget));
         let values: Vec<_> = values.collect::<Result<_>>()?;
-        cost_rule.charge_work(&values, row_count, *has_fixed_size, budget)?;
-        if let Some(kernel) = &operation.array_kernel
-            && let Some(results) = kernel.evaluate_rows(values[0].as_list())?
-        {
-            return Ok(results);
+        if let Some(kernel) = &operation.array_kernel {
+            budget.charge_work(kernel.estimate_work(values[0].as_list()))?;
+            if let Some(results) = kernel.evaluate_rows(values[0].as_list())? {
+                return Ok(results);
+            }
         }
+        let values: Vec<_> = values.iter().map(expand_codes).collect::<Result<_>>()?;
+        cost_rule.charge_work(&values, row_count, *has_fixed_size, budget)?;
         let columns =
             values.into_iter().zip(operands).filter(|(_, operand)| !matches!(operand, Self::Literal(_)));
         let options = RecordBatchOptions::new().with_row_count(Some(row_count));
@@ -245,8 +251,14 @@ impl ScalarFunction for CompiledFunction {
         &self.result_type
     }
 
-    fn is_array_argument(&self, index: usize) -> bool {
-        self.array_arguments.contains(&index)
+    fn get_array_use(&self, index: usize) -> Option<ArrayUse> {
+        let reads_length = matches!(&self.root, Term::Operation(CompiledOperation { array_kernel: Some(ArrayKernel::Length), operands, .. })
+            if matches!(operands[0], Term::ArrayArgument(..)));
+        self.array_arguments.contains(&index).then_some(if reads_length {
+            ArrayUse::Lengths
+        } else {
+            ArrayUse::Elements
+        })
     }
 
     fn can_fail(&self) -> bool {
@@ -260,7 +272,11 @@ impl ScalarFunction for CompiledFunction {
         budget: &WorkBudget,
     ) -> Result<ArrayRef> {
         convert_panic(|| {
-            Ok(cast(&self.root.evaluate_rows(arguments, row_count, budget)?, &self.result_type.to_arrow())?)
+            let results = self.root.evaluate_rows(arguments, row_count, budget)?;
+            match results.data_type() {
+                DataType::Dictionary(..) => Ok(results),
+                _ => Ok(cast(&results, &self.result_type.to_arrow())?),
+            }
         })
     }
 }
