@@ -4,9 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::ops::Range;
 
+use arrow::array::RecordBatch;
 use restow_format::{DeletedRows, get_array_value};
 use restow_types::{BlockDescriptor, KeyAxis, KeyCell, Result};
 
+use crate::block_decoder::BlockDecoder;
 use crate::{IndexLayout, RowExtractor, Segment, SegmentWriter, compute_keys};
 
 /// One read from each open block of a merge takes, in all, about this share of its memory.
@@ -90,13 +92,26 @@ pub(crate) fn write_merged_segment(
     if layout.order.is_none() && input_bytes > memory_bytes {
         merge_sorted_blocks(&mut writer, layout, &cell, &Vec::from_iter(blocks), purged_rows, memory_bytes)?;
     } else {
-        for (input, block) in blocks {
-            if writer.get_pending_bytes() as u64 > memory_bytes {
-                writer.write_run()?;
-                writer.store_blocks()?;
+        let mut blocks = blocks.peekable();
+        while blocks.peek().is_some() {
+            writer.write_run()?;
+            writer.store_blocks()?;
+            let mut sources = Vec::new();
+            let mut byte_count = 0;
+            while let Some((input, block)) = blocks.next_if(|_| byte_count <= memory_bytes) {
+                let source = input.blocks.open_block(block)?;
+                byte_count += source.reader.get_decoded_size();
+                if input.row_ids == input.blocks.stored_row_ids {
+                    sources.push(source);
+                } else {
+                    let rows = RowExtractor::read_cell(layout, &cell, &source, &input.row_ids)?;
+                    writer.add_rows(purged_rows.filter_batch(rows, 0)?);
+                }
             }
-            let rows =
-                RowExtractor::read_cell(layout, &cell, &input.blocks.open_block(block)?, &input.row_ids)?;
+            let row_count = sources.iter().map(|source| source.reader.get_row_count()).sum();
+            let mut decoder = BlockDecoder::new(&layout.columns, row_count);
+            sources.iter().try_for_each(|source| decoder.add_block(source))?;
+            let rows = RecordBatch::try_new(layout.create_schema(), decoder.into_arrays())?;
             writer.add_rows(purged_rows.filter_batch(rows, 0)?);
         }
     }
@@ -153,7 +168,12 @@ fn merge_sorted_blocks(
 }
 
 /// Returns the keys of about `row_count` rows, for each axis.
-pub(crate) fn sample_keys(segments: &[Segment], axes: &[KeyAxis], row_count: u64) -> Result<Vec<Vec<i64>>> {
+pub(crate) fn sample_keys(
+    segments: &[Segment],
+    axes: &[KeyAxis],
+    row_count: u64,
+    deleted_rows: &DeletedRows,
+) -> Result<Vec<Vec<i64>>> {
     let total_count: u64 = segments.iter().map(|segment| segment.blocks.manifest.row_count).sum();
     let stride = total_count.div_ceil(row_count).max(1) as usize;
     let mut keys = vec![Vec::new(); axes.len()];
@@ -167,6 +187,9 @@ pub(crate) fn sample_keys(segments: &[Segment], axes: &[KeyAxis], row_count: u64
             for row in rows.step_by(stride) {
                 let zone = reader.find_zone(row).unwrap_or_default();
                 let zone_row = (row - reader.get_zone_rows(zone).start) as u32;
+                if deleted_rows.contains_zone_row(&reader, zone, zone_row)? {
+                    continue;
+                }
                 let chunks =
                     reader.read_chunks(&Vec::from_iter(axes.iter().map(|axis| (zone, axis.column))))?;
                 for ((axis, chunk), keys) in axes.iter().zip(chunks.into_iter().flatten()).zip(&mut keys) {

@@ -8,10 +8,13 @@ use restow_types::{Column, Result};
 
 use crate::block_columns::BlockColumns;
 use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot};
+use crate::function_input::{FunctionInput, SlotUses};
 use crate::zone::Zone;
 
 /// Amortizes the fixed cost of each array and kernel call, while the arrays still fit the L2 cache.
 const DEFAULT_BATCH_ROWS: usize = 4096;
+/// A zone with half of its rows is a batch, so that long strings and lists need no concatenation.
+const FUNCTION_BATCH_ROWS: usize = 2048;
 const BATCH_BYTES: usize = 1 << 20;
 const GROWTH_FACTOR: usize = 16;
 
@@ -22,6 +25,7 @@ enum SlotBuilder {
 
 pub(crate) struct RowBuilder {
     builders: Vec<(Slot, SlotBuilder)>,
+    function_inputs: Vec<(Slot, FunctionInput)>,
     slot_count: usize,
     row_count: usize,
     reserved_row_count: usize,
@@ -37,6 +41,7 @@ impl RowBuilder {
         };
         Self {
             builders: slots.iter().map(create_builder).collect(),
+            function_inputs: Vec::new(),
             slot_count: columns.len(),
             row_count: 0,
             reserved_row_count: 0,
@@ -44,8 +49,25 @@ impl RowBuilder {
         }
     }
 
+    /// Like [`Self::new`], for [`Self::take_rows`] and the expressions that `uses` describe.
+    pub fn for_expressions(slots: &[Slot], columns: &[Column], uses: &SlotUses) -> Self {
+        let mut builder = Self::new(slots, columns);
+        builder.builders.retain(|(slot, _)| {
+            let input = uses.create_input(*slot, &columns[*slot]);
+            input.map(|input| builder.function_inputs.push((*slot, input))).is_none()
+        });
+        if !builder.function_inputs.is_empty() {
+            builder.batch_rows = FUNCTION_BATCH_ROWS;
+        }
+        builder
+    }
+
+    /// Has no effect if functions read a column.
     pub fn with_batch_rows(self, batch_rows: usize) -> Self {
-        Self { batch_rows, ..self }
+        Self {
+            batch_rows: if self.function_inputs.is_empty() { batch_rows } else { self.batch_rows },
+            ..self
+        }
     }
 
     pub fn get_row_count(&self) -> usize {
@@ -57,7 +79,8 @@ impl RowBuilder {
             SlotBuilder::RowIds(row_ids) => size_of_val(&row_ids[..]),
             SlotBuilder::Stored(builder) => builder.get_byte_count(),
         };
-        self.builders.iter().map(get_size).sum()
+        let input_sizes = self.function_inputs.iter().map(|(_, input)| input.get_byte_count());
+        self.builders.iter().map(get_size).chain(input_sizes).sum()
     }
 
     pub fn has_full_batch(&self) -> bool {
@@ -86,6 +109,9 @@ impl RowBuilder {
                 }
             }
         }
+        for (slot, input) in &mut self.function_inputs {
+            input.append_zone(columns, *slot, &zones[0])?;
+        }
         self.row_count += zones[0].get_selected_count();
         Ok(())
     }
@@ -102,11 +128,14 @@ impl RowBuilder {
     }
 
     /// Empties the builder.
-    pub fn take_rows(&mut self) -> DecodedRows {
+    pub fn take_rows(&mut self) -> Result<DecodedRows> {
         let mut rows = DecodedRows { row_count: self.row_count, arrays: vec![None; self.slot_count] };
         for (array, (slot, _)) in self.take_columns().into_iter().zip(&self.builders) {
             rows.arrays[*slot] = Some(array);
         }
-        rows
+        for (slot, input) in &mut self.function_inputs {
+            rows.arrays[*slot] = Some(input.take_array()?);
+        }
+        Ok(rows)
     }
 }

@@ -7,10 +7,15 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, StringArr
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, exec_datafusion_err, plan_err};
-use datafusion::logical_expr::ScalarUDF;
-use restow_nested::{JsonKey, convert_to_text, encode_as_json, validate_json, visit_members};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+use restow_nested::{
+    JsonKey, convert_to_text, encode_as_json, extract_fields, test_fields, validate_json, visit_members,
+};
 
 use super::functions::{cast_strictly, define_function};
+use super::session::SESSION;
 
 /// `JsonValue(json, key)` is `json -> key`.
 pub(super) const JSON_VALUE: &str = "JsonValue";
@@ -20,9 +25,15 @@ pub(super) const JSON_TEXT: &str = "JsonText";
 pub(super) const CAST_TO_JSON: &str = "CastToJson";
 pub(super) const TRY_CAST_TO_JSON: &str = "TryCastToJson";
 pub(super) const JSON_EXISTS: &str = "jsonb_exists";
+/// Each function, with its variant that does not validate the document.
+const UNCHECKED_NAMES: [(&str, &str); 3] = [
+    (JSON_VALUE, "JsonValueUnchecked"),
+    (JSON_TEXT, "JsonTextUnchecked"),
+    (JSON_EXISTS, "JsonExistsUnchecked"),
+];
 
-pub(super) fn create_functions() -> [Arc<ScalarUDF>; 6] {
-    [
+pub(super) fn create_functions() -> Vec<Arc<ScalarUDF>> {
+    let mut functions = vec![
         define_function(JSON_VALUE, get_member_type, |arguments, _| {
             extract_members(arguments, |value| Ok(Some(value.into())))
         }),
@@ -43,7 +54,64 @@ pub(super) fn create_functions() -> [Arc<ScalarUDF>; 6] {
             })
         }),
         define_function(JSON_EXISTS, get_existence_type, find_keys),
-    ]
+    ];
+    for (checked_name, name) in UNCHECKED_NAMES {
+        let checked = functions.iter().find(|function| function.name() == checked_name).cloned();
+        functions.extend(checked.map(|checked| Arc::new(UncheckedFunction { name, checked }.into())));
+    }
+    functions
+}
+
+/// Returns the function that may replace the one called `name` where its document is known to be valid.
+pub(super) fn find_unchecked_function(name: &str) -> Option<Arc<ScalarUDF>> {
+    let (_, name) = UNCHECKED_NAMES.iter().find(|(checked, _)| *checked == name)?;
+    SESSION.scalar_functions().get(*name).cloned()
+}
+
+/// Returns the name of the function that the one called `name` replaces.
+pub(super) fn find_checked_name(name: &str) -> Option<&'static str> {
+    UNCHECKED_NAMES.iter().find(|(_, unchecked)| *unchecked == name).map(|(checked, _)| *checked)
+}
+
+/// Names its results as the function that it replaces does, so that references to them stay valid.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct UncheckedFunction {
+    name: &'static str,
+    checked: Arc<ScalarUDF>,
+}
+
+impl ScalarUDFImpl for UncheckedFunction {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        self.checked.schema_name(arguments)
+    }
+
+    fn signature(&self) -> &Signature {
+        self.checked.signature()
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.checked.inner().return_type(types)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if let [ColumnarValue::Array(documents), ColumnarValue::Scalar(key)] = &call.args[..]
+            && let (Some(documents), Some(Some(name))) = (documents.as_string_opt(), key.try_as_str())
+        {
+            let results = match self.checked.name() {
+                JSON_EXISTS => test_fields(documents, name, |json| has_key(json, name))
+                    .map(|it| Arc::new(it) as ArrayRef),
+                function => {
+                    extract_fields(documents, name, function == JSON_TEXT).map(|it| Arc::new(it) as ArrayRef)
+                }
+            };
+            return Ok(results.map_err(super::wrap_error)?.into());
+        }
+        self.checked.invoke_with_args(call)
+    }
 }
 
 fn is_text(data_type: &DataType) -> bool {
@@ -126,20 +194,23 @@ fn extract_members(
     })
 }
 
-/// Returns whether each key is a field name, a string element or the whole value of its document.
 fn find_keys(arguments: &[ArrayRef], _: &DataType) -> Result<ArrayRef> {
     let keys = cast(&arguments[1], &DataType::Utf8)?;
     let keys = keys.as_string::<i32>();
     map_documents::<_, BooleanArray>(&convert_to_documents(&arguments[0])?, |json, row| {
-        let Some(key) = keys.is_valid(row).then(|| keys.value(row)) else { return Ok(None) };
-        let (mut has_field, mut has_element) = (false, false);
-        let is_element = |candidate: JsonKey| {
-            has_field |= candidate == JsonKey::Name(key);
-            matches!(candidate, JsonKey::Index(_))
-        };
-        visit_members(json, is_element, |value| has_element |= is_string_equal(value, key))?;
-        Ok(Some(has_field || has_element || is_string_equal(json.trim_ascii(), key)))
+        keys.is_valid(row).then(|| has_key(json, keys.value(row))).transpose()
     })
+}
+
+/// Returns whether `key` is a field name, a string element or the whole value of `json`.
+fn has_key(json: &str, key: &str) -> restow_types::Result<bool> {
+    let (mut has_field, mut has_element) = (false, false);
+    let is_element = |candidate: JsonKey| {
+        has_field |= candidate == JsonKey::Name(key);
+        matches!(candidate, JsonKey::Index(_))
+    };
+    visit_members(json, is_element, |value| has_element |= is_string_equal(value, key))?;
+    Ok(has_field || has_element || is_string_equal(json.trim_ascii(), key))
 }
 
 /// A negative `index` counts from the end.
