@@ -307,7 +307,7 @@ mod tests {
         let last_row = values.len() - 1;
         let mut masks = Vec::from_iter(
             [1, 2, 7, 40, 300]
-                .map(|period| Bitmask::from_values(&rows, |row| scramble_index(row) % period == 0)),
+                .map(|period| Bitmask::from_values(&rows, |row| scramble_index(row).is_multiple_of(period))),
         );
         masks.extend(
             [0, 63, 64, last_row, usize::MAX].map(|only| Bitmask::from_values(&rows, |row| row == only)),
