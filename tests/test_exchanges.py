@@ -56,6 +56,40 @@ QUERIES = [
     " GROUP BY x % 3 ORDER BY 1, 2",
     "SELECT id, lag(id) OVER (PARTITION BY x) FROM (SELECT id, u8 x FROM {t} UNION ALL SELECT -id, i8"
     " FROM {t}) LIMIT 50000",
+    "SELECT * FROM {t} ORDER BY f64 DESC NULLS LAST, label",
+    "SELECT id, payload FROM {t} WHERE i8 > 0 ORDER BY flag, ts_s - ts_ns LIMIT 2000000 OFFSET 9000",
+    "SELECT id FROM {t} WHERE id < 0 ORDER BY lat + 1",
+    "SELECT a.id, b.label FROM {t} a JOIN {t} b ON a.ts_s = b.ts_s ORDER BY b.label, a.f32",
+]
+
+RANKS = "row_number() OVER w, rank() OVER w, percent_rank() OVER w, cume_dist() OVER w, ntile(7) OVER w"
+TOTALS = ", ".join(
+    f"{call} OVER w"
+    for call in [
+        "count(*)",
+        "count(label)",
+        "sum(lat)",
+        "sum(f64)",
+        "avg(f32)",
+        "sum(i32) FILTER (WHERE flag)",
+        "avg(price)",
+        "min(f64)",
+        "max(ts_ms)",
+    ]
+)
+NEIGHBORS = "lag(label) OVER w, lead(id, 3, -1) OVER w, lag(lat, -2) OVER w"
+# Windows without `PARTITION BY`, as the functions and the rest of the window.
+GLOBAL_WINDOWS = [
+    *((f"{RANKS}, dense_rank() OVER w", f"ORDER BY {keys}") for keys in ["flag", "f64 DESC", "label, u8", "id"]),
+    ("row_number() OVER w, rank() OVER w, ntile(100000) OVER w, sum(lat) OVER w", ""),
+    *((TOTALS, f"ORDER BY {keys}") for keys in ["flag DESC", "i16 NULLS FIRST", "lat, id"]),
+    (TOTALS, "ORDER BY u8 ROWS UNBOUNDED PRECEDING"),
+    (TOTALS, "ORDER BY u8 ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"),
+    ("stddev(lat) OVER w, sum(lon) OVER w", "ORDER BY i8"),
+    (NEIGHBORS, "ORDER BY flag"),
+    (f"{NEIGHBORS}, {RANKS}, sum(lon) OVER w", "ORDER BY i8 DESC"),
+    (f"{TOTALS}, first_value(id) OVER w", "ORDER BY f32 ROWS BETWEEN 40 PRECEDING AND 9 FOLLOWING"),
+    ("array_agg(id) OVER w, last_value(label) OVER w", "ORDER BY day ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING"),
 ]
 
 
@@ -69,6 +103,14 @@ def test_nodes_give_the_bits_and_the_order_of_the_client(client, exchange_client
     for layout in [layouts[0], layouts[-1]]:
         assert_same_bits(exchange_client.sql(query.format(t=layout)).to_arrow(), expected, layout)
     assert "on the nodes" in explain_query(exchange_client, query.format(t=layouts[0]))
+
+
+@pytest.mark.parametrize(("functions", "window"), GLOBAL_WINDOWS, ids=range(len(GLOBAL_WINDOWS)))
+@pytest.mark.parametrize("condition", ["true", "id % 5000 = 1"])
+def test_ranges_compute_a_window_without_partitions(client, exchange_client, layouts, functions, window, condition):
+    query = f"SELECT id, {functions} FROM {layouts[-1]} WHERE {condition} WINDOW w AS ({window}) LIMIT 1000000"
+    assert_same_bits(exchange_client.sql(query).to_arrow(), client.sql(query).to_arrow(), query)
+    assert "PARTITION BY [RangeId]" in explain_query(exchange_client, query) or "UNBOUNDED FOLL" in window
 
 
 @pytest.mark.parametrize("query", test_determinism.QUERIES, ids=range(len(test_determinism.QUERIES)))
@@ -107,6 +149,8 @@ LARGE_QUERIES = [
     "SELECT max(n) FROM (SELECT row_number() OVER (PARTITION BY key ORDER BY id) AS n FROM {t}"
     " WHERE id % 9 > 0)",
     "SELECT count(*), sum(a.id - b.id) FROM {t} a JOIN {t} b ON a.key = b.id",
+    "SELECT sum(n % 1000 * id) FROM (SELECT id, rank() OVER (ORDER BY greatest(key, 1000000)) AS n FROM {t})",
+    "SELECT id FROM {t} ORDER BY key + 1, id DESC LIMIT 5 OFFSET 5000000",
 ]
 
 
@@ -141,3 +185,49 @@ def test_a_join_that_multiplies_its_rows_streams_in_the_client(exchange_client, 
     # Its 450 million rows would be stored before the first is returned.
     query = f"SELECT a.id, b.id FROM {layouts[0]} a JOIN {layouts[0]} b ON a.id % 2 = b.id % 2"
     assert next(iter(exchange_client.sql(query))).num_rows > 0
+
+
+STORED_QUERIES = [
+    "SELECT * FROM {t}",
+    "SELECT id, label, 1.5 * i8 AS scaled, [i8, i16] AS pair, {{'n': id}} AS document FROM {t} WHERE flag",
+    "SELECT i16, count(*) AS n, avg(price) AS mean FROM {t} GROUP BY 1",
+    "SELECT id + 1 AS next_id, lag(label) OVER (PARTITION BY u8) AS earlier FROM {t} ORDER BY f32 DESC, i8",
+    "SELECT a.id, b.lat FROM {t} a JOIN {t} b ON a.ts_s = b.ts_s WHERE a.id < 0",
+]
+
+
+@pytest.mark.parametrize("index", range(len(STORED_QUERIES)))
+def test_nodes_store_the_rows_that_the_client_would(client, exchange_client, layouts, index):
+    query = STORED_QUERIES[index].format(t=layouts[-1])
+    tables = []
+    for name, writer in [(f"stored_by_client_{index}", client), (f"stored_by_nodes_{index}", exchange_client)]:
+        for statement in [f"CREATE TABLE {name} AS {query}", f"INSERT INTO {name} {query}"]:
+            result = writer.sql(statement, id=statement[:6])
+            # A retry changes nothing.
+            assert writer.sql(statement, id=statement[:6]).version == result.version
+            assert writer is client or result.stats.bytes_received == 0, statement
+        tables.append(client.sql(f"SELECT * FROM {name} ORDER BY {'_row_id' if 'ORDER' in query else 1}").to_arrow())
+    assert_same_bits(tables[1], tables[0], query)
+
+
+def test_nodes_convert_inserted_values_and_a_failed_conversion_stores_nothing(client, exchange_client, layouts):
+    import restow
+
+    client.sql("CREATE TABLE converted (tiny TINYINT, text TEXT, absent INT)")
+    statement = f"INSERT INTO converted (text, tiny) SELECT 1.50, id FROM {layouts[0]} WHERE id < ?"
+    with pytest.raises(restow.InvalidInputError, match="tiny"):
+        exchange_client.sql(statement, [200])
+    assert exchange_client.sql(statement, [100]).stats.bytes_received == 0
+    rows = client.sql("SELECT count(*) AS n, sum(tiny) AS total, max(text) AS text, count(absent) AS other FROM converted")
+    assert rows.to_arrow().to_pylist() == [{"n": 100, "total": 4950, "text": "1.50", "other": 0}]
+
+
+@pytest.mark.parametrize(("condition", "row_count"), [("true", 6_000_000), ("id % 2 = 0", 3_000_000), ("id < 9", 9)])
+def test_only_a_small_stored_result_passes_through_the_client(client, large_rows, condition, row_count):
+    result = client.sql(f"CREATE OR REPLACE TABLE copied AS SELECT * FROM exchanged WHERE {condition}")
+    query = "SELECT count(*), sum(id * key % 1000) FROM {}"
+    actual = client.sql(query.format("copied")).to_arrow()
+    assert actual == client.sql(query.format(f"exchanged WHERE {condition}")).to_arrow()
+    assert actual.column(0).to_pylist() == [row_count]
+    assert (result.stats.bytes_received > 0) == (condition != "true")
+    assert result.stats.bytes_received < 2 * 3_000_000

@@ -17,14 +17,15 @@ mod sql;
 mod staged_table;
 mod statement_commit;
 mod status;
+mod stored_rows;
 mod tokens;
 mod transaction;
 mod upload;
 mod views;
 
 pub use append::{
-    AppendOptions, StatedTable, TableCreation, create_dropped_retry_error, derive_table_schema,
-    format_table_id, needs_retry_hint, parse_table_id,
+    AppendOptions, StatedTable, TableCreation, create_block_encoder, create_dropped_retry_error,
+    derive_table_schema, format_table_id, needs_retry_hint, parse_table_id,
 };
 pub use client::{CLUSTER_FILE_VARIABLE, Client, ClientOptions, DEFAULT_CLUSTER_FILE};
 pub use client_group::ClientGroup;

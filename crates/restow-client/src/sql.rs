@@ -13,7 +13,7 @@ use restow_sandbox::Program;
 use restow_scan::ScanPlan;
 use restow_sql::{
     BatchStream, Database, ExchangeJob, ExchangeOptions, PendingChange, RunningScan, SqlOptions, SqlResult,
-    StatementDescription, TableEditor, TableReader, TableWriter,
+    StatementDescription, StoredRows, TableEditor, TableReader, TableWriter,
 };
 use restow_types::directory::ViewDefinition;
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
@@ -21,6 +21,7 @@ use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVers
 use crate::global_index::{IndexUse, UnversionedTable};
 use crate::scan::{PredictedTable, PreparedScan};
 use crate::statement_commit::compute_digest;
+use crate::stored_rows::StatementTarget;
 use crate::{
     Client, PinnedVersions, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView,
     Transaction,
@@ -256,14 +257,14 @@ impl Database for ClusterDatabase {
         &self,
         name: &str,
         schema: &Schema,
-        batches: BatchStream,
+        StoredRows { batches, job }: StoredRows,
         options: TableOptions,
         replaces: bool,
     ) -> Result<(TableVersion, u64)> {
         self.client.transaction.as_deref().map_or(Ok(()), Transaction::check_unchanged)?;
         let receipt = self
             .client
-            .create_table_with_commit(name, schema, batches, options, replaces, &self.commit)
+            .create_table_with_rows(name, schema, batches, job, options, replaces, &self.commit)
             .await?;
         Ok((receipt.version, receipt.row_count))
     }
@@ -292,10 +293,10 @@ impl TableWriter for ClusterTableWriter {
         self.client.alter_snapshot(&self.snapshot, change).await
     }
 
-    async fn append_rows(&self, batches: BatchStream) -> Result<(TableVersion, u64)> {
-        let upload =
-            self.client.upload_statement_rows(&self.name, &self.snapshot, batches, &self.commit).await?;
-        let receipt = self.commit.commit_upload(upload).await?;
+    async fn append_rows(&self, StoredRows { batches, job }: StoredRows) -> Result<(TableVersion, u64)> {
+        let Self { client, name, snapshot, commit } = self;
+        let target = StatementTarget { name, snapshot, commit, is_staged: false };
+        let receipt = client.commit_stored_rows(target, batches, job).await?;
         Ok((receipt.version, receipt.row_count))
     }
 }

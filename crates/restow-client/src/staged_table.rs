@@ -5,15 +5,18 @@ use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use restow_protocol::messages::directory::{
     CreateTable, DiscardTable, FindPublishedTable, FindTable, ListEarlierAttempts, PublishTable,
     RenewStagedTable,
 };
+use restow_sql::ExchangeJob;
 use restow_types::directory::create_duplicate_name_error;
 use restow_types::{Error, ErrorKind, Result, TableId, TableSchema};
 
 use crate::statement_commit::compute_digest;
+use crate::stored_rows::StatementTarget;
 use crate::{
     Client, Receipt, StatedTable, StatementCommit, TableOptions, TableSnapshot, create_dropped_retry_error,
     derive_table_schema,
@@ -40,10 +43,24 @@ impl Client {
         replaces: bool,
         commit: &StatementCommit,
     ) -> Result<Receipt> {
+        self.create_table_with_rows(name, schema, batches.boxed(), None, options, replaces, commit).await
+    }
+
+    /// `batches` and `job` are those of [`restow_sql::StoredRows`].
+    #[expect(clippy::too_many_arguments, reason = "it adds one to those of the public method")]
+    pub(crate) async fn create_table_with_rows(
+        &self,
+        name: &str,
+        schema: &Schema,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        job: Option<ExchangeJob>,
+        options: TableOptions,
+        replaces: bool,
+        commit: &StatementCommit,
+    ) -> Result<Receipt> {
         if !replaces && !commit.may_be_retry && self.find_table_snapshot(name).await?.is_some() {
             return Err(create_duplicate_name_error(name));
         }
-        let batches = batches.boxed();
         let schema = derive_table_schema(schema)?;
         let table = self.stage_table(name, schema, options, commit).await.map_err(mark_unsubmitted)?;
         let mut is_published = false;
@@ -71,8 +88,8 @@ impl Client {
             }
             self.check_earlier_publication(name, commit).await?;
             let snapshot = self.wait_for_placement(table).await?;
-            let mut upload = self.upload_statement_rows(name, &snapshot, batches, commit).await?;
-            let receipt = upload.commit(Vec::new()).await.map_err(mark_unsubmitted)?;
+            let target = StatementTarget { name, snapshot: &snapshot, commit, is_staged: true };
+            let receipt = self.commit_stored_rows(target, batches, job).await.map_err(mark_unsubmitted)?;
             let request_id = self.create_request_id().await?;
             commit.begin_on_table(table)?;
             let source = commit.identify_read_target();

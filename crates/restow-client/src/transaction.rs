@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_protocol::{Permissions, Right};
-use restow_sql::{BatchStream, PendingChange, TableWriter};
+use restow_sql::{PendingChange, StoredRows, TableWriter};
 use restow_types::directory::{create_duplicate_name_error, create_missing_table_error};
 use restow_types::{Error, Result, TableSchema, TableVersion};
 use tokio::sync::mpsc;
@@ -382,7 +382,7 @@ impl TableWriter for DeferredWriter {
     }
 
     /// No version has the rows yet.
-    async fn append_rows(&self, mut batches: BatchStream) -> Result<(TableVersion, u64)> {
+    async fn append_rows(&self, StoredRows { mut batches, .. }: StoredRows) -> Result<(TableVersion, u64)> {
         let mut row_count = 0;
         while let Some(batch) = batches.try_next().await? {
             row_count += batch.num_rows() as u64;

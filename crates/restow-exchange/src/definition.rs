@@ -36,6 +36,8 @@ pub(crate) struct OperatorDefinition {
     /// The input of [`restow_sql::WorkerPlan::new`].
     pub statement: Bytes,
     pub stage_id: usize,
+    /// The input of the node's [`crate::BlockEncoderFactory`], if the output is the blocks of an append.
+    pub block_format: Option<Bytes>,
 }
 
 impl ScanDefinition {

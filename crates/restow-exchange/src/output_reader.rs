@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use restow_protocol::ConnectionPool;
-use restow_protocol::messages::exchange::{ExchangeId, OutputChunks, ReadExchangeOutput, TaskId};
+use restow_protocol::messages::exchange::{ChunkEntry, ExchangeId, OutputChunks, ReadExchangeOutput, TaskId};
 use restow_types::{Error, ErrorKind, NodeId, Result, TokenId};
 
 use crate::output::ChunkHeader;
@@ -65,10 +65,10 @@ impl OutputSource for ConnectionPool {
 
 fn list_headers(response: &OutputChunks, payload: &Bytes) -> Result<Vec<ChunkHeader>> {
     let mut end: usize = 0;
-    let create_header = |&(stream_index, length): &(u32, u64)| {
+    let create_header = |&ChunkEntry { partition, stream_index, byte_count }: &ChunkEntry| {
         let start = end;
-        end = start.saturating_add(length as usize);
-        ChunkHeader { partition: 0, stream_index, range: start..end }
+        end = start.saturating_add(byte_count as usize);
+        ChunkHeader { partition, stream_index, range: start..end }
     };
     let headers: Vec<_> = response.chunks.iter().map(create_header).collect();
     if end != payload.len() || headers.is_empty() && !response.is_last {
@@ -77,7 +77,7 @@ fn list_headers(response: &OutputChunks, payload: &Bytes) -> Result<Vec<ChunkHea
     Ok(headers)
 }
 
-/// Returns every chunk of `partitions`, in no defined order.
+/// Returns every chunk of `partitions`. Only those of one partition of one task have a defined order.
 pub(crate) fn read_partitions(
     source: Arc<impl OutputSource>,
     exchange: ExchangeId,

@@ -13,6 +13,7 @@ use restow_types::{BlockId, ContainerKey, ContainerVersion, ContentHash, NodeId,
 use serde::{Deserialize, Serialize};
 
 use crate::append_stages::AppendStage;
+use crate::exchange::BlockSource;
 use crate::{Access, Channel, Request, Right};
 
 /// How often a client sends [`RenewUpload`].
@@ -167,6 +168,25 @@ impl Request for WriteBlock {
 
     fn get_required_access(&self) -> Access<'_> {
         Access::Upload(self.key.table)
+    }
+}
+
+/// Like [`WriteBlock`], for a block that the leader reads from one of the caller's exchanges. It fails with `Conflict` if
+/// that read does, since no repetition of the upload can succeed then.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CopyBlock {
+    pub write: WriteBlock,
+    pub source: BlockSource,
+}
+
+impl Request for CopyBlock {
+    const METHOD: &'static str = "container.copy_block";
+    const IS_READ_ONLY: bool = false;
+    const CHANNEL: Channel = Channel::Bulk;
+    type Response = ();
+
+    fn get_required_access(&self) -> Access<'_> {
+        self.write.get_required_access()
     }
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use restow_types::{Error, NodeId, OperatorMetrics, ScanStatistics, TableId, TokenId};
 use serde::{Deserialize, Serialize};
 
+use crate::container::AppendSize;
 use crate::query::ScanTask;
 use crate::{Access, Channel, Request, Right};
 
@@ -71,6 +72,24 @@ pub struct TaskReport {
     pub operators: Vec<OperatorMetrics>,
     /// The most that those operators have reserved at one time.
     pub peak_memory_bytes: u64,
+    /// The chunks of the output, in their order, if they are data blocks for an append.
+    pub blocks: Vec<OutputBlock>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OutputBlock {
+    pub partition: u32,
+    pub size: AppendSize,
+}
+
+/// A chunk of an output, which is a data block.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BlockSource {
+    pub node: NodeId,
+    pub exchange: ExchangeId,
+    pub task: TaskId,
+    /// Its position in [`TaskReport::blocks`].
+    pub index: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,10 +124,16 @@ pub struct ReadExchangeOutput {
     pub offset: u64,
 }
 
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ChunkEntry {
+    pub partition: u32,
+    pub stream_index: u32,
+    pub byte_count: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OutputChunks {
-    /// The stream index and the length of each chunk.
-    pub chunks: Vec<(u32, u64)>,
+    pub chunks: Vec<ChunkEntry>,
     pub is_last: bool,
 }
 

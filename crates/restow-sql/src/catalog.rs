@@ -24,7 +24,7 @@ use super::query::QueryContext;
 use super::table_definition::format_table_definition;
 use super::target_references::format_without_target;
 use super::{
-    COLUMN_LIST_COLUMNS, DEFINITION_COLUMNS, SqlResult, TABLE_LIST_COLUMNS, create_text_batch, general,
+    COLUMN_LIST_COLUMNS, DEFINITION_COLUMNS, TABLE_LIST_COLUMNS, create_text_batch, general,
     prepare_stored_query,
 };
 
@@ -154,16 +154,16 @@ async fn create_table(create: &CreateTable, context: &Arc<QueryContext>) -> Resu
     let database = &context.database;
     let name = get_table_name(&create.name)?;
     let options = convert_table_options(&create.table_options)?;
-    let (schema, batches) = match &create.query {
+    let (schema, rows) = match &create.query {
         Some(_) if create.if_not_exists && database.has_table(name).await? => return Ok(()),
         Some(query) => {
-            let (schema, batches) = prepare_stored_query(query, context).await?.execute_for_new_table()?;
-            (schema.clone(), SqlResult::new(schema, batches, context.clone()).boxed())
+            context.destination.get_or_init(|| general::Destination::NewTable);
+            prepare_stored_query(query, context).await?.start_storing(context).await?
         }
         None if create.or_replace => {
             let fields =
                 Vec::from_iter(convert_columns(&create.columns)?.columns.iter().map(Column::to_arrow));
-            (Arc::new(Schema::new(fields)), stream::empty().boxed())
+            (Arc::new(Schema::new(fields)), stream::empty().boxed().into())
         }
         None => {
             let schema = convert_columns(&create.columns)?;
@@ -171,7 +171,7 @@ async fn create_table(create: &CreateTable, context: &Arc<QueryContext>) -> Resu
             return Ok(());
         }
     };
-    match database.create_table_with_rows(name, &schema, batches, options, create.or_replace).await {
+    match database.create_table_with_rows(name, &schema, rows, options, create.or_replace).await {
         Ok((version, row_count)) => context.record_insertion(version, row_count),
         // Another statement has created the table since the check above.
         Err(error) if create.if_not_exists && error.is_rejection(ErrorCode::TableExists) => {}

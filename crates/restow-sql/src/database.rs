@@ -20,6 +20,20 @@ use crate::exchange::{ExchangeJob, ExchangeOptions};
 
 pub type BatchStream = BoxStream<'static, Result<RecordBatch>>;
 
+/// The rows of an `INSERT` or a `CREATE TABLE ... AS`.
+pub struct StoredRows {
+    /// If there is a job, they are computed only once they are polled.
+    pub batches: BatchStream,
+    /// Its last stage yields the same rows, for the nodes to encode as blocks.
+    pub job: Option<ExchangeJob>,
+}
+
+impl From<BatchStream> for StoredRows {
+    fn from(batches: BatchStream) -> Self {
+        Self { batches, job: None }
+    }
+}
+
 /// The tables of a cluster, for one statement. Table names match in any letter case.
 #[async_trait]
 pub trait Database: Send + Sync {
@@ -114,7 +128,7 @@ pub trait Database: Send + Sync {
         &self,
         name: &str,
         schema: &Schema,
-        batches: BatchStream,
+        rows: StoredRows,
         options: TableOptions,
         replaces: bool,
     ) -> Result<(TableVersion, u64)>;
@@ -136,8 +150,8 @@ pub trait TableWriter: Send + Sync {
     /// Fails with `Conflict` if the table's schema or name has changed since it was opened.
     async fn alter_table(&self, change: SchemaChange) -> Result<TableVersion>;
 
-    /// Appends all of `batches` or nothing, and returns the table version and the number of rows.
-    async fn append_rows(&self, batches: BatchStream) -> Result<(TableVersion, u64)>;
+    /// Appends all of `rows` or nothing, and returns the table version and the number of rows.
+    async fn append_rows(&self, rows: StoredRows) -> Result<(TableVersion, u64)>;
 }
 
 /// One commit that deletes rows of a table and adds others.

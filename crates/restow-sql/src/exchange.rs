@@ -47,7 +47,7 @@ pub struct StageDescription {
     pub id: usize,
     pub scan: Option<StageScan>,
     pub inputs: Vec<StageInput>,
-    /// Whether its output has keys. Otherwise it has one partition.
+    /// Whether its output has keys, or an order. Otherwise it has one partition.
     pub is_partitioned: bool,
     pub statistics: Arc<Mutex<StageStatistics>>,
 }

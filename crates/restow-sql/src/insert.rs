@@ -5,14 +5,14 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::datatypes::Schema;
 use datafusion::sql::sqlparser::ast::{Insert, ObjectName, Query, TableObject};
-use futures::{StreamExt, TryStreamExt, future};
 use restow_types::{Column, Error, Result, TableSchema};
 
 use crate::column_values::convert_to_column;
+use crate::general::Destination;
 use crate::insert_values::assign_column_types;
 use crate::parse::{get_single_identifier, get_table_name};
 use crate::query::QueryContext;
-use crate::{SessionZone, SqlResult, prepare_stored_query};
+use crate::{SessionZone, prepare_stored_query};
 
 pub(crate) async fn insert_rows(insert: &Insert, context: &Arc<QueryContext>) -> Result<()> {
     let (name, source) = recognize_insert(insert).ok_or_else(|| {
@@ -23,6 +23,7 @@ pub(crate) async fn insert_rows(insert: &Insert, context: &Arc<QueryContext>) ->
     let columns = table.get_schema().columns.clone();
     let targets = list_targets(&insert.columns, table.get_schema())?;
     let source = assign_column_types(source.clone(), &targets);
+    context.destination.get_or_init(|| Destination::Columns { targets: targets.clone(), columns });
     let plan = prepare_stored_query(&source, context).await?;
     let value_count = plan.schema.fields().len();
     if value_count != targets.len() {
@@ -31,14 +32,8 @@ pub(crate) async fn insert_rows(insert: &Insert, context: &Arc<QueryContext>) ->
             targets.len()
         )));
     }
-    let (source_schema, batches) = plan.execute_for_columns(&targets)?;
-    let zone = context.options.get_time_zone().cloned();
-    let convert_batch = move |batch: RecordBatch| {
-        convert_values(batch.columns(), batch.num_rows(), &targets, &columns, zone.as_ref())
-    };
-    let rows = SqlResult::new(source_schema, batches, context.clone());
-    let rows = rows.and_then(move |batch| future::ready(convert_batch(batch)));
-    let (version, row_count) = table.append_rows(rows.boxed()).await?;
+    let (_, rows) = plan.start_storing(context).await?;
+    let (version, row_count) = table.append_rows(rows).await?;
     context.record_insertion(version, row_count);
     Ok(())
 }

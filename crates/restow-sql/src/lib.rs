@@ -56,7 +56,7 @@ use restow_types::{Error, ErrorKind, Result};
 pub use self::change::MAX_CHANGE_ATTEMPT_COUNT;
 pub use self::column_values::convert_to_column;
 pub use self::database::{
-    BatchStream, Database, PendingChange, RunningScan, TableEditor, TableReader, TableWriter,
+    BatchStream, Database, PendingChange, RunningScan, StoredRows, TableEditor, TableReader, TableWriter,
     run_until_deadline,
 };
 pub use self::description::{StatementDescription, describe_statement};
@@ -68,8 +68,8 @@ pub use self::expansion::QueryLog;
 use self::expansion::views::{self, Relation, open_relation};
 use self::general::GeneralPlan;
 pub use self::general::{
-    MAX_QUERY_MEMORY_BYTES, QueryMemory, SharedMemory, StageOperators, WorkerLimits, WorkerPlan, cast_values,
-    hash_keys, install_scan_functions, measure_batch, parse_predicate,
+    MAX_QUERY_MEMORY_BYTES, Partitioning, QueryMemory, SharedMemory, StageOperators, WorkerLimits,
+    WorkerPlan, cast_values, hash_columns, install_scan_functions, measure_batch, parse_predicate,
 };
 pub use self::options::SqlOptions;
 pub use self::parameters::SqlParameter;

@@ -11,6 +11,7 @@ use restow_types::{Column, ColumnId, Result, TableSchema, TableVersion};
 
 use super::SqlOptions;
 use crate::expansion::open_system_table;
+use crate::general::Destination;
 use crate::work_limits::WorkLimits;
 use crate::{Database, TableReader, run_until_deadline};
 
@@ -28,6 +29,8 @@ pub(crate) struct QueryContext {
     pub started_at: DateTime<Utc>,
     /// Whether the statement is an `EXPLAIN ANALYZE`.
     pub is_analyzed: AtomicBool,
+    /// Set before the query of an `INSERT` or a `CREATE TABLE ... AS` is planned.
+    pub destination: OnceLock<Destination>,
     /// Set before the general planner runs.
     statement: OnceLock<String>,
     version: OnceLock<TableVersion>,
@@ -69,6 +72,7 @@ impl QueryContext {
             options: options.clone(),
             started_at,
             is_analyzed: AtomicBool::new(false),
+            destination: OnceLock::new(),
             statement: OnceLock::new(),
             version: OnceLock::new(),
             insertion: OnceLock::new(),

@@ -58,7 +58,7 @@ impl Database for EmptyDatabase {
         &self,
         _: &str,
         _: &Schema,
-        _: BatchStream,
+        _: crate::StoredRows,
         _: TableOptions,
         _: bool,
     ) -> Result<(TableVersion, u64)> {

@@ -71,8 +71,16 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 fn register_exchanges(resources: ExchangeResources, router: &mut restow_protocol::Router) {
     let ExchangeResources { node, pool, open_container, cache, thread_count, memory_bytes, spill_directory } =
         resources;
-    let resources =
-        WorkerResources { node, pool, open_container, cache, thread_count, memory_bytes, spill_directory };
+    let resources = WorkerResources {
+        node,
+        pool,
+        open_container,
+        create_block_encoder: restow_client::create_block_encoder,
+        cache,
+        thread_count,
+        memory_bytes,
+        spill_directory,
+    };
     register_worker(resources, router);
 }
 

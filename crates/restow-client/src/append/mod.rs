@@ -1,5 +1,6 @@
 //! Appends a stream of record batches as one atomic commit, in bounded memory.
 
+mod block_encoder;
 mod conversion;
 mod decoded_size;
 mod earlier_schemas;
@@ -25,6 +26,8 @@ use restow_protocol::messages::container::{AppendSize, MAX_SINGLE_BLOCK_BYTES};
 use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
 use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
 
+pub use self::block_encoder::create_block_encoder;
+pub(crate) use self::block_encoder::serialize_block_format;
 pub use self::conversion::derive_table_schema;
 use self::conversion::{ColumnMapping, convert_batch, map_columns, needs_conversion};
 use self::decoded_size::choose_slice_rows;

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use restow_exchange::{ContainerPart, Job, JobOptions, TableScan};
 use restow_scan::CompiledScan;
@@ -85,16 +86,27 @@ impl Client {
     }
 
     pub(crate) async fn run_exchange(&self, exchange: ExchangeJob) -> Result<BatchStream> {
-        let mut job = Job::new(self.create_job_options(exchange.summary));
+        let job = self.create_job(&exchange, None)?;
+        let result = self.run_until_deadline(job.run_stages(exchange.schema)).await;
+        result.inspect_err(|error| tracing::debug!("an exchange has failed: {error}"))
+    }
+
+    /// `block_format` is that of the last stage.
+    pub(crate) fn create_job(&self, exchange: &ExchangeJob, block_format: Option<Bytes>) -> Result<Job> {
+        let mut job = Job::new(self.create_job_options(exchange.summary.clone()));
         let mut indices = HashMap::new();
         for stage in &exchange.stages {
+            let block_format = block_format.clone().filter(|_| indices.len() + 1 == exchange.stages.len());
             let inputs = stage
                 .inputs
                 .iter()
                 .map(|input| StageInput { stage: indices[&input.stage], ..*input })
                 .collect();
             let Some(scan) = &stage.scan else {
-                indices.insert(stage.id, job.add_operators(&exchange.statement, stage, None, inputs)?);
+                indices.insert(
+                    stage.id,
+                    job.add_operators(&exchange.statement, stage, None, inputs, block_format)?,
+                );
                 continue;
             };
             let view: &TableView =
@@ -110,10 +122,12 @@ impl Client {
                 programs: program_binaries,
                 summary: scan.summary.clone(),
             };
-            indices.insert(stage.id, job.add_operators(&exchange.statement, stage, Some(scan), inputs)?);
+            indices.insert(
+                stage.id,
+                job.add_operators(&exchange.statement, stage, Some(scan), inputs, block_format)?,
+            );
         }
-        let result = self.run_until_deadline(job.run_stages(exchange.schema)).await;
-        result.inspect_err(|error| tracing::debug!("an exchange has failed: {error}"))
+        Ok(job)
     }
 }
 

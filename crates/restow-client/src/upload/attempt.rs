@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use restow_protocol::ConnectionPool;
 use restow_protocol::messages::container::{
-    AbortUpload, GetLeaderTerm, RENEWAL_INTERVAL, RenewUpload, WriteBlock,
+    AbortUpload, CopyBlock, GetLeaderTerm, RENEWAL_INTERVAL, RenewUpload, WriteBlock,
 };
 use restow_types::{BlockId, ContainerKey, Error, GroupId, NodeId, Result, UploadId};
 use tokio::sync::oneshot;
@@ -84,9 +84,13 @@ impl Attempt {
         };
         let pool = self.pool.clone();
         let leader = self.leader;
-        let byte_count = bytes.len() as u64;
+        let source = block.source;
+        let byte_count = source.map_or(bytes.len() as u64, |(_, size)| size.byte_count);
         self.writes.spawn(async move {
-            pool.call_with_payload(leader, &request, bytes).await?;
+            match source {
+                Some((source, _)) => pool.call(leader, &CopyBlock { write: request, source }).await?,
+                None => pool.call_with_payload(leader, &request, bytes).await?.0,
+            }
             bytes_written.fetch_add(byte_count, Ordering::Relaxed);
             Ok(())
         });

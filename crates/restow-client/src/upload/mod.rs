@@ -22,6 +22,7 @@ use restow_protocol::messages::container::{
     CommitUploadResponse, DeferSeal, MAX_DESCRIPTION_BYTES, OpenUpload, OpenUploadResponse, PublishedCommit,
     UploadPurpose,
 };
+use restow_protocol::messages::exchange::BlockSource;
 use restow_protocol::messages::streams::AppendRoute;
 use restow_protocol::{Backoff, CallError};
 use restow_types::container::{CommitId, Rejection, SourceRange};
@@ -105,7 +106,9 @@ enum Target {
 }
 
 struct PendingBlock {
+    /// They are empty if the leader copies the block from `source`.
     bytes: SpooledBytes,
+    source: Option<(BlockSource, AppendSize)>,
     preceding_row_count: u64,
     covered_blocks: Vec<BlockId>,
 }
@@ -312,12 +315,32 @@ impl Upload {
             }
         }
         let bytes = self.spool.store_bytes(block.bytes).await?;
-        self.blocks.push(PendingBlock { bytes, preceding_row_count, covered_blocks });
+        self.blocks.push(PendingBlock { bytes, source: None, preceding_row_count, covered_blocks });
         if self.has_opened {
             self.run_step(Step::SendBlocks).await?;
         }
         self.phase = Phase::Writing;
         Ok(id)
+    }
+
+    /// Like [`Self::write_block`] for each of `blocks`, which the leader reads from their nodes. The append is open, and has stated
+    /// their size.
+    pub(crate) async fn copy_blocks(&mut self, blocks: &[(BlockSource, AppendSize)]) -> Result<()> {
+        self.check_writing()?;
+        self.phase = Phase::Abandoned;
+        for &(source, size) in blocks {
+            self.blocks.push(PendingBlock {
+                bytes: SpooledBytes::InMemory(bytes::Bytes::new()),
+                source: Some((source, size)),
+                preceding_row_count: self.appended_size.row_count,
+                covered_blocks: Vec::new(),
+            });
+            self.appended_size.row_count += size.row_count;
+            self.appended_size.byte_count += size.byte_count;
+            self.run_step(Step::SendBlocks).await?;
+        }
+        self.phase = Phase::Writing;
+        Ok(())
     }
 
     fn check_writing(&self) -> Result<()> {

@@ -14,12 +14,14 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use restow_protocol::ConnectionPool;
-use restow_protocol::messages::exchange::MAX_PARTITION_COUNT;
+use restow_protocol::messages::container::AppendSize;
+use restow_protocol::messages::exchange::{BlockSource, MAX_PARTITION_COUNT};
 use restow_protocol::messages::query::ScanTask;
 use restow_scan::{CompiledScan, PartialGroups, ScanSummary};
 use restow_sql::{BatchStream, StageInput, StageStatistics};
 use restow_types::{Error, NodeId, Result, TableId, serialize};
 
+use self::leases::Leases;
 use self::scheduler::Scheduler;
 use crate::chunk_codec::decode_chunk;
 use crate::definition::{OperatorDefinition, ScanDefinition, ScanStep, StageDefinition};
@@ -59,6 +61,12 @@ pub struct JobOptions {
     pub deadline: Option<Instant>,
     /// Receives the tasks, the retries and the bytes of the whole job.
     pub summary: Arc<Mutex<ScanSummary>>,
+}
+
+/// The blocks of a job's result, in their order. The nodes keep them until this is dropped.
+pub struct StoredBlocks {
+    pub blocks: Vec<(BlockSource, AppendSize)>,
+    _leases: Leases,
 }
 
 struct Stage {
@@ -101,14 +109,16 @@ impl Job {
     }
 
     /// Adds the stage `stage_id` of `statement`, and returns the index by which later stages name it as their input.
+    /// The last stage of [`Self::encode_blocks`] has a `block_format`.
     pub fn add_operators(
         &mut self,
         statement: &Bytes,
         stage: &restow_sql::StageDescription,
         scan: Option<TableScan<'_>>,
         inputs: Vec<StageInput>,
+        block_format: Option<Bytes>,
     ) -> Result<usize> {
-        let operators = OperatorDefinition { statement: statement.clone(), stage_id: stage.id };
+        let operators = OperatorDefinition { statement: statement.clone(), stage_id: stage.id, block_format };
         self.add_stages(scan, Some(operators), inputs, stage.is_partitioned, stage.statistics.clone())
     }
 
@@ -159,11 +169,16 @@ impl Job {
         partition_count.clamp(1, MAX_PARTITION_COUNT.into()) as u32
     }
 
-    /// Returns the rows of the last stage, in no defined order. This process has received all of them by then, so no
+    /// Leaves the result on the nodes, so it is lost if one of them fails.
+    pub async fn encode_blocks(self) -> Result<StoredBlocks> {
+        Scheduler::new(self)?.list_blocks().await
+    }
+
+    /// Returns the rows of the last stage, in the order of its partitions. This process has received all of them by then, so no
     /// failure of a node can interrupt them.
     pub async fn run_stages(self, schema: SchemaRef) -> Result<BatchStream> {
         let space = OutputSpace::new(restow_sql::get_merge_limit_bytes(), restow_sql::get_spill_budget());
-        let chunks = Scheduler::new(self)?.run_stages(space).await?;
+        let chunks = Scheduler::new(self)?.fetch_chunks(space).await?;
         let read_chunk = move |chunk: Chunk| {
             Result::<_>::Ok(stream::iter(decode_chunk(&schema, chunk.read_bytes()?)?).map(Ok))
         };

@@ -14,15 +14,16 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use restow_protocol::messages::exchange::{
-    ExchangeId, RunExchangeTask, TaskId, TaskInput, TaskOutcome, TaskReport, TaskWork,
+    BlockSource, ExchangeId, OutputBlock, RunExchangeTask, TaskId, TaskInput, TaskOutcome, TaskReport,
+    TaskWork,
 };
 use restow_protocol::messages::query::ScanTask;
 use restow_types::{Error, ErrorKind, NodeId, Result, TableId};
 
-use super::Job;
 use super::assignment::{assign_containers, assign_slices, compute_slice_bytes, create_slices};
 use super::leases::Leases;
 use super::stragglers::compute_backup_delay;
+use super::{Job, StoredBlocks};
 use crate::output::{Chunk, ChunkStore, OutputSpace};
 use crate::output_reader::{ReceivedChunks, read_partitions};
 use crate::stripes::{compute_part_rows, split_task};
@@ -47,6 +48,7 @@ struct FinishedTask {
     id: TaskId,
     node: NodeId,
     partition_bytes: Vec<u64>,
+    blocks: Vec<OutputBlock>,
 }
 
 /// A task that has been sent to a node.
@@ -93,6 +95,7 @@ pub(super) struct Scheduler {
     leases: Leases,
     /// The latest failure since the round began.
     failure: Option<Error>,
+    failed_round_count: usize,
 }
 
 impl RunningTask {
@@ -146,35 +149,53 @@ impl Scheduler {
             task_count: 0,
             leases: Leases::default(),
             failure: None,
+            failed_round_count: 0,
             job,
         })
     }
 
-    /// Returns the chunks of the last stage.
-    pub async fn run_stages(mut self, space: Arc<OutputSpace>) -> Result<Vec<Chunk>> {
+    /// Returns the chunks of the last stage, in the order of their partitions.
+    pub async fn fetch_chunks(mut self, space: Arc<OutputSpace>) -> Result<Vec<Chunk>> {
         let start_time = Instant::now();
-        let mut failed_round_count = 0;
+        loop {
+            self.complete_stages().await?;
+            if let Some(mut chunks) = self.fetch_result(space.clone()).await? {
+                self.job.options.summary.lock().exchange_duration += start_time.elapsed();
+                chunks.sort_by_key(|chunk| chunk.header.partition);
+                return Ok(chunks);
+            }
+        }
+    }
+
+    pub async fn list_blocks(mut self) -> Result<StoredBlocks> {
+        self.complete_stages().await?;
+        let mut blocks = Vec::new();
+        for &FinishedTask { id: task, node, blocks: ref outputs, .. } in
+            &self.states[self.states.len() - 1].tasks
+        {
+            let create_source = |index| BlockSource { node, exchange: self.exchange, task, index };
+            blocks.extend(outputs.iter().zip((0..).map(create_source)));
+        }
+        blocks.sort_by_key(|(block, _)| block.partition);
+        let blocks = blocks.into_iter().map(|(block, source)| (source, block.size)).collect();
+        Ok(StoredBlocks { blocks, _leases: self.leases })
+    }
+
+    async fn complete_stages(&mut self) -> Result<()> {
         self.job.options.summary.lock().stage_count = self.states.len() as u64;
         loop {
-            let finished_count = self.states.iter().filter(|state| state.is_complete()).count();
-            self.job.options.summary.lock().finished_stage_count = finished_count as u64;
-            match self.find_runnable_stage(self.states.len() - 1) {
-                Some(index) => self.run_stage(index).await?,
-                None => {
-                    if let Some(chunks) = self.fetch_result(space.clone()).await? {
-                        self.job.options.summary.lock().exchange_duration += start_time.elapsed();
-                        return Ok(chunks);
-                    }
-                }
-            }
             if let Some(error) = self.failure.take() {
-                failed_round_count += 1;
+                self.failed_round_count += 1;
                 self.job.options.summary.lock().retry_count += 1;
-                if failed_round_count >= MAX_FAILED_ROUNDS {
+                if self.failed_round_count >= MAX_FAILED_ROUNDS {
                     // `Overloaded` would mean that the job was not admitted.
                     return Err(error.with_kind(ErrorKind::Unavailable));
                 }
             }
+            let finished_count = self.states.iter().filter(|state| state.is_complete()).count();
+            self.job.options.summary.lock().finished_stage_count = finished_count as u64;
+            let Some(index) = self.find_runnable_stage(self.states.len() - 1) else { return Ok(()) };
+            self.run_stage(index).await?;
         }
     }
 
@@ -440,7 +461,7 @@ impl Scheduler {
             }
             self.failure = Some(error);
         }
-        tasks.push(FinishedTask { id, node, partition_bytes: report.partition_bytes });
+        tasks.push(FinishedTask { id, node, partition_bytes: report.partition_bytes, blocks: report.blocks });
     }
 
     /// Forgets the outputs of `node`, and gives it no further task.
@@ -461,7 +482,7 @@ impl Scheduler {
     async fn fetch_result(&mut self, space: Arc<OutputSpace>) -> Result<Option<Vec<Chunk>>> {
         let sources = self.states[self.states.len() - 1].list_sources();
         let mut responses =
-            read_partitions(self.job.options.pool.clone(), self.exchange, None, sources, 0..1);
+            read_partitions(self.job.options.pool.clone(), self.exchange, None, sources, 0..u32::MAX);
         let mut store = ChunkStore::new(space);
         loop {
             match responses.try_next().await {

@@ -1,6 +1,7 @@
 //! A node's side of exchanges: admits tasks, keeps their outputs, and frees both when the client's lease ends.
 
 mod admission;
+mod block_writer;
 mod container_scan;
 mod page_size;
 mod partition_writer;
@@ -17,8 +18,8 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use restow_format::{BlockStore, DeletedRows};
 use restow_protocol::messages::exchange::{
-    EXCHANGE_LEASE, ExchangeId, MAX_PARTITION_COUNT, OutputChunks, ReadExchangeOutput, RunExchangeTask,
-    TaskId, TaskOutcome, UpdateExchangeLease,
+    ChunkEntry, EXCHANGE_LEASE, ExchangeId, MAX_PARTITION_COUNT, OutputChunks, ReadExchangeOutput,
+    RunExchangeTask, TaskId, TaskOutcome, UpdateExchangeLease,
 };
 use restow_protocol::messages::query::ScanTask;
 use restow_protocol::{Authenticated, ConnectionPool, Router};
@@ -32,6 +33,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use self::admission::{TaskQueue, TaskTime};
+pub use self::block_writer::{BlockEncoder, BlockEncoderFactory};
 use crate::output::{Chunk, Output, OutputSpace};
 use crate::output_reader::OutputSource;
 
@@ -52,6 +54,7 @@ pub struct WorkerResources {
     /// Authenticated as this node.
     pub pool: Arc<ConnectionPool>,
     pub open_container: ContainerOpener,
+    pub create_block_encoder: BlockEncoderFactory,
     pub cache: ScanCache,
     pub thread_count: usize,
     /// Half is for the outputs of tasks, and half for their operators.
@@ -242,9 +245,13 @@ impl Worker {
         let read_chunks = move || {
             let (chunks, is_last) = select_chunks(&outputs, &request);
             let parts = chunks.iter().map(|chunk| chunk.read_bytes()).collect::<Result<Vec<_>>>()?;
-            let headers =
-                chunks.iter().map(|chunk| (chunk.header.stream_index, chunk.header.range.len() as u64));
-            Ok((OutputChunks { chunks: headers.collect(), is_last }, parts.concat().into()))
+            let entries = chunks.iter().map(|Chunk { header, .. }| ChunkEntry {
+                partition: header.partition,
+                stream_index: header.stream_index,
+                byte_count: header.range.len() as u64,
+            });
+            let payload = if let [part] = &parts[..] { part.clone() } else { parts.concat().into() };
+            Ok((OutputChunks { chunks: entries.collect(), is_last }, payload))
         };
         match is_spilled {
             true => tokio::task::spawn_blocking(read_chunks).await.map_err(Error::internal)?,

@@ -1,11 +1,12 @@
 //! Divides the rows that one thread of a task yields between the partitions of its output.
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{concat_batches, take_record_batch};
+use arrow::datatypes::UInt32Type;
 use bytes::Bytes;
 use restow_protocol::messages::exchange::TaskReport;
 use restow_scan::sort_by_bucket;
-use restow_sql::{hash_keys, measure_batch};
+use restow_sql::{Partitioning, hash_columns, measure_batch};
 use restow_types::Result;
 
 use crate::chunk_codec::encode_chunk;
@@ -19,8 +20,7 @@ const MAX_CHUNK_ROWS: usize = 8192;
 /// The columns of the batches of one stream.
 #[derive(Clone)]
 pub(super) struct StreamLayout {
-    /// Without keys, all rows are in partition 0.
-    pub key_indices: Vec<usize>,
+    pub partitioning: Partitioning,
     /// Later columns are only keys, and are not stored.
     pub column_count: usize,
 }
@@ -57,15 +57,12 @@ impl PartitionWriter {
         }
     }
 
-    pub fn add_rows(&mut self, stream_index: usize, rows: &RecordBatch) -> Result<()> {
-        self.add_sampled_rows(stream_index, rows, |_| {})
-    }
-
-    /// Also calls `visit_hashes` with the hashes of the keys of the rows.
-    pub fn add_sampled_rows(
+    /// Rows without keys go to `default_partition`. It calls `visit_hashes` with the hashes of the keys of the others.
+    pub fn add_rows(
         &mut self,
         stream_index: usize,
         rows: &RecordBatch,
+        default_partition: u32,
         mut visit_hashes: impl FnMut(&[u32]),
     ) -> Result<()> {
         let partition_count = self.report.partition_bytes.len();
@@ -73,10 +70,21 @@ impl PartitionWriter {
         for start in (0..rows.num_rows()).step_by(max_row_count) {
             let rows = rows.slice(start, max_row_count.min(rows.num_rows() - start));
             let (layout, pending) = &mut self.streams[stream_index];
-            let hashes = hash_keys(&rows, &layout.key_indices)?;
-            visit_hashes(&hashes);
             let select_partition = |hash: &u32| ((u64::from(*hash) * partition_count as u64) >> 32) as u32;
-            pending.partitions.extend(hashes.iter().map(select_partition));
+            match &layout.partitioning {
+                Partitioning::Hash(indices) if indices.is_empty() => {
+                    pending.partitions.extend(std::iter::repeat_n(default_partition, rows.num_rows()));
+                }
+                Partitioning::Hash(indices) => {
+                    let hashes = hash_columns(rows.project(indices)?.columns())?;
+                    visit_hashes(&hashes);
+                    pending.partitions.extend(hashes.iter().map(select_partition));
+                }
+                Partitioning::Position(index) => {
+                    let positions = rows.column(*index).as_primitive::<UInt32Type>().values();
+                    pending.partitions.extend(positions.iter().map(select_partition));
+                }
+            }
             let rows = rows.project(&Vec::from_iter(0..layout.column_count))?;
             // A row without columns still has to be read.
             pending.byte_count += measure_batch(&rows).max(rows.num_rows());
@@ -124,11 +132,6 @@ impl PartitionWriter {
     /// Returns the chunks, and their sizes in a report.
     pub fn finish(mut self) -> Result<(ChunkStore, TaskReport)> {
         (0..self.streams.len()).try_for_each(|index| self.flush_stream(index))?;
-        for chunk in &self.store.chunks {
-            let byte_count = chunk.header.range.len() as u64;
-            self.report.encoded_bytes += byte_count;
-            self.report.spilled_bytes += if chunk.is_spilled() { byte_count } else { 0 };
-        }
         Ok((self.store, self.report))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use restow_protocol::messages::exchange::{RunExchangeTask, TaskWork};
 use restow_scan::{CompiledScan, PartialGroups};
-use restow_sql::{StageOperators, WorkerLimits, WorkerPlan};
+use restow_sql::{Partitioning, StageOperators, WorkerLimits, WorkerPlan};
 use restow_types::{Error, Result, deserialize};
 
 use super::Exchange;
@@ -26,6 +27,7 @@ pub(super) struct Stage {
     pub operators: Option<Arc<StageOperators>>,
     /// Those of the output.
     pub layouts: Vec<StreamLayout>,
+    pub block_format: Option<Bytes>,
 }
 
 impl Stage {
@@ -36,8 +38,9 @@ impl Stage {
         limits: &WorkerLimits,
     ) -> Result<Self> {
         let StageDefinition { scan, operators } = deserialize(definition)?;
+        let block_format = operators.as_ref().and_then(|operators| operators.block_format.clone());
         let operators = match operators {
-            Some(OperatorDefinition { statement, stage_id }) => {
+            Some(OperatorDefinition { statement, stage_id, .. }) => {
                 let plan = exchange.plan.get_or_try_init(|| WorkerPlan::new(&statement, limits)).await?;
                 Some(plan.get_stage(stage_id)?)
             }
@@ -59,7 +62,7 @@ impl Stage {
         };
         let list_layouts = |groups: &PartialGroups| {
             Vec::from_iter(groups.get_streams().iter().map(|stream| StreamLayout {
-                key_indices: (0..stream.key_count).collect(),
+                partitioning: Partitioning::Hash((0..stream.key_count).collect()),
                 column_count: stream.schema.fields().len(),
             }))
         };
@@ -67,13 +70,17 @@ impl Stage {
         let (layouts, input_count) = match (&source, &operators) {
             (Source::PartialGroups(_, groups), None) => (list_layouts(groups), 0),
             (Source::CountedGroups(groups), None) => (list_layouts(groups), 1),
-            (Source::MergedGroups(_), None) => {
-                (vec![StreamLayout { key_indices: Vec::new(), column_count: result_column_count }], 1)
-            }
+            (Source::MergedGroups(_), None) => (
+                vec![StreamLayout {
+                    partitioning: Partitioning::Hash(Vec::new()),
+                    column_count: result_column_count,
+                }],
+                1,
+            ),
             (Source::Inputs | Source::Rows(_) | Source::MergedGroups(_), Some(operators)) => {
-                let key_indices = operators.key_indices.clone();
+                let partitioning = operators.partitioning.clone();
                 let layout =
-                    StreamLayout { key_indices, column_count: operators.output_schema.fields().len() };
+                    StreamLayout { partitioning, column_count: operators.output_schema.fields().len() };
                 (vec![layout], operators.input_schemas.len() - usize::from(matches!(source, Source::Rows(_))))
             }
             _ => return Err(Error::invalid_input("the scan of the stage does not fit its operators")),
@@ -86,6 +93,6 @@ impl Stage {
                 "the stage has {input_count} inputs and reads_containers={reads_containers}, which the task does not match"
             )));
         }
-        Ok(Self { source, operators, layouts })
+        Ok(Self { source, operators, layouts, block_format })
     }
 }

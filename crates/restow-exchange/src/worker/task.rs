@@ -17,6 +17,7 @@ use restow_sql::{BatchStream, QueryMemory, WorkerLimits};
 use restow_types::{Error, Result};
 use tokio::task::JoinSet;
 
+use super::block_writer::BlockWriter;
 use super::container_scan::{ThreadShare, divide_containers, scan_containers};
 use super::page_size::PageSize;
 use super::partition_writer::PartitionWriter;
@@ -30,6 +31,8 @@ use crate::output_reader::{LostSource, ReceivedChunks, read_partitions};
 const MAX_BUFFER_BYTES: usize = 48 << 20;
 /// Neither buffer is reserved, so each takes only this share of a thread's memory.
 const BUFFER_SHARE_DIVISOR: usize = 8;
+/// A thread that encodes blocks has neither buffer, and holds this many times as much, since small blocks must be merged later.
+const BLOCK_BUFFER_FACTOR: usize = 4;
 /// The hash index and the spare capacity of merged groups take about as much as the groups.
 const MERGE_OVERHEAD_FACTOR: usize = 2;
 /// Each run of a stage holds about this many times the size of its broadcast inputs, so large ones leave room for fewer runs.
@@ -42,6 +45,11 @@ const FREE_OUTPUT_ROWS: usize = 1 << 20;
 enum WorkItem {
     Containers(ThreadShare),
     Slice(Range<u32>),
+}
+
+enum Writer {
+    Partitions(PartitionWriter),
+    Blocks(BlockWriter),
 }
 
 struct Task {
@@ -110,9 +118,15 @@ pub(super) async fn run_task(
             .zip(part.partition_bytes)
             .for_each(|(total, bytes)| *total += bytes);
         report.row_count += part.row_count;
-        report.encoded_bytes += part.encoded_bytes;
-        report.spilled_bytes += part.spilled_bytes;
+        report.blocks.extend(part.blocks);
     }
+    for chunk in &chunks {
+        let byte_count = chunk.header.range.len() as u64;
+        report.encoded_bytes += byte_count;
+        report.spilled_bytes += if chunk.is_spilled() { byte_count } else { 0 };
+    }
+    // The output sorts its chunks in the same way.
+    report.blocks.sort_by_key(|block| block.partition);
     report.statistics = *task.statistics.lock();
     report.operators = task.limits.get_operator_metrics();
     report.peak_memory_bytes = task.limits.get_peak_bytes() as u64;
@@ -128,23 +142,52 @@ impl Task {
 
     async fn run_items(self: Arc<Self>) -> Result<(ChunkStore, TaskReport)> {
         let store = ChunkStore::new(self.worker.output_space.clone());
-        let mut writer = PartitionWriter::new(
-            &self.stage.layouts,
-            self.request.partition_count,
-            self.get_buffer_bytes(),
-            store,
-        );
+        let buffer_bytes = self.get_buffer_bytes();
+        let mut writer = match &self.stage.block_format {
+            Some(format) => {
+                let encoder =
+                    (self.worker.resources.create_block_encoder)(format, BLOCK_BUFFER_FACTOR * buffer_bytes)?;
+                Writer::Blocks(BlockWriter::new(encoder, store))
+            }
+            None => Writer::Partitions(PartitionWriter::new(
+                &self.stage.layouts,
+                self.request.partition_count,
+                buffer_bytes,
+                store,
+            )),
+        };
         loop {
-            let Some(item) = self.remaining_items.lock().pop_front() else { return writer.finish() };
-            self.run_item(item, &mut writer).await?;
+            let Some(item) = self.remaining_items.lock().pop_front() else { break };
+            let (share, slice) = match item {
+                WorkItem::Containers(share) => (share, 0..0),
+                WorkItem::Slice(slice) => (Vec::new(), slice),
+            };
+            let default_partition = slice.start.min(self.request.partition_count - 1);
+            let write_rows =
+                |stream_index, rows: &RecordBatch, visit_hashes: &mut dyn FnMut(&[u32])| match &mut writer {
+                    Writer::Partitions(writer) => {
+                        writer.add_rows(stream_index, rows, default_partition, visit_hashes)
+                    }
+                    Writer::Blocks(writer) => writer.add_rows(rows, default_partition),
+                };
+            self.run_item(share, slice, write_rows).await?;
+            if let Writer::Blocks(writer) = &mut writer {
+                writer.flush_blocks(default_partition)?;
+            }
+        }
+        match writer {
+            Writer::Partitions(writer) => writer.finish(),
+            Writer::Blocks(writer) => Ok(writer.finish()),
         }
     }
 
-    async fn run_item(&self, item: WorkItem, writer: &mut PartitionWriter) -> Result<()> {
-        let (share, slice) = match item {
-            WorkItem::Containers(share) => (share, 0..0),
-            WorkItem::Slice(slice) => (Vec::new(), slice),
-        };
+    /// `write_rows` takes the index of a stream, its rows, and a function to call with the hashes of their keys.
+    async fn run_item(
+        &self,
+        share: ThreadShare,
+        slice: Range<u32>,
+        mut write_rows: impl FnMut(usize, &RecordBatch, &mut dyn FnMut(&[u32])) -> Result<()>,
+    ) -> Result<()> {
         let mut page_size = PageSize::new(self.get_buffer_bytes() as u64);
         let page_bytes = page_size.byte_count.clone();
         let start_scan = |scan: &Arc<_>| {
@@ -158,15 +201,15 @@ impl Task {
                 let mut pages = start_scan(scan);
                 while let Some(page) = pages.try_next().await? {
                     for (index, rows) in groups.split_page(&page)?.iter().enumerate() {
-                        writer
-                            .add_sampled_rows(index, rows, |hashes| page_size.record_hashes(index, hashes))?;
+                        write_rows(index, rows, &mut |hashes| page_size.record_hashes(index, hashes))?;
                     }
                     page_size.finish_page(&page.columns()[..groups.get_streams()[0].key_count])?;
                 }
                 return Ok(());
             }
             Source::CountedGroups(groups) => {
-                return writer.add_rows(0, &self.merge_groups(groups, &slice).await?.into_states()?);
+                let states = self.merge_groups(groups, &slice).await?.into_states()?;
+                return write_rows(0, &states, &mut |_| {});
             }
             Source::MergedGroups(groups) => {
                 let results = self.merge_groups(groups, &slice).await?.into_results()?;
@@ -200,7 +243,7 @@ impl Task {
                     "a stage has made {output_row_count} rows of {input_row_count}; the limit is {MAX_ROW_EXPANSION} for each"
                 )));
             }
-            writer.add_rows(0, &rows)?;
+            write_rows(0, &rows, &mut |_| {})?;
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod append_fence;
 mod append_ids;
 mod archives;
 mod commit;
+mod copied_blocks;
 mod corrupt_blocks;
 mod deletions;
 mod disk_failure;
@@ -112,6 +113,7 @@ impl ContainerService {
     pub fn register_handlers(self: &Arc<Self>, router: &mut Router) {
         router.register(self, staging::handle_open_upload);
         router.register_with_payload(self, staging::handle_write_block);
+        router.register(self, copied_blocks::handle_copy_block);
         router.register(self, append_admission::handle_drain_appends);
         router.register(self, append_fence::handle_fence_appends);
         router.register(self, append_ids::handle_find_commit_ids);

@@ -15,6 +15,9 @@ const PRESSURE_SHARE: f64 = 0.5;
 const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Below that share they do so after the node has grown by this much, since idle threads would keep theirs forever.
 const RELEASE_GROWTH_BYTES: u64 = 64 << 20;
+/// They wait until it has kept that growth for this long. A large query reuses what it frees, and zeroing those pages again
+/// took a third of its time.
+const RELEASE_DELAY: Duration = Duration::from_secs(5);
 /// Between two checks, jobs on wide rows can free this much without reusing it. So freed pages are purged at once while
 /// the node is closer than that to its limit, or past [`TARGET_SHARE`].
 const PURGE_HEADROOM_BYTES: u64 = 128 << 20;
@@ -35,6 +38,7 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
     let mut min_resident_bytes = u64::MAX;
     let target_bytes = (memory.get_bytes() as f64 * TARGET_SHARE) as u64;
     let purge_threshold_bytes = target_bytes.min(memory.get_bytes().saturating_sub(PURGE_HEADROOM_BYTES));
+    let mut growth_time = None;
     let mut purge_end_time = None;
     let mut has_huge_pages = false;
     let mut is_heap_collapsed = false;
@@ -59,7 +63,9 @@ pub(super) async fn limit_caches(memory: MemoryLimit, cache: Arc<BlockCache>) {
         }
         let has_pressure = resident_bytes as f64 > memory.get_bytes() as f64 * PRESSURE_SHARE;
         min_resident_bytes = min_resident_bytes.min(resident_bytes);
-        if has_pressure || resident_bytes - min_resident_bytes > RELEASE_GROWTH_BYTES {
+        let has_grown = resident_bytes - min_resident_bytes > RELEASE_GROWTH_BYTES;
+        growth_time = has_grown.then(|| growth_time.unwrap_or_else(Instant::now));
+        if has_pressure || growth_time.is_some_and(|time| time.elapsed() >= RELEASE_DELAY) {
             let _ = tokio::task::spawn_blocking(restow_allocator::release_free_memory).await;
             resident_bytes = read_resident_bytes().unwrap_or(resident_bytes);
             min_resident_bytes = resident_bytes;

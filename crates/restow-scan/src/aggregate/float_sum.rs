@@ -134,6 +134,11 @@ impl FloatSum {
         Some(())
     }
 
+    /// Removes the infinite and NaN terms, and returns their sum, or 0.
+    pub fn take_non_finite(&mut self) -> f64 {
+        std::mem::take(&mut self.non_finite)
+    }
+
     /// Returns floats whose exact sum is this one, or one float that is not finite.
     pub fn into_terms(mut self) -> Vec<f64> {
         let mut terms = Vec::new();

@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, Float64Array, Int64Array};
+use arrow::array::{Array, ArrayRef, Float64Array, Int64Array, UInt32Array};
+use arrow::compute::take;
 use restow_types::{ColumnType, Error, Result};
 
 use super::Accumulator;
 use super::float_sum::FloatSum;
 use super::keys::{build_array_from_keys, visit_keys};
-use super::sum::{IntegerGroupSum, convert_to_floats};
+use super::sum::{FloatGroupSum, GroupState, IntegerGroupSum, convert_to_floats, merge_states};
 use crate::AggregateFunction;
 
 /// Bounds the states that are held before they become results.
@@ -39,41 +40,67 @@ struct SlidingMaximum(VecDeque<i128>);
 
 /// Returns `function` of the values in each frame, with the bits that an [`Accumulator`] gives. Neither the starts nor the
 /// ends of `frames` decrease. `values` have a type of fixed width.
+///
+/// `initial_states` has a result of [`Accumulator::take_states`] for each row, and each frame also includes that of its first
+/// row. Frames are then not empty, and those with different starts are disjoint.
 pub fn aggregate_frames(
     function: AggregateFunction,
     values: &ArrayRef,
     frames: &[Range<u32>],
+    initial_states: Option<&ArrayRef>,
 ) -> Result<ArrayRef> {
     use AggregateFunction::{Avg, Count, Max, Min, Sum};
     let column_type = ColumnType::from_arrow(values.data_type());
     let column_type =
         column_type.ok_or_else(|| Error::internal(format!("no column has type {}", values.data_type())))?;
-    let list_keys = |inversion: i128| {
-        let mut keys = vec![0; values.len()];
-        visit_keys(values, |row, key| keys[row] = key ^ inversion).map(|()| keys)
+    let list_keys = |array: &ArrayRef, inversion: i128| {
+        let mut keys = vec![0; array.len()];
+        visit_keys(array, |row, key| keys[row] = key ^ inversion).map(|()| keys)
+    };
+    let take_first_states = |states: &ArrayRef| {
+        let starts = frames.chunk_by(|left, right| left.start == right.start).map(|run| run[0].start);
+        take(states, &UInt32Array::from_iter_values(starts), None)
     };
     match function {
         Count => {
             let mut counts = vec![0; values.len() + 1];
             (0..values.len()).for_each(|row| counts[row + 1] = counts[row] + i64::from(values.is_valid(row)));
-            let count_frame = |frame: &Range<u32>| counts[frame.end as usize] - counts[frame.start as usize];
+            let initial_counts = initial_states.map(|states| list_keys(states, 0)).transpose()?;
+            let count_frame = |frame: &Range<u32>| {
+                let initial_count = initial_counts.as_ref().map_or(0, |counts| counts[frame.start as usize]);
+                initial_count as i64 + counts[frame.end as usize] - counts[frame.start as usize]
+            };
             Ok(Arc::new(Int64Array::from_iter_values(frames.iter().map(count_frame))))
         }
         Min | Max => {
             let inversion = -i128::from(function == Min);
+            let mut first_states = Vec::new();
+            if let Some(states) = initial_states.map(take_first_states).transpose()? {
+                first_states.resize_with(states.len(), SlidingMaximum::default);
+                visit_keys(&states, |row, key| first_states[row].add_value(key ^ inversion))?;
+            }
             let get_extreme = |state: &SlidingMaximum| state.0.front().map(|key| key ^ inversion);
-            let extremes = Vec::from_iter(slide_frames(values, &list_keys(inversion)?, frames, get_extreme));
+            let keys = list_keys(values, inversion)?;
+            let extremes = Vec::from_iter(slide_frames(values, &keys, frames, first_states, get_extreme));
             build_array_from_keys(&column_type, extremes.into_iter())
         }
         Sum | Avg if values.data_type().is_floating() => {
             let floats = convert_to_floats(values);
-            let results =
-                slide_frames(values, &floats, frames, |sum: &SlidingFloatSum| sum.finish(function == Avg));
-            Ok(Arc::new(results.collect::<Float64Array>()))
+            let sums = parse_states(initial_states.map(take_first_states).transpose()?)?;
+            let first_states = sums.into_iter().map(SlidingFloatSum::from_sum).collect();
+            let finish_sum = |sum: &SlidingFloatSum| sum.finish(function == Avg);
+            Ok(Arc::new(Float64Array::from_iter(slide_frames(
+                values,
+                &floats,
+                frames,
+                first_states,
+                finish_sum,
+            ))))
         }
         Sum | Avg => {
-            let keys = list_keys(0)?;
-            let mut sums = slide_frames(values, &keys, frames, IntegerGroupSum::clone);
+            let keys = list_keys(values, 0)?;
+            let first_states = parse_states(initial_states.map(take_first_states).transpose()?)?;
+            let mut sums = slide_frames(values, &keys, frames, first_states, IntegerGroupSum::clone);
             let mut accumulator = Accumulator::new(function, &column_type)?;
             let finish_sums =
                 |part: &[Range<u32>]| accumulator.finish_integer_sums(sums.by_ref().take(part.len()));
@@ -84,11 +111,20 @@ pub fn aggregate_frames(
     }
 }
 
-/// Returns `finish` of the state of each frame. `inputs` has an element for each row of `array`, which has the nulls.
+fn parse_states<T: GroupState>(states: Option<ArrayRef>) -> Result<Vec<T>> {
+    let Some(states) = states else { return Ok(Vec::new()) };
+    let mut parsed = Vec::from_iter((0..states.len()).map(|_| T::default()));
+    merge_states(&mut parsed, &states, Some(&Vec::from_iter(0..states.len())))?;
+    Ok(parsed)
+}
+
+/// Returns `finish` of the state of each frame. `inputs` has an element for each row of `array`, which has the nulls. A
+/// frame that shares no row with the previous one starts from the next of `first_states`, if there is one.
 fn slide_frames<'a, S: SlidingState + 'a, R>(
     array: &'a ArrayRef,
     inputs: &'a [S::Value],
     frames: &'a [Range<u32>],
+    first_states: Vec<S>,
     finish: impl Fn(&S) -> R + 'a,
 ) -> impl Iterator<Item = R> + 'a {
     let nulls = array.nulls();
@@ -96,11 +132,12 @@ fn slide_frames<'a, S: SlidingState + 'a, R>(
         let rows = rows.start as usize..rows.end as usize;
         rows.filter(move |row| nulls.is_none_or(|nulls| nulls.is_valid(*row))).map(|row| inputs[row])
     };
+    let mut first_states = first_states.into_iter();
     let mut state = S::default();
     let mut current = 0..0;
     frames.iter().map(move |frame| {
         if frame.start >= current.end {
-            state = S::default();
+            state = first_states.next().unwrap_or_default();
             current = frame.start..frame.start;
         }
         list_values(current.start..frame.start).for_each(|value| state.remove_value(value));
@@ -124,6 +161,12 @@ impl SlidingState for IntegerGroupSum {
 }
 
 impl SlidingFloatSum {
+    fn from_sum(mut group: FloatGroupSum) -> Self {
+        let mut sum = Self::default();
+        sum.add_value(group.sum.take_non_finite());
+        Self { count: group.get_count(), finite_sum: group.sum, ..sum }
+    }
+
     fn change_sum(&mut self, value: f64, sign: i64) {
         self.count = self.count.wrapping_add_signed(sign);
         if value.is_finite() {
@@ -222,7 +265,7 @@ mod tests {
                 frames.push(start..start.max(last.end + random.random_range(0..3)));
             }
             for function in [Count, Sum, Avg, Min, Max] {
-                let results = aggregate_frames(function, &values, &frames).unwrap();
+                let results = aggregate_frames(function, &values, &frames, None).unwrap();
                 for (index, frame) in frames.iter().enumerate() {
                     let column_type = ColumnType::from_arrow(values.data_type()).unwrap();
                     let mut accumulator = Accumulator::new(function, &column_type).unwrap();

@@ -43,7 +43,7 @@ use crate::work_limits::get_query_limit_bytes;
 /// The size of an entry of a top-k's heap, without its key.
 const HEAP_ENTRY_BYTES: usize = 40;
 /// A larger heap, as for a large `OFFSET`, is slower than sorting all rows on several cores.
-const MAX_TOP_K_ROWS: usize = 1 << 20;
+pub(super) const MAX_TOP_K_ROWS: usize = 1 << 20;
 
 type Plan = Arc<dyn ExecutionPlan>;
 

@@ -148,7 +148,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         .await;
     check_requests!(Level::Table(Appender); container::FindCommitIds, container::FindAppend, container::DeferSeal, table::CheckOpenContainer);
     check_requests!(Level::Upload;
-        container::WriteBlock, container::CommitUpload, container::CommitAppend, container::RenewUpload, container::AbortUpload,
+        container::WriteBlock, container::CopyBlock, container::CommitUpload, container::CommitAppend, container::RenewUpload, container::AbortUpload,
         container::GetLeaderTerm);
     check_requests!(Level::Table(Organizer);
         container::VerifyReplica, table::VerifyLogs, workload::ClaimReview, workload::ListWorkloads, workload::ReadWorkload,

@@ -8,6 +8,8 @@ mod order_column;
 mod partial_aggregates;
 mod recording;
 mod split;
+mod split_points;
+mod storing;
 mod worker;
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -30,10 +32,11 @@ use tokio::sync::{Notify, Semaphore};
 pub(super) use self::leaf::LeafExec;
 use self::leaf::LeafStreams;
 pub(super) use self::order_column::is_order_column;
-pub(super) use self::partial_aggregates::is_exact_phase;
+pub(super) use self::partial_aggregates::{CONTINUED_PREFIX, is_exact_phase};
 pub(super) use self::recording::SubplanLog;
 use self::split::{SplitPlan, split_plan};
-pub use self::worker::{StageOperators, WorkerLimits, WorkerPlan, hash_keys};
+use self::split_points::{RangeOptions, create_range_fields};
+pub use self::worker::{Partitioning, StageOperators, WorkerLimits, WorkerPlan, hash_columns};
 use super::plan_text::{describe_operators, describe_stage_operators};
 use super::provider::ScanProvider;
 use super::session::{SESSION, create_task_context};
@@ -58,7 +61,20 @@ struct Stage {
     key_indices: Vec<usize>,
     /// Later columns of `plan` are only keys.
     column_count: usize,
+    output: StageOutput,
     statistics: Arc<Mutex<StageStatistics>>,
+}
+
+#[derive(Clone, Debug, Hash)]
+enum StageOutput {
+    /// They are partitioned by the hash of the keys.
+    Rows,
+    /// They are partitioned by ranges of the keys. The last input of the stage is their sample, and is no leaf.
+    Ranges(RangeOptions),
+    /// The client reads them slice by slice, each in the order of the plan.
+    SortedRows,
+    /// Like `SortedRows`, but converted for the statement's table, as its blocks.
+    StoredRows,
 }
 
 /// Connects the scans of the client's plan to the decision on where the query runs.
@@ -105,15 +121,26 @@ fn create_exchange_schema(schema: &DFSchema, column_count: usize) -> SchemaRef {
     Arc::new(Schema::new(Vec::from_iter(fields)))
 }
 
+impl LargeScanSignal {
+    fn new() -> Arc<Self> {
+        Arc::new(Self { proof: Notify::new(), continuation: Semaphore::new(0) })
+    }
+}
+
 impl Stage {
     fn create_output_schema(&self) -> SchemaRef {
-        create_exchange_schema(self.plan.schema(), self.column_count)
+        let schema = create_exchange_schema(self.plan.schema(), self.column_count);
+        if !matches!(self.output, StageOutput::Ranges(_)) {
+            return schema;
+        }
+        let fields = schema.fields().iter().cloned().chain(create_range_fields().map(Arc::new));
+        Arc::new(Schema::new(Vec::from_iter(fields)))
     }
 
     fn compute_fingerprint(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         let text = self.plan.display_indent_schema().to_string();
-        (text, &self.inputs, &self.key_indices, self.column_count).hash(&mut hasher);
+        (text, &self.inputs, &self.key_indices, self.column_count, &self.output).hash(&mut hasher);
         hasher.finish()
     }
 
@@ -121,7 +148,8 @@ impl Stage {
         let names = self.key_indices.iter().map(|index| self.plan.schema().field(*index).name().as_str());
         let mut heading = format!("Stage {id} on the nodes");
         if !self.key_indices.is_empty() {
-            heading += &format!(", partitioned by {}", Vec::from_iter(names).join(", "));
+            let method = if matches!(self.output, StageOutput::Ranges(_)) { "ranges of " } else { "" };
+            heading += &format!(", partitioned by {method}{}", Vec::from_iter(names).join(", "));
         }
         let mut lines = vec![heading + ":"];
         let StageStatistics {
@@ -207,7 +235,7 @@ impl DistributablePlan {
         let memory = self.query.limits.get_memory();
         let run_count = self.query.count_runs();
         let mut local_batches = None;
-        let signal = Arc::new(LargeScanSignal { proof: Notify::new(), continuation: Semaphore::new(0) });
+        let signal = LargeScanSignal::new();
         if !self.is_known_large() {
             let mut batches = execute_in_context(&root, create_task_context(memory.clone(), signal.clone()))?;
             if let Either::Right((first, _)) = select(Box::pin(signal.proof.notified()), batches.next()).await
@@ -220,7 +248,7 @@ impl DistributablePlan {
             }
             local_batches = Some(batches);
         }
-        let result = match self.create_stages() {
+        let result = match self.create_stages(false) {
             Ok(None) => {
                 signal.continuation.close();
                 return local_batches.map_or_else(|| super::execute_plan(&root, memory), Ok);
@@ -245,13 +273,20 @@ impl DistributablePlan {
     }
 
     /// Also returns the statement that nodes plan.
-    fn create_stages(&self) -> Result<Option<(SplitPlan, Bytes)>> {
-        let Some(split) = split_plan(self.plan.clone(), self.options).map_err(Error::internal)? else {
+    fn create_stages(&self, stores_rows: bool) -> Result<Option<(SplitPlan, Bytes)>> {
+        let Some(split) =
+            split_plan(self.plan.clone(), self.options, stores_rows).map_err(Error::internal)?
+        else {
             return Ok(None);
         };
         let fingerprints = split.stages.iter().map(Stage::compute_fingerprint).collect();
-        let statement =
-            recording::record_statement(&self.query, &self.tables, &self.subplan_log, fingerprints)?;
+        let statement = recording::record_statement(
+            &self.query,
+            &self.tables,
+            &self.subplan_log,
+            fingerprints,
+            stores_rows,
+        )?;
         Ok(statement.map(|statement| (split, statement)))
     }
 
@@ -262,19 +297,21 @@ impl DistributablePlan {
         let reservation =
             MemoryConsumer::new("the recorded statement").register(&(memory.clone() as Arc<dyn MemoryPool>));
         reservation.try_grow(statement.len()).map_err(convert_execution_error)?;
-        let run_job = |last_stage: &usize| {
-            let summary = Arc::<Mutex<ScanSummary>>::default();
-            self.query.track_scan(self.query.allocate_scan_id(), summary.clone());
-            let mut descriptions = Vec::new();
-            add_descriptions(&stages, *last_stage, &mut descriptions);
-            let schema = stages[*last_stage].create_output_schema();
-            let job = ExchangeJob { statement: statement.clone(), stages: descriptions, schema, summary };
-            self.query.database.run_exchange(job)
-        };
+        let run_job =
+            |id: &usize| self.query.database.run_exchange(self.create_job(&stages, *id, &statement));
         let results = try_join_all(result_stages.iter().map(run_job)).await?;
         let root = create_root(remainder, &self.query).await.map_err(Error::internal)?;
         *self.replacement.lock() = Some(Replacement { stages, root: root.clone() });
         execute_in_context(&root, create_task_context(memory, LeafStreams::new(results)))
+    }
+
+    fn create_job(&self, stages: &[Stage], last_stage: usize, statement: &Bytes) -> ExchangeJob {
+        let summary = Arc::<Mutex<ScanSummary>>::default();
+        self.query.track_scan(self.query.allocate_scan_id(), summary.clone());
+        let mut descriptions = Vec::new();
+        add_descriptions(stages, last_stage, &mut descriptions);
+        let schema = stages[last_stage].create_output_schema();
+        ExchangeJob { statement: statement.clone(), stages: descriptions, schema, summary }
     }
 
     /// Returns `None` unless another plan has replaced the client's first.
@@ -286,8 +323,11 @@ impl DistributablePlan {
     }
 }
 
-/// Appends the stages that stage `id` needs, and then that one. Each stage is the input of only one other.
+/// Appends the stages that stage `id` needs, and then that one, unless `descriptions` has them.
 fn add_descriptions(stages: &[Stage], id: usize, descriptions: &mut Vec<StageDescription>) {
+    if descriptions.iter().any(|description| description.id == id) {
+        return;
+    }
     let stage = &stages[id];
     stage.inputs.iter().for_each(|input| add_descriptions(stages, input.stage, descriptions));
     let describe_scan = |ScanProvider { scan, .. }: &ScanProvider| {
@@ -299,7 +339,7 @@ fn add_descriptions(stages: &[Stage], id: usize, descriptions: &mut Vec<StageDes
         id,
         scan: stage.scan.as_ref().map(describe_scan),
         inputs: stage.inputs.clone(),
-        is_partitioned: !stage.key_indices.is_empty(),
+        is_partitioned: !stage.key_indices.is_empty() || !matches!(stage.output, StageOutput::Rows),
         statistics: stage.statistics.clone(),
     });
 }

@@ -22,20 +22,63 @@ use crate::general::aggregates::find_exact_function;
 const SELF_MERGING_AGGREGATES: [&str; 7] =
     ["bit_and", "bit_or", "bit_xor", "bool_and", "bool_or", "max", "min"];
 
-/// One half of an exact aggregate. The first returns the states that the second takes.
+/// Starts the name of a [`Phase::Continued`]. The name of the aggregate follows.
+pub(in crate::general) const CONTINUED_PREFIX: &str = "continued_";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Phase {
+    /// Takes values, and returns a state.
+    Partial,
+    /// Takes states, and returns a state.
+    Combine,
+    /// Takes states, and returns the result.
+    Merge,
+    /// For a running window. It takes values and the state of the rows before their partition, and returns the result.
+    Continued,
+}
+
+/// One step of an exact aggregate.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct ExactPhase {
     name: String,
     function: AggregateFunction,
     input_type: ColumnType,
-    is_merge: bool,
+    phase: Phase,
     signature: Signature,
 }
 
 #[derive(Debug)]
 struct PhaseAccumulator {
     exact: ExactAccumulator,
-    is_merge: bool,
+    phase: Phase,
+    has_rows: bool,
+}
+
+impl Phase {
+    fn takes_states(self) -> bool {
+        matches!(self, Self::Combine | Self::Merge)
+    }
+
+    fn returns_state(self) -> bool {
+        matches!(self, Self::Partial | Self::Combine)
+    }
+
+    /// `input_type` is that of the values.
+    pub fn create_function(self, function: AggregateFunction, input_type: &ColumnType) -> Arc<AggregateUDF> {
+        let prefix = match self {
+            Self::Partial => "partial_",
+            Self::Combine => "combine_",
+            Self::Merge => "merge_",
+            Self::Continued => CONTINUED_PREFIX,
+        };
+        Arc::new(AggregateUDF::from(ExactPhase {
+            name: format!("{prefix}{function}"),
+            function,
+            input_type: input_type.clone(),
+            phase: self,
+            signature: Signature::any(if self == Self::Continued { 2 } else { 1 }, Volatility::Immutable),
+        }))
+    }
 }
 
 /// Returns the partial call, and the function that merges its results. `schema` is that of the rows.
@@ -43,27 +86,16 @@ pub(super) fn divide_call(call: &Call, schema: &DFSchema) -> Option<(Expr, Arc<A
     if call.params.distinct || !call.params.order_by.is_empty() {
         return None;
     }
-    let create_phase = |function: AggregateFunction, input_type: &ColumnType, is_merge| {
-        let name = format!("{}_{function}", if is_merge { "merge" } else { "partial" });
-        let signature = Signature::any(1, Volatility::Immutable);
-        Arc::new(AggregateUDF::from(ExactPhase {
-            name,
-            function,
-            input_type: input_type.clone(),
-            is_merge,
-            signature,
-        }))
-    };
     let mut partial = call.clone();
     let merge = if SELF_MERGING_AGGREGATES.contains(&call.func.name()) {
         call.func.clone()
     } else if call.func.name() == "count" {
-        create_phase(AggregateFunction::Count, &ColumnType::Int64, true)
+        Phase::Merge.create_function(AggregateFunction::Count, &ColumnType::Int64)
     } else {
         let function = find_exact_function(&call.func)?;
         let input_type = ColumnType::from_arrow(&call.params.args.first()?.get_type(schema).ok()?)?;
-        partial.func = create_phase(function, &input_type, false);
-        create_phase(function, &input_type, true)
+        partial.func = Phase::Partial.create_function(function, &input_type);
+        Phase::Merge.create_function(function, &input_type)
     };
     Some((Expr::AggregateFunction(partial), merge))
 }
@@ -75,7 +107,7 @@ pub(in crate::general) fn is_exact_phase(function: &AggregateUDF) -> bool {
 impl ExactPhase {
     fn create_accumulator(&self) -> Result<PhaseAccumulator> {
         let exact = ExactAccumulator::new(self.function, self.input_type.clone())?;
-        Ok(PhaseAccumulator { exact, is_merge: self.is_merge })
+        Ok(PhaseAccumulator { exact, phase: self.phase, has_rows: false })
     }
 }
 
@@ -90,7 +122,7 @@ impl AggregateUDFImpl for ExactPhase {
 
     fn return_type(&self, _types: &[DataType]) -> Result<DataType> {
         let exact = self.create_accumulator()?.exact;
-        Ok(if self.is_merge { exact.get_result_type() } else { exact.get_state_type() })
+        Ok(if self.phase.returns_state() { exact.get_state_type() } else { exact.get_result_type() })
     }
 
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
@@ -117,7 +149,13 @@ impl AggregateUDFImpl for ExactPhase {
 
 impl Accumulator for PhaseAccumulator {
     fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
-        match self.is_merge {
+        if let [_, states] = values
+            && !states.is_empty()
+            && !std::mem::replace(&mut self.has_rows, true)
+        {
+            Accumulator::merge_batch(&mut self.exact, &[states.slice(0, 1)])?;
+        }
+        match self.phase.takes_states() {
             true => Accumulator::merge_batch(&mut self.exact, values),
             false => Accumulator::update_batch(&mut self.exact, values),
         }
@@ -128,9 +166,9 @@ impl Accumulator for PhaseAccumulator {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        match self.is_merge {
-            true => Accumulator::evaluate(&mut self.exact),
-            false => Ok(Accumulator::state(self)?.swap_remove(0)),
+        match self.phase.returns_state() {
+            true => Ok(Accumulator::state(self)?.swap_remove(0)),
+            false => Accumulator::evaluate(&mut self.exact),
         }
     }
 
@@ -151,7 +189,7 @@ impl GroupsAccumulator for PhaseAccumulator {
         filter: Option<&BooleanArray>,
         group_count: usize,
     ) -> Result<()> {
-        match self.is_merge {
+        match self.phase.takes_states() {
             true => GroupsAccumulator::merge_batch(self, values, group_indices, group_count),
             false => {
                 GroupsAccumulator::update_batch(&mut self.exact, values, group_indices, filter, group_count)
@@ -169,9 +207,9 @@ impl GroupsAccumulator for PhaseAccumulator {
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
-        match self.is_merge {
-            true => GroupsAccumulator::evaluate(&mut self.exact, emit_to),
-            false => Ok(GroupsAccumulator::state(self, emit_to)?.swap_remove(0)),
+        match self.phase.returns_state() {
+            true => Ok(GroupsAccumulator::state(self, emit_to)?.swap_remove(0)),
+            false => GroupsAccumulator::evaluate(&mut self.exact, emit_to),
         }
     }
 
@@ -180,7 +218,11 @@ impl GroupsAccumulator for PhaseAccumulator {
     }
 
     fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
-        if self.is_merge { Ok(values.to_vec()) } else { self.exact.convert_to_state(values, filter) }
+        if self.phase.takes_states() {
+            Ok(values.to_vec())
+        } else {
+            self.exact.convert_to_state(values, filter)
+        }
     }
 
     fn size(&self) -> usize {

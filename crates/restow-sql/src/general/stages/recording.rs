@@ -23,10 +23,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::exchange::ExchangeOptions;
 use crate::expansion::expand_statement;
-use crate::general::measure_batch;
+use crate::general::{Destination, measure_batch};
+use crate::insert_values::assign_column_types;
 use crate::query::{QueryContext, QueryTable};
 use crate::{
-    BatchStream, Database, PostgresSession, QueryMemory, RunningScan, SqlOptions, SqlParameter, TableReader,
+    Database, PostgresSession, QueryMemory, RunningScan, SqlOptions, SqlParameter, StoredRows, TableReader,
     TableWriter, parameters, parse,
 };
 
@@ -73,6 +74,8 @@ struct RecordedStatement {
     subplan_results: Vec<(SubplanPath, Option<Bytes>)>,
     /// Those of the client's stages.
     fingerprints: Vec<u64>,
+    destination: Option<Destination>,
+    stores_rows: bool,
 }
 
 /// What a node plans.
@@ -81,6 +84,8 @@ pub(super) struct ReplayedStatement {
     pub context: Arc<QueryContext>,
     pub subplan_log: Arc<SubplanLog>,
     pub fingerprints: Vec<u64>,
+    /// Whether the last stage converts its rows for the destination of `context`.
+    pub stores_rows: bool,
 }
 
 struct RecordedDatabase(Vec<RecordedTable>);
@@ -127,6 +132,7 @@ pub(super) fn record_statement(
     tables: &[Arc<QueryTable>],
     subplan_log: &SubplanLog,
     fingerprints: Vec<u64>,
+    stores_rows: bool,
 ) -> Result<Option<Bytes>> {
     let results = subplan_log.results.lock();
     if results.values().flatten().map(measure_batch).sum::<usize>() > MAX_SUBPLAN_BYTES {
@@ -170,6 +176,8 @@ pub(super) fn record_statement(
         exchange_options: subplan_log.exchange_options,
         subplan_results: results.iter().map(record_result).collect::<Result<_>>()?,
         fingerprints,
+        destination: query.destination.get().cloned(),
+        stores_rows,
     };
     Ok(Some(serialize(&statement).into()))
 }
@@ -219,9 +227,16 @@ pub(super) fn replay_statement(
         );
         *context.views.lock() = recorded.views;
         expand_statement(&mut statement, &context)?;
+        let mut query =
+            extract_query(statement).ok_or_else(|| Error::invalid_input("the statement has no query"))?;
+        if let Some(Destination::Columns { targets, .. }) =
+            recorded.destination.map(|it| context.destination.get_or_init(|| it))
+        {
+            *query = assign_column_types(*query, targets);
+        }
         Ok(ReplayedStatement {
-            query: extract_query(statement)
-                .ok_or_else(|| Error::invalid_input("the statement has no query"))?,
+            query,
+            stores_rows: recorded.stores_rows,
             context,
             subplan_log: Arc::new(SubplanLog {
                 exchange_options: recorded.exchange_options,
@@ -277,7 +292,7 @@ impl Database for RecordedDatabase {
         &self,
         _: &str,
         _: &Schema,
-        _: BatchStream,
+        _: StoredRows,
         _: TableOptions,
         _: bool,
     ) -> Result<(TableVersion, u64)> {

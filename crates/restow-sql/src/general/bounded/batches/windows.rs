@@ -31,6 +31,7 @@ use restow_types::ColumnType;
 use super::streams::create_stream;
 use super::window_frames::Frame;
 use super::{BATCH_ROWS, Plan, measure_batch, try_hold_bytes};
+use crate::general::stages::CONTINUED_PREFIX;
 use crate::general::wrap_error;
 use crate::scan::parse_aggregate_function;
 
@@ -63,6 +64,8 @@ enum Function {
         function: AggregateFunction,
         value: Evaluator,
         filter: Option<Evaluator>,
+        /// See [`CONTINUED_PREFIX`].
+        initial_state: Option<Evaluator>,
     },
 }
 
@@ -102,8 +105,13 @@ impl Function {
         let key_type = if let [key] = expr.order_by() { key.expr.data_type(input_schema).ok() } else { None };
         let frame = Frame::new(expr.get_window_frame(), key_type.as_ref());
         let convert_aggregate = |call: &AggregateFunctionExpr, filter: Option<&Evaluator>| {
-            let function = parse_aggregate_function(call.fun().name())?;
-            let [value] = &call.expressions()[..] else { return None };
+            let arguments = call.expressions();
+            let (name, value, initial_state) = match &arguments[..] {
+                [value] => (call.fun().name(), value, None),
+                [value, state] => (call.fun().name().strip_prefix(CONTINUED_PREFIX)?, value, Some(state)),
+                _ => return None,
+            };
+            let function = parse_aggregate_function(name)?;
             let data_type = value.data_type(input_schema).ok()?;
             let is_stored = ColumnType::from_arrow(&data_type).is_some_and(|it| it.to_arrow() == data_type);
             let is_supported = data_type.is_primitive() && is_stored || function == AggregateFunction::Count;
@@ -112,6 +120,7 @@ impl Function {
                 function,
                 value: value.clone(),
                 filter: filter.cloned(),
+                initial_state: initial_state.cloned(),
             })
         };
         if let Some(call) = expr.as_any().downcast_ref::<PlainAggregateWindowExpr>() {
@@ -217,7 +226,7 @@ impl Function {
                 let indices: UInt32Array = list_frames(frame)?.into_iter().map(find_source).collect();
                 take(&evaluate_column(value, rows)?, &indices, None)?
             }
-            Self::Aggregate { frame, function, value, filter } => {
+            Self::Aggregate { frame, function, value, filter, initial_state } => {
                 let mut values = evaluate_column(value, rows)?;
                 if *function == AggregateFunction::Count {
                     let ones = BooleanArray::from(vec![true; values.len()]).into_parts().0;
@@ -229,7 +238,9 @@ impl Function {
                     let mask = if mask.null_count() > 0 { prep_null_mask_filter(mask) } else { mask.clone() };
                     values = nullif(&values, &not(&mask)?)?;
                 }
-                aggregate_frames(*function, &values, &list_frames(frame)?).map_err(wrap_error)?
+                let states = initial_state.as_ref().map(|state| evaluate_column(state, rows)).transpose()?;
+                aggregate_frames(*function, &values, &list_frames(frame)?, states.as_ref())
+                    .map_err(wrap_error)?
             }
         })
     }

@@ -49,6 +49,7 @@ impl Splitter {
         if node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_))) {
             return Ok(None);
         }
+        let input = Fragment { is_reduced: true, ..input };
         let keys = &node.group_expr;
         let first_row = input.get_order_column().filter(|_| is_order_needed && !keys.is_empty()).map(min);
         let order_name = first_row.as_ref().map(|_| self.create_order_name());

@@ -14,8 +14,8 @@ use crate::exchange::StageInput;
 use crate::general::provider::ScanProvider;
 use crate::general::pushdown::find_column;
 use crate::general::row_order::list_columns;
-use crate::general::stages::Stage;
 use crate::general::stages::leaf::Leaf;
+use crate::general::stages::{Stage, StageOutput};
 use crate::scan::find_or_append;
 
 #[derive(Clone)]
@@ -29,6 +29,8 @@ pub(super) struct Fragment {
     pub partition_columns: Vec<Column>,
     /// The rows of the largest table that it reads.
     pub table_row_count: u64,
+    /// Whether a grouping or a filter above the scans may have left far fewer rows than those.
+    pub is_reduced: bool,
     /// Whether it does more than the client's own scan would. Otherwise it has no earlier stage.
     pub is_worthwhile: bool,
 }
@@ -84,6 +86,7 @@ impl Fragment {
         }
         Ok(Some(Self {
             plan,
+            is_reduced: matches!(provider.scan.output, ScanOutput::Aggregates { .. }),
             scan: Some(provider),
             inputs: Vec::new(),
             order_name,
@@ -179,6 +182,7 @@ impl Splitter {
             inputs: rows.inputs,
             key_indices,
             column_count,
+            output: StageOutput::Rows,
             statistics: Arc::default(),
         });
         Ok(Leaf {
@@ -200,7 +204,7 @@ impl Splitter {
         leaf_index: usize,
     ) -> Result<Fragment> {
         let order_name = rows.order_name.clone();
-        let table_row_count = rows.table_row_count;
+        let Fragment { table_row_count, is_reduced, .. } = rows;
         let plan = self.add_stage(rows, keys, leaf_index)?.into_plan();
         let key_columns = keys.iter().map(|key| find_column(key).cloned());
         Ok(Fragment {
@@ -210,6 +214,7 @@ impl Splitter {
             order_name,
             partition_columns: key_columns.collect::<Option<_>>().unwrap_or_default(),
             table_row_count,
+            is_reduced,
             is_worthwhile: true,
         })
     }

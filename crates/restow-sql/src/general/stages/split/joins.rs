@@ -112,6 +112,8 @@ impl Splitter {
         let columns = list_columns(plan.schema()).into_iter().chain(order).collect();
 
         let table_row_count = left.table_row_count.max(right.table_row_count);
+        let is_reduced =
+            if left.table_row_count < right.table_row_count { right.is_reduced } else { left.is_reduced };
         let (mut base, other) =
             if broadcast_side == Some(Side::Left) { (right, left) } else { (left, right) };
         // The padded rows of an outer join have null keys in every run.
@@ -123,6 +125,7 @@ impl Splitter {
             plan: project_columns(joined, columns)?,
             order_name,
             table_row_count,
+            is_reduced,
             is_worthwhile: true,
             ..base
         }))

@@ -2,21 +2,26 @@
 
 mod aggregates;
 mod fragment;
+mod global_windows;
 mod joins;
+mod ranges;
 mod unions;
 
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, Projection, SkipType, Sort, SortExpr, Window};
+use datafusion::logical_expr::{
+    Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Projection, SkipType, Sort, SortExpr, Window,
+};
 
 use self::fragment::{Fragment, is_partition_key};
-use super::Stage;
 use super::leaf::Leaf;
 use super::order_column::{create_order_name, encode_order};
+use super::{Stage, StageOutput};
 use crate::exchange::ExchangeOptions;
 use crate::general::null_safe_joins::extract_null_safe_keys;
+use crate::general::physical::MAX_TOP_K_ROWS;
 use crate::general::polygon_columns::is_polygon_step;
 use crate::general::provider::ScanProvider;
 use crate::general::row_order::{list_columns, needs_input_order};
@@ -47,7 +52,14 @@ struct Splitter {
 }
 
 /// Returns `None` if nothing is gained on the nodes. The scans of `plan` are pushed down.
-pub(super) fn split_plan(plan: LogicalPlan, options: ExchangeOptions) -> Result<Option<SplitPlan>> {
+///
+/// With `stores_rows`, the last stage has the whole result, in its order, and the remainder is not run. It then returns `None`
+/// if any operator needs the client.
+pub(super) fn split_plan(
+    plan: LogicalPlan,
+    options: ExchangeOptions,
+    stores_rows: bool,
+) -> Result<Option<SplitPlan>> {
     let is_batch_sensitive = |expr: &Expr| matches!(expr, Expr::AggregateFunction(call) if BATCH_SENSITIVE_AGGREGATES.contains(&call.func.name()));
     if plan.exists(|node| has_expression(node, is_batch_sensitive))? {
         return Ok(None);
@@ -55,10 +67,23 @@ pub(super) fn split_plan(plan: LogicalPlan, options: ExchangeOptions) -> Result<
     let plan = extract_null_safe_keys(plan)?;
     let mut splitter =
         Splitter { options, stages: Vec::new(), result_stages: Vec::new(), order_name_count: 0 };
-    let placement = splitter.place_plan(&plan, false, false)?;
-    let remainder = splitter.move_to_client(placement, &plan)?;
+    let remainder = match splitter.place_plan(&plan, stores_rows && is_sorted(&plan), false)? {
+        Placement::Nodes(rows) if stores_rows => splitter.store_rows(*rows, plan.schema())?,
+        Placement::Client(_) if stores_rows => return Ok(None),
+        placement => splitter.move_to_client(placement, &plan)?,
+    };
     let Splitter { stages, result_stages, .. } = splitter;
     Ok((!stages.is_empty()).then_some(SplitPlan { stages, result_stages, remainder }))
+}
+
+/// Returns whether the client would return the rows of `plan` in the order of a sort.
+fn is_sorted(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {
+            is_sorted(plan.inputs()[0])
+        }
+        _ => matches!(plan, LogicalPlan::Sort(_)),
+    }
 }
 
 fn has_expression(node: &LogicalPlan, predicate: impl Fn(&Expr) -> bool) -> Result<bool> {
@@ -174,13 +199,18 @@ impl Splitter {
             LogicalPlan::Filter(_) => {
                 // A filter of scanned rows stays in the client, where it streams and a `LIMIT` can stop it.
                 input.is_worthwhile |= input.has_scanned_groups();
+                input.is_reduced = true;
                 input.add_operator(plan)?.into()
             }
             LogicalPlan::Window(node) => {
-                let Some(input) = self.partition_rows(input, &list_window_keys(node))? else {
-                    return Ok(None);
+                let output = match &list_window_keys(node)[..] {
+                    [] => self.place_global_window(node, input)?,
+                    keys => self
+                        .partition_rows(input, keys)?
+                        .map(|rows| rows.sort_by_order().add_operator(plan))
+                        .transpose()?,
                 };
-                let output = input.sort_by_order().add_operator(plan)?;
+                let Some(output) = output else { return Ok(None) };
                 (if is_order_needed { output } else { output.remove_order()? }).into()
             }
             LogicalPlan::Aggregate(node) => return self.place_aggregate(node, input, is_order_needed),
@@ -196,7 +226,9 @@ impl Splitter {
                 Fragment { plan: project_columns(input.plan, columns)?, order_name: Some(name), ..input }
                     .into()
             }
-            LogicalPlan::Sort(node) if input.is_worthwhile || node.fetch.is_some() => {
+            LogicalPlan::Sort(node)
+                if input.is_worthwhile || node.fetch.is_some() || self.prefers_ranges(&input, &node.expr) =>
+            {
                 Placement::Client(self.gather_rows(input, node.expr.clone(), node.fetch, plan.schema())?)
             }
             LogicalPlan::Limit(node) if input.is_worthwhile => {
@@ -233,14 +265,40 @@ impl Splitter {
         schema: &DFSchema,
     ) -> Result<LogicalPlan> {
         keys.extend(rows.get_order_key());
+        if !keys.is_empty()
+            && fetch.is_none_or(|count| count > MAX_TOP_K_ROWS)
+            && self.prefers_ranges(&rows, &keys)
+        {
+            let sorted = self.sort_rows(rows, keys, schema)?;
+            let leaf = self.add_result_stage(sorted, StageOutput::SortedRows)?;
+            return if fetch.is_some() {
+                LogicalPlanBuilder::from(leaf).limit(0, fetch)?.build()
+            } else {
+                Ok(leaf)
+            };
+        }
         if fetch.is_some() {
             rows.plan = sort_plan(rows.plan, keys.clone(), fetch);
         }
+        let leaf = self.add_result_stage(rows, StageOutput::Rows)?;
+        project_columns(sort_plan(leaf, keys, fetch), list_columns(schema))
+    }
+
+    fn store_rows(&mut self, mut rows: Fragment, schema: &DFSchema) -> Result<LogicalPlan> {
+        if let Some(key) = rows.get_order_key() {
+            rows = self.sort_rows(rows, vec![key], schema)?;
+        }
+        rows.plan = project_columns(rows.plan, list_columns(schema))?;
+        self.add_result_stage(rows, StageOutput::StoredRows)
+    }
+
+    /// Returns the client's leaf for the output of the stage.
+    fn add_result_stage(&mut self, rows: Fragment, output: StageOutput) -> Result<LogicalPlan> {
         let leaf = self.add_stage(rows, &[], self.result_stages.len())?;
         let stage = self.stages.len() - 1;
+        self.stages[stage].output = output;
         self.result_stages.push(stage);
-        let leaf = Leaf { source_statistics: Some(self.stages[stage].statistics.clone()), ..leaf };
-        project_columns(sort_plan(leaf.into_plan(), keys, fetch), list_columns(schema))
+        Ok(Leaf { source_statistics: Some(self.stages[stage].statistics.clone()), ..leaf }.into_plan())
     }
 }
 

@@ -36,6 +36,7 @@ impl Splitter {
         if branches.len() > MAX_BRANCH_COUNT || branches.iter().any(|rows| list_keys(&rows.plan).is_empty()) {
             return Ok(None);
         }
+        let is_reduced = branches.iter().all(|rows| rows.is_reduced);
         let order_name = branches[0].order_name.as_ref().map(|_| self.create_order_name());
         let (mut plans, mut stage_inputs, mut table_row_count) = (Vec::new(), Vec::new(), 0);
         for (index, rows) in branches.into_iter().enumerate() {
@@ -60,6 +61,7 @@ impl Splitter {
             order_name,
             partition_columns: Vec::new(),
             table_row_count,
+            is_reduced,
             is_worthwhile: true,
         }))
     }
