@@ -15,6 +15,7 @@ mod columns;
 mod compiled;
 mod expression;
 mod filter_cache;
+mod gather;
 mod index_choice;
 mod index_lookup;
 mod interruption;
@@ -44,10 +45,11 @@ pub use expression::evaluate::compute_arithmetic;
 pub use expression::function::{
     FunctionCompiler, ScalarFunction, WorkBudget, install_function_compiler, is_work_limit_error,
 };
-pub use expression::lookup::LookupTable;
+pub use expression::lookup::{LookupColumn, LookupKeys, LookupTable};
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction,
 };
+pub use gather::{measure_longest_value, take_rows, take_values};
 pub use interruption::{CancellationFlag, CancellationSource, LimitGuard};
 pub use order::{canonicalize_floats, compare_arrays};
 pub use output::ResultMerger;

@@ -196,7 +196,7 @@ fn describe_expression(scan: &Scan, expression: &Expression) -> String {
             describe_definition(definition, &arguments).unwrap_or_else(|error| error.message)
         }
         Expression::Lookup { inputs, values, .. } => {
-            format!("lookup({}, {} rows)", join_expressions(scan, inputs, ", "), values.len())
+            format!("lookup({}, {} rows)", join_expressions(scan, inputs, ", "), values.get_row_count())
         }
         Expression::EncodeRow { sort_keys, value } => {
             format!("row({}{})", describe_sort_keys(scan, sort_keys), describe(value))

@@ -10,7 +10,7 @@ use restow_scan::ScanPlan;
 use restow_types::table::TableOptions;
 use restow_types::{ContainerId, Error, Result, TableSchema, TableVersion};
 
-use crate::{BatchStream, Database, RunningScan, TableReader, TableWriter};
+use crate::{Database, RunningScan, StoredRows, TableReader, TableWriter};
 
 /// Every name is a table with this schema and no rows.
 #[derive(Clone)]
@@ -58,7 +58,7 @@ impl Database for EmptyDatabase {
         &self,
         _: &str,
         _: &Schema,
-        _: crate::StoredRows,
+        _: StoredRows,
         _: TableOptions,
         _: bool,
     ) -> Result<(TableVersion, u64)> {

@@ -47,7 +47,7 @@ const MIN_PART_DURATION: Duration = Duration::from_millis(1);
 const MAX_STRIPE_COUNT: u32 = 64;
 /// Divided among a scan's requests, so that a reader that stops holds about this much.
 const MAX_BUFFERED_BYTES: u64 = 64 << 20;
-/// A grouping starts again on the nodes once its pages and their plans have this size, unless it is half done.
+/// A grouping starts again on the nodes once its pages and their plans are about to have this size, unless it is half done.
 const MIN_EXCHANGED_BYTES: u64 = 4 << 20;
 /// The first pages of a filtered scan of a few containers may have found all its rows, so its cost is taken to be at most
 /// this many times theirs.
@@ -109,6 +109,9 @@ struct ScanProgress {
     total_row_count: u64,
     /// The rows of the finished tasks, pruned ones included.
     finished_row_count: u64,
+    /// The size of the latest page and its plan, and the rows that it has scanned.
+    latest_page_bytes: u64,
+    latest_page_rows: u64,
 }
 
 impl ScanDriver {
@@ -323,9 +326,12 @@ impl ScanDriver {
 
     fn is_exchange_due(&self) -> bool {
         let Some(byte_count) = self.merged_byte_count else { return false };
+        // The outstanding requests will be like the latest. An exchange discards the work of the running ones.
+        let ScanProgress { latest_page_bytes, latest_page_rows, total_row_count, .. } = self.progress;
+        let running_row_count = self.running_requests.len() as u64 * latest_page_rows;
         self.reader.client.exchange_policy == ExchangePolicy::Always
-            || byte_count >= MIN_EXCHANGED_BYTES
-                && self.count_done_rows() <= self.progress.total_row_count / 2
+            || byte_count + self.get_request_count() as u64 * latest_page_bytes >= MIN_EXCHANGED_BYTES
+                && self.count_done_rows() + running_row_count <= total_row_count / 2
     }
 
     /// Decides on a scan that has just proved long, before its pages enter the nodes' queues for long scans.
@@ -453,8 +459,10 @@ impl ScanDriver {
             summary.retry_count += u64::from(!rejected_tasks.is_empty());
         }
         if let Some(byte_count) = &mut self.merged_byte_count {
-            *byte_count +=
+            self.progress.latest_page_bytes =
                 (self.reader.plan.len() + page.batches.iter().map(measure_batch).sum::<usize>()) as u64;
+            self.progress.latest_page_rows = page.response.statistics.rows_scanned;
+            *byte_count += self.progress.latest_page_bytes;
         }
         if let Some(merger) = &mut self.merger {
             for batch in page.batches {

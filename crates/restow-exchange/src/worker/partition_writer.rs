@@ -1,11 +1,11 @@
 //! Divides the rows that one thread of a task yields between the partitions of its output.
 
-use arrow::array::{AsArray, RecordBatch};
-use arrow::compute::{concat_batches, take_record_batch};
+use arrow::array::{AsArray, RecordBatch, RecordBatchOptions};
+use arrow::compute::concat;
 use arrow::datatypes::UInt32Type;
 use bytes::Bytes;
 use restow_protocol::messages::exchange::TaskReport;
-use restow_scan::sort_by_bucket;
+use restow_scan::{sort_by_bucket, take_values};
 use restow_sql::{Partitioning, hash_columns, measure_batch};
 use restow_types::Result;
 
@@ -35,6 +35,8 @@ struct PendingRows {
 pub(super) struct PartitionWriter {
     streams: Vec<(StreamLayout, PendingRows)>,
     max_pending_bytes: usize,
+    /// Those of the latest flush, which has stored a copy of the exact size.
+    encoded_bytes: Vec<u8>,
     store: ChunkStore,
     report: TaskReport,
 }
@@ -49,6 +51,7 @@ impl PartitionWriter {
         Self {
             streams: layouts.iter().map(|layout| (layout.clone(), PendingRows::default())).collect(),
             max_pending_bytes: max_pending_bytes / layouts.len(),
+            encoded_bytes: Vec::new(),
             store,
             report: TaskReport {
                 partition_bytes: vec![0; partition_count as usize],
@@ -100,22 +103,26 @@ impl PartitionWriter {
         let PendingRows { batches, partitions, byte_count } =
             std::mem::take(&mut self.streams[stream_index].1);
         let Some(first_batch) = batches.first() else { return Ok(()) };
-        let rows = concat_batches(first_batch.schema_ref(), &batches)?;
-        drop(batches);
         let row_bytes = byte_count.div_ceil(partitions.len());
         let (order, offsets) = sort_by_bucket(&partitions, self.report.partition_bytes.len());
-        let mut bytes = Vec::with_capacity(byte_count);
+        // One column at a time stays in the CPU's cache.
+        let sort_column = |index: usize| {
+            let values = concat(&Vec::from_iter(batches.iter().map(|rows| rows.column(index).as_ref())))?;
+            if partitions.is_sorted() { Ok(values) } else { take_values(&values, &order) }
+        };
+        let columns = (0..first_batch.num_columns()).map(sort_column).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(partitions.len()));
+        let rows = RecordBatch::try_new_with_options(first_batch.schema(), columns, &options)?;
+        drop(batches);
+        let bytes = &mut self.encoded_bytes;
+        bytes.clear();
         let mut headers = Vec::new();
         for (partition, range) in offsets.windows(2).enumerate() {
             self.report.partition_bytes[partition] += ((range[1] - range[0]) * row_bytes) as u64;
             for start in (range[0]..range[1]).step_by(MAX_CHUNK_ROWS) {
-                let indices = order.slice(start, MAX_CHUNK_ROWS.min(range[1] - start));
-                let chunk = match rows.num_columns() {
-                    0 => rows.slice(0, indices.len()),
-                    _ => take_record_batch(&rows, &indices)?,
-                };
+                let chunk = rows.slice(start, MAX_CHUNK_ROWS.min(range[1] - start));
                 let offset = bytes.len();
-                encode_chunk(chunk, &mut bytes)?;
+                encode_chunk(chunk, bytes)?;
                 let range = offset..bytes.len();
                 headers.push(ChunkHeader {
                     partition: partition as u32,
@@ -125,8 +132,7 @@ impl PartitionWriter {
             }
         }
         self.report.row_count += partitions.len() as u64;
-        // A copy leaves the large buffer to the next flush, where shrinking it in place could keep all its pages.
-        self.store.add_chunks(Bytes::copy_from_slice(&bytes), headers)
+        self.store.add_chunks(Bytes::copy_from_slice(bytes), headers)
     }
 
     /// Returns the chunks, and their sizes in a report.

@@ -74,9 +74,14 @@ impl ExtremeBytes {
         let mut offsets = Vec::with_capacity(group_count + 1);
         let mut bytes = Vec::with_capacity(spans.iter().map(|span| span.length as usize).sum());
         offsets.push(0);
-        for span in spans {
-            bytes.extend_from_slice(span.get_value(&self.bytes));
-            offsets.push(bytes.len());
+        offsets.extend(spans.iter().scan(0, |end, span| {
+            *end += span.length as usize;
+            Some(*end)
+        }));
+        // Values that have never grown are adjacent.
+        for run in spans.chunk_by(|left, right| left.start + left.length as usize == right.start) {
+            let last = run[run.len() - 1];
+            bytes.extend_from_slice(&self.bytes[run[0].start..last.start + last.length as usize]);
         }
         (offsets, bytes)
     }

@@ -2,14 +2,15 @@
 //!
 //! Comparing the first sort key as an integer costs a tenth of encoding a row and comparing its bytes.
 
-use arrow::array::BooleanArray;
+use arrow::array::{AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{FilterBuilder, nullif};
-use arrow::datatypes::DataType;
+use arrow::compute::{FilterBuilder, cast, nullif};
+use arrow::datatypes::{DataType, Int64Type};
+use restow_format::collect_mapped;
 use restow_types::Result;
 
 use super::Accumulator;
-use super::keys::visit_keys;
+use super::few_groups::visit_null_rows;
 use crate::AggregateFunction;
 use crate::columns::DecodedRows;
 use crate::expression::compile::{Node, Operation, Stage};
@@ -101,16 +102,20 @@ impl FirstRowFilter {
             }
         }
         self.least_keys.resize(group_count, i64::MAX);
-        let get_group = |row: usize| group_indices.map_or(0, |indices| indices[row]);
-        let least_keys = &mut self.least_keys[..];
-        let inversion = self.inversion;
+        let (least_keys, inversion) = (&mut self.least_keys[..], self.inversion);
+        let first_keys = cast(&first_keys, &DataType::Int64)?;
+        let first_keys = first_keys.as_primitive::<Int64Type>();
+        let mut keys = collect_mapped(first_keys.values(), move |key| key ^ inversion);
+        visit_null_rows(first_keys, |row| keys[row] = i64::MAX);
+        match group_indices {
+            Some(indices) => keys
+                .iter()
+                .zip(indices)
+                .for_each(|(key, group)| least_keys[*group] = least_keys[*group].min(*key)),
+            None => least_keys[0] = keys.iter().fold(least_keys[0], |least, key| least.min(*key)),
+        }
         // A row with a null key stays, wherever nulls sort.
-        let mut keys = vec![i64::MIN; rows.row_count];
-        visit_keys(&first_keys, |row, key| {
-            keys[row] = key as i64 ^ inversion;
-            let least = &mut least_keys[get_group(row)];
-            *least = keys[row].min(*least);
-        })?;
+        visit_null_rows(first_keys, |row| keys[row] = i64::MIN);
         Ok(keys)
     }
 
@@ -129,6 +134,10 @@ impl FirstRowFilter {
         let least_keys = &self.least_keys[..];
         let candidates =
             BooleanBuffer::collect_bool(rows.row_count, |row| keys[row] <= least_keys[get_group(row)]);
+        if candidates.count_set_bits() == rows.row_count {
+            let values = Evaluator::new(rows, work_limit).evaluate_rows(argument, None)?;
+            return accumulator.update(&values, group_indices, group_count);
+        }
         let groups = Vec::from_iter(candidates.set_indices().map(get_group));
         if groups.is_empty() {
             return Ok(());

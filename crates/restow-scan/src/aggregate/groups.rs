@@ -5,7 +5,7 @@
 
 use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{filter, take};
+use arrow::compute::filter;
 use restow_format::DictionaryChunk;
 use restow_types::{ColumnType, Error, Result};
 
@@ -15,7 +15,7 @@ use super::group_cache::GroupCache;
 use super::hash_index::{Entries, HashIndex, KeyHasher, SLOT_HASHER};
 use super::interner::Interner;
 use super::keys::{build_array_with_nulls, visit_keys};
-use crate::WorkBudget;
+use crate::{WorkBudget, take_values};
 
 /// A byte of a page is copied several times, and a response has a size limit.
 const PAGE_BYTE_WORK: u64 = 4;
@@ -250,10 +250,10 @@ impl GroupTable {
         let known_index = self.dense_index.as_ref().filter(|index| index.get_group_count() > 0);
         let known_groups = known_index.map(|index| index.find_groups(&array));
         if let Some(groups) = &known_groups {
-            let is_new = BooleanBuffer::collect_bool(groups.len(), |row| groups[row] == NO_GROUP);
-            if is_new.count_set_bits() == 0 {
+            if !groups.contains(&NO_GROUP) {
                 return Ok(groups.iter().map(|group| *group as usize).collect());
             }
+            let is_new = BooleanBuffer::collect_bool(groups.len(), |row| groups[row] == NO_GROUP);
             array = filter(&array, &BooleanArray::new(is_new, None))?;
         }
         self.add_key_values(0, &array);
@@ -356,12 +356,20 @@ impl GroupTable {
         if let Some(cache) = &self.cache {
             return Ok(cache.find_groups(&self.words, &rows).collect());
         }
+        Ok(match width {
+            1 => self.find_rows::<1>(&rows),
+            2 => self.find_rows::<2>(&rows),
+            _ => self.find_rows::<0>(&rows),
+        })
+    }
+
+    fn find_rows<const WIDTH: usize>(&self, rows: &[u64]) -> Vec<u32> {
+        let width = if WIDTH == 0 { self.width } else { WIDTH };
         let hasher = &*SLOT_HASHER;
-        let find_group = |row: &[u64]| {
-            let is_equal = |group: usize| are_words_equal(row, &self.words[group * width..][..width]);
-            self.index.find_entry(hasher.hash_words(row), is_equal).map_or(u32::MAX, |group| group as u32)
-        };
-        Ok(rows.chunks_exact(width).map(find_group).collect())
+        let hashes = Vec::from_iter(rows.chunks_exact(width).map(|row| hasher.hash_words(row)));
+        self.index.find_rows(&hashes, |row, group| {
+            are_words_equal(&rows[row * width..][..width], &self.words[group * width..][..width])
+        })
     }
 
     /// Returns one array per key, with one row per group. A string is copied to each of its groups, at the cost of
@@ -376,7 +384,7 @@ impl GroupTable {
                 let lengths =
                     indices.values().iter().map(|index| interner.get_bytes(*index as usize).len() as u64);
                 budget.charge_work(lengths.sum::<u64>() * PAGE_BYTE_WORK)?;
-                Ok(take(&interner.into_array(&column_type)?, &indices, None)?)
+                take_values(&interner.into_array(&column_type)?, &indices)
             }
             KeyValues::Fixed { null_flag, .. } => {
                 let has_nulls =

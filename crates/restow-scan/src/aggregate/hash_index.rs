@@ -99,6 +99,28 @@ impl HashIndex {
         if self.slots.is_empty() { None } else { Self::probe_slots(&self.slots, hash, is_equal).ok() }
     }
 
+    /// Returns the entry of each of `hashes`, or `u32::MAX`. `is_equal` takes a row and an entry.
+    #[inline(always)]
+    pub fn find_rows(&self, hashes: &[u32], is_equal: impl Fn(usize, usize) -> bool) -> Vec<u32> {
+        let mut entries = Vec::with_capacity(hashes.len());
+        for hashes in hashes.chunks(CHUNK_ROWS) {
+            Self::load_slots(&self.slots, hashes);
+            let find_row = |(hash, row): (&u32, usize)| self.find_entry(*hash, |entry| is_equal(row, entry));
+            let rows = hashes.iter().zip(entries.len()..);
+            entries.extend(rows.map(|row| find_row(row).map_or(u32::MAX, |entry| entry as u32)));
+        }
+        entries
+    }
+
+    /// These loads are independent, so their cache misses overlap. Those of the probes would not.
+    #[inline(always)]
+    fn load_slots(slots: &[u64], hashes: &[u32]) {
+        if slots.len() > MAX_CACHED_SLOTS {
+            let mask = slots.len() - 1;
+            std::hint::black_box(hashes.iter().fold(0, |bits, hash| bits ^ slots[*hash as usize & mask]));
+        }
+    }
+
     /// Sets each of `indices` to the entry of the row at its position. A key that is absent is appended.
     #[inline(always)]
     pub fn intern_rows(&mut self, entries: &mut impl Entries, indices: &mut [usize]) {
@@ -109,11 +131,7 @@ impl HashIndex {
             self.reserve_entries(indices.len());
             hashes.iter_mut().zip(first_row..).for_each(|(hash, row)| *hash = entries.hash_row(row));
             let slots = &mut self.slots[..];
-            if slots.len() > MAX_CACHED_SLOTS {
-                // These loads are independent, so their cache misses overlap. Those of the probes would not.
-                let mask = slots.len() - 1;
-                std::hint::black_box(hashes.iter().fold(0, |bits, hash| bits ^ slots[*hash as usize & mask]));
-            }
+            Self::load_slots(slots, hashes);
             for ((index, hash), row) in indices.iter_mut().zip(&*hashes).zip(first_row..) {
                 *index = match Self::probe_slots(slots, *hash, |entry| entries.is_equal(row, entry)) {
                     Ok(entry) => entry,

@@ -54,6 +54,23 @@ fn hash_value(hasher: &KeyHasher, value: Option<&[u8]>) -> u32 {
     value.map_or(0, |bytes| hasher.hash_bytes(bytes) as u32)
 }
 
+/// It compares a short value as two overlapping words, without the call of `memcmp`.
+#[inline(always)]
+fn are_values_equal(left: Option<&[u8]>, right: Option<&[u8]>) -> bool {
+    #[inline(always)]
+    fn are_ends_equal<const N: usize>(left: &[u8], right: &[u8]) -> bool {
+        (left.first_chunk::<N>() == right.first_chunk()) & (left.last_chunk::<N>() == right.last_chunk())
+    }
+    let (Some(left), Some(right)) = (left, right) else { return left == right };
+    left.len() == right.len()
+        && match left.len() {
+            2..4 => are_ends_equal::<2>(left, right),
+            4..8 => are_ends_equal::<4>(left, right),
+            8..=16 => are_ends_equal::<8>(left, right),
+            _ => left == right,
+        }
+}
+
 impl<'v, F: Fn(usize) -> Option<&'v [u8]>> Entries for Rows<'_, F> {
     #[inline(always)]
     fn hash_row(&self, row: usize) -> u32 {
@@ -62,7 +79,7 @@ impl<'v, F: Fn(usize) -> Option<&'v [u8]>> Entries for Rows<'_, F> {
 
     #[inline(always)]
     fn is_equal(&self, row: usize, entry: usize) -> bool {
-        self.values.get_value(entry) == (self.get_value)(row)
+        are_values_equal(self.values.get_value(entry), (self.get_value)(row))
     }
 
     #[inline(always)]
@@ -172,7 +189,9 @@ impl Interner {
         let hasher = &*SLOT_HASHER;
         let find_value = |row| {
             let value = get_value(row);
-            self.index.find_entry(hash_value(hasher, value), |entry| self.values.get_value(entry) == value)
+            self.index.find_entry(hash_value(hasher, value), |entry| {
+                are_values_equal(self.values.get_value(entry), value)
+            })
         };
         (0..array.len()).map(|row| find_value(row).unwrap_or(u32::MAX as usize)).collect()
     }

@@ -1,7 +1,5 @@
 //! Computes a string key once for each distinct value of the column that it depends on.
 
-use arrow::array::UInt32Array;
-use arrow::compute::take;
 use restow_types::{Column, ColumnType, Result};
 
 use super::groups::GroupTable;
@@ -17,23 +15,19 @@ pub(super) struct MemoizedKey {
     pub slot: Slot,
     slot_count: usize,
     input_type: ColumnType,
-    /// The caller adds the values of a string column itself.
+    /// The caller adds the values of the column itself.
     pub inputs: GroupTable,
     /// For each of `inputs`, the index of its key among the interned ones.
     key_indices: Vec<usize>,
 }
 
-/// Returns the only column of a string key, if that is a string too, or is looked up. Any other has too many values.
+/// Returns the only column of a computed string key, if that is a string too. Any other has too many values.
 pub(super) fn find_memoized_slot(key: &Node) -> Option<(Slot, &ColumnType)> {
     let mut slots = Vec::new();
     key.collect_slots(&mut slots);
     let [slot] = deduplicate_slots(slots)[..] else { return None };
     let input_type = find_column_type(key)?;
-    let is_repetitive = match (&key.operation, &key.operands[..]) {
-        (Operation::Column(_), _) => false,
-        (Operation::Lookup { .. }, [Node { operation: Operation::Column(_), .. }]) => true,
-        _ => has_variable_width(input_type),
-    };
+    let is_repetitive = !matches!(key.operation, Operation::Column(_)) && has_variable_width(input_type);
     (is_repetitive && has_variable_width(&key.column_type) && key.stage < Stage::Program)
         .then_some((slot, input_type))
 }
@@ -59,10 +53,6 @@ impl MemoizedKey {
         })
     }
 
-    pub fn reads_strings(&self) -> bool {
-        has_variable_width(&self.input_type)
-    }
-
     pub fn is_full(&self) -> bool {
         self.inputs.get_memory_size() > MAX_INPUT_BYTES
     }
@@ -76,16 +66,12 @@ impl MemoizedKey {
         groups: &mut GroupTable,
         position: usize,
     ) -> Result<()> {
-        if !self.reads_strings() {
-            self.inputs.add_key_values(0, rows.get_array(self.slot)?);
-        }
         let mut indices = self.inputs.assign_groups(rows.row_count)?.unwrap_or_default();
         let known_count = self.key_indices.len();
-        if self.inputs.get_group_count() > known_count {
-            let new_inputs = match self.inputs.get_interner(0) {
-                Some(interner) => interner.copy_values(known_count, &self.input_type)?,
-                None => take(rows.get_array(self.slot)?, &find_first_rows(&indices, known_count), None)?,
-            };
+        if let Some(inputs) =
+            self.inputs.get_interner(0).filter(|inputs| inputs.get_value_count() > known_count)
+        {
+            let new_inputs = inputs.copy_values(known_count, &self.input_type)?;
             let mut new_rows =
                 DecodedRows { row_count: new_inputs.len(), arrays: vec![None; self.slot_count] };
             new_rows.arrays[self.slot] = Some(new_inputs);
@@ -104,15 +90,4 @@ impl MemoizedKey {
         }
         Ok(())
     }
-}
-
-/// Returns the first row of each group from `first_group` on. Groups are numbered in the order of their first rows.
-fn find_first_rows(group_indices: &[usize], first_group: usize) -> UInt32Array {
-    let mut rows = Vec::new();
-    for (group, row) in group_indices.iter().zip(0..) {
-        if *group == first_group + rows.len() {
-            rows.push(row);
-        }
-    }
-    rows.into()
 }

@@ -16,6 +16,7 @@ mod groups;
 mod hash_index;
 mod interner;
 mod keys;
+mod lookup_key;
 mod memoized_key;
 mod merge;
 mod partitions;
@@ -34,6 +35,7 @@ use first_rows::{DeferredRows, FirstRowFilter};
 pub use frames::aggregate_frames;
 pub use groups::GroupTable;
 use keys::has_variable_width;
+use lookup_key::LookupKey;
 use memoized_key::{MemoizedKey, find_memoized_slot};
 pub(crate) use merge::{AggregateMerger, MAX_BUFFERED_BYTES};
 use restow_format::{ColumnBuilder, build_array};
@@ -101,11 +103,8 @@ impl Aggregation {
         };
         let aggregates: Vec<_> = aggregates.iter().map(compile_aggregate).collect::<Result<_>>()?;
         let mut slots = Vec::new();
-        let computed_keys = keys.iter().filter(|key| {
-            let is_memoized =
-                find_memoized_slot(key).is_some_and(|(_, input_type)| has_variable_width(input_type));
-            get_dictionary_slot(key).is_none() && !is_memoized
-        });
+        let computed_keys =
+            keys.iter().filter(|key| get_dictionary_slot(key).is_none() && find_memoized_slot(key).is_none());
         let arguments = aggregates.iter().filter_map(|(function, argument)| {
             let is_key = *function == AggregateFunction::CountDistinct;
             argument.as_ref().filter(|argument| !is_key || get_dictionary_slot(argument).is_none())
@@ -225,6 +224,7 @@ pub(crate) struct Aggregator {
     groups: GroupTable,
     /// One element per key.
     memoized_keys: Vec<Option<MemoizedKey>>,
+    lookup_keys: Vec<LookupKey>,
     states: Vec<PartialState>,
     /// Rows are aggregated in batches, which amortizes the cost per call and per group.
     pending_rows: RowBuilder,
@@ -260,6 +260,7 @@ impl Aggregator {
         Ok(Self {
             groups,
             memoized_keys,
+            lookup_keys: aggregation.keys.iter().map(|_| LookupKey::default()).collect(),
             states,
             pending_rows,
             deferred_rows: DeferredRows::default(),
@@ -290,7 +291,7 @@ impl Aggregator {
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }
         let mut byte_count = self.groups.get_memory_size();
-        for key in self.memoized_keys.iter_mut().flatten().filter(|key| key.reads_strings()) {
+        for key in self.memoized_keys.iter_mut().flatten() {
             add_chunk(&mut key.inputs, 0, Some(key.slot), columns, &zones[0])?;
             byte_count += key.inputs.get_memory_size();
             check_page_size(byte_count, self.page_work_limit)?;
@@ -363,6 +364,16 @@ impl Aggregator {
         for (position, key) in aggregation.keys.iter().enumerate() {
             if let Some(memoized) = &mut self.memoized_keys[position] {
                 memoized.add_keys(key, &rows, aggregation.work_limit, &mut self.groups, position)?;
+            } else if let Operation::Lookup { table, .. } = &key.operation
+                && let Some(interner) = self.groups.get_interner(position)
+            {
+                let indices = evaluator.probe_lookup(key, None)?;
+                self.lookup_keys[position].add_keys(
+                    table,
+                    indices.values(),
+                    interner,
+                    aggregation.work_limit,
+                )?;
             } else if get_dictionary_slot(key).is_none() {
                 self.groups.add_key_values(position, &evaluator.evaluate_rows(key, None)?);
             }

@@ -19,6 +19,7 @@ use super::lookup::LookupTable;
 use super::{ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction};
 use crate::aggregate::MAX_GROUP_KEY_COUNT;
 use crate::columns::{Slot, SlotTable};
+use crate::plan::MAX_PLAN_BYTES;
 use crate::{MAX_VERTEX_COUNT, PreparedRegion};
 
 /// The limits apply to a whole plan.
@@ -124,6 +125,7 @@ pub(crate) struct Compiler<'a> {
     programs: &'a [Arc<Program>],
     definition_bytes: usize,
     lookup_value_count: usize,
+    lookup_string_bytes: usize,
     node_count: usize,
     list_value_count: usize,
     pattern_bytes: usize,
@@ -139,6 +141,7 @@ impl<'a> Compiler<'a> {
             programs,
             definition_bytes: 0,
             lookup_value_count: 0,
+            lookup_string_bytes: 0,
             node_count: 0,
             list_value_count: 0,
             pattern_bytes: 0,
@@ -271,19 +274,28 @@ impl<'a> Compiler<'a> {
                 let stage = if function.can_fail() { Stage::Fallible } else { Stage::Infallible };
                 Node::new(Operation::Call(function), operands, column_type, stage)
             }
-            Expression::Lookup { inputs, keys, values, column_type } => {
-                self.lookup_value_count += values.len() * (keys.len() + 1);
-                check_limit("values in lookup tables", self.lookup_value_count, MAX_LOOKUP_VALUE_COUNT)?;
+            Expression::Lookup { inputs, keys, values } => {
                 check_limit("lookup keys", inputs.len(), MAX_GROUP_KEY_COUNT)?;
-                column_type.validate()?;
                 let (operands, key_types) = self.compile_operands(expression)?;
+                if key_types != keys.list_types() {
+                    return Err(Error::invalid_input("a lookup needs one key of the type of each input"));
+                }
+                for column in keys.columns.iter().chain([&**values]) {
+                    self.lookup_value_count += column.get_row_count();
+                    check_limit("values in lookup tables", self.lookup_value_count, MAX_LOOKUP_VALUE_COUNT)?;
+                    if column.column_type.has_bytes() {
+                        self.lookup_string_bytes +=
+                            column.decode_values()?.to_data().get_slice_memory_size()?;
+                        check_limit("bytes in lookup tables", self.lookup_string_bytes, MAX_PLAN_BYTES)?;
+                    }
+                }
                 let has_plain_inputs = inputs.iter().all(|input| matches!(input, Expression::Column(_)));
                 let probe_id = has_plain_inputs.then(|| ContentHash::compute(&serialize(&(inputs, keys))));
-                let table = LookupTable::new(&key_types, keys, column_type, values)?;
+                let table = LookupTable::new(keys.clone(), values)?;
                 Node::new(
                     Operation::Lookup { table: Box::new(table), probe_id },
                     operands,
-                    column_type.clone(),
+                    values.column_type.clone(),
                     Stage::Infallible,
                 )
             }

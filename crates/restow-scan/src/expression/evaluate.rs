@@ -81,6 +81,19 @@ impl<'a> Evaluator<'a> {
         Ok(matches.unwrap_or_else(|| BooleanBuffer::new_set(self.rows.row_count)))
     }
 
+    /// Returns the index of each row in the table of `node`, which is a lookup.
+    pub fn probe_lookup(&self, node: &Node, selection: Option<&BooleanBuffer>) -> Result<UInt32Array> {
+        let Operation::Lookup { table, probe_id } = &node.operation else {
+            return Err(Error::internal("the operation is no lookup"));
+        };
+        let indices = match self.last_probe.take().filter(|(id, _)| Some(id) == probe_id.as_ref()) {
+            Some((_, indices)) => indices,
+            None => table.find_indices(&self.evaluate_arrays(node, selection)?)?,
+        };
+        self.last_probe.set(probe_id.map(|id| (id, indices.clone())));
+        Ok(indices)
+    }
+
     fn expand_operand(&self, operand: Operand) -> Result<ArrayRef> {
         if !operand.is_constant {
             return Ok(operand.array);
@@ -127,14 +140,8 @@ impl<'a> Evaluator<'a> {
             Operation::Call(function) => {
                 self.call_function(&**function, self.evaluate_arrays(node, selection)?, selection)?
             }
-            Operation::Lookup { table, probe_id } => {
-                let known = self.last_probe.take().filter(|(id, _)| Some(id) == probe_id.as_ref());
-                let indices = match known {
-                    Some((_, indices)) => indices,
-                    None => table.find_indices(&self.evaluate_arrays(node, selection)?)?,
-                };
-                self.last_probe.set(probe_id.map(|id| (id, indices.clone())));
-                table.take_values(&indices, &self.budget)?
+            Operation::Lookup { table, .. } => {
+                table.take_values(&self.probe_lookup(node, selection)?, &self.budget)?
             }
             Operation::EncodeRow { converter, .. } => {
                 let mut fields = self.evaluate_arrays(node, selection)?;

@@ -8,12 +8,13 @@ mod kernels;
 pub(crate) mod lookup;
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use restow_types::{Column, ColumnId, ColumnType, Value};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 pub use self::function::WorkBudget;
-use crate::{Region, SortKey};
+use crate::{LookupColumn, LookupKeys, Region, SortKey};
 
 /// The greatest nesting depth of an expression.
 pub const MAX_EXPRESSION_DEPTH: usize = 64;
@@ -104,12 +105,11 @@ pub enum Expression {
         arguments: Vec<Self>,
     },
     /// The element of `values` at the position at which `keys` equal `inputs`, or null if there is none. `keys` has one
-    /// list per input. Null equals null, and no combination of keys may repeat.
+    /// column per input. Null equals null, and no combination of keys may repeat.
     Lookup {
         inputs: Vec<Self>,
-        keys: Vec<Vec<Option<Value>>>,
-        values: Vec<Option<Value>>,
-        column_type: ColumnType,
+        keys: Arc<LookupKeys>,
+        values: Arc<LookupColumn>,
     },
     /// `sort_keys` and then `value` in Arrow's row format, whose bytes sort like the keys. The least of these
     /// binary values thus holds the `value` of the first row.

@@ -230,13 +230,21 @@ impl Generator {
                 let mut rows = self.generate_list(0..30, generate_row);
                 rows.sort();
                 rows.dedup();
+                let build_key = |(key, key_type)| {
+                    restow_format::build_array(
+                        key_type,
+                        rows.iter().map(|row: &Row| Option::as_ref(&row[key])),
+                    )
+                    .unwrap()
+                };
+                let keys = Vec::from_iter((0_usize..).zip(&types).map(build_key));
+                let values = Vec::from_iter(rows.iter().map(|_| self.generate_nullable(&column_type, 0.1)));
+                let values =
+                    restow_format::build_array(&column_type, values.iter().map(Option::as_ref)).unwrap();
                 Expression::Lookup {
                     inputs: inputs[..types.len()].to_vec(),
-                    keys: (0..types.len())
-                        .map(|key| rows.iter().map(|row| row[key].clone()).collect())
-                        .collect(),
-                    values: rows.iter().map(|_| self.generate_nullable(&column_type, 0.1)).collect(),
-                    column_type,
+                    keys: LookupKeys::new(&keys).unwrap().into(),
+                    values: LookupColumn::new(&values).unwrap().into(),
                 }
             }
             _ if matches!(column_type, ColumnType::Timestamp { .. }) => Expression::TimeBucket {

@@ -19,9 +19,8 @@ pub fn infer_type(expression: &Expression, schema: &TableSchema) -> ColumnType {
         Expression::Column(id) => {
             schema.get_column(*id).map_or(ColumnType::Int64, |column| column.column_type.clone())
         }
-        Expression::Literal { column_type, .. }
-        | Expression::Cast { column_type, .. }
-        | Expression::Lookup { column_type, .. } => column_type.clone(),
+        Expression::Literal { column_type, .. } | Expression::Cast { column_type, .. } => column_type.clone(),
+        Expression::Lookup { values, .. } => values.column_type.clone(),
         Expression::Arithmetic { left: input, .. }
         | Expression::Function { input, .. }
         | Expression::Case { otherwise: input, .. }
@@ -178,8 +177,13 @@ impl ModelRow<'_> {
             }
             Expression::Lookup { inputs, keys, values, .. } => {
                 let inputs = inputs.iter().map(|input| self.evaluate(input)).collect::<Result<Row, _>>()?;
-                let is_match = |row: &usize| keys.iter().map(|key| &key[*row]).eq(&inputs);
-                Ok((0..values.len()).find(is_match).and_then(|row| values[row].clone()))
+                let get_value = |column: &restow_scan::LookupColumn, row: usize| {
+                    restow_format::get_array_value(column.decode_values().unwrap(), row).unwrap()
+                };
+                let is_match = |row: &usize| {
+                    keys.columns.iter().map(|key| get_value(key, *row)).eq(inputs.iter().cloned())
+                };
+                Ok((0..values.get_row_count()).find(is_match).and_then(|row| get_value(values, row)))
             }
             Expression::And(_) | Expression::Or(_) => {
                 let is_conjunction = matches!(expression, Expression::And(_));

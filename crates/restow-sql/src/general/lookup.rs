@@ -12,8 +12,8 @@ use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use restow_format::get_array_value;
-use restow_scan::{Expression, LookupTable, WorkBudget};
+use restow_format::{build_array, get_array_value};
+use restow_scan::{Expression, LookupColumn, LookupKeys, LookupTable, WorkBudget};
 use restow_types::{ColumnType, Value};
 
 use super::conversion::find_column_type;
@@ -27,8 +27,8 @@ pub(super) struct ValueList {
 }
 
 pub(super) struct Lookup {
-    keys: Arc<[ValueList]>,
-    results: ValueList,
+    keys: Arc<LookupKeys>,
+    results: Arc<LookupColumn>,
     result_field: FieldRef,
     table: LookupTable,
     signature: Signature,
@@ -38,36 +38,38 @@ impl ValueList {
     /// Returns `None` if no column can have the type of `array`.
     pub fn from_array(array: &ArrayRef) -> Option<Self> {
         let column_type = find_column_type(array.data_type())?;
-        let array = cast(array, &column_type.to_arrow()).ok()?;
+        let array = convert_to_stored_type(array)?;
         let values = (0..array.len()).map(|row| get_array_value(&array, row).ok()).collect::<Option<_>>()?;
         Some(Self { column_type, values })
     }
+
+    pub fn to_array(&self) -> Result<ArrayRef> {
+        build_array(&self.column_type, self.values.iter().map(Option::as_ref)).map_err(wrap_error)
+    }
 }
 
-/// Returns the element of `results` at the position at which `keys` equal `inputs`, or null. Null equals null.
-pub(super) fn create_lookup_expression(
-    inputs: Vec<Expression>,
-    keys: &[ValueList],
-    results: ValueList,
-) -> Expression {
-    let keys = keys.iter().map(|key| key.values.clone()).collect();
-    Expression::Lookup { inputs, keys, values: results.values, column_type: results.column_type }
+/// Returns `None` if no column can have the type of `array`.
+fn convert_to_stored_type(array: &ArrayRef) -> Option<ArrayRef> {
+    cast(array, &find_column_type(array.data_type())?.to_arrow()).ok()
 }
 
-/// Like [`create_lookup_expression`]. Returns `None` if a combination of keys repeats. Without `is_nullable`, the
-/// caller ensures that every row finds a value.
+/// Returns `None` if no column can have the type of one of `keys`.
+pub(super) fn create_lookup_keys(keys: &[ArrayRef]) -> Option<Arc<LookupKeys>> {
+    LookupKeys::new(&keys.iter().map(convert_to_stored_type).collect::<Option<Vec<_>>>()?).ok().map(Arc::new)
+}
+
+/// Returns the element of `results` at the position at which `keys` equal `inputs`, or null. Null equals null. Returns `None`
+/// if a combination of keys repeats. Without `is_nullable`, the caller ensures that every row finds a value.
 pub(super) fn create_lookup_call(
     inputs: Vec<Expr>,
-    keys: &Arc<[ValueList]>,
+    keys: &Arc<LookupKeys>,
     results: &ArrayRef,
     is_nullable: bool,
 ) -> Option<Expr> {
     let result_field = Arc::new(Field::new("lookup", results.data_type().clone(), is_nullable));
-    let results = ValueList::from_array(results)?;
-    let (key_types, key_values): (Vec<_>, Vec<_>) =
-        keys.iter().map(|key| (key.column_type.clone(), key.values.clone())).unzip();
-    let table = LookupTable::new(&key_types, &key_values, &results.column_type, &results.values).ok()?;
-    let signature = Signature::any(keys.len(), Volatility::Immutable);
+    let results = Arc::new(LookupColumn::new(&convert_to_stored_type(results)?).ok()?);
+    let table = LookupTable::new(keys.clone(), &results).ok()?;
+    let signature = Signature::any(inputs.len(), Volatility::Immutable);
     Some(ScalarUDF::from(Lookup { keys: keys.clone(), results, result_field, table, signature }).call(inputs))
 }
 
@@ -77,13 +79,13 @@ pub(super) fn find_lookup(call: &ScalarFunction) -> Option<&Lookup> {
 
 impl Lookup {
     pub fn to_expression(&self, inputs: Vec<Expression>) -> Expression {
-        create_lookup_expression(inputs, &self.keys, self.results.clone())
+        Expression::Lookup { inputs, keys: self.keys.clone(), values: self.results.clone() }
     }
 }
 
 impl fmt::Debug for Lookup {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Lookup({} rows)", self.results.values.len())
+        write!(formatter, "Lookup({} rows)", self.results.get_row_count())
     }
 }
 
@@ -97,7 +99,7 @@ impl Eq for Lookup {}
 
 impl Hash for Lookup {
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.results.values.len().hash(state);
+        self.results.get_row_count().hash(state);
     }
 }
 
@@ -119,11 +121,11 @@ impl ScalarUDFImpl for Lookup {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let convert_input = |(input, key): (ColumnarValue, &ValueList)| {
+        let convert_input = |(input, key): (ColumnarValue, &LookupColumn)| {
             Ok(cast(&input.into_array(call.number_rows)?, &key.column_type.to_arrow())?)
         };
         let inputs: Vec<_> =
-            call.args.into_iter().zip(&*self.keys).map(convert_input).collect::<Result<_>>()?;
+            call.args.into_iter().zip(&self.keys.columns).map(convert_input).collect::<Result<_>>()?;
         let results = self.table.find_values(&inputs, &WorkBudget::unlimited()).map_err(wrap_error)?;
         Ok(ColumnarValue::Array(cast(&results, self.result_field.data_type())?))
     }

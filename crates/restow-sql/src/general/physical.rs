@@ -37,7 +37,7 @@ use super::ordinal_sorts::merge_ordinal_sort;
 use super::parallel::{distribute_batches, is_large, parallelize_operator};
 use super::probe_slices::slice_probe_input;
 use super::session::SESSION;
-use super::stages::is_order_column;
+use super::stages::{is_order_column, replace_stage_join};
 use crate::work_limits::get_query_limit_bytes;
 
 /// The size of an entry of a top-k's heap, without its key.
@@ -68,6 +68,7 @@ pub(super) fn create_physical_rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Sen
         Arc::new(CombinePartialFinalAggregate::new()),
         Arc::new(NodeRule { name: "parallelize_operator", rewrite_node: parallelize_operator }),
         Arc::new(NodeRule { name: "replace_asof_join", rewrite_node: replace_asof_join }),
+        Arc::new(NodeRule { name: "replace_stage_join", rewrite_node: replace_stage_join }),
         Arc::new(NodeRule { name: "add_required_sorts", rewrite_node: add_required_sorts }),
         Arc::new(LimitPushdown::new()),
         Arc::new(NodeRule { name: "merge_ordinal_sort", rewrite_node: merge_ordinal_sort }),

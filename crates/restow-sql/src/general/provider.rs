@@ -24,7 +24,7 @@ use crate::scan::Scan;
 pub(super) const MAX_ROW_IDS_PER_SCAN: usize = 1 << 17;
 /// A guess of how many times each filter or an aggregation reduces the rows. It selects the side of a join that is
 /// held in memory or pushed down, and the operators that run on several cores.
-const ESTIMATED_REDUCTION: u64 = 5;
+pub(super) const ESTIMATED_REDUCTION: u64 = 5;
 
 /// A scan as a leaf of a logical plan. It starts as a whole table, and then absorbs the nodes above it.
 #[derive(Clone)]

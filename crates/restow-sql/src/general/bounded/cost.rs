@@ -207,6 +207,16 @@ pub(super) fn measure_array(array: &dyn Array) -> ValueSize {
     }
 }
 
+/// Returns the `total_bytes` of [`measure_array`], without a pass over plain strings.
+pub(super) fn measure_total_bytes(array: &dyn Array) -> usize {
+    let offsets = match array.data_type() {
+        DataType::Utf8 => array.as_string::<i32>().value_offsets(),
+        DataType::Binary => array.as_binary::<i32>().value_offsets(),
+        _ => return measure_array(array).total_bytes,
+    };
+    (offsets[array.len()] - offsets[0]) as usize
+}
+
 fn measure_offsets<O: OffsetSizeTrait>(offsets: &OffsetBuffer<O>) -> ValueSize {
     sum_lengths(offsets.lengths())
 }

@@ -68,7 +68,7 @@ fn is_string_operator(expr: &Expr) -> bool {
 pub fn measure_batch(batch: &RecordBatch) -> usize {
     // An empty value still has an offset.
     let min_bytes = batch.num_rows() * size_of::<i32>();
-    batch.columns().iter().map(|column| cost::measure_array(column).total_bytes.max(min_bytes)).sum()
+    batch.columns().iter().map(|column| cost::measure_total_bytes(column).max(min_bytes)).sum()
 }
 
 fn has_variable_size(expr: &Expr, schema: &DFSchema) -> bool {

@@ -20,6 +20,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 use parking_lot::Mutex;
 
+use super::join::SharedTables;
 use crate::BatchStream;
 use crate::exchange::StageStatistics;
 use crate::general::bounded::coalesce_batches;
@@ -36,6 +37,8 @@ pub(super) struct Leaf {
     pub index: usize,
     /// `None` for a scan.
     pub source_stage: Option<usize>,
+    /// Whether every run of the stage gets the same rows.
+    pub is_broadcast: bool,
     pub schema: DFSchemaRef,
     pub row_decoders: Vec<(usize, RowDecoder)>,
     /// It selects the side of a join that is held in memory.
@@ -45,7 +48,10 @@ pub(super) struct Leaf {
 }
 
 /// The rows of each leaf, as an extension of the task's context.
-pub(super) struct LeafStreams(Mutex<Vec<Option<BatchStream>>>);
+pub(super) struct LeafStreams {
+    streams: Mutex<Vec<Option<BatchStream>>>,
+    pub shared_tables: Arc<SharedTables>,
+}
 
 #[derive(Debug)]
 pub(in crate::general) struct LeafExec {
@@ -54,8 +60,8 @@ pub(in crate::general) struct LeafExec {
 }
 
 impl LeafStreams {
-    pub fn new(streams: Vec<BatchStream>) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(streams.into_iter().map(Some).collect())))
+    pub fn new(streams: Vec<BatchStream>, shared_tables: Arc<SharedTables>) -> Arc<Self> {
+        Arc::new(Self { streams: Mutex::new(streams.into_iter().map(Some).collect()), shared_tables })
     }
 }
 
@@ -108,6 +114,14 @@ impl TableProvider for Leaf {
 }
 
 impl LeafExec {
+    pub fn get_index(&self) -> usize {
+        self.leaf.index
+    }
+
+    pub fn is_broadcast(&self) -> bool {
+        self.leaf.is_broadcast
+    }
+
     pub fn is_scan(&self) -> bool {
         self.leaf.source_stage.is_none()
     }
@@ -168,7 +182,7 @@ impl ExecutionPlan for LeafExec {
     fn execute(&self, _partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         let index = self.leaf.index;
         let streams = context.session_config().get_extension::<LeafStreams>();
-        let batches = streams.and_then(|streams| streams.0.lock().get_mut(index)?.take());
+        let batches = streams.and_then(|streams| streams.streams.lock().get_mut(index)?.take());
         let batches =
             batches.ok_or_else(|| internal_datafusion_err!("input {index} is absent, or has been read"))?;
         let decoders = self.leaf.row_decoders.clone();

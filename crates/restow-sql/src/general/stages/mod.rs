@@ -3,6 +3,7 @@
 //! [`split`] cuts a plan into stages and a remainder for the client. No plan is serialized: each node plans the
 //! [`recording`] of the statement again, and runs the stages that it gets only if they equal the client's.
 
+mod join;
 mod leaf;
 mod order_column;
 mod partial_aggregates;
@@ -29,6 +30,7 @@ use restow_scan::{ScanOutput, ScanSummary};
 use restow_types::{Error, Result};
 use tokio::sync::{Notify, Semaphore};
 
+pub(super) use self::join::replace_stage_join;
 pub(super) use self::leaf::LeafExec;
 use self::leaf::LeafStreams;
 pub(super) use self::order_column::is_order_column;
@@ -302,7 +304,7 @@ impl DistributablePlan {
         let results = try_join_all(result_stages.iter().map(run_job)).await?;
         let root = create_root(remainder, &self.query).await.map_err(Error::internal)?;
         *self.replacement.lock() = Some(Replacement { stages, root: root.clone() });
-        execute_in_context(&root, create_task_context(memory, LeafStreams::new(results)))
+        execute_in_context(&root, create_task_context(memory, LeafStreams::new(results, Arc::default())))
     }
 
     fn create_job(&self, stages: &[Stage], last_stage: usize, statement: &Bytes) -> ExchangeJob {

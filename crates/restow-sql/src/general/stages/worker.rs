@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use restow_types::{Error, OperatorMetrics, Result};
 use tokio::sync::OnceCell;
 
+use super::join::SharedTables;
 use super::leaf::LeafStreams;
 use super::recording::{ReplayedStatement, replay_statement};
 use super::split::split_plan;
@@ -33,10 +34,11 @@ use crate::{BatchStream, QueryMemory, stack};
 /// It differs from the seeds of DataFusion's hash tables, which hold the rows of few partitions.
 const PARTITION_SEED: u64 = 0x5245_5354_4f57;
 
-/// The memory, the cancellation and the metrics of one task.
+/// The memory, the cancellation, the metrics and the shared join tables of one task.
 pub struct WorkerLimits {
     limits: Arc<WorkLimits>,
     operators: Arc<Mutex<Vec<OperatorMetrics>>>,
+    shared_tables: Arc<SharedTables>,
 }
 
 struct CancellationGuard(Arc<WorkLimits>);
@@ -85,7 +87,11 @@ pub fn hash_columns(keys: &[ArrayRef]) -> Result<Vec<u32>> {
 
 impl WorkerLimits {
     pub fn new(memory: QueryMemory) -> Self {
-        Self { limits: WorkLimits::new(None, Some(Arc::new(memory))), operators: Arc::default() }
+        Self {
+            limits: WorkLimits::new(None, Some(Arc::new(memory))),
+            operators: Arc::default(),
+            shared_tables: Arc::default(),
+        }
     }
 
     /// Returns the sums over the finished runs of the stage.
@@ -214,12 +220,13 @@ impl StageOperators {
     }
 
     async fn execute_plan(&self, inputs: Vec<BatchStream>, limits: &WorkerLimits) -> Result<BatchStream> {
+        let leaves = LeafStreams::new(inputs, limits.shared_tables.clone());
         let (limits, totals) = (limits.limits.clone(), limits.operators.clone());
         let create_root =
             limits.clone().poll_future(SESSION.query_planner().create_physical_plan(&self.plan, &*SESSION));
         let root = stack::poll_with_stack(&self.statement, create_root).await.map_err(Error::internal)?;
         let root = measure_operators(root).map_err(Error::internal)?;
-        let context = create_task_context(limits.get_memory().clone(), LeafStreams::new(inputs));
+        let context = create_task_context(limits.get_memory().clone(), leaves);
         let mut batches = limits.call_function(|| execute_in_context(&root, context))?;
         let schema = self.schema.clone();
         let batches =

@@ -13,13 +13,13 @@ use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::logical_expr::{
     AsOfJoin, Expr, Filter, Join, LogicalPlan, LogicalPlanBuilder, Projection, Sort,
 };
-use restow_scan::{ComparisonOperator, Expression};
-use restow_types::{ColumnType, Value};
+use restow_scan::{ComparisonOperator, Expression, LookupColumn, LookupKeys};
+use restow_types::Value;
 
 use super::{SubplanRunner, is_repeatable};
 use crate::general::bounded::measure_widest_row;
 use crate::general::conversion::test_for_true;
-use crate::general::lookup::{ValueList, create_lookup_call, create_lookup_expression};
+use crate::general::lookup::{ValueList, create_lookup_call, create_lookup_keys};
 use crate::general::provider::ScanProvider;
 use crate::general::pushdown::{RowSource, push_node};
 
@@ -136,7 +136,7 @@ impl<'a> JoinInputs<'a> {
                 source.converter.get_column_type(input).as_ref() == Some(&key.column_type)
             });
         let distinct_keys = remove_duplicates(&keys);
-        let is_matched = test_keys(inputs, &distinct_keys);
+        let is_matched = test_keys(inputs, &distinct_keys)?;
         // A key that can fail must not be evaluated before a filter that guards it.
         let scan = &source.provider.scan;
         if !has_equal_types
@@ -159,15 +159,18 @@ impl<'a> JoinInputs<'a> {
             }
             (JoinRole::Mark, _) => {
                 let marks: ArrayRef = Arc::new(BooleanArray::from(vec![true; distinct_keys[0].values.len()]));
-                let mark = create_lookup_call(self.large_keys.clone(), &distinct_keys.into(), &marks, true)?
-                    .is_not_null();
+                let mark =
+                    create_lookup_call(self.large_keys.clone(), &pack_keys(&distinct_keys)?, &marks, true)?
+                        .is_not_null();
                 return self.project_columns(Arc::new(self.large.clone()), vec![mark], true);
             }
             (JoinRole::Preserved, _) => Arc::new(self.large.clone()),
             _ => add_filter(is_matched)?,
         };
         if matches!(self.role, JoinRole::Inner | JoinRole::Preserved)
+            && distinct_keys[0].values.len() == rows.num_rows()
             && measure_widest_row(&rows) <= MAX_LOOKUP_ROW_BYTES
+            && let Some(keys) = create_lookup_keys(&rows.columns()[..key_count])
             && let Some(lookups) = (rows.columns()[key_count..].iter().zip(self.small.schema().fields()))
                 .map(|(column, field)| {
                     create_lookup_call(
@@ -178,7 +181,6 @@ impl<'a> JoinInputs<'a> {
                     )
                 })
                 .collect()
-            && distinct_keys[0].values.len() == rows.num_rows()
         {
             // The rows of a join are in the order of its left input. A grouping or a top-k absorbs this sort.
             let mut input = replacement;
@@ -231,8 +233,12 @@ fn remove_duplicates(keys: &[ValueList]) -> Vec<ValueList> {
     keys.iter().map(select_rows).collect()
 }
 
+fn pack_keys(keys: &[ValueList]) -> Option<Arc<LookupKeys>> {
+    create_lookup_keys(&keys.iter().map(ValueList::to_array).collect::<Result<Vec<_>>>().ok()?)
+}
+
 /// Returns `inputs IN keys`. With several keys, the list of each one prunes, and a lookup tests their combination.
-fn test_keys(inputs: Vec<Expression>, keys: &[ValueList]) -> Expression {
+fn test_keys(inputs: Vec<Expression>, keys: &[ValueList]) -> Option<Expression> {
     let test_key = |(input, key): (&Expression, &ValueList)| {
         let ValueList { column_type, values } = remove_duplicates(std::slice::from_ref(key)).swap_remove(0);
         match &values[..] {
@@ -254,15 +260,15 @@ fn test_keys(inputs: Vec<Expression>, keys: &[ValueList]) -> Expression {
     };
     let mut tests: Vec<_> = inputs.iter().zip(keys).map(test_key).collect();
     if keys.len() == 1 {
-        return tests.swap_remove(0);
+        return tests.pop();
     }
-    let values = vec![Some(Value::Boolean(true)); keys[0].values.len()];
-    tests.push(create_lookup_expression(
+    let marks: ArrayRef = Arc::new(BooleanArray::from(vec![true; keys[0].values.len()]));
+    tests.push(Expression::Lookup {
         inputs,
-        keys,
-        ValueList { column_type: ColumnType::Boolean, values },
-    ));
-    Expression::And(tests)
+        keys: pack_keys(keys)?,
+        values: LookupColumn::new(&marks).ok()?.into(),
+    });
+    Some(Expression::And(tests))
 }
 
 impl SubplanRunner<'_> {

@@ -20,12 +20,13 @@ use datafusion::physical_expr::expressions as physical;
 use futures::future::try_join_all;
 use restow_format::build_array;
 use restow_scan::{
-    Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, Expression, NumericFunction,
+    Aggregate, AggregateFunction, ArithmeticOperator, ComparisonOperator, Expression, LookupColumn,
+    LookupKeys, NumericFunction,
 };
 use restow_types::{ColumnType, Value};
 
 use super::{MAX_FEW_GROUPS, SubplanRunner};
-use crate::general::lookup::{ValueList, create_lookup_call, create_lookup_expression};
+use crate::general::lookup::{ValueList, create_lookup_call, create_lookup_keys};
 use crate::general::percentile_cont::PERCENTILE_CONT;
 use crate::general::provider::ScanProvider;
 use crate::general::pushdown::{RowSource, convert_argument, find_call, push_node};
@@ -154,18 +155,23 @@ fn read_buckets(batch: &RecordBatch, start: usize) -> Option<Vec<Option<Bucket>>
 struct Groups<'a> {
     provider: &'a ScanProvider,
     inputs: &'a [Expression],
-    keys: Arc<[ValueList]>,
+    keys: Arc<LookupKeys>,
     bucket_count: usize,
 }
 
 impl Groups<'_> {
     /// Returns the element of `values` for the group of a row.
-    fn look_up(&self, column_type: &ColumnType, mut values: Vec<Option<Value>>) -> Expression {
+    fn look_up(&self, column_type: &ColumnType, mut values: Vec<Option<Value>>) -> Result<Expression> {
         let column_type = column_type.clone();
         if self.inputs.is_empty() {
-            return Expression::Literal { value: values.swap_remove(0), column_type };
+            return Ok(Expression::Literal { value: values.swap_remove(0), column_type });
         }
-        create_lookup_expression(self.inputs.to_vec(), &self.keys, ValueList { column_type, values })
+        let values = LookupColumn::new(&ValueList { column_type, values }.to_array()?).map_err(wrap_error)?;
+        Ok(Expression::Lookup {
+            inputs: self.inputs.to_vec(),
+            keys: self.keys.clone(),
+            values: values.into(),
+        })
     }
 
     /// Returns a number that does not decrease with the argument, and takes about `bucket_count` values in each range.
@@ -191,7 +197,7 @@ impl Groups<'_> {
         let left =
             Expression::Cast { input: percentile.argument.clone().into(), column_type: ColumnType::Float64 }
                 .into();
-        let right = self.look_up(&ColumnType::Float64, widths.collect()).into();
+        let right = self.look_up(&ColumnType::Float64, widths.collect())?.into();
         let quotient = Expression::Arithmetic { operator: ArithmeticOperator::Divide, left, right };
         Ok(Expression::Function { function: NumericFunction::Floor, input: quotient.into() })
     }
@@ -233,7 +239,7 @@ impl SubplanRunner<'_> {
         else {
             return Ok(None);
         };
-        let Some(keys) = totals.columns()[..inputs.len()].iter().map(ValueList::from_array).collect() else {
+        let Some(keys) = create_lookup_keys(&totals.columns()[..inputs.len()]) else {
             return Ok(None);
         };
         let search_count = totals.num_rows() * percentiles.iter().flatten().count();
@@ -308,12 +314,12 @@ impl SubplanRunner<'_> {
         let ranges: Vec<_> = searches.iter().map(Search::get_bucket).collect();
         let compare_with_bound = |operator, get_bound: fn(&Bucket) -> &Value| {
             let bounds = ranges.iter().map(|range| range.map(get_bound).cloned()).collect();
-            let right = groups.look_up(&percentile.column_type, bounds).into();
-            Expression::Compare { operator, left: percentile.argument.clone().into(), right }
+            let right = groups.look_up(&percentile.column_type, bounds)?.into();
+            Result::<_>::Ok(Expression::Compare { operator, left: percentile.argument.clone().into(), right })
         };
         let mut filters = vec![
-            compare_with_bound(ComparisonOperator::GreaterOrEqual, |range| &range.min),
-            compare_with_bound(ComparisonOperator::LessOrEqual, |range| &range.max),
+            compare_with_bound(ComparisonOperator::GreaterOrEqual, |range| &range.min)?,
+            compare_with_bound(ComparisonOperator::LessOrEqual, |range| &range.max)?,
         ];
         // The hull of the ranges is tested on encoded chunks, and prunes.
         let hull = [
@@ -339,7 +345,7 @@ impl SubplanRunner<'_> {
             false => groups.create_bucket_key(percentile, &ranges)?,
         };
         let indices = (0..searches.len()).map(|index| Some(Value::Int(index as i64))).collect();
-        let keys = vec![groups.look_up(&ColumnType::Int32, indices), bucket_key];
+        let keys = vec![groups.look_up(&ColumnType::Int32, indices)?, bucket_key];
         let batch = self
             .collect_groups(groups.provider, filters, keys, percentile.create_bucket_aggregates(), usize::MAX)
             .await?;

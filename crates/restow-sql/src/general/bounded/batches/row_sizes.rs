@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, OffsetSizeTrait, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
+use restow_scan::measure_longest_value;
 
 /// A whole batch of rows up to this size is small under any memory limit.
 const MAX_NARROW_ROW_BYTES: usize = 64;
@@ -41,8 +42,17 @@ pub(super) fn measure_rows<'a>(
     sizes
 }
 
+/// For narrow rows it can be an upper bound.
 pub(in crate::general) fn measure_widest_row(batch: &RecordBatch) -> usize {
-    measure_rows(batch.columns(), batch.num_rows()).into_iter().max().unwrap_or(0)
+    let measure_column = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8 | DataType::Binary => Some(OFFSET_BYTES + measure_longest_value(column)),
+        data_type => get_fixed_size(data_type),
+    };
+    // Most rows are narrow even with the longest value of each column.
+    match batch.columns().iter().map(measure_column).sum() {
+        Some(max_bytes @ ..=MAX_NARROW_ROW_BYTES) if batch.num_rows() > 0 => max_bytes,
+        _ => measure_rows(batch.columns(), batch.num_rows()).into_iter().max().unwrap_or(0),
+    }
 }
 
 /// Splits the rows into consecutive ranges of at most `max_bytes`, or of one row, and returns each with its size.

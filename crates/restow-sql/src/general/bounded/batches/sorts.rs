@@ -26,6 +26,7 @@ use datafusion::physical_plan::{
 };
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use restow_scan::take_rows;
 
 use super::packed_sort::sort_to_indices;
 use super::row_sizes::{group_rows, measure_rows, measure_widest_row};
@@ -34,6 +35,7 @@ use super::{
     BATCH_SHARE_DIVISOR, BoundedExec, CLASS_BATCH_ROWS, create_class_context, get_limit_bytes, select_class,
     try_hold_bytes,
 };
+use crate::general::wrap_error;
 
 /// Each of eight partitions can merge 16 runs, and holds four batches of each. That is half of the query's memory.
 const SORTED_BATCH_SHARE_DIVISOR: usize = 1024;
@@ -201,7 +203,8 @@ impl Sorter {
         let starts = stream::iter((0..order.len()).step_by(CLASS_BATCH_ROWS[0]));
         let take_batch = move |start: usize| {
             let _held = &reservation;
-            Ok(take_record_batch(&rows, &order.slice(start, CLASS_BATCH_ROWS[0].min(order.len() - start)))?)
+            take_rows(&rows, &order.slice(start, CLASS_BATCH_ROWS[0].min(order.len() - start)))
+                .map_err(wrap_error)
         };
         Ok(SortedRows { batches: create_stream(self.schema.clone(), starts.map(take_batch)), class: 0 })
     }

@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, Scalar, UInt32Array, UInt64Array};
 use arrow::compute::kernels::zip::zip;
-use arrow::compute::{
-    concat_batches, is_null, not, nullif, partition, prep_null_mask_filter, take, take_record_batch,
-};
+use arrow::compute::{concat_batches, is_null, not, nullif, partition, prep_null_mask_filter, take};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -25,7 +23,7 @@ use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 use futures::{StreamExt, TryStreamExt, stream};
-use restow_scan::{AggregateFunction, aggregate_frames};
+use restow_scan::{AggregateFunction, aggregate_frames, take_rows};
 use restow_types::ColumnType;
 
 use super::streams::create_stream;
@@ -299,7 +297,7 @@ impl WindowFunctions {
             }
             let indices =
                 UInt32Array::from_iter_values(start as u32..row_count.min(start + 2 * BATCH_ROWS) as u32);
-            Ok(take_record_batch(&output, &indices)?)
+            take_rows(&output, &indices).map_err(wrap_error)
         };
         Ok(create_stream(
             self.schema.clone(),

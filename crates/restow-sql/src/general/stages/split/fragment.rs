@@ -11,7 +11,7 @@ use restow_types::{ColumnId, ColumnType};
 
 use super::{Splitter, project_columns, replace_inputs, sort_plan};
 use crate::exchange::StageInput;
-use crate::general::provider::ScanProvider;
+use crate::general::provider::{ESTIMATED_REDUCTION, ScanProvider};
 use crate::general::pushdown::find_column;
 use crate::general::row_order::list_columns;
 use crate::general::stages::leaf::Leaf;
@@ -72,6 +72,7 @@ impl Fragment {
         let leaf = Leaf {
             index: 0,
             source_stage: None,
+            is_broadcast: false,
             schema: provider.schema.clone(),
             row_decoders: provider.row_decoders.clone(),
             estimated_row_count: table_row_count,
@@ -188,9 +189,10 @@ impl Splitter {
         Ok(Leaf {
             index: leaf_index,
             source_stage: Some(self.stages.len() - 1),
+            is_broadcast: keys.is_empty(),
             schema,
             row_decoders: Vec::new(),
-            estimated_row_count: rows.table_row_count,
+            estimated_row_count: rows.table_row_count / if rows.is_reduced { ESTIMATED_REDUCTION } else { 1 },
             source_statistics: None,
         })
     }

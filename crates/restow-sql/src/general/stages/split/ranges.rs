@@ -59,6 +59,7 @@ impl Splitter {
         let leaf = Leaf {
             index: 0,
             source_stage: Some(stage),
+            is_broadcast: false,
             schema: Arc::new(ranges.plan.schema().join(&range_schema)?),
             row_decoders: Vec::new(),
             estimated_row_count: ranges.table_row_count,
