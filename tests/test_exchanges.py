@@ -56,7 +56,7 @@ QUERIES = [
     " GROUP BY x % 3 ORDER BY 1, 2",
     "SELECT id, lag(id) OVER (PARTITION BY x) FROM (SELECT id, u8 x FROM {t} UNION ALL SELECT -id, i8"
     " FROM {t}) LIMIT 50000",
-    "SELECT * FROM {t} ORDER BY f64 DESC NULLS LAST, label",
+    "SELECT * FROM {t} ORDER BY -f64 DESC NULLS LAST, label",
     "SELECT id, payload FROM {t} WHERE i8 > 0 ORDER BY flag, ts_s - ts_ns LIMIT 2000000 OFFSET 9000",
     "SELECT id FROM {t} WHERE id < 0 ORDER BY lat + 1",
     "SELECT a.id, b.label FROM {t} a JOIN {t} b ON a.ts_s = b.ts_s ORDER BY b.label, a.f32",
@@ -110,7 +110,7 @@ def test_nodes_give_the_bits_and_the_order_of_the_client(client, exchange_client
 def test_ranges_compute_a_window_without_partitions(client, exchange_client, layouts, functions, window, condition):
     query = f"SELECT id, {functions} FROM {layouts[-1]} WHERE {condition} WINDOW w AS ({window}) LIMIT 1000000"
     assert_same_bits(exchange_client.sql(query).to_arrow(), client.sql(query).to_arrow(), query)
-    assert "PARTITION BY [RangeId]" in explain_query(exchange_client, query) or "UNBOUNDED FOLL" in window
+    assert "partitioned by ranges" in explain_query(exchange_client, query)
 
 
 @pytest.mark.parametrize("query", test_determinism.QUERIES, ids=range(len(test_determinism.QUERIES)))

@@ -197,6 +197,7 @@ impl Database for ClusterDatabase {
         };
         let Some((_, Some(receipt))) = earlier else { return Ok(None) };
         commit.begin()?;
+        commit.receipt.get_or_init(|| receipt);
         Ok(Some((receipt.version, receipt.row_count)))
     }
 
@@ -297,6 +298,7 @@ impl TableWriter for ClusterTableWriter {
         let Self { client, name, snapshot, commit } = self;
         let target = StatementTarget { name, snapshot, commit, is_staged: false };
         let receipt = client.commit_stored_rows(target, batches, job).await?;
+        commit.receipt.get_or_init(|| receipt);
         Ok((receipt.version, receipt.row_count))
     }
 }

@@ -46,6 +46,7 @@ pub struct StatementCommit {
     /// The table that this run has submitted its commit to, unless that has certainly failed.
     submitted_table: Mutex<Option<TableId>>,
     trace: OnceLock<AppendTrace>,
+    pub(crate) receipt: OnceLock<Receipt>,
 }
 
 impl StatementCommit {
@@ -117,6 +118,7 @@ impl StatementCommit {
             stated_table,
             submitted_table: Mutex::new(None),
             trace: OnceLock::new(),
+            receipt: OnceLock::new(),
         }
     }
 
@@ -207,6 +209,11 @@ impl StatementCommit {
     /// Returns where the time of the append went, once its commit has ended.
     pub fn get_trace(&self) -> Option<&AppendTrace> {
         self.trace.get()
+    }
+
+    /// Returns the receipt of an `INSERT` that has succeeded outside a transaction. That of a retry is the first one.
+    pub fn get_receipt(&self) -> Option<Receipt> {
+        self.receipt.get().copied()
     }
 
     pub(crate) fn record_read(&self, name: &str, snapshot: &Arc<TableSnapshot>) {

@@ -13,6 +13,8 @@ const MAX_PROGRAM_COUNT: usize = 64;
 pub(crate) struct StageDefinition {
     pub scan: Option<(ScanStep, ScanDefinition)>,
     pub operators: Option<OperatorDefinition>,
+    /// Deletion blocks that stand for those of the containers' version, once nodes can no longer fetch them.
+    pub deleted_rows: Vec<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -65,6 +65,9 @@ impl Worker {
     }
 
     async fn send_rows(&self, batch: u64, row_count: u64, timeout: Duration) -> Result<Reply> {
+        if self.load.inserted_batches.lock().contains(&batch) {
+            return Box::pin(self.insert_rows(batch, row_count, timeout)).await;
+        }
         let rows = stream::iter([generate_batch(batch, row_count)]);
         let options = AppendOptions::with_id(batch.to_string());
         self.client.with_timeout(timeout).append(&self.load.table, rows, &options).await.map(convert_receipt)

@@ -40,6 +40,8 @@ pub(super) struct Load {
     pub filters: Vec<Filter>,
     /// The row count of each batch whose outcome is unknown.
     pub unresolved_batches: Mutex<BTreeMap<u64, u64>>,
+    /// The batches whose every attempt is an `INSERT ... SELECT`.
+    pub inserted_batches: Mutex<std::collections::BTreeSet<u64>>,
     pub acknowledged_append_count: AtomicU64,
     pub has_changing_streams: bool,
     pub has_changing_rows: bool,
@@ -77,6 +79,7 @@ impl Load {
             version_retention: options.version_retention,
             filters: queries::generate_filters(&mut ChaCha8Rng::seed_from_u64(options.seed)),
             unresolved_batches: Mutex::default(),
+            inserted_batches: Mutex::default(),
             acknowledged_append_count: AtomicU64::new(0),
             has_changing_streams: options.changing_streams,
             has_changing_rows: options.changing_rows,
@@ -180,6 +183,7 @@ impl Load {
             create_workers("change", 3).for_each(|worker| _ = workers.spawn(changes::run_changes(worker)));
             create_workers("account-query", 2)
                 .for_each(|worker| _ = workers.spawn(changes::run_reads(worker)));
+            workers.spawn(super::inserts::run_inserts(self.create_worker("insert")));
             workers.spawn(changes::run_purges(self.create_worker("purge")));
             workers.spawn(changes::run_maintenance(self.create_worker("account-maintenance")));
         }

@@ -7,6 +7,7 @@ mod final_check;
 mod global_indexes;
 mod index_coverage;
 mod injection;
+mod inserts;
 mod kinds;
 mod load;
 mod lost_history;

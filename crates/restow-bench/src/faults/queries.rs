@@ -100,6 +100,11 @@ fn format_sql(table: &str, query: &Query) -> String {
             )
         }
         // A duplicated or a missing row changes the ranks, and so the rows that the join pairs.
+        Output::StagedGroups if rand::random() => format!(
+            "WITH ranked AS (SELECT *, row_number() OVER (ORDER BY key) AS rank, count(*) OVER () AS total FROM {source}) \
+             SELECT a.category, count(*), sum(b.position), sum(a.x), max(b.value) FROM ranked a \
+             FULL JOIN ranked b ON a.rank = b.rank AND a.rank <= b.total GROUP BY 1"
+        ),
         Output::StagedGroups => format!(
             "WITH ranked AS (SELECT *, row_number() OVER (PARTITION BY batch) AS rank FROM {source}) \
              SELECT a.category, count(*), sum(b.position), sum(a.x), max(b.value) FROM ranked a \

@@ -95,6 +95,42 @@ async fn a_node_that_fails_after_any_stage_changes_no_answer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_fails_while_its_blocks_are_copied_costs_an_insert_no_row() {
+    let (mut cluster, client) =
+        start_loaded_cluster(ClusterOptions { node_count: 5, ..Default::default() }).await;
+    let count_copies = async |cluster: &ProcessCluster, index| {
+        read_status(cluster, &client, index)
+            .await
+            .request_counts
+            .get("container.copy_block")
+            .copied()
+            .unwrap_or(0)
+    };
+    for (round, is_leader) in [(1, false), (2, true)] {
+        cluster.restart_stopped_nodes().await.unwrap();
+        let writer = cluster.create_client().with_exchange_policy(ExchangePolicy::Always);
+        run_query(&writer, &format!("CREATE TABLE copy{round} (value BIGINT)")).await;
+        let earlier_counts = join_all((0..5).map(|index| count_copies(&cluster, index))).await;
+        let statement = format!("INSERT INTO copy{round} SELECT value FROM events ORDER BY value DESC");
+        let mut insert = pin!(run_query(&writer, &statement));
+        // Few of the blocks are requested in each poll.
+        let leader = loop {
+            assert!(futures::poll!(insert.as_mut()).is_pending());
+            let counts = join_all((0..5).map(|index| count_copies(&cluster, index))).await;
+            if let Some(index) = (0..5).find(|index| counts[*index] > earlier_counts[*index]) {
+                break index;
+            }
+        };
+        cluster.kill_node(if is_leader { leader } else { (leader + 1) % 5 });
+        assert_eq!(insert.await.1.bytes_received, 0);
+        let steps = format!(
+            "SELECT count(*), sum(abs(value + n - {ROW_COUNT})) FROM (SELECT value, row_number() OVER () AS n FROM copy{round})"
+        );
+        assert_eq!(read_first_row(&run_query(&writer, &steps).await.0), [ROW_COUNT, 0]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_query_stops_on_every_node_when_it_is_cancelled_or_its_client_dies() {
     let (cluster, client) = start_loaded_cluster(ClusterOptions::default()).await;
     let wait_for_count = async |expected: usize| {
@@ -178,8 +214,8 @@ async fn a_token_reaches_only_its_own_tables_and_exchanges() {
     let aggregates = vec![Aggregate { function: AggregateFunction::Count, argument: None }];
     let output = ScanOutput::Aggregates { group_keys: Vec::new(), aggregates, limit: None };
     let plan = serialize(&ScanPlan { columns: Vec::new(), filter: None, output, use_pruning: true });
-    // The first step of a scan without programs, and no operators.
-    let definition = serialize(&(Some((0_u32, plan, Vec::<()>::new())), None::<()>));
+    // The first step of a scan without programs, operators or deleted rows.
+    let definition = serialize(&(Some((0_u32, plan, Vec::<()>::new())), None::<()>, Vec::<()>::new()));
     let (exchange, task) = (ExchangeId(1), TaskId(1));
     let table = root.get_table_snapshot(TABLE).await.unwrap().id;
     let work = TaskWork::Containers(Vec::new());

@@ -57,7 +57,9 @@ async fn history_is_clean_while_rows_are_deleted_updated_and_merged() {
     let report = run_faults(parse_options("--seed 3 --duration 20s --changing-rows")).await.unwrap();
     assert!(report.verdict.violations.is_empty(), "{report}");
     assert_eq!(report.verdict.unchecked_answer_count, 0, "{report}");
-    for path in ["changes of rows", "reads of changed rows from global indexes"] {
+    for path in
+        ["changes of rows", "reads of changed rows from global indexes", "inserts of blocks from nodes"]
+    {
         assert!(report.summary.coverage[path] > 0, "{report}");
     }
     println!("{report}");

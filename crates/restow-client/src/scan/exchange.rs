@@ -4,8 +4,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use restow_exchange::{ContainerPart, Job, JobOptions, TableScan};
+use restow_format::DeletedRows;
 use restow_scan::CompiledScan;
 use restow_sql::{BatchStream, ExchangeJob, ExchangeOptions, StageInput};
 use restow_types::{Error, Result};
@@ -66,6 +68,11 @@ impl Client {
         }
     }
 
+    fn defer_deleted_rows(&self, view: &TableView) -> BoxFuture<'static, Result<DeletedRows>> {
+        let (client, view) = (self.clone(), view.clone());
+        Box::pin(async move { client.load_deleted_rows(&view).await })
+    }
+
     fn list_container_parts(
         &self,
         view: &TableView,
@@ -120,6 +127,7 @@ impl Client {
                 compiled: &compiled,
                 plan,
                 programs: program_binaries,
+                load_deleted_rows: self.defer_deleted_rows(view),
                 summary: scan.summary.clone(),
             };
             indices.insert(
@@ -142,6 +150,7 @@ impl PageReader {
             compiled,
             plan: self.plan.clone(),
             programs: self.program_binaries.clone(),
+            load_deleted_rows: client.defer_deleted_rows(view),
             summary: scan_summary.clone(),
         };
         let options = client.create_job_options(summary.clone());

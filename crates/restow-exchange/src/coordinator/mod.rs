@@ -11,15 +11,17 @@ use std::time::Instant;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use restow_format::{DeletedRows, encode_deletion_blocks};
 use restow_protocol::ConnectionPool;
 use restow_protocol::messages::container::AppendSize;
 use restow_protocol::messages::exchange::{BlockSource, MAX_PARTITION_COUNT};
 use restow_protocol::messages::query::ScanTask;
 use restow_scan::{CompiledScan, PartialGroups, ScanSummary};
 use restow_sql::{BatchStream, StageInput, StageStatistics};
-use restow_types::{Error, NodeId, Result, TableId, serialize};
+use restow_types::{Error, NodeId, Result, TableId, deserialize, serialize};
 
 use self::leases::Leases;
 use self::scheduler::Scheduler;
@@ -48,6 +50,8 @@ pub struct TableScan<'a> {
     /// The serialized plan of `compiled`, and the binaries of its programs.
     pub plan: Bytes,
     pub programs: Vec<Bytes>,
+    /// Returns the deleted rows of the version. It is polled only if a node cannot, since a container has expired.
+    pub load_deleted_rows: BoxFuture<'static, Result<DeletedRows>>,
     /// Receives the work of the stages that read the containers.
     pub summary: Arc<Mutex<ScanSummary>>,
 }
@@ -69,11 +73,19 @@ pub struct StoredBlocks {
     _leases: Leases,
 }
 
+struct ContainerScan {
+    table: TableId,
+    containers: Vec<ContainerPart>,
+    summary: Arc<Mutex<ScanSummary>>,
+    /// `None` once the definition of the stage has them.
+    load_deleted_rows: Option<Mutex<BoxFuture<'static, Result<DeletedRows>>>>,
+}
+
 struct Stage {
     /// A serialized [`StageDefinition`].
     definition: Bytes,
     /// `None` unless the stage reads containers.
-    scan: Option<(TableId, Vec<ContainerPart>, Arc<Mutex<ScanSummary>>)>,
+    scan: Option<ContainerScan>,
     inputs: Vec<StageInput>,
     is_partitioned: bool,
     statistics: Arc<Mutex<StageStatistics>>,
@@ -83,6 +95,21 @@ struct Stage {
 pub struct Job {
     options: JobOptions,
     stages: Vec<Stage>,
+}
+
+impl Stage {
+    /// Adds the deleted rows to the definition. Only a snapshot from before an expiry names their holders, and a node has just the
+    /// latest.
+    async fn attach_deleted_rows(&mut self) -> Result<()> {
+        let Some(load) = self.scan.as_mut().and_then(|scan| scan.load_deleted_rows.take()) else {
+            return Ok(());
+        };
+        let blocks = encode_deletion_blocks(load.into_inner().await?.list_rows(0..i64::MAX as u64))?;
+        let deleted_rows = blocks.into_iter().map(|block| block.bytes).collect();
+        self.definition =
+            serialize(&StageDefinition { deleted_rows, ..deserialize(&self.definition)? }).into();
+        Ok(())
+    }
 }
 
 impl Job {
@@ -135,14 +162,22 @@ impl Job {
         let mut containers = None;
         if let Some(scan) = scan {
             let definition = ScanDefinition { plan: scan.plan, programs: scan.programs };
-            containers = Some((scan.table, scan.containers, scan.summary));
+            containers = Some(ContainerScan {
+                table: scan.table,
+                containers: scan.containers,
+                summary: scan.summary,
+                load_deleted_rows: Some(scan.load_deleted_rows.into()),
+            });
             last_step = Some((ScanStep::ReadContainers, definition.clone()));
             if let Some(groups) = PartialGroups::new(scan.compiled)? {
                 let counts_values = (groups.get_streams().len() > 1).then_some(ScanStep::CountDistinctValues);
                 let mut partial_groups = None;
                 for step in [ScanStep::ReadContainers].into_iter().chain(counts_values) {
-                    let definition =
-                        StageDefinition { scan: Some((step, definition.clone())), operators: None };
+                    let definition = StageDefinition {
+                        scan: Some((step, definition.clone())),
+                        operators: None,
+                        deleted_rows: Vec::new(),
+                    };
                     self.stages.push(Stage {
                         definition: serialize(&definition).into(),
                         scan: containers.take(),
@@ -156,14 +191,14 @@ impl Job {
                 last_step = Some((ScanStep::MergeGroups, definition));
             }
         }
-        let definition = serialize(&StageDefinition { scan: last_step, operators }).into();
+        let definition =
+            serialize(&StageDefinition { scan: last_step, operators, deleted_rows: Vec::new() }).into();
         self.stages.push(Stage { definition, scan: containers, inputs, is_partitioned, statistics });
         Ok(self.stages.len() - 1)
     }
 
     fn choose_partition_count(&self, node_count: usize) -> u32 {
-        let parts =
-            self.stages.iter().flat_map(|stage| &stage.scan).flat_map(|(_, containers, _)| containers);
+        let parts = self.stages.iter().flat_map(|stage| &stage.scan).flat_map(|scan| &scan.containers);
         let row_count: u64 = parts.map(|part| part.row_count).sum();
         let partition_count = (row_count / PARTITION_ROWS).max(node_count as u64 * MIN_PARTITIONS_PER_NODE);
         partition_count.clamp(1, MAX_PARTITION_COUNT.into()) as u32

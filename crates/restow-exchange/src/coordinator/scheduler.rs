@@ -18,12 +18,12 @@ use restow_protocol::messages::exchange::{
     TaskWork,
 };
 use restow_protocol::messages::query::ScanTask;
-use restow_types::{Error, ErrorKind, NodeId, Result, TableId};
+use restow_types::{Error, ErrorCode, ErrorKind, NodeId, Result, TableId};
 
 use super::assignment::{assign_containers, assign_slices, compute_slice_bytes, create_slices};
 use super::leases::Leases;
 use super::stragglers::compute_backup_delay;
-use super::{Job, StoredBlocks};
+use super::{ContainerScan, Job, StoredBlocks};
 use crate::output::{Chunk, ChunkStore, OutputSpace};
 use crate::output_reader::{ReceivedChunks, read_partitions};
 use crate::stripes::{compute_part_rows, split_task};
@@ -75,6 +75,8 @@ struct StageState {
     /// Empty until the stage first runs, because slices follow the sizes of its inputs.
     units: Option<Vec<Unit>>,
     tasks: Vec<FinishedTask>,
+    /// Whether a node could not fetch the deleted rows of the stage's containers.
+    needs_deleted_rows: bool,
 }
 
 pub(super) struct Scheduler {
@@ -136,7 +138,7 @@ impl Scheduler {
         let (mut nodes, suspects): (Vec<_>, Vec<_>) =
             listed_nodes.partition(|node| !pool.is_suspected(*node));
         nodes.shuffle(&mut rand::rng());
-        let table = job.stages.iter().find_map(|stage| Some(stage.scan.as_ref()?.0));
+        let table = job.stages.iter().find_map(|stage| Some(stage.scan.as_ref()?.table));
         Ok(Self {
             exchange: ExchangeId(rand::random()),
             table: table.ok_or_else(|| Error::internal("the job has no scan"))?,
@@ -210,7 +212,7 @@ impl Scheduler {
 
     fn create_units(&self, index: usize) -> Vec<Unit> {
         let stage = &self.job.stages[index];
-        if let Some((_, containers, _)) = &stage.scan {
+        if let Some(ContainerScan { containers, .. }) = &stage.scan {
             let part_rows =
                 compute_part_rows(containers.iter().map(|part| part.row_count).sum(), self.nodes.len());
             let stripes = containers.iter().flat_map(|part| {
@@ -284,11 +286,13 @@ impl Scheduler {
     fn create_request(&mut self, index: usize, indices: &[usize]) -> RunExchangeTask {
         let stage = &self.job.stages[index];
         let units = self.states[index].get_units();
+        let has_deleted_rows = stage.scan.as_ref().is_some_and(|scan| scan.load_deleted_rows.is_none());
         let mut stripes = Vec::new();
         let mut slices = Vec::new();
         for index in indices {
             match &units[*index].work {
-                Work::Stripe(task, _) => stripes.push(*task),
+                Work::Stripe(task, _) => stripes
+                    .push(ScanTask { deletions: task.deletions.filter(|_| !has_deleted_rows), ..*task }),
                 Work::Slice(range) => slices.push(range.clone()),
             }
         }
@@ -301,7 +305,7 @@ impl Scheduler {
         RunExchangeTask {
             exchange: self.exchange,
             task: TaskId(self.task_count),
-            table: stage.scan.as_ref().map_or(self.table, |(table, ..)| *table),
+            table: stage.scan.as_ref().map_or(self.table, |scan| scan.table),
             work: if stage.scan.is_some() { TaskWork::Containers(stripes) } else { TaskWork::Slices(slices) },
             inputs: inputs.collect(),
             partition_count: if stage.is_partitioned { self.partition_count } else { 1 },
@@ -327,6 +331,9 @@ impl Scheduler {
         let start_time = Instant::now();
         if self.states[index].units.is_none() {
             self.states[index].units = Some(self.create_units(index));
+        }
+        if self.states[index].needs_deleted_rows {
+            self.job.stages[index].attach_deleted_rows().await?;
         }
         let units = self.states[index].get_units();
         let weights = Vec::from_iter(units.iter().map(|unit| unit.weight));
@@ -363,7 +370,7 @@ impl Scheduler {
         }
         let stage = &self.job.stages[index];
         stage.statistics.lock().task_durations.extend(finished.iter().map(|(duration, _)| duration));
-        if let (Some((.., summary)), Some((last, _))) = (&stage.scan, finished.last()) {
+        if let (Some(ContainerScan { summary, .. }), Some((last, _))) = (&stage.scan, finished.last()) {
             summary.lock().scan_task_durations = [finished[finished.len() / 2].0, *last];
         }
         Ok(())
@@ -432,7 +439,7 @@ impl Scheduler {
 
     fn record_task(&mut self, index: usize, node: NodeId, id: TaskId, indices: &[usize], report: TaskReport) {
         let stage = &self.job.stages[index];
-        if let Some((.., summary)) = &stage.scan {
+        if let Some(ContainerScan { summary, .. }) = &stage.scan {
             summary.lock().scan += report.statistics;
         }
         let mut summary = self.job.options.summary.lock();
@@ -448,7 +455,7 @@ impl Scheduler {
         statistics.operators.resize(operator_count, Default::default());
         statistics.operators.iter_mut().zip(report.operators).for_each(|(total, metrics)| *total += metrics);
 
-        let StageState { units, tasks } = &mut self.states[index];
+        let StageState { units, tasks, needs_deleted_rows } = &mut self.states[index];
         let units = units.as_mut().expect("a stage that has run has units");
         for index in indices {
             assert!(units[*index].task.replace(id).is_none(), "a unit is in two tasks");
@@ -456,7 +463,9 @@ impl Scheduler {
         for (position, error) in report.rejected_containers {
             let unit = &mut units[indices[position as usize]];
             unit.task = None;
-            if let Work::Stripe(_, replicas) = &mut unit.work {
+            if error.code == Some(ErrorCode::DeletionsExpired) {
+                *needs_deleted_rows = true;
+            } else if let Work::Stripe(_, replicas) = &mut unit.work {
                 replicas.retain(|replica| *replica != node);
             }
             self.failure = Some(error);
@@ -469,7 +478,7 @@ impl Scheduler {
         self.failure = Some(error);
         self.failed_nodes.insert(node);
         self.nodes.retain(|other| *other != node);
-        for StageState { units, tasks } in &mut self.states {
+        for StageState { units, tasks, .. } in &mut self.states {
             let lost_tasks =
                 Vec::from_iter(tasks.extract_if(.., |task| task.node == node).map(|task| task.id));
             for unit in units.iter_mut().flatten() {

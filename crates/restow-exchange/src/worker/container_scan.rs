@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use restow_format::{DeletedRows, RowIdBitmap, decode_deletion_block};
 use restow_protocol::messages::query::ScanTask;
 use restow_scan::{CompiledScan, PageOptions, ScanStatistics, ScanTarget};
 use restow_sql::BatchStream;
@@ -53,6 +55,26 @@ pub(super) async fn divide_containers(
     }
     shares.retain(|share| !share.is_empty());
     (shares, rejected)
+}
+
+/// Masks the rows in `deletion_blocks`, which are the caller's own, and so reach no cache.
+pub(super) fn add_deleted_rows(shares: &mut [ThreadShare], deletion_blocks: &[Bytes]) -> Result<()> {
+    if deletion_blocks.is_empty() {
+        return Ok(());
+    }
+    // Ids of other rows could take any amount of memory.
+    let mut stored_ids = RowIdBitmap::new();
+    for (task, (_, manifest, _)) in shares.iter().flatten() {
+        let first_id = task.manifest.container.get_first_row_id() as u64;
+        let end = manifest.iter_data_blocks().map(|(_, block)| block.row_offsets.end).max().unwrap_or(0);
+        stored_ids.insert_range(first_id..first_id + end);
+    }
+    let mut rows = DeletedRows::default();
+    for block in deletion_blocks {
+        rows.add_rows(&(decode_deletion_block(block)? & &stored_ids));
+    }
+    shares.iter_mut().flatten().for_each(|(_, (.., deleted_rows))| *deleted_rows = rows.clone());
+    Ok(())
 }
 
 /// Returns the batches of every page. A page of groups ends at `max_group_bytes`.

@@ -28,6 +28,7 @@ pub(super) struct Stage {
     /// Those of the output.
     pub layouts: Vec<StreamLayout>,
     pub block_format: Option<Bytes>,
+    pub deleted_rows: Vec<Bytes>,
 }
 
 impl Stage {
@@ -37,7 +38,7 @@ impl Stage {
         exchange: &Exchange,
         limits: &WorkerLimits,
     ) -> Result<Self> {
-        let StageDefinition { scan, operators } = deserialize(definition)?;
+        let StageDefinition { scan, operators, deleted_rows } = deserialize(definition)?;
         let block_format = operators.as_ref().and_then(|operators| operators.block_format.clone());
         let operators = match operators {
             Some(OperatorDefinition { statement, stage_id, .. }) => {
@@ -93,6 +94,6 @@ impl Stage {
                 "the stage has {input_count} inputs and reads_containers={reads_containers}, which the task does not match"
             )));
         }
-        Ok(Self { source, operators, layouts, block_format })
+        Ok(Self { source, operators, layouts, block_format, deleted_rows })
     }
 }

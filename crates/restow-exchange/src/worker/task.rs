@@ -18,7 +18,7 @@ use restow_types::{Error, Result};
 use tokio::task::JoinSet;
 
 use super::block_writer::BlockWriter;
-use super::container_scan::{ThreadShare, divide_containers, scan_containers};
+use super::container_scan::{ThreadShare, add_deleted_rows, divide_containers, scan_containers};
 use super::page_size::PageSize;
 use super::partition_writer::PartitionWriter;
 use super::stage::{Source, Stage};
@@ -41,6 +41,8 @@ const JOIN_OVERHEAD_FACTOR: u64 = 4;
 /// further would fill the disk, whereas the client streams them under the query's own limits.
 const MAX_ROW_EXPANSION: usize = 32;
 const FREE_OUTPUT_ROWS: usize = 1 << 20;
+/// Merged groups reach the operators in batches of this size, which stay in the CPU's cache.
+const BATCH_ROWS: usize = 8192;
 
 enum WorkItem {
     Containers(ThreadShare),
@@ -84,9 +86,10 @@ pub(super) async fn run_task(
     let (items, max_thread_count): (VecDeque<_>, _) = match &request.work {
         TaskWork::Containers(tasks) => {
             let share_count = worker.resources.thread_count.min(max_run_count);
-            let shares;
+            let mut shares;
             (shares, report.rejected_containers) =
                 divide_containers(&worker, request.table, tasks, share_count).await;
+            add_deleted_rows(&mut shares, &stage.deleted_rows)?;
             (shares.into_iter().map(WorkItem::Containers).collect(), worker.resources.thread_count)
         }
         TaskWork::Slices(slices) => {
@@ -213,7 +216,10 @@ impl Task {
             }
             Source::MergedGroups(groups) => {
                 let results = self.merge_groups(groups, &slice).await?.into_results()?;
-                inputs.push(stream::iter([Ok(results)]).boxed());
+                let starts = (0..results.num_rows()).step_by(BATCH_ROWS);
+                let slice_results =
+                    move |start: usize| Ok(results.slice(start, BATCH_ROWS.min(results.num_rows() - start)));
+                inputs.push(stream::iter(starts.map(slice_results)).boxed());
             }
         }
         let input_row_count = Arc::new(AtomicUsize::new(0));

@@ -254,6 +254,18 @@ impl Accumulator {
         }
     }
 
+    /// Avoids growing in steps, for a caller that expects about `group_count` more groups.
+    pub(super) fn reserve_capacity(&mut self, group_count: usize) {
+        match &mut self.states {
+            States::Counts(counts) => counts.reserve(group_count),
+            States::IntegerSums(sums) => sums.reserve(group_count),
+            States::FloatSums(sums) => sums.reserve(group_count),
+            States::Moments(moments) => moments.reserve(group_count),
+            States::ExtremeKeys(keys) => keys.reserve(group_count),
+            States::ExtremeBytes(extremes) => extremes.reserve_capacity(group_count),
+        }
+    }
+
     fn reserve_groups(&mut self, group_count: usize) {
         fn extend_states<T: Default>(states: &mut Vec<T>, group_count: usize) {
             states.resize_with(states.len().max(group_count), T::default);

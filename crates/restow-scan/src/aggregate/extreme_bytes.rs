@@ -8,6 +8,9 @@ use restow_types::{ColumnType, Result};
 
 use super::interner::build_byte_array;
 
+/// That of an encoded row with a time, a `_row_id` and a number.
+const TYPICAL_VALUE_BYTES: usize = 27;
+
 /// The position of a group's value in the buffer.
 #[derive(Clone, Copy, Default)]
 struct Span {
@@ -33,6 +36,11 @@ impl Span {
 impl ExtremeBytes {
     pub fn reserve_groups(&mut self, group_count: usize) {
         self.spans.resize(self.spans.len().max(group_count), Span::default());
+    }
+
+    pub fn reserve_capacity(&mut self, group_count: usize) {
+        self.spans.reserve(group_count);
+        self.bytes.reserve(group_count * TYPICAL_VALUE_BYTES);
     }
 
     pub fn get_memory_size(&self) -> usize {

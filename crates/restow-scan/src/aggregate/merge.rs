@@ -153,7 +153,9 @@ impl GroupSchema {
 
     pub fn create_reserved_table(&self, group_count: usize) -> Result<MergeTable> {
         let mut table = self.create_table()?;
-        table.groups.reserve_groups(group_count.min(MAX_RESERVED_GROUP_COUNT));
+        let group_count = group_count.min(MAX_RESERVED_GROUP_COUNT);
+        table.groups.reserve_groups(group_count);
+        table.accumulators.iter_mut().for_each(|accumulator| accumulator.reserve_capacity(group_count));
         Ok(table)
     }
 

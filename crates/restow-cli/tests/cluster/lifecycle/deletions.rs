@@ -20,7 +20,7 @@ use crate::values::{TABLE, append_batches, create_table, get_schema};
 
 #[tokio::test]
 async fn a_holder_outlasts_the_rows_that_it_deletes_and_running_queries_keep_their_deletions() {
-    let cluster = start_cluster().await;
+    let mut cluster = start_cluster().await;
     let client = cluster.create_client();
     let options = TableOptions { write_streams: 2, container_rows: 20, ..TableOptions::default() };
     client.create_table(TABLE, get_schema(), options).await.unwrap();
@@ -53,6 +53,18 @@ async fn a_holder_outlasts_the_rows_that_it_deletes_and_running_queries_keep_the
         Vec::from_iter(batches.iter().flat_map(|it| it.column(0).as_primitive::<Int64Type>().values()));
     values.sort();
     assert!(values.into_iter().copied().eq((0..5).chain(10..30)));
+
+    // Restarted nodes have cached no deletions, and have no snapshot that names the holder.
+    (0..cluster.get_nodes().len()).for_each(|index| cluster.kill_node(index));
+    cluster.restart_stopped_nodes().await.unwrap();
+    run_sql(&cluster, "SELECT count(*) FROM events", &[]).await;
+    let group_keys = vec![restow_scan::Expression::Column(ColumnId(1))];
+    let output = ScanOutput::Aggregates { group_keys, aggregates: Vec::new(), limit: None };
+    let plan = ScanPlan { columns: get_schema().columns, filter: None, output, use_pruning: true };
+    let client = cluster.create_client().with_exchange_policy(restow_client::ExchangePolicy::Always);
+    let groups = client.scan(&view, plan, Vec::new(), ScanOptions::default()).unwrap();
+    let groups: Vec<_> = futures::TryStreamExt::try_collect(groups).await.unwrap();
+    assert_eq!(groups.iter().map(|batch| batch.num_rows()).sum::<usize>(), 25);
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Translates a grouping into a scan's.
 
 use arrow::array::{ArrayRef, AsArray};
-use arrow::compute::{SortOptions, filter, is_not_null, take};
+use arrow::compute::{SortOptions, is_not_null, take};
 use arrow::row::{RowConverter, SortField};
 use datafusion::logical_expr::expr::{AggregateFunction as Call, NullTreatment};
 use datafusion::logical_expr::{Aggregate as AggregateNode, Expr};
@@ -56,8 +56,9 @@ impl RowDecoder {
     pub fn decode_values(&self, rows: &ArrayRef) -> Result<ArrayRef> {
         let is_valid = is_not_null(rows)?;
         let converter = RowConverter::new(self.0.clone())?;
-        let valid_rows = converter.from_binary(filter(rows, &is_valid)?.as_binary::<i32>().clone());
-        let values = converter.convert_rows(&valid_rows)?.swap_remove(self.0.len() - 1);
+        let parser = converter.parser();
+        let valid_rows = rows.as_binary::<i32>().iter().flatten().map(|row| parser.parse(row));
+        let values = converter.convert_rows(valid_rows)?.swap_remove(self.0.len() - 1);
         if rows.null_count() == 0 {
             return Ok(values);
         }

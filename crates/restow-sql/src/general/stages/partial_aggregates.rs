@@ -125,6 +125,11 @@ impl AggregateUDFImpl for ExactPhase {
         Ok(if self.phase.returns_state() { exact.get_state_type() } else { exact.get_result_type() })
     }
 
+    /// It is the result for an empty frame.
+    fn default_value(&self, _data_type: &DataType) -> Result<ScalarValue> {
+        Accumulator::evaluate(&mut self.create_accumulator()?)
+    }
+
     fn order_sensitivity(&self) -> AggregateOrderSensitivity {
         AggregateOrderSensitivity::Insensitive
     }

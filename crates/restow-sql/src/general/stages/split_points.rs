@@ -143,19 +143,38 @@ impl SplitPoints {
         })
     }
 
-    fn find_range(&self, key: &[u8]) -> usize {
-        let prefix = read_prefix(key);
-        let end = self.prefixes.partition_point(|other| *other <= prefix);
-        if self.prefixes[end - 1] < prefix {
-            return end - 1;
+    fn find_ranges(&self, keys: &Rows) -> Vec<usize> {
+        let prefixes = Vec::from_iter(keys.iter().map(|key| read_prefix(key.data())));
+        let mut indices = vec![0; prefixes.len()];
+        // Each step of the binary search runs for all rows, so that their loads overlap.
+        let mut length = self.prefixes.len();
+        while length > 1 {
+            let half = length / 2;
+            for (index, prefix) in indices.iter_mut().zip(&prefixes) {
+                *index += half * usize::from(self.prefixes[*index + half] <= *prefix);
+            }
+            length -= half;
         }
-        self.ranges[..end].partition_point(|range| &range.start[..] <= key) - 1
+        for ((index, prefix), key) in indices.iter_mut().zip(&prefixes).zip(keys) {
+            let is_after_key = |range: &KeyRange| &range.start[..] > key.data();
+            if self.prefixes[*index] == *prefix && is_after_key(&self.ranges[*index]) {
+                let has_short_tie =
+                    self.prefixes[*index - 1] < *prefix || !is_after_key(&self.ranges[*index - 1]);
+                let end = if has_short_tie {
+                    *index
+                } else {
+                    self.ranges.partition_point(|range| !is_after_key(range))
+                };
+                *index = end - 1;
+            }
+        }
+        indices
     }
 
     /// Returns `columns`, with the copies for the overlaps, and then those of [`create_range_fields`].
     pub fn assign_rows(&self, columns: &[ArrayRef], keys: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
         let rows = encode_keys(&self.converter, keys)?;
-        let mut range_indices = Vec::from_iter(rows.iter().map(|row| self.find_range(row.data())));
+        let mut range_indices = self.find_ranges(&rows);
         let mut columns = columns.to_vec();
         if self.has_overlap.contains(&true) {
             let mut row_indices = Vec::from_iter(0..rows.num_rows() as u32);

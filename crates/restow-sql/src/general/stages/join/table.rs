@@ -1,7 +1,7 @@
 //! The build input of a join, indexed by its keys.
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{cast, concat_batches, max, min};
+use arrow::compute::{cast, concat_batches};
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::Result;
 use datafusion::common::utils::memory::get_record_batch_memory_size;
@@ -9,8 +9,9 @@ use datafusion::execution::SendableRecordBatchStream;
 use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::physical_expr::PhysicalExprRef;
 use futures::TryStreamExt;
+use restow_format::find_min_max;
 use restow_scan::GroupTable;
-use restow_types::ColumnType;
+use restow_types::{ColumnType, Value};
 
 use crate::general::bounded::measure_widest_row;
 use crate::general::wrap_error;
@@ -47,9 +48,7 @@ pub(super) fn evaluate_keys(keys: &[PhysicalExprRef], rows: &RecordBatch) -> Res
 fn find_dense_range(keys: &[ArrayRef]) -> Option<(i64, usize)> {
     let [key] = keys else { return None };
     let key = Some(key).filter(|key| key.data_type().is_signed_integer() && key.null_count() == 0)?;
-    let key = cast(key, &DataType::Int64).ok()?;
-    let key = key.as_primitive::<Int64Type>();
-    let (first_key, last_key) = (min(key)?, max(key)?);
+    let Ok(Some((Value::Int(first_key), Value::Int(last_key)))) = find_min_max(key) else { return None };
     let distance = last_key.abs_diff(first_key);
     (distance < MAX_KEYS_PER_ROW * key.len() as u64).then_some((first_key, distance as usize + 1))
 }
