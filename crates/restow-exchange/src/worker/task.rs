@@ -165,7 +165,10 @@ impl Task {
                 WorkItem::Containers(share) => (share, 0..0),
                 WorkItem::Slice(slice) => (Vec::new(), slice),
             };
-            let default_partition = slice.start.min(self.request.partition_count - 1);
+            // Partial groups without keys must meet in one partition, and sorted rows keep the order of their slices.
+            let last_partition =
+                if self.stage.operators.is_some() { self.request.partition_count - 1 } else { 0 };
+            let default_partition = slice.start.min(last_partition);
             let write_rows =
                 |stream_index, rows: &RecordBatch, visit_hashes: &mut dyn FnMut(&[u32])| match &mut writer {
                     Writer::Partitions(writer) => {
