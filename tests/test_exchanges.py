@@ -80,7 +80,10 @@ TOTALS = ", ".join(
 NEIGHBORS = "lag(label) OVER w, lead(id, 3, -1) OVER w, lag(lat, -2) OVER w"
 # Windows without `PARTITION BY`, as the functions and the rest of the window.
 GLOBAL_WINDOWS = [
-    *((f"{RANKS}, dense_rank() OVER w", f"ORDER BY {keys}") for keys in ["flag", "f64 DESC", "label, u8", "id"]),
+    *(
+        (f"{RANKS}, dense_rank() OVER w", f"ORDER BY {keys}")
+        for keys in ["flag", "f64 DESC", "label, u8", "id"]
+    ),
     ("row_number() OVER w, rank() OVER w, ntile(100000) OVER w, sum(lat) OVER w", ""),
     *((TOTALS, f"ORDER BY {keys}") for keys in ["flag DESC", "i16 NULLS FIRST", "lat, id"]),
     (TOTALS, "ORDER BY u8 ROWS UNBOUNDED PRECEDING"),
@@ -89,7 +92,10 @@ GLOBAL_WINDOWS = [
     (NEIGHBORS, "ORDER BY flag"),
     (f"{NEIGHBORS}, {RANKS}, sum(lon) OVER w", "ORDER BY i8 DESC"),
     (f"{TOTALS}, first_value(id) OVER w", "ORDER BY f32 ROWS BETWEEN 40 PRECEDING AND 9 FOLLOWING"),
-    ("array_agg(id) OVER w, last_value(label) OVER w", "ORDER BY day ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING"),
+    (
+        "array_agg(id) OVER w, last_value(label) OVER w",
+        "ORDER BY day ROWS BETWEEN 2 FOLLOWING AND 4 FOLLOWING",
+    ),
 ]
 
 
@@ -107,8 +113,12 @@ def test_nodes_give_the_bits_and_the_order_of_the_client(client, exchange_client
 
 @pytest.mark.parametrize(("functions", "window"), GLOBAL_WINDOWS, ids=range(len(GLOBAL_WINDOWS)))
 @pytest.mark.parametrize("condition", ["true", "id % 5000 = 1"])
-def test_ranges_compute_a_window_without_partitions(client, exchange_client, layouts, functions, window, condition):
-    query = f"SELECT id, {functions} FROM {layouts[-1]} WHERE {condition} WINDOW w AS ({window}) LIMIT 1000000"
+def test_ranges_compute_a_window_without_partitions(
+    client, exchange_client, layouts, functions, window, condition
+):
+    query = (
+        f"SELECT id, {functions} FROM {layouts[-1]} WHERE {condition} WINDOW w AS ({window}) LIMIT 1000000"
+    )
     assert_same_bits(exchange_client.sql(query).to_arrow(), client.sql(query).to_arrow(), query)
     assert "partitioned by ranges" in explain_query(exchange_client, query)
 
@@ -200,17 +210,24 @@ STORED_QUERIES = [
 def test_nodes_store_the_rows_that_the_client_would(client, exchange_client, layouts, index):
     query = STORED_QUERIES[index].format(t=layouts[-1])
     tables = []
-    for name, writer in [(f"stored_by_client_{index}", client), (f"stored_by_nodes_{index}", exchange_client)]:
+    for name, writer in [
+        (f"stored_by_client_{index}", client),
+        (f"stored_by_nodes_{index}", exchange_client),
+    ]:
         for statement in [f"CREATE TABLE {name} AS {query}", f"INSERT INTO {name} {query}"]:
             result = writer.sql(statement, id=statement[:6])
             # A retry changes nothing.
             assert writer.sql(statement, id=statement[:6]).version == result.version
             assert writer is client or result.stats.bytes_received == 0, statement
-        tables.append(client.sql(f"SELECT * FROM {name} ORDER BY {'_row_id' if 'ORDER' in query else 1}").to_arrow())
+        tables.append(
+            client.sql(f"SELECT * FROM {name} ORDER BY {'_row_id' if 'ORDER' in query else 1}").to_arrow()
+        )
     assert_same_bits(tables[1], tables[0], query)
 
 
-def test_nodes_convert_inserted_values_and_a_failed_conversion_stores_nothing(client, exchange_client, layouts):
+def test_nodes_convert_inserted_values_and_a_failed_conversion_stores_nothing(
+    client, exchange_client, layouts
+):
     import restow
 
     client.sql("CREATE TABLE converted (tiny TINYINT, text TEXT, absent INT)")
@@ -218,11 +235,15 @@ def test_nodes_convert_inserted_values_and_a_failed_conversion_stores_nothing(cl
     with pytest.raises(restow.InvalidInputError, match="tiny"):
         exchange_client.sql(statement, [200])
     assert exchange_client.sql(statement, [100]).stats.bytes_received == 0
-    rows = client.sql("SELECT count(*) AS n, sum(tiny) AS total, max(text) AS text, count(absent) AS other FROM converted")
+    rows = client.sql(
+        "SELECT count(*) AS n, sum(tiny) AS total, max(text) AS text, count(absent) AS other FROM converted"
+    )
     assert rows.to_arrow().to_pylist() == [{"n": 100, "total": 4950, "text": "1.50", "other": 0}]
 
 
-@pytest.mark.parametrize(("condition", "row_count"), [("true", 6_000_000), ("id % 2 = 0", 3_000_000), ("id < 9", 9)])
+@pytest.mark.parametrize(
+    ("condition", "row_count"), [("true", 6_000_000), ("id % 2 = 0", 3_000_000), ("id < 9", 9)]
+)
 def test_only_a_small_stored_result_passes_through_the_client(client, large_rows, condition, row_count):
     result = client.sql(f"CREATE OR REPLACE TABLE copied AS SELECT * FROM exchanged WHERE {condition}")
     query = "SELECT count(*), sum(id * key % 1000) FROM {}"
