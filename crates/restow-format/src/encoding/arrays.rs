@@ -154,7 +154,7 @@ impl<'a> Arrays<'a> {
         Ok((compute_offsets(&collect_mapped(&rows, |row| self.lengths[row])), builder.take_array()))
     }
 
-    /// Like [`Self::decode_elements`], as codes into a dictionary. Returns `None` unless every chunk has one.
+    /// Like [`Self::decode_elements`], as codes into a dictionary. Returns `None` unless the first chunk has one.
     fn decode_codes(&self, mask: Option<&Bitmask>) -> Result<Option<(Vec<i32>, ArrayRef)>> {
         if self.chunks.is_empty()
             || mask.is_some_and(|it| it.count_set_bits() <= it.length / SPARSE_ROW_DIVISOR)
@@ -166,13 +166,24 @@ impl<'a> Arrays<'a> {
         let mut codes = Vec::with_capacity(offsets[self.lengths.len()] as usize);
         let (mut entry_count, mut entry_bytes) = (0, 0);
         for chunk in &self.chunks {
-            let Some(DictionaryChunk { codes: chunk_codes, values }) = chunk.decode_dictionary(None)? else {
-                return Ok(None);
+            let values = match chunk.decode_dictionary(None)? {
+                Some(DictionaryChunk { codes: chunk_codes, values }) => {
+                    let null_code = values.len() as u16;
+                    let convert_code =
+                        move |code| if code == null_code { u32::MAX } else { entry_count + u32::from(code) };
+                    extend_mapped(&mut codes, &chunk_codes, convert_code);
+                    values
+                }
+                None if dictionaries.is_empty() => return Ok(None),
+                // The last chunk can be too short for a dictionary.
+                None => {
+                    let values = chunk.decode_all()?;
+                    let get_code =
+                        |row| if values.is_null(row) { u32::MAX } else { entry_count + row as u32 };
+                    codes.extend((0..values.len()).map(get_code));
+                    values
+                }
             };
-            let null_code = values.len() as u16;
-            let convert_code =
-                move |code| if code == null_code { u32::MAX } else { entry_count + u32::from(code) };
-            extend_mapped(&mut codes, &chunk_codes, convert_code);
             entry_count += values.len() as u32;
             entry_bytes += values.as_string::<i32>().value_data().len();
             check_decoded_size(entry_bytes)?;
@@ -260,6 +271,12 @@ impl<'a> Arrays<'a> {
 
 /// `lengths` add up to less than 2 GiB.
 pub(super) fn compute_offsets(lengths: &[u32]) -> Vec<i32> {
+    if let [first, .., last] = *lengths
+        && first == last
+        && lengths.iter().fold(0, |differences, length| differences | (length ^ first)) == 0
+    {
+        return (0..lengths.len() as i32 + 1).map(|row| row * first as i32).collect();
+    }
     let mut offsets = Vec::with_capacity(lengths.len() + 1);
     offsets.push(0);
     let mut end = 0;
@@ -362,6 +379,20 @@ mod tests {
                 set.filter_array(&stored).unwrap()
             );
         }
+    }
+
+    #[test]
+    fn a_last_chunk_without_a_dictionary_joins_the_codes_of_the_others() {
+        let numbers = 0..CHUNK_ELEMENT_COUNT + 4;
+        let tags = StringArray::from_iter(
+            numbers.map(|n| (n % 8193 != 0).then(|| (n * n % 8191 % 997).to_string())),
+        );
+        let lists = create_lists(compute_offsets(&vec![4; tags.len() / 4]), Arc::new(tags), None).unwrap();
+        let chunk = encode_chunk(&encode_arrays(&lists).unwrap());
+        let coded_lists = chunk.as_view().decode_lists(None, &DataType::Utf8).unwrap().unwrap();
+        assert!(coded_lists.values().as_any_dictionary_opt().is_some());
+        coded_lists.to_data().validate_full().unwrap();
+        assert_eq!(decode_lists(&chunk, None, &DataType::Utf8).unwrap(), Some(lists));
     }
 
     #[test]
