@@ -9,7 +9,7 @@ aggregates on their contents.
 
 | Option | Verdict |
 |---|---|
-| New column types, with offsets and child chunks in the block format | Not built. It is the fastest for numbers, but every encoder, index, digest, sorter and tail would need them. |
+| New column types, with offsets and child chunks in the block format | Not built. Every encoder, index, digest, sorter and tail would need them. An encoding of binary values gives the same child chunks; see below. |
 | Arrays as JSON text | Not built. A forced recovery would keep them readable, but every element would be parsed. |
 | **A logical type over a string or binary column** | Chosen. Blocks, scans, indexes and rewrites did not change. Appends encode, and SQL decodes where a scan returns the column or a function on a node reads it. |
 
@@ -34,30 +34,55 @@ Finding one field of a document of 130 bytes and validating the rest, in a relea
 Its limit of 200 levels became the stated one. A search does not stop at the first match: `TEXT` is not validated, and PostgreSQL takes the last of two equal
 names. datafusion-functions-json 0.55 needs DataFusion 55. `@>` on JSON is not built, since its work is the product of two lengths.
 
-## Cost
+## Speed
 
-`bench/compare_nested.py --rows 3000000`: CPU ms of the client and three nodes, against DuckDB 2.0.1. Each is the median of five queries with different constants, in
-one run of a release build, on a saturated machine. All answers were equal.
+At first, 7 of 10 queries took 1.5 to 6.6 times DuckDB's CPU time. `bench/compare_nested.py` now has 24, with wide and deep documents, a rare field,
+long arrays and each form of `unnest`.
 
-| Query | Restow | DuckDB | Ratio |
-|---|---|---|---|
-| Filter on a field | 1,287 | 593 | 2.2 |
-| Filter on a nested field | 1,216 | 817 | 1.5 |
-| Group by one field, and aggregate another | 1,898 | 975 | 1.9 |
-| `array_has` of 9 tags | 148 | 44 | 3.3 |
-| `array_has_any` | 187 | 331 | 0.6 |
-| Group by `tags[1]` | 29 | 71 | 0.4 |
-| `array_has` of a million keys | 146 | 182 | 0.8 |
-| `max(readings[n])` of 8 doubles | 267 | 40 | 6.6 |
-| `list_max(readings)` in a filter | 364 | 103 | 3.5 |
-| Group by `unnest(tags)` | 501 | 124 | 4.1 |
+| Change | Why this way |
+|---|---|
+| **A search without parsing** (`json_search.rs`) | A `JSON` value was validated when it was appended. Bit masks of quotes, backslashes and brackets give the depth of each candidate name, 64 bytes at a time. A substring search was rejected, since it still needs the depth, and a name can be spelled with escapes. The planner chooses it only where it has traced the type, and `TEXT` keeps the parser. |
+| **Elements in chunks of their own** (`encoding/arrays.rs`) | It is an encoding of binary values, so nothing else in a block changed. The encoder finds the element type by trying seven on a sample, because rewrites and partitions write blocks without a schema. A wrong guess costs only speed. |
+| **Lists and codes as the input of functions** (`function_input.rs`) | A column that is read only as an array never takes its stored form. Its strings stay codes into their dictionary, and `array_length` decodes no element. |
+| **One evaluation for each dictionary entry** | It serves any function or pattern on one string column. If an entry fails, the rows are evaluated instead, since no selected row need have it. |
+| **Kernels for an element, the length, extremes and searches** | DataFusion's branch or allocate for each row. A test compares both on every type. |
+| **`unnest` in a scan's aggregation** | Groups are ordered by `_row_id` and the element's index, as they are in the client. |
+| **`FROM t, unnest(tags)` without a join** | As any lateral subquery, it was joined with the distinct arrays of a second scan. |
 
-Seven of ten miss the aim. None has been profiled.
+CPU ms of the client and three nodes for 2 million rows, on a saturated machine, where a figure varies by a fifth. Step 1 has the search, the element
+chunks, the kernels, the dictionary entries and `unnest` in scans. Step 2 adds the codes of elements, lengths without elements, batches of one zone, and
+`unnest` in `FROM`. It also reads the last block of a document in place, and decompresses long strings without an offset for each code. The changes of a step
+were not built separately, so the last column names those that a query uses.
+
+| Query | Before | Step 1 | Step 2 | DuckDB | Changes |
+|---|---|---|---|---|---|
+| JSON filter | 729 | 455 | 326 | 382 | Search |
+| JSON grouping | 1,399 | 617 | 450 | 719 | Search; documents are no longer interned as inputs of the key |
+| Repeated JSON | 249 | 27 | 26 | 192 | Dictionary entries |
+| Wide JSON | 722 | 402 | 226 | 296 | Search |
+| Five fields | 2,071 | 795 | 518 | 1,695 | Search |
+| Tag filter | 108 | 48 | 30 | 34 | Chunks, kernel; codes |
+| Tag grouping | 25 | 80 | 29 | 59 | Step 1 lost the dictionary of whole arrays, and codes made up for it. |
+| Label filter | 237 | 125 | 76 | 61 | Chunks, kernel; codes |
+| Array length | 59 | 30 | 14 | 15 | Chunks, kernel; lengths only |
+| Element | 198 | 76 | 43 | 34 | Chunks, kernel; no second check of the offsets |
+| Array maximum | 263 | 65 | 45 | 77 | Chunks, kernel |
+| `unnest` | 4.1 times DuckDB | 62 | 20 | 96 | In the scan; codes |
+| Joined `unnest` | Not measured | 6,113 | 159 | 235 | No join |
+
+After step 2, the label filter still compared strings for two fifths of its time: a short last chunk of elements has no dictionary, and its whole zone
+lost the codes. Such a chunk now adds its values to the entries.
+
+Where the time went after step 1:
+
+| Query | Search or kernel | Decoding | Page faults | Copies and offsets |
+|---|---|---|---|---|
+| JSON filter | 25% | 16% | 11% | 14% |
+| Wide JSON | 13% | 20% | 38% | 1% |
+| Tag filter | 42% | 11% | | 11% |
 
 ## Next
 
-- Evaluate a filter once for each entry of a chunk's dictionary, as a group key already is. That is probably why `tags[1]` is five times as fast as `array_has`.
-- A JSON filter takes 430 ns a row, of which the parser explains about half. A validated `JSON` column needs no validation when it is read, and several
-  fields of one document could share a pass.
-- Arrays of numbers go through the string compressor. They need child chunks with the encodings of numbers.
-- `unnest` receives decoded rows, in the client or in an exchange.
+- Decode only the requested element of each array. It would gain a fifth for 8 doubles, and most of the time for long arrays.
+- A zone of wide documents decodes to several megabytes of fresh memory. Slices of a zone would stay in the cache.
+- One pass for several fields was not built, since five searches already take a third of DuckDB's time.
