@@ -15,6 +15,7 @@ mod columns;
 mod compiled;
 mod expression;
 mod filter_cache;
+mod function_input;
 mod gather;
 mod index_choice;
 mod index_lookup;
@@ -43,12 +44,13 @@ pub use cache::ScanCache;
 pub use compiled::CompiledScan;
 pub use expression::evaluate::compute_arithmetic;
 pub use expression::function::{
-    FunctionCompiler, ScalarFunction, WorkBudget, install_function_compiler, is_work_limit_error,
+    ArrayUse, FunctionCompiler, ScalarFunction, WorkBudget, install_function_compiler, is_work_limit_error,
 };
 pub use expression::lookup::{LookupColumn, LookupKeys, LookupTable};
 pub use expression::{
     ArithmeticOperator, ComparisonOperator, Expression, MAX_EXPRESSION_DEPTH, NumericFunction,
 };
+pub use function_input::expand_codes;
 pub use gather::{measure_longest_value, take_rows, take_values};
 pub use interruption::{CancellationFlag, CancellationSource, LimitGuard};
 pub use order::{canonicalize_floats, compare_arrays};
@@ -56,6 +58,7 @@ pub use output::ResultMerger;
 pub use page::{ArrayTarget, Page, ScanTarget};
 pub use plan::{
     Aggregate, AggregateFunction, GroupLimit, MAX_TOP_K_ROWS, ScanOutput, ScanPlan, SortField, SortKey, TopK,
+    Unnest,
 };
 pub use region::{EARTH_RADIUS_M, MAX_VERTEX_COUNT, Point, PreparedRegion, Region};
 pub use restow_format::DeletedRows;

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use restow_exchange::BlockEncoder;
-use restow_format::{EncodedBlock, StoredColumn};
+use restow_format::EncodedBlock;
 use restow_sql::measure_batch;
 use restow_types::{KdTreeLayout, Result, TableSchema, deserialize, serialize};
 
@@ -41,7 +41,7 @@ pub fn create_block_encoder(block_format: &[u8], max_held_bytes: usize) -> Resul
 impl SegmentEncoder {
     fn encode_segment(&mut self, segment: Segment) -> Result<Vec<EncodedBlock>> {
         self.held_bytes = 0;
-        segment.encode_blocks(StoredColumn::list_from_schema(&self.schema), self.kd_tree.as_ref())
+        segment.encode_blocks(&self.schema, self.kd_tree.as_ref())
     }
 }
 

@@ -19,12 +19,13 @@ use std::time::{Duration, Instant};
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::datatypes::{Schema, SchemaRef};
 use futures::stream::BoxStream;
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use restow_format::{DataBlockReader, EncodedBlock, StoredColumn};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use restow_format::{DataBlockReader, EncodedBlock};
 use restow_protocol::messages::append_stages::{AppendStage, StageTimer};
 use restow_protocol::messages::container::{AppendSize, MAX_SINGLE_BLOCK_BYTES};
 use restow_protocol::messages::streams::{ReadSourceOffsets, SourceOffsets};
-use restow_types::{Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
+use restow_types::{Column, Error, ErrorKind, Result, TableId, TableLayout, TableSchema, TableVersion};
+use tokio::sync::SetOnce;
 
 pub use self::block_encoder::create_block_encoder;
 pub(crate) use self::block_encoder::serialize_block_format;
@@ -34,7 +35,7 @@ use self::decoded_size::choose_slice_rows;
 pub use self::renamed_tables::{
     StatedTable, create_dropped_retry_error, format_table_id, needs_retry_hint, parse_table_id,
 };
-pub(crate) use self::route::MAX_CONCURRENT_ROUTE_READS;
+pub(crate) use self::route::AppendViews;
 use self::segments::{Segment, SegmentBuilder};
 pub use self::table_creation::TableCreation;
 use crate::change::MergeKeys;
@@ -139,7 +140,7 @@ impl Client {
         commit: &StatementCommit,
     ) -> Result<Receipt> {
         let upload = if commit.stated_table.is_some() {
-            let snapshot = self.get_append_table(table, commit).await?;
+            let snapshot = self.get_append_view(table, commit).await?;
             self.upload_rows(table, &snapshot, batches.boxed(), commit, CommitTime::Immediate).await?
         } else {
             self.upload_to_current_version(table, batches.boxed(), commit).await?
@@ -169,6 +170,20 @@ impl Client {
         &self,
         table: &str,
         snapshot: &Arc<TableSnapshot>,
+        batches: BoxStream<'_, Result<RecordBatch>>,
+        commit: &StatementCommit,
+        commit_time: CommitTime,
+    ) -> Result<Upload> {
+        let routes = SetOnce::new_with(Some(snapshot.clone()));
+        self.encode_and_upload(table, snapshot, &routes, batches, commit, commit_time).await
+    }
+
+    /// Encodes under `snapshot`, and sends nothing before it has `routes`, which have the same definition.
+    async fn encode_and_upload(
+        &self,
+        table: &str,
+        snapshot: &Arc<TableSnapshot>,
+        routes: &SetOnce<Arc<TableSnapshot>>,
         mut batches: BoxStream<'_, Result<RecordBatch>>,
         commit: &StatementCommit,
         commit_time: CommitTime,
@@ -188,6 +203,7 @@ impl Client {
             table,
             snapshot,
             options,
+            schema: snapshot.schema.clone(),
             initial_column_count: None,
             earlier_schemas: None,
             batches: batches.fuse().boxed(),
@@ -196,10 +212,10 @@ impl Client {
             builder: SegmentBuilder::default(),
         };
         let mut blocks = input.encode_blocks().peekable();
-        let create_upload = |min_size| {
+        let create_upload = |routes, min_size| {
             let source = commit.get_source();
             let mut upload =
-                self.create_append(snapshot, &options.id, options.get_routing_key(), source, min_size);
+                self.create_append(routes, &options.id, options.get_routing_key(), source, min_size);
             upload.backlog_entry = Some(backlog_entry);
             upload
         };
@@ -208,12 +224,18 @@ impl Client {
             match tokio::time::timeout(FIRST_SEGMENT_TIMEOUT, &mut first_segment).await {
                 Ok(segment) => {
                     let segment = segment?;
-                    (create_upload(Some(measure_blocks(segment.as_deref().unwrap_or_default())?)), segment)
+                    let size = measure_blocks(segment.as_deref().unwrap_or_default())?;
+                    timer.finish_stage(AppendStage::Encoding);
+                    (create_upload(routes.wait().await, Some(size)), segment)
                 }
-                Err(_) => futures::try_join!(create_upload(None).open(), first_segment)?,
+                Err(_) => {
+                    let upload = create_upload(routes.wait().await, None);
+                    let result = futures::try_join!(upload.open(), first_segment)?;
+                    timer.finish_stage(AppendStage::Encoding);
+                    result
+                }
             }
         };
-        timer.finish_stage(AppendStage::Encoding);
         upload.timer = timer;
         upload.merge_keys = merge_keys;
         let needs_one_call = commit_time == CommitTime::Immediate
@@ -306,10 +328,10 @@ fn measure_blocks(blocks: &[EncodedBlock]) -> Result<AppendSize> {
 
 fn encode_segment(
     segment: Segment,
-    columns: Vec<StoredColumn>,
+    schema: Arc<TableSchema>,
     layout: Arc<TableLayout>,
 ) -> impl Future<Output = Result<Vec<EncodedBlock>>> {
-    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(columns, layout.kd_tree.as_ref()));
+    let task = tokio::task::spawn_blocking(move || segment.encode_blocks(&schema, layout.kd_tree.as_ref()));
     async { task.await.map_err(Error::internal)? }
 }
 
@@ -318,6 +340,8 @@ struct AppendInput<'a> {
     table: &'a str,
     snapshot: &'a TableSnapshot,
     options: &'a AppendOptions,
+    /// That of the blocks. A retry must repeat the values of the columns that have been dropped since its first attempt.
+    schema: Arc<TableSchema>,
     /// The number of columns that the table was created with, once it has been read.
     initial_column_count: Option<usize>,
     /// The result of [`Client::list_earlier_schemas`], once it has been read.
@@ -333,11 +357,17 @@ struct AppendInput<'a> {
 impl<'a> AppendInput<'a> {
     /// Returns the blocks of each segment, in input order.
     fn encode_blocks(self) -> BoxStream<'a, Result<Vec<EncodedBlock>>> {
-        let columns = StoredColumn::list_from_schema(&self.snapshot.schema);
-        let layout = self.snapshot.layout.clone();
-        let segments = futures::stream::try_unfold(self, Self::read_segment);
-        let encodings =
-            segments.map_ok(move |segment| encode_segment(segment, columns.clone(), layout.clone()));
+        let snapshot = self.snapshot;
+        let segments = futures::stream::try_unfold(self, |input| {
+            input
+                .read_segment()
+                .map_ok(|read| read.map(|(segment, input)| ((segment, input.schema.clone()), input)))
+        });
+        let encodings = segments.map_ok(move |(segment, schema)| {
+            let layout =
+                if Arc::ptr_eq(&schema, &snapshot.schema) { snapshot.layout.clone() } else { Arc::default() };
+            encode_segment(segment, schema, layout)
+        });
         encodings.try_buffered(*ENCODING_THREAD_COUNT).boxed()
     }
 
@@ -352,8 +382,8 @@ impl<'a> AppendInput<'a> {
             self.remainder =
                 (batch.num_rows() > row_count).then(|| batch.slice(row_count, batch.num_rows() - row_count));
             let slice = batch.slice(0, row_count);
-            let schema = self.snapshot.schema.clone();
             let mapping = self.get_mapping(slice.schema()).await?;
+            let schema = self.schema.clone();
             let arrays = if needs_conversion(&schema, &mapping, &slice) {
                 let task = tokio::task::spawn_blocking(move || convert_batch(&schema, &mapping, &slice));
                 task.await.map_err(Error::internal)??
@@ -374,18 +404,23 @@ impl<'a> AppendInput<'a> {
             self.earlier_schemas = Some(self.client.list_earlier_schemas(self.snapshot, self.options).await?);
         }
         let schemas = self.earlier_schemas.clone().unwrap_or_default();
-        let mut earlier_mappings = schemas.iter().map(|schema| map_columns(schema, &input).ok());
+        let mut earlier_mappings =
+            schemas.iter().map(|schema| Some((schema.clone(), map_columns(schema, &input).ok()?)));
         // A name may belong to another column by now, so a retry prefers the names of its commit.
-        let mut mapping = match earlier_mappings.next().flatten() {
+        let (schema, mapping) = match earlier_mappings.next().flatten() {
             Some(mapping) => mapping,
             None => match self.map_current_columns(&input).await {
                 Err(error) if error.kind == ErrorKind::InvalidInput => {
                     earlier_mappings.flatten().next().ok_or(error)?
                 }
-                result => result?,
+                result => (self.snapshot.schema.clone(), result?),
             },
         };
-        mapping.resize(self.snapshot.schema.columns.len(), None);
+        if self.mapping.is_none() && schema.columns.iter().any(|column| self.schema.is_dropped(column.id)) {
+            self.schema = schema.clone();
+        }
+        let find_index = |column: &Column| mapping[schema.find_position(column.id)?];
+        let mapping = self.schema.columns.iter().map(find_index).collect();
         Ok(self.mapping.insert((input, Arc::new(mapping))).1.clone())
     }
 
@@ -396,11 +431,13 @@ impl<'a> AppendInput<'a> {
             Some(count) => count,
             None => {
                 let schemas = self.client.read_schemas(self.snapshot.id, TableVersion(0)).await?;
-                *self.initial_column_count.insert(schemas.first().map_or(0, |schema| schema.columns.len()))
+                *self
+                    .initial_column_count
+                    .insert(schemas.first().map_or(0, |schema| schema.count_column_ids()))
             }
         };
-        if index < initial_column_count {
-            let column = &self.snapshot.schema.columns[index];
+        let column = &self.snapshot.schema.columns[index];
+        if column.id.0 as usize <= initial_column_count {
             return Err(Error::invalid_input(format!(
                 "the input lacks column {:?} ({}) of table {:?}; add it, with nulls if it has no values",
                 column.name,

@@ -79,7 +79,7 @@ async fn collect_timely_results<F: Future>(mut calls: FuturesUnordered<F>) -> Ve
 }
 
 impl Client {
-    pub(super) async fn sample_table(
+    pub(crate) async fn sample_table(
         &self,
         snapshot: &TableSnapshot,
         ids: &[ColumnId],
@@ -128,7 +128,9 @@ impl Client {
             // The container that has failed most stays first, so a table without replicas fails in a few rounds.
             pending.sort_by_key(|(sample, _)| sample.manifest.container);
         }
-        let rows = concat_batches(&schema, &batches)?;
+        // An index must not be designed from the values that a running purge erases.
+        let deleted_rows = self.load_deleted_rows(&Arc::new(snapshot.clone()).into()).await?;
+        let rows = deleted_rows.filter_batch(concat_batches(&schema, &batches)?, 0)?;
         let rows = take_record_batch(&rows, &sort_to_indices(rows.column(0), None, None)?)?;
         Ok(columns.iter().map(|column| column.id).zip(rows.columns().to_vec()).skip(1).collect())
     }
