@@ -13,6 +13,8 @@ const MAX_PROGRAM_COUNT: usize = 64;
 pub(crate) struct StageDefinition {
     pub scan: Option<(ScanStep, ScanDefinition)>,
     pub operators: Option<OperatorDefinition>,
+    /// Deletion blocks that stand for those of the containers' version, once nodes can no longer fetch them.
+    pub deleted_rows: Vec<Bytes>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +38,8 @@ pub(crate) struct OperatorDefinition {
     /// The input of [`restow_sql::WorkerPlan::new`].
     pub statement: Bytes,
     pub stage_id: usize,
+    /// The input of the node's [`crate::BlockEncoderFactory`], if the output is the blocks of an append.
+    pub block_format: Option<Bytes>,
 }
 
 impl ScanDefinition {

@@ -8,6 +8,9 @@ use restow_types::{ColumnType, Result};
 
 use super::interner::build_byte_array;
 
+/// That of an encoded row with a time, a `_row_id` and a number.
+const TYPICAL_VALUE_BYTES: usize = 27;
+
 /// The position of a group's value in the buffer.
 #[derive(Clone, Copy, Default)]
 struct Span {
@@ -33,6 +36,11 @@ impl Span {
 impl ExtremeBytes {
     pub fn reserve_groups(&mut self, group_count: usize) {
         self.spans.resize(self.spans.len().max(group_count), Span::default());
+    }
+
+    pub fn reserve_capacity(&mut self, group_count: usize) {
+        self.spans.reserve(group_count);
+        self.bytes.reserve(group_count * TYPICAL_VALUE_BYTES);
     }
 
     pub fn get_memory_size(&self) -> usize {
@@ -74,9 +82,14 @@ impl ExtremeBytes {
         let mut offsets = Vec::with_capacity(group_count + 1);
         let mut bytes = Vec::with_capacity(spans.iter().map(|span| span.length as usize).sum());
         offsets.push(0);
-        for span in spans {
-            bytes.extend_from_slice(span.get_value(&self.bytes));
-            offsets.push(bytes.len());
+        offsets.extend(spans.iter().scan(0, |end, span| {
+            *end += span.length as usize;
+            Some(*end)
+        }));
+        // Values that have never grown are adjacent.
+        for run in spans.chunk_by(|left, right| left.start + left.length as usize == right.start) {
+            let last = run[run.len() - 1];
+            bytes.extend_from_slice(&self.bytes[run[0].start..last.start + last.length as usize]);
         }
         (offsets, bytes)
     }

@@ -11,11 +11,11 @@ use restow_types::{ColumnId, ColumnType};
 
 use super::{Splitter, project_columns, replace_inputs, sort_plan};
 use crate::exchange::StageInput;
-use crate::general::provider::ScanProvider;
+use crate::general::provider::{ESTIMATED_REDUCTION, ScanProvider};
 use crate::general::pushdown::find_column;
 use crate::general::row_order::list_columns;
-use crate::general::stages::Stage;
 use crate::general::stages::leaf::Leaf;
+use crate::general::stages::{Stage, StageOutput};
 use crate::scan::find_or_append;
 
 #[derive(Clone)]
@@ -29,6 +29,8 @@ pub(super) struct Fragment {
     pub partition_columns: Vec<Column>,
     /// The rows of the largest table that it reads.
     pub table_row_count: u64,
+    /// Whether a grouping or a filter above the scans may have left far fewer rows than those.
+    pub is_reduced: bool,
     /// Whether it does more than the client's own scan would. Otherwise it has no earlier stage.
     pub is_worthwhile: bool,
 }
@@ -70,6 +72,7 @@ impl Fragment {
         let leaf = Leaf {
             index: 0,
             source_stage: None,
+            is_broadcast: false,
             schema: provider.schema.clone(),
             row_decoders: provider.row_decoders.clone(),
             estimated_row_count: table_row_count,
@@ -84,6 +87,7 @@ impl Fragment {
         }
         Ok(Some(Self {
             plan,
+            is_reduced: matches!(provider.scan.output, ScanOutput::Aggregates { .. }),
             scan: Some(provider),
             inputs: Vec::new(),
             order_name,
@@ -179,14 +183,16 @@ impl Splitter {
             inputs: rows.inputs,
             key_indices,
             column_count,
+            output: StageOutput::Rows,
             statistics: Arc::default(),
         });
         Ok(Leaf {
             index: leaf_index,
             source_stage: Some(self.stages.len() - 1),
+            is_broadcast: keys.is_empty(),
             schema,
             row_decoders: Vec::new(),
-            estimated_row_count: rows.table_row_count,
+            estimated_row_count: rows.table_row_count / if rows.is_reduced { ESTIMATED_REDUCTION } else { 1 },
             source_statistics: None,
         })
     }
@@ -200,7 +206,7 @@ impl Splitter {
         leaf_index: usize,
     ) -> Result<Fragment> {
         let order_name = rows.order_name.clone();
-        let table_row_count = rows.table_row_count;
+        let Fragment { table_row_count, is_reduced, .. } = rows;
         let plan = self.add_stage(rows, keys, leaf_index)?.into_plan();
         let key_columns = keys.iter().map(|key| find_column(key).cloned());
         Ok(Fragment {
@@ -210,6 +216,7 @@ impl Splitter {
             order_name,
             partition_columns: key_columns.collect::<Option<_>>().unwrap_or_default(),
             table_row_count,
+            is_reduced,
             is_worthwhile: true,
         })
     }
