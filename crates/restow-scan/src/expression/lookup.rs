@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::take;
-use restow_format::{read_wire_array, write_wire_array};
+use restow_format::{WireEncoding, read_wire_array, write_wire_array};
 use restow_types::{ColumnType, Error, Result};
 use serde::{Deserialize, Serialize};
 
@@ -50,7 +50,7 @@ impl LookupColumn {
             Error::invalid_input(format!("a lookup cannot have the type {}", values.data_type()))
         })?;
         let mut packed = Vec::new();
-        write_wire_array(&mut packed, values)?;
+        write_wire_array(&mut packed, values, WireEncoding::Packed)?;
         Ok(Self { column_type, row_count: values.len() as u32, packed, array: Ok(values.clone()).into() })
     }
 
