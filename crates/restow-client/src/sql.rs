@@ -1,6 +1,7 @@
 //! Runs SQL statements on the cluster. `restow-sql` plans them.
 
 use std::any::Any;
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
@@ -13,7 +14,7 @@ use restow_sandbox::Program;
 use restow_scan::ScanPlan;
 use restow_sql::{
     BatchStream, Database, ExchangeJob, ExchangeOptions, PendingChange, RunningScan, SqlOptions, SqlResult,
-    StatementDescription, TableEditor, TableReader, TableWriter,
+    StatementDescription, StoredRows, TableEditor, TableReader, TableWriter,
 };
 use restow_types::directory::ViewDefinition;
 use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVersion};
@@ -21,6 +22,7 @@ use restow_types::{ContainerId, Error, ErrorKind, Result, TableSchema, TableVers
 use crate::global_index::{IndexUse, UnversionedTable};
 use crate::scan::{PredictedTable, PreparedScan};
 use crate::statement_commit::compute_digest;
+use crate::stored_rows::StatementTarget;
 use crate::{
     Client, PinnedVersions, SchemaChange, StatementCommit, TableOptions, TableSnapshot, TableView,
     Transaction,
@@ -76,7 +78,7 @@ impl Client {
     ) -> Result<SqlResult> {
         let (client, _permit) = self.admit_statement(statement).await?;
         let database = ClusterDatabase::new(client, commit.clone());
-        self.delegate_future(restow_sql::run_statement(Box::new(database), statement, options)).await
+        self.delegate_future(pin!(restow_sql::run_statement(Box::new(database), statement, options))).await
     }
 
     /// Parses a statement and plans a `SELECT`, without running either.
@@ -196,6 +198,7 @@ impl Database for ClusterDatabase {
         };
         let Some((_, Some(receipt))) = earlier else { return Ok(None) };
         commit.begin()?;
+        commit.receipt.get_or_init(|| receipt);
         Ok(Some((receipt.version, receipt.row_count)))
     }
 
@@ -256,14 +259,14 @@ impl Database for ClusterDatabase {
         &self,
         name: &str,
         schema: &Schema,
-        batches: BatchStream,
+        StoredRows { batches, job }: StoredRows,
         options: TableOptions,
         replaces: bool,
     ) -> Result<(TableVersion, u64)> {
         self.client.transaction.as_deref().map_or(Ok(()), Transaction::check_unchanged)?;
         let receipt = self
             .client
-            .create_table_with_commit(name, schema, batches, options, replaces, &self.commit)
+            .create_table_with_rows(name, schema, batches, job, options, replaces, &self.commit)
             .await?;
         Ok((receipt.version, receipt.row_count))
     }
@@ -292,10 +295,11 @@ impl TableWriter for ClusterTableWriter {
         self.client.alter_snapshot(&self.snapshot, change).await
     }
 
-    async fn append_rows(&self, batches: BatchStream) -> Result<(TableVersion, u64)> {
-        let upload =
-            self.client.upload_statement_rows(&self.name, &self.snapshot, batches, &self.commit).await?;
-        let receipt = self.commit.commit_upload(upload).await?;
+    async fn append_rows(&self, StoredRows { batches, job }: StoredRows) -> Result<(TableVersion, u64)> {
+        let Self { client, name, snapshot, commit } = self;
+        let target = StatementTarget { name, snapshot, commit, is_staged: false };
+        let receipt = client.commit_stored_rows(target, batches, job).await?;
+        commit.receipt.get_or_init(|| receipt);
         Ok((receipt.version, receipt.row_count))
     }
 }

@@ -11,15 +11,19 @@ use std::time::Instant;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use restow_format::{DeletedRows, encode_deletion_blocks};
 use restow_protocol::ConnectionPool;
-use restow_protocol::messages::exchange::MAX_PARTITION_COUNT;
+use restow_protocol::messages::container::AppendSize;
+use restow_protocol::messages::exchange::{BlockSource, MAX_PARTITION_COUNT};
 use restow_protocol::messages::query::ScanTask;
 use restow_scan::{CompiledScan, PartialGroups, ScanSummary};
 use restow_sql::{BatchStream, StageInput, StageStatistics};
-use restow_types::{Error, NodeId, Result, TableId, serialize};
+use restow_types::{Error, NodeId, Result, TableId, deserialize, serialize};
 
+use self::leases::Leases;
 use self::scheduler::Scheduler;
 use crate::chunk_codec::decode_chunk;
 use crate::definition::{OperatorDefinition, ScanDefinition, ScanStep, StageDefinition};
@@ -46,6 +50,8 @@ pub struct TableScan<'a> {
     /// The serialized plan of `compiled`, and the binaries of its programs.
     pub plan: Bytes,
     pub programs: Vec<Bytes>,
+    /// Returns the deleted rows of the version. It is polled only if a node cannot, since a container has expired.
+    pub load_deleted_rows: BoxFuture<'static, Result<DeletedRows>>,
     /// Receives the work of the stages that read the containers.
     pub summary: Arc<Mutex<ScanSummary>>,
 }
@@ -61,11 +67,25 @@ pub struct JobOptions {
     pub summary: Arc<Mutex<ScanSummary>>,
 }
 
+/// The blocks of a job's result, in their order. The nodes keep them until this is dropped.
+pub struct StoredBlocks {
+    pub blocks: Vec<(BlockSource, AppendSize)>,
+    _leases: Leases,
+}
+
+struct ContainerScan {
+    table: TableId,
+    containers: Vec<ContainerPart>,
+    summary: Arc<Mutex<ScanSummary>>,
+    /// `None` once the definition of the stage has them.
+    load_deleted_rows: Option<Mutex<BoxFuture<'static, Result<DeletedRows>>>>,
+}
+
 struct Stage {
     /// A serialized [`StageDefinition`].
     definition: Bytes,
     /// `None` unless the stage reads containers.
-    scan: Option<(TableId, Vec<ContainerPart>, Arc<Mutex<ScanSummary>>)>,
+    scan: Option<ContainerScan>,
     inputs: Vec<StageInput>,
     is_partitioned: bool,
     statistics: Arc<Mutex<StageStatistics>>,
@@ -75,6 +95,21 @@ struct Stage {
 pub struct Job {
     options: JobOptions,
     stages: Vec<Stage>,
+}
+
+impl Stage {
+    /// Adds the deleted rows to the definition. Only a snapshot from before an expiry names their holders, and a node has just the
+    /// latest.
+    async fn attach_deleted_rows(&mut self) -> Result<()> {
+        let Some(load) = self.scan.as_mut().and_then(|scan| scan.load_deleted_rows.take()) else {
+            return Ok(());
+        };
+        let blocks = encode_deletion_blocks(load.into_inner().await?.list_rows(0..i64::MAX as u64))?;
+        let deleted_rows = blocks.into_iter().map(|block| block.bytes).collect();
+        self.definition =
+            serialize(&StageDefinition { deleted_rows, ..deserialize(&self.definition)? }).into();
+        Ok(())
+    }
 }
 
 impl Job {
@@ -101,14 +136,16 @@ impl Job {
     }
 
     /// Adds the stage `stage_id` of `statement`, and returns the index by which later stages name it as their input.
+    /// The last stage of [`Self::encode_blocks`] has a `block_format`.
     pub fn add_operators(
         &mut self,
         statement: &Bytes,
         stage: &restow_sql::StageDescription,
         scan: Option<TableScan<'_>>,
         inputs: Vec<StageInput>,
+        block_format: Option<Bytes>,
     ) -> Result<usize> {
-        let operators = OperatorDefinition { statement: statement.clone(), stage_id: stage.id };
+        let operators = OperatorDefinition { statement: statement.clone(), stage_id: stage.id, block_format };
         self.add_stages(scan, Some(operators), inputs, stage.is_partitioned, stage.statistics.clone())
     }
 
@@ -125,14 +162,22 @@ impl Job {
         let mut containers = None;
         if let Some(scan) = scan {
             let definition = ScanDefinition { plan: scan.plan, programs: scan.programs };
-            containers = Some((scan.table, scan.containers, scan.summary));
+            containers = Some(ContainerScan {
+                table: scan.table,
+                containers: scan.containers,
+                summary: scan.summary,
+                load_deleted_rows: Some(scan.load_deleted_rows.into()),
+            });
             last_step = Some((ScanStep::ReadContainers, definition.clone()));
             if let Some(groups) = PartialGroups::new(scan.compiled)? {
                 let counts_values = (groups.get_streams().len() > 1).then_some(ScanStep::CountDistinctValues);
                 let mut partial_groups = None;
                 for step in [ScanStep::ReadContainers].into_iter().chain(counts_values) {
-                    let definition =
-                        StageDefinition { scan: Some((step, definition.clone())), operators: None };
+                    let definition = StageDefinition {
+                        scan: Some((step, definition.clone())),
+                        operators: None,
+                        deleted_rows: Vec::new(),
+                    };
                     self.stages.push(Stage {
                         definition: serialize(&definition).into(),
                         scan: containers.take(),
@@ -146,24 +191,29 @@ impl Job {
                 last_step = Some((ScanStep::MergeGroups, definition));
             }
         }
-        let definition = serialize(&StageDefinition { scan: last_step, operators }).into();
+        let definition =
+            serialize(&StageDefinition { scan: last_step, operators, deleted_rows: Vec::new() }).into();
         self.stages.push(Stage { definition, scan: containers, inputs, is_partitioned, statistics });
         Ok(self.stages.len() - 1)
     }
 
     fn choose_partition_count(&self, node_count: usize) -> u32 {
-        let parts =
-            self.stages.iter().flat_map(|stage| &stage.scan).flat_map(|(_, containers, _)| containers);
+        let parts = self.stages.iter().flat_map(|stage| &stage.scan).flat_map(|scan| &scan.containers);
         let row_count: u64 = parts.map(|part| part.row_count).sum();
         let partition_count = (row_count / PARTITION_ROWS).max(node_count as u64 * MIN_PARTITIONS_PER_NODE);
         partition_count.clamp(1, MAX_PARTITION_COUNT.into()) as u32
     }
 
-    /// Returns the rows of the last stage, in no defined order. This process has received all of them by then, so no
+    /// Leaves the result on the nodes, so it is lost if one of them fails.
+    pub async fn encode_blocks(self) -> Result<StoredBlocks> {
+        Scheduler::new(self)?.list_blocks().await
+    }
+
+    /// Returns the rows of the last stage, in the order of its partitions. This process has received all of them by then, so no
     /// failure of a node can interrupt them.
     pub async fn run_stages(self, schema: SchemaRef) -> Result<BatchStream> {
         let space = OutputSpace::new(restow_sql::get_merge_limit_bytes(), restow_sql::get_spill_budget());
-        let chunks = Scheduler::new(self)?.run_stages(space).await?;
+        let chunks = Scheduler::new(self)?.fetch_chunks(space).await?;
         let read_chunk = move |chunk: Chunk| {
             Result::<_>::Ok(stream::iter(decode_chunk(&schema, chunk.read_bytes()?)?).map(Ok))
         };

@@ -14,15 +14,16 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use rand::seq::SliceRandom;
 use restow_protocol::messages::exchange::{
-    ExchangeId, RunExchangeTask, TaskId, TaskInput, TaskOutcome, TaskReport, TaskWork,
+    BlockSource, ExchangeId, OutputBlock, RunExchangeTask, TaskId, TaskInput, TaskOutcome, TaskReport,
+    TaskWork,
 };
 use restow_protocol::messages::query::ScanTask;
-use restow_types::{Error, ErrorKind, NodeId, Result, TableId};
+use restow_types::{Error, ErrorCode, ErrorKind, NodeId, Result, TableId};
 
-use super::Job;
 use super::assignment::{assign_containers, assign_slices, compute_slice_bytes, create_slices};
 use super::leases::Leases;
 use super::stragglers::compute_backup_delay;
+use super::{ContainerScan, Job, StoredBlocks};
 use crate::output::{Chunk, ChunkStore, OutputSpace};
 use crate::output_reader::{ReceivedChunks, read_partitions};
 use crate::stripes::{compute_part_rows, split_task};
@@ -47,6 +48,7 @@ struct FinishedTask {
     id: TaskId,
     node: NodeId,
     partition_bytes: Vec<u64>,
+    blocks: Vec<OutputBlock>,
 }
 
 /// A task that has been sent to a node.
@@ -73,6 +75,8 @@ struct StageState {
     /// Empty until the stage first runs, because slices follow the sizes of its inputs.
     units: Option<Vec<Unit>>,
     tasks: Vec<FinishedTask>,
+    /// Whether a node could not fetch the deleted rows of the stage's containers.
+    needs_deleted_rows: bool,
 }
 
 pub(super) struct Scheduler {
@@ -93,6 +97,7 @@ pub(super) struct Scheduler {
     leases: Leases,
     /// The latest failure since the round began.
     failure: Option<Error>,
+    failed_round_count: usize,
 }
 
 impl RunningTask {
@@ -133,7 +138,7 @@ impl Scheduler {
         let (mut nodes, suspects): (Vec<_>, Vec<_>) =
             listed_nodes.partition(|node| !pool.is_suspected(*node));
         nodes.shuffle(&mut rand::rng());
-        let table = job.stages.iter().find_map(|stage| Some(stage.scan.as_ref()?.0));
+        let table = job.stages.iter().find_map(|stage| Some(stage.scan.as_ref()?.table));
         Ok(Self {
             exchange: ExchangeId(rand::random()),
             table: table.ok_or_else(|| Error::internal("the job has no scan"))?,
@@ -146,35 +151,53 @@ impl Scheduler {
             task_count: 0,
             leases: Leases::default(),
             failure: None,
+            failed_round_count: 0,
             job,
         })
     }
 
-    /// Returns the chunks of the last stage.
-    pub async fn run_stages(mut self, space: Arc<OutputSpace>) -> Result<Vec<Chunk>> {
+    /// Returns the chunks of the last stage, in the order of their partitions.
+    pub async fn fetch_chunks(mut self, space: Arc<OutputSpace>) -> Result<Vec<Chunk>> {
         let start_time = Instant::now();
-        let mut failed_round_count = 0;
+        loop {
+            self.complete_stages().await?;
+            if let Some(mut chunks) = self.fetch_result(space.clone()).await? {
+                self.job.options.summary.lock().exchange_duration += start_time.elapsed();
+                chunks.sort_by_key(|chunk| chunk.header.partition);
+                return Ok(chunks);
+            }
+        }
+    }
+
+    pub async fn list_blocks(mut self) -> Result<StoredBlocks> {
+        self.complete_stages().await?;
+        let mut blocks = Vec::new();
+        for &FinishedTask { id: task, node, blocks: ref outputs, .. } in
+            &self.states[self.states.len() - 1].tasks
+        {
+            let create_source = |index| BlockSource { node, exchange: self.exchange, task, index };
+            blocks.extend(outputs.iter().zip((0..).map(create_source)));
+        }
+        blocks.sort_by_key(|(block, _)| block.partition);
+        let blocks = blocks.into_iter().map(|(block, source)| (source, block.size)).collect();
+        Ok(StoredBlocks { blocks, _leases: self.leases })
+    }
+
+    async fn complete_stages(&mut self) -> Result<()> {
         self.job.options.summary.lock().stage_count = self.states.len() as u64;
         loop {
-            let finished_count = self.states.iter().filter(|state| state.is_complete()).count();
-            self.job.options.summary.lock().finished_stage_count = finished_count as u64;
-            match self.find_runnable_stage(self.states.len() - 1) {
-                Some(index) => self.run_stage(index).await?,
-                None => {
-                    if let Some(chunks) = self.fetch_result(space.clone()).await? {
-                        self.job.options.summary.lock().exchange_duration += start_time.elapsed();
-                        return Ok(chunks);
-                    }
-                }
-            }
             if let Some(error) = self.failure.take() {
-                failed_round_count += 1;
+                self.failed_round_count += 1;
                 self.job.options.summary.lock().retry_count += 1;
-                if failed_round_count >= MAX_FAILED_ROUNDS {
+                if self.failed_round_count >= MAX_FAILED_ROUNDS {
                     // `Overloaded` would mean that the job was not admitted.
                     return Err(error.with_kind(ErrorKind::Unavailable));
                 }
             }
+            let finished_count = self.states.iter().filter(|state| state.is_complete()).count();
+            self.job.options.summary.lock().finished_stage_count = finished_count as u64;
+            let Some(index) = self.find_runnable_stage(self.states.len() - 1) else { return Ok(()) };
+            self.run_stage(index).await?;
         }
     }
 
@@ -189,7 +212,7 @@ impl Scheduler {
 
     fn create_units(&self, index: usize) -> Vec<Unit> {
         let stage = &self.job.stages[index];
-        if let Some((_, containers, _)) = &stage.scan {
+        if let Some(ContainerScan { containers, .. }) = &stage.scan {
             let part_rows =
                 compute_part_rows(containers.iter().map(|part| part.row_count).sum(), self.nodes.len());
             let stripes = containers.iter().flat_map(|part| {
@@ -263,11 +286,13 @@ impl Scheduler {
     fn create_request(&mut self, index: usize, indices: &[usize]) -> RunExchangeTask {
         let stage = &self.job.stages[index];
         let units = self.states[index].get_units();
+        let has_deleted_rows = stage.scan.as_ref().is_some_and(|scan| scan.load_deleted_rows.is_none());
         let mut stripes = Vec::new();
         let mut slices = Vec::new();
         for index in indices {
             match &units[*index].work {
-                Work::Stripe(task, _) => stripes.push(*task),
+                Work::Stripe(task, _) => stripes
+                    .push(ScanTask { deletions: task.deletions.filter(|_| !has_deleted_rows), ..*task }),
                 Work::Slice(range) => slices.push(range.clone()),
             }
         }
@@ -280,7 +305,7 @@ impl Scheduler {
         RunExchangeTask {
             exchange: self.exchange,
             task: TaskId(self.task_count),
-            table: stage.scan.as_ref().map_or(self.table, |(table, ..)| *table),
+            table: stage.scan.as_ref().map_or(self.table, |scan| scan.table),
             work: if stage.scan.is_some() { TaskWork::Containers(stripes) } else { TaskWork::Slices(slices) },
             inputs: inputs.collect(),
             partition_count: if stage.is_partitioned { self.partition_count } else { 1 },
@@ -306,6 +331,9 @@ impl Scheduler {
         let start_time = Instant::now();
         if self.states[index].units.is_none() {
             self.states[index].units = Some(self.create_units(index));
+        }
+        if self.states[index].needs_deleted_rows {
+            self.job.stages[index].attach_deleted_rows().await?;
         }
         let units = self.states[index].get_units();
         let weights = Vec::from_iter(units.iter().map(|unit| unit.weight));
@@ -342,7 +370,7 @@ impl Scheduler {
         }
         let stage = &self.job.stages[index];
         stage.statistics.lock().task_durations.extend(finished.iter().map(|(duration, _)| duration));
-        if let (Some((.., summary)), Some((last, _))) = (&stage.scan, finished.last()) {
+        if let (Some(ContainerScan { summary, .. }), Some((last, _))) = (&stage.scan, finished.last()) {
             summary.lock().scan_task_durations = [finished[finished.len() / 2].0, *last];
         }
         Ok(())
@@ -411,7 +439,7 @@ impl Scheduler {
 
     fn record_task(&mut self, index: usize, node: NodeId, id: TaskId, indices: &[usize], report: TaskReport) {
         let stage = &self.job.stages[index];
-        if let Some((.., summary)) = &stage.scan {
+        if let Some(ContainerScan { summary, .. }) = &stage.scan {
             summary.lock().scan += report.statistics;
         }
         let mut summary = self.job.options.summary.lock();
@@ -427,7 +455,7 @@ impl Scheduler {
         statistics.operators.resize(operator_count, Default::default());
         statistics.operators.iter_mut().zip(report.operators).for_each(|(total, metrics)| *total += metrics);
 
-        let StageState { units, tasks } = &mut self.states[index];
+        let StageState { units, tasks, needs_deleted_rows } = &mut self.states[index];
         let units = units.as_mut().expect("a stage that has run has units");
         for index in indices {
             assert!(units[*index].task.replace(id).is_none(), "a unit is in two tasks");
@@ -435,12 +463,14 @@ impl Scheduler {
         for (position, error) in report.rejected_containers {
             let unit = &mut units[indices[position as usize]];
             unit.task = None;
-            if let Work::Stripe(_, replicas) = &mut unit.work {
+            if error.code == Some(ErrorCode::DeletionsExpired) {
+                *needs_deleted_rows = true;
+            } else if let Work::Stripe(_, replicas) = &mut unit.work {
                 replicas.retain(|replica| *replica != node);
             }
             self.failure = Some(error);
         }
-        tasks.push(FinishedTask { id, node, partition_bytes: report.partition_bytes });
+        tasks.push(FinishedTask { id, node, partition_bytes: report.partition_bytes, blocks: report.blocks });
     }
 
     /// Forgets the outputs of `node`, and gives it no further task.
@@ -448,7 +478,7 @@ impl Scheduler {
         self.failure = Some(error);
         self.failed_nodes.insert(node);
         self.nodes.retain(|other| *other != node);
-        for StageState { units, tasks } in &mut self.states {
+        for StageState { units, tasks, .. } in &mut self.states {
             let lost_tasks =
                 Vec::from_iter(tasks.extract_if(.., |task| task.node == node).map(|task| task.id));
             for unit in units.iter_mut().flatten() {
@@ -461,7 +491,7 @@ impl Scheduler {
     async fn fetch_result(&mut self, space: Arc<OutputSpace>) -> Result<Option<Vec<Chunk>>> {
         let sources = self.states[self.states.len() - 1].list_sources();
         let mut responses =
-            read_partitions(self.job.options.pool.clone(), self.exchange, None, sources, 0..1);
+            read_partitions(self.job.options.pool.clone(), self.exchange, None, sources, 0..u32::MAX);
         let mut store = ChunkStore::new(space);
         loop {
             match responses.try_next().await {

@@ -16,6 +16,7 @@ mod groups;
 mod hash_index;
 mod interner;
 mod keys;
+mod lookup_key;
 mod memoized_key;
 mod merge;
 mod partitions;
@@ -36,6 +37,7 @@ pub use frames::aggregate_frames;
 pub use groups::GroupTable;
 pub(crate) use keys::get_bytes_accessor;
 use keys::has_variable_width;
+use lookup_key::LookupKey;
 use memoized_key::{MemoizedKey, find_memoized_slot};
 pub(crate) use merge::{AggregateMerger, MAX_BUFFERED_BYTES};
 use restow_format::{ColumnBuilder, build_array};
@@ -46,11 +48,12 @@ use crate::block_columns::BlockColumns;
 use crate::columns::{DecodedRows, ROW_ID_SLOT, Slot, deduplicate_slots};
 use crate::expression::compile::{Compiler, Node, Operation, check_limit};
 use crate::expression::evaluate::Evaluator;
-use crate::function_input::SlotUses;
+use crate::function_input::{SlotUses, convert_codes};
 use crate::row_builder::RowBuilder;
 use crate::zone::Zone;
 use crate::{
-    Aggregate, AggregateFunction, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, Unnest, WorkBudget,
+    Aggregate, AggregateFunction, ArrayUse, Expression, GroupLimit, MAX_TOP_K_ROWS, PageOptions, Unnest,
+    WorkBudget,
 };
 
 /// Limits the keys and states of a page on a node to 32 MiB.
@@ -113,8 +116,7 @@ impl Aggregation {
         let aggregates: Vec<_> = aggregates.iter().map(compile_aggregate).collect::<Result<_>>()?;
         let mut slots = Vec::new();
         let computed_keys = keys.iter().filter(|key| {
-            let is_memoized = find_memoized_slot(key, compiler.slots.get_columns())
-                .is_some_and(|(_, input_type)| has_variable_width(input_type));
+            let is_memoized = find_memoized_slot(key, compiler.slots.get_columns()).is_some();
             get_dictionary_slot(key).is_none() && !is_memoized || unnest.is_some()
         });
         let arguments = aggregates.iter().filter_map(|(function, argument)| {
@@ -127,7 +129,7 @@ impl Aggregation {
             let output_slots = deduplicate_slots(slots.clone());
             slots.retain(|slot| !unnest.is_computed_slot(*slot));
             slots.push(unnest.array_slot);
-            slot_uses.add_array(unnest.array_slot);
+            slot_uses.add_array(unnest.array_slot, ArrayUse::Elements);
             (unnest, output_slots)
         });
         Ok(Self {
@@ -254,6 +256,7 @@ pub(crate) struct Aggregator {
     groups: GroupTable,
     /// One element per key.
     memoized_keys: Vec<Option<MemoizedKey>>,
+    lookup_keys: Vec<LookupKey>,
     states: Vec<PartialState>,
     /// Rows are aggregated in batches, which amortizes the cost per call and per group.
     pending_rows: RowBuilder,
@@ -294,6 +297,7 @@ impl Aggregator {
         Ok(Self {
             groups,
             memoized_keys,
+            lookup_keys: aggregation.keys.iter().map(|_| LookupKey::default()).collect(),
             states,
             pending_rows,
             deferred_rows: DeferredRows::default(),
@@ -324,7 +328,7 @@ impl Aggregator {
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }
         let mut byte_count = self.groups.get_memory_size();
-        for key in self.memoized_keys.iter_mut().flatten().filter(|key| key.reads_strings()) {
+        for key in self.memoized_keys.iter_mut().flatten() {
             add_chunk(&mut key.inputs, 0, Some(key.slot), columns, &zones[0])?;
             byte_count += key.inputs.get_memory_size();
             check_page_size(byte_count, self.page_work_limit)?;
@@ -406,8 +410,22 @@ impl Aggregator {
         for (position, key) in aggregation.keys.iter().enumerate() {
             if let Some(memoized) = &mut self.memoized_keys[position] {
                 memoized.add_keys(key, &rows, aggregation.work_limit, &mut self.groups, position)?;
+            } else if let Operation::Lookup { table, .. } = &key.operation
+                && let Some(interner) = self.groups.get_interner(position)
+            {
+                let indices = evaluator.probe_lookup(key, None)?;
+                self.lookup_keys[position].add_keys(
+                    table,
+                    indices.values(),
+                    interner,
+                    aggregation.work_limit,
+                )?;
             } else if aggregation.find_chunk_slot(key).is_none() {
-                self.groups.add_key_values(position, &evaluator.evaluate_rows(key, None)?);
+                let values = evaluator.evaluate_codes(key)?;
+                match convert_codes(&values) {
+                    Some(chunk) => self.groups.add_key_codes(position, chunk),
+                    None => self.groups.add_key_values(position, &evaluator.expand_codes(&values)?),
+                }
             }
             check_page_size(self.groups.get_memory_size(), self.page_work_limit)?;
         }

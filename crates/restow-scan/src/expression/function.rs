@@ -1,10 +1,11 @@
 //! The interface to the scalar functions that have no kernel in this crate, and the limit on their work.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
+use std::sync::{Arc, LazyLock, OnceLock};
 
 use arrow::array::ArrayRef;
-use restow_types::{ColumnType, Error, ErrorCode, ErrorKind, Result};
+use quick_cache::sync::Cache;
+use restow_types::{ColumnType, Error, ErrorCode, ErrorKind, Result, serialize};
 
 use crate::interruption::check_interruption;
 
@@ -13,6 +14,14 @@ pub(crate) const NODE_WORK_LIMIT: u64 = 256 << 20;
 const WORK_LIMIT_MESSAGE: &str =
     "the expressions of the scan plan exceed a node's work limit for one batch of rows";
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ArrayUse {
+    /// The elements of the lists can have the type `Null`.
+    Lengths,
+    /// Strings can be a dictionary with `UInt32` codes.
+    Elements,
+}
+
 /// A function whose result for a row depends only on the arguments of that row.
 pub trait ScalarFunction: Send + Sync {
     fn get_result_type(&self) -> &ColumnType;
@@ -20,10 +29,10 @@ pub trait ScalarFunction: Send + Sync {
     /// Returns false only if no argument is an error.
     fn can_fail(&self) -> bool;
 
-    /// Returns true if the argument at `index` is read only as an array, so that it may be passed as lists.
-    fn is_array_argument(&self, index: usize) -> bool;
+    /// Returns `None` unless the argument at `index` is read only as an array, so that it may be passed as lists.
+    fn get_array_use(&self, index: usize) -> Option<ArrayUse>;
 
-    /// Returns `row_count` values. Each step must be charged to `budget` before it runs.
+    /// Returns `row_count` values. Strings can be a dictionary with `UInt32` codes. Each step must be charged to `budget` before it runs.
     fn evaluate_rows(
         &self,
         arguments: &[ArrayRef],
@@ -36,6 +45,12 @@ pub trait ScalarFunction: Send + Sync {
 pub type FunctionCompiler = fn(&[u8], &[ColumnType]) -> Result<Box<dyn ScalarFunction>>;
 
 static FUNCTION_COMPILER: OnceLock<FunctionCompiler> = OnceLock::new();
+/// By their serialized definitions and argument types. Compiling one costs a client and a node as much as a short scan.
+static FUNCTIONS: LazyLock<Cache<Vec<u8>, Arc<dyn ScalarFunction>>> =
+    LazyLock::new(|| Cache::new(MAX_CACHED_FUNCTION_COUNT));
+const MAX_CACHED_FUNCTION_COUNT: usize = 512;
+/// Bounds the cache's memory, since a definition holds its constants.
+const MAX_CACHED_DEFINITION_BYTES: usize = 256;
 
 /// Lets the scans of this process call functions. Only the first call has an effect.
 pub fn install_function_compiler(compiler: FunctionCompiler) {
@@ -45,11 +60,19 @@ pub fn install_function_compiler(compiler: FunctionCompiler) {
 pub(super) fn compile_function(
     definition: &[u8],
     argument_types: &[ColumnType],
-) -> Result<Box<dyn ScalarFunction>> {
+) -> Result<Arc<dyn ScalarFunction>> {
     let compile = FUNCTION_COMPILER.get().ok_or_else(|| {
         Error::invalid_input("the scan plan calls a function, but no function compiler is installed")
     })?;
-    compile(definition, argument_types).map_err(|error| error.with_kind(ErrorKind::InvalidInput))
+    let key =
+        (definition.len() <= MAX_CACHED_DEFINITION_BYTES).then(|| serialize(&(definition, argument_types)));
+    if let Some(function) = key.as_ref().and_then(|key| FUNCTIONS.get(key)) {
+        return Ok(function);
+    }
+    let function: Arc<dyn ScalarFunction> =
+        compile(definition, argument_types).map_err(|error| error.with_kind(ErrorKind::InvalidInput))?.into();
+    key.into_iter().for_each(|key| FUNCTIONS.insert(key, function.clone()));
+    Ok(function)
 }
 
 /// The work that remains for one batch. A unit is a byte that is read or allocated, or a step of about as long.

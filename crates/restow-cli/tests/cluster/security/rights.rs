@@ -148,7 +148,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         .await;
     check_requests!(Level::Table(Appender); container::FindCommitIds, container::FindAppend, container::DeferSeal, table::CheckOpenContainer);
     check_requests!(Level::Upload;
-        container::WriteBlock, container::CommitUpload, container::CommitAppend, container::RenewUpload, container::AbortUpload,
+        container::WriteBlock, container::CopyBlock, container::CommitUpload, container::CommitAppend, container::RenewUpload, container::AbortUpload,
         container::GetLeaderTerm);
     check_requests!(Level::Table(Organizer);
         container::VerifyReplica, table::VerifyLogs, workload::ClaimReview, workload::ListWorkloads, workload::ReadWorkload,
@@ -188,7 +188,7 @@ async fn check_every_request(callers: &[(Level, Client)]) {
         directory::RegisterNode, directory::PlaceContainers, directory::ReleaseTable, directory::ReadAssignments,
         directory::AnnounceChange, directory::SetContainerWeights, token::ReadAccess, token::ReadPeerAccess, token::ReadTokenVersion,
         directory::ReleaseContainer, container::CheckDisk, container::FindGarbage,
-        index_feed::PushRows, index_feed::ExtractRows, index_feed::ListSegments, index_shuffle::ShuffleRows, index_feed::ReadSegmentBlock,
+        index_feed::PushRows, index_feed::ExtractRows, index_feed::ListSegments, index_feed::ShareMaintenance, index_shuffle::ShuffleRows, index_feed::ReadSegmentBlock,
         global_index::ReadStaleOutline, table::InvalidateName, table::DropTable, container::FenceAppends, container::CheckVoter, directory::CanPlaceContainer, directory::ListContainers,
         table::ReadTableHeader, table::UpdateWitness, table::SetReplicas, table::RewindContainer,
         placement::ProbeNode, placement::ChangeMembership, placement::WaitForCatchUp, placement::ResetPlacement);
