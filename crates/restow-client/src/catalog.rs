@@ -21,6 +21,8 @@ const MAX_PLACEMENT_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// While the log of a cached name does not answer, a client asks the directory this often whether the name has moved,
 /// however many of its queries wait.
 const NAME_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// After an incarnation of a table's log, the client keeps its cached name if the directory does not answer this soon.
+const INHERITED_NAME_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A cached name is valid while its table's log shows the values that it had when the directory confirmed the name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -219,9 +221,38 @@ impl Client {
             if snapshot.as_deref().map(NameValidator::from) == Some(validator) {
                 return Ok(snapshot);
             }
+            if let Some(current) = snapshot.as_deref().map(NameValidator::from)
+                && current.name_version == validator.name_version
+                && Box::pin(self.is_name_inherited(name, &handle, validator, current)).await
+            {
+                self.shared.tables_by_name.write().insert(name.to_ascii_lowercase(), (handle, current));
+                return Ok(snapshot);
+            }
             self.shared.tables_by_name.write().remove(&name.to_ascii_lowercase());
         }
         Box::pin(self.resolve_name(name, read_snapshot, |snapshot| snapshot.as_ref().into())).await
+    }
+
+    /// Returns whether the directory cannot confirm `name`, and only incarnations of the table's log have come between
+    /// `cached` and `current`.
+    async fn is_name_inherited(
+        &self,
+        name: &str,
+        handle: &Arc<TableHandle>,
+        cached: NameValidator,
+        current: NameValidator,
+    ) -> bool {
+        if tokio::time::timeout(INHERITED_NAME_TIMEOUT, self.look_up_table(name))
+            .await
+            .is_ok_and(|it| it.is_ok())
+        {
+            return false;
+        }
+        // An append view has no ancestors.
+        handle.read_snapshot(self.get_call_deadline()).await.is_ok_and(|snapshot| {
+            NameValidator::from(&*snapshot) == current
+                && snapshot.find_ancestor(cached.lineage).is_some_and(|it| cached.name_version <= it.version)
+        })
     }
 
     /// Completes if `table` has lost `name`. Its log may then have been deleted, on nodes that this client never knew.

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::runtime::Handle;
+use tokio::runtime::{self, Handle};
 
 /// The limit keeps the mean transit delay at this plus [`BASE_DELAY_FACTOR`] times the base delay.
 const TARGET_DELAY: Duration = Duration::from_millis(60);
@@ -32,7 +32,7 @@ const LIMIT_LIFETIME: Duration = Duration::from_secs(5);
 const CONGESTION_PERIOD: Duration = Duration::from_secs(2);
 
 pub struct Congestion {
-    runtime: Handle,
+    runtime_id: runtime::Id,
     scan_count: AtomicUsize,
     state: Mutex<State>,
 }
@@ -59,6 +59,7 @@ struct Window {
     total_transit_delay: Duration,
     total_node_time: Duration,
     min_transit_delay: Option<Duration>,
+    /// Of the runtime's global queue, which has the tasks that other threads have spawned or woken.
     min_queued_task_count: Option<usize>,
     /// The most scans that one client, and that all clients, had when one of them started a scan.
     max_client_scan_count: usize,
@@ -69,21 +70,19 @@ struct Window {
 struct Response {
     transit_delay: Duration,
     node_time: Duration,
-    /// The length of the runtime's global queue, which has the tasks that other threads have spawned or woken.
-    queued_task_count: usize,
 }
 
 impl Congestion {
     /// Returns the instance that the clients of the current runtime share.
     pub fn for_current_runtime() -> Arc<Self> {
         static INSTANCES: Mutex<Vec<Weak<Congestion>>> = Mutex::new(Vec::new());
-        let runtime = Handle::current();
+        let runtime_id = Handle::current().id();
         let mut instances = INSTANCES.lock();
         instances.retain(|instance| instance.strong_count() > 0);
-        let existing = instances.iter().filter_map(Weak::upgrade).find(|it| it.runtime.id() == runtime.id());
+        let existing = instances.iter().filter_map(Weak::upgrade).find(|it| it.runtime_id == runtime_id);
         existing.unwrap_or_else(|| {
             let instance =
-                Arc::new(Self { runtime, scan_count: AtomicUsize::new(0), state: Mutex::default() });
+                Arc::new(Self { runtime_id, scan_count: AtomicUsize::new(0), state: Mutex::default() });
             instances.push(Arc::downgrade(&instance));
             instance
         })
@@ -97,7 +96,9 @@ impl Congestion {
     /// `client_scan_count` includes the new scan.
     pub fn count_scan(self: &Arc<Self>, client_scan_count: usize) -> CountedScan {
         let total_count = self.scan_count.fetch_add(1, Ordering::Relaxed) + 1;
-        self.state.lock().window.record_scan(client_scan_count, total_count);
+        // The scans can run on another runtime than the connections.
+        let queued_task_count = Handle::try_current().map_or(0, |it| it.metrics().global_queue_depth());
+        self.state.lock().window.record_scan(client_scan_count, total_count, queued_task_count);
         CountedScan(Arc::clone(self))
     }
 
@@ -109,8 +110,7 @@ impl Congestion {
     pub(crate) fn record_response(&self, send_time: Instant, node_time: Duration) {
         let now = Instant::now();
         let transit_delay = (now - send_time).saturating_sub(node_time);
-        let queued_task_count = self.runtime.metrics().global_queue_depth();
-        self.state.lock().record_response(Response { transit_delay, node_time, queued_task_count }, now);
+        self.state.lock().record_response(Response { transit_delay, node_time }, now);
     }
 }
 
@@ -121,7 +121,9 @@ impl Drop for CountedScan {
 }
 
 impl Window {
-    fn record_scan(&mut self, client_scan_count: usize, total_scan_count: usize) {
+    fn record_scan(&mut self, client_scan_count: usize, total_scan_count: usize, queued_task_count: usize) {
+        self.min_queued_task_count =
+            Some(queued_task_count.min(self.min_queued_task_count.unwrap_or(usize::MAX)));
         self.max_client_scan_count = self.max_client_scan_count.max(client_scan_count);
         self.max_total_scan_count = self.max_total_scan_count.max(total_scan_count);
     }
@@ -133,15 +135,13 @@ impl State {
     }
 
     fn record_response(&mut self, response: Response, now: Instant) {
-        let Response { transit_delay, node_time, queued_task_count } = response;
+        let Response { transit_delay, node_time } = response;
         let window = &mut self.window;
         window.response_count += 1;
         window.total_transit_delay += transit_delay;
         window.total_node_time += node_time;
         window.min_transit_delay =
             Some(window.min_transit_delay.map_or(transit_delay, |it| it.min(transit_delay)));
-        window.min_queued_task_count =
-            Some(window.min_queued_task_count.map_or(queued_task_count, |it| it.min(queued_task_count)));
         let duration = now.saturating_duration_since(*window.start_time.get_or_insert(now));
         if duration >= WINDOW_DURATION && window.response_count >= MIN_RESPONSE_COUNT {
             let window = std::mem::replace(window, Window { start_time: Some(now), ..Window::default() });
@@ -210,8 +210,8 @@ mod tests {
                 let transit_delay =
                     Duration::from_secs_f64(scan_count as f64 / rate).saturating_sub(NODE_TIME);
                 self.now += Duration::from_secs_f64(1.0 / rate);
-                self.state.window.record_scan(limit, scan_count);
-                let response = Response { transit_delay, node_time: NODE_TIME, queued_task_count: 0 };
+                self.state.window.record_scan(limit, scan_count, 0);
+                let response = Response { transit_delay, node_time: NODE_TIME };
                 self.state.record_response(response, self.now);
                 if self.now >= end_time {
                     return (rate, transit_delay);
@@ -249,9 +249,8 @@ mod tests {
             let mut now = Instant::now();
             for queued_task_count in queued_task_counts.iter().flat_map(|count| [*count; 101]) {
                 now += Duration::from_millis(1);
-                state.window.record_scan(100, 100);
-                let response =
-                    Response { transit_delay: Duration::ZERO, node_time: NODE_TIME, queued_task_count };
+                state.window.record_scan(100, 100, queued_task_count);
+                let response = Response { transit_delay: Duration::ZERO, node_time: NODE_TIME };
                 state.record_response(response, now);
             }
             state.get_limit(now)

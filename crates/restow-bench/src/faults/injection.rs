@@ -26,6 +26,13 @@ pub(super) const HOLD_TIMEOUT: Duration = Duration::from_secs(120);
 const PROGRESS_APPEND_COUNT: u64 = 10;
 /// Between the limits for appends and for merges, on a disk of 3 GB or more.
 const NEARLY_FULL_FREE_BYTES: u64 = 280 << 20;
+const SLOW_LINK_DELAY: Duration = Duration::from_millis(100);
+/// The least timeout of Linux's TCP.
+const RETRANSMISSION_DELAY: Duration = Duration::from_millis(200);
+const LOSS_PROBABILITY: f64 = 0.1;
+const SLOW_DISK: DiskFault =
+    DiskFault::Slow { read_delay: Duration::from_millis(20), sync_delay: Duration::from_millis(200) };
+const MAX_GROWING_NODE_COUNT: usize = 12;
 const MAX_FLIPPED_BIT_COUNT: usize = 12;
 
 pub(super) struct Injector<'a> {
@@ -150,6 +157,24 @@ impl Injector<'_> {
                 .set_disk_fault(node, Some(DiskFault::FreeSpace(NEARLY_FULL_FREE_BYTES)))?,
             FaultKind::NoInodes => self.cluster.processes.set_disk_fault(node, Some(DiskFault::NoInodes))?,
             FaultKind::NoDescriptors => self.cluster.processes.limit_open_files(node, Some(0))?,
+            FaultKind::SlowLink => {
+                self.cluster.network.delay_sender(Endpoint::Node(node), SLOW_LINK_DELAY, 1.0)
+            }
+            FaultKind::LossyLink => {
+                let sender =
+                    if self.random.random_bool(0.2) { Endpoint::Clients } else { Endpoint::Node(node) };
+                self.cluster.network.delay_sender(sender, RETRANSMISSION_DELAY, LOSS_PROBABILITY);
+                details = format!("{sender:?}");
+            }
+            FaultKind::SlowDisk => self.cluster.processes.set_disk_fault(node, Some(SLOW_DISK))?,
+            FaultKind::Grow => {
+                let node_count = self.cluster.list_nodes().len();
+                let added_count =
+                    if node_count < MAX_GROWING_NODE_COUNT { node_count.div_ceil(3) } else { 0 };
+                self.add_nodes(added_count).await?;
+                self.load.add_coverage("added nodes", added_count as u64);
+                details = format!("{added_count} nodes join");
+            }
             FaultKind::FailedSync => {
                 self.cluster.set_disk_switch(node, DiskSwitch::FailedSync, true)?;
                 self.failing_nodes.push(node);

@@ -68,6 +68,14 @@ pub enum FaultKind {
     NoInodes,
     /// One node can open no file and no connection. Only injected if named
     NoDescriptors,
+    /// All that one node sends takes 100 ms more. Only injected if named
+    SlowLink,
+    /// One in ten of the transfers of one node, or of the clients, waits for a retransmission. Only injected if named
+    LossyLink,
+    /// One node's reads take 20 ms more, and its syncs 200 ms. Only injected if named
+    SlowDisk,
+    /// A third more nodes join, while there are fewer than 12. Only injected if named
+    Grow,
 }
 
 impl FaultKind {

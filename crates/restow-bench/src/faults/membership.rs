@@ -19,15 +19,21 @@ pub(super) struct Departure {
 }
 
 impl Injector<'_> {
+    pub async fn add_nodes(&mut self, count: usize) -> Result<()> {
+        for _ in 0..count {
+            self.cluster.add_node().await?;
+        }
+        self.load.cluster_file.lock().nodes = self.cluster.processes.get_nodes().to_vec();
+        Ok(())
+    }
+
     pub async fn start_departure(&mut self, node: usize, is_destroyed: bool) -> Result<()> {
         if is_destroyed {
             self.cluster.destroy_node(node)?;
         }
-        self.cluster.add_node().await?;
-        let nodes = self.cluster.processes.get_nodes();
-        self.load.cluster_file.lock().nodes = nodes.to_vec();
+        self.add_nodes(1).await?;
         let client = self.operator.client.clone();
-        let id = nodes[node].id;
+        let id = self.cluster.processes.get_nodes()[node].id;
         let mut drain_request = JoinSet::new();
         // The replicas of a destroyed node start to move without a request.
         if !is_destroyed {

@@ -102,6 +102,24 @@ async fn no_request_fails_while_one_node_lacks_a_working_disk_or_descriptors() {
     println!("{report}");
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_fails_while_one_link_is_slow_or_lossy_or_one_disk_is_slow() {
+    let options =
+        parse_options("--seed 1 --duration 30s --single-faults --faults slow-link,lossy-link,slow-disk");
+    let report = run_faults(options).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_request_fails_while_the_cluster_grows() {
+    let options = parse_options("--seed 1 --nodes 6 --duration 15s --single-faults --faults grow");
+    let report = run_faults(options).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert!(report.summary.coverage["added nodes"] >= 2, "{report}");
+    println!("{report}");
+}
+
 const MAX_RUN_COUNT: usize = 4;
 
 /// A run ends at the first expected violation, usually after one fault. Its duration is only a bound.

@@ -328,6 +328,39 @@ async fn queries_that_keep_arriving_too_fast_are_rejected_until_they_stop() {
         .await;
 }
 
+/// The node is idle. The backlog is in the runtime of the clients, whose callers block it for 5 ms after each answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn clients_whose_process_lacks_cpu_time_reject_the_excess_and_still_append() {
+    let (cluster, producer) = start_with_rows(1, 10).await;
+    let run_query = async |client: Client| {
+        let mut result = client.sql(&format!("SELECT value FROM {TABLE}"), &SqlOptions::default()).await?;
+        result.collect_batches().await.map(|_| std::thread::sleep(Duration::from_millis(5)))
+    };
+    let clients = [(); 8].map(|()| cluster.create_client());
+    let mut queries = JoinSet::new();
+    let mut rejection_count = 0;
+    let send_queries = async {
+        while rejection_count < 100 {
+            assert!(queries.len() < 20_000, "no query is rejected");
+            clients.iter().for_each(|client| _ = queries.spawn(run_query(client.clone())));
+            std::thread::sleep(Duration::from_millis(10));
+            tokio::task::yield_now().await;
+            for error in std::iter::from_fn(|| queries.try_join_next()).filter_map(|it| it.unwrap().err()) {
+                assert_eq!(error.kind, ErrorKind::Overloaded, "{error}");
+                rejection_count += 1;
+            }
+        }
+    };
+    let (_, append) =
+        tokio::join!(send_queries, tokio::spawn(async move { append_batches(&producer, 10..60).await }));
+    append.unwrap();
+    queries.shutdown().await;
+    for client in clients {
+        assert!(!client.get_pool().is_suspected(cluster.get_nodes()[0].id));
+        assert_eq!(run_query(client).await, Ok(()));
+    }
+}
+
 /// The node answers pings, and never finishes a read.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_page_on_a_stalled_disk_is_answered_by_another_replica() {

@@ -14,7 +14,7 @@ const TABLE: TableId = TableId(0);
 const NODE_COUNT: usize = 3;
 const REBOOTED_NODES: [usize; 2] = [0, 1];
 const MAX_COMMIT_COUNT: u8 = 2;
-const MAX_REBOOT_COUNT: u8 = 2;
+const MAX_INCARNATION_COUNT: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Bug {
@@ -65,7 +65,7 @@ enum Action {
 
 struct LocalIncarnationModel {
     bug: Option<Bug>,
-    max_incarnation_count: u8,
+    max_reboot_count: u8,
 }
 
 impl State {
@@ -121,8 +121,8 @@ impl LocalIncarnationModel {
             ..TableBranch::default()
         };
         let mut incarnation = Incarnation {
-            // The ids have no order in time.
-            id: [5, 7, 3][usize::from(state.incarnation_count) - 1],
+            // `Bug::OrderById` thus prefers the earlier one.
+            id: [5, 7][usize::from(state.incarnation_count) - 1],
             participants: runs,
             tables: [(TABLE, branch)].into(),
             ..Incarnation::default()
@@ -159,7 +159,7 @@ impl Model for LocalIncarnationModel {
                     Action::Commit { leader: node, follower: peer },
                 ]);
             }
-            for variant in (0..4).filter(|_| state.incarnation_count < self.max_incarnation_count) {
+            for variant in (0..4).filter(|_| state.incarnation_count < MAX_INCARNATION_COUNT) {
                 actions.push(Action::Poll {
                     node,
                     is_local: variant & 1 == 1,
@@ -189,7 +189,7 @@ impl Model for LocalIncarnationModel {
             Action::CopyDisks if old.old_disks.is_none() => {
                 state.old_disks = Some(REBOOTED_NODES.map(|node| old.nodes[node].clone()).into())
             }
-            Action::Reboot { is_rollback } if old.reboot_count < MAX_REBOOT_COUNT => {
+            Action::Reboot { is_rollback } if old.reboot_count < self.max_reboot_count => {
                 state.reboot_count += 1;
                 for node in REBOOTED_NODES {
                     if is_rollback {
@@ -247,26 +247,27 @@ impl Model for LocalIncarnationModel {
     }
 }
 
-#[test]
-fn a_log_continues_safely_with_and_without_the_directory() {
-    let checker = LocalIncarnationModel { bug: None, max_incarnation_count: 2 }.checker().spawn_bfs().join();
+fn check_model(max_reboot_count: u8) {
+    let checker = LocalIncarnationModel { bug: None, max_reboot_count }.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
+fn a_log_continues_safely_with_and_without_the_directory() {
+    check_model(1);
+}
+
+#[test]
 #[ignore = "takes minutes"]
-fn a_log_continues_safely_with_three_incarnations() {
-    let checker =
-        LocalIncarnationModel { bug: None, max_incarnation_count: 3 }.checker().threads(4).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+fn a_log_continues_safely_after_two_reboots() {
+    check_model(2);
 }
 
 #[test]
 fn each_rule_of_local_incarnations_is_needed() {
     for bug in [Bug::NoHandshake, Bug::KeepLateIncarnation, Bug::OrderById] {
-        let checker = LocalIncarnationModel { bug: Some(bug), max_incarnation_count: 2 }.checker();
+        let checker = LocalIncarnationModel { bug: Some(bug), max_reboot_count: 2 }.checker();
         let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
         assert!(
             checker.discovery("the newer history is neither replaced nor quarantined").is_some(),

@@ -32,6 +32,8 @@ struct Conditions {
     rejected_links: HashSet<(Endpoint, Endpoint)>,
     /// The least time that a response of each of these nodes takes.
     response_delays: HashMap<Endpoint, Duration>,
+    /// What each of these endpoints sends waits this long, with this probability.
+    send_delays: HashMap<Endpoint, (Duration, f64)>,
     reset_count: u64,
     power_loss_counts: HashMap<Endpoint, u64>,
 }
@@ -106,6 +108,12 @@ impl Network {
             .send_modify(|conditions| _ = conditions.response_delays.insert(Endpoint::Node(index), delay));
     }
 
+    /// Delays each part of what `sender` sends, with `probability`. A lost packet looks like that to a user of TCP.
+    pub fn delay_sender(&self, sender: Endpoint, delay: Duration, probability: f64) {
+        self.conditions
+            .send_modify(|conditions| _ = conditions.send_delays.insert(sender, (delay, probability)));
+    }
+
     /// Closes every connection, and discards the bytes that are held back.
     pub fn reset_connections(&self) {
         self.conditions.send_modify(|conditions| conditions.reset_count += 1);
@@ -122,6 +130,7 @@ impl Network {
             conditions.held_directions.clear();
             conditions.held_callers.clear();
             conditions.rejected_links.clear();
+            conditions.send_delays.clear();
         });
     }
 }
@@ -151,9 +160,10 @@ async fn forward_connection(
     incoming.set_nodelay(true)?;
     outgoing.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_target, to_target)) = (incoming.split(), outgoing.split());
-    let requests = forward_bytes(from_caller, to_target, conditions.clone(), are_requests_open, None);
+    let requests =
+        forward_bytes(from_caller, to_target, conditions.clone(), are_requests_open, caller, false);
     let responses =
-        forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open, Some(target));
+        forward_bytes(from_target, to_caller, conditions.clone(), are_responses_open, target, true);
     let has_ended = |conditions: &Conditions| {
         conditions.rejected_links.contains(&(caller, target))
             || conditions.reset_count != reset_count
@@ -181,13 +191,18 @@ async fn forward_bytes(
     mut writer: WriteHalf<'_>,
     mut conditions: watch::Receiver<Conditions>,
     is_open: impl Fn(&Conditions) -> bool,
-    responder: Option<Endpoint>,
+    sender: Endpoint,
+    is_response: bool,
 ) -> io::Result<()> {
     let mut buffer = vec![0; BUFFER_BYTES];
     loop {
         let result = reader.read(&mut buffer).await;
-        let delay = responder.and_then(|node| conditions.borrow().response_delays.get(&node).copied());
-        if let Some(delay) = delay {
+        let response_delay =
+            conditions.borrow().response_delays.get(&sender).copied().filter(|_| is_response);
+        let send_delay = conditions.borrow().send_delays.get(&sender).copied();
+        let send_delay =
+            send_delay.filter(|(_, probability)| rand::random_bool(*probability)).map(|(delay, _)| delay);
+        if let Some(delay) = response_delay.max(send_delay) {
             tokio::time::sleep(delay).await;
         }
         // The end of the stream and a reset are held back too.
