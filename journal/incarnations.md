@@ -69,11 +69,42 @@ their cached aggregates and exchanges name a manifest's hash, so a node with oth
 A node that starts knows no version that it has followed. The quarantine is not enough for its index files, because the position that triggers it reaches
 the disk up to 2 s late. So each file names the lineage that wrote it, each ancestor lists the row ids that were still free, and a file with one of those is deleted.
 
+## Without the directory
+
+At first a rebooted table log needed the directory, which f1f3d9e had not. I had thought that doing without it needs a fence for each log in every channel. It
+needs only a list for each log: the handshake can still compare all lists at once.
+
+| Option | Verdict |
+|---|---|
+| The replicas extend the one list | Rejected. A directory that is only cut off extends it too, for another table, and one side would be quarantined. |
+| A majority of all nodes orders the list | Rejected. Six nodes with three down would still stop. |
+| The table's log commits its own incarnation, as the directory does | Rejected. It votes before the fence, and a reboot of 10,000 tables could not share a poll. |
+| All tables start local incarnations, always | Rejected. Every cold start would add one for each node, and each ends all connections. |
+| **Local incarnations only when the directory does not answer** | Chosen |
+
+A replica polls all nodes as the directory's leader would, with the same veto, and appends to the table's own list. Every connection of a node that adopts it ends, so the
+handshakes spread it. Two lists of one table are decided by their common participants, as before. Nothing orders local incarnations, so two rules are new:
+
+- **Duplicates count as one.** Two replicas, or a replica and the directory, can each start one for the same reboot. If one covers the other's runs, the lower id wins, and nobody is checked.
+- **A late incarnation of the directory is void.** It can commit long after its poll, when the table has continued under a local one. It names how many local ones it knew.
+
+`local_incarnation_model.rs` runs the real `IncarnationLists` on three replicas, with two reboots or rollbacks, two commits and two incarnations: it is safe in 1.2 million states. Without the
+handshake, without the second rule, or with the lower id as the winner of a conflict, it finds a loss. It also found a bug of the first version in 11 steps: a node that had a void incarnation in the
+directory's list counted as its holder in the table's vote, and a live replica was quarantined.
+
+The test on real processes found the other dependency. A client takes a new lineage for another table, and asked the directory for the name. If that does not answer within 1 s, it now keeps a name whose
+lineage is an ancestor.
+
+Two gaps remain, and the model has neither, since its third replica never commits without the rebooted two:
+
+- A replica stores a local incarnation and dies before any handshake, and a silent voter then returns and lets the log continue without one. When the replica returns, nodes that took no part
+  quarantine live commits. The directory's incarnations have the same race between their poll and their commit.
+- If the common participants split evenly between two incarnations of different reboots, their nodes stay apart, and `restow status` says so.
+
 ## Cost
 
-- A table log whose replicas have mostly [rebooted](unresponsive-voters.md) needs the directory to continue. Logs that ask together share one incarnation.
-  Without the directory, three nodes are silent, and may hold a lost history that nothing would fence off. Doing without it needs a list for each log, and a
-  fence for each log in every channel.
+- A table log whose replicas have mostly [rebooted](unresponsive-voters.md) asks the directory for 5 s before it [continues without it](#without-the-directory).
+  Logs that ask together share one incarnation.
 - Old disks of the directory stop it if a running node knows a later entry. Continuing would silently undo a drop or a revocation that is still known.
   The forced recovery takes those over.
 - A directory's incarnation skips a random number of token versions, below 2^32, so that no id of a lost token is used again.

@@ -237,6 +237,47 @@ A lone process would use a third more CPU time without them. With eight, the dif
 ### Next
 
 - Direct reads have no successor to hedge them. Alternate them with relayed reads in a longer trial at 2,000 a second, and remove them if they gain nothing.
-- A node that has not reported a leader itself may report its successor at once, so a log can still move several times in a minute. The leader should keep that grace period.
-- A stall of the leader that is too short for a handover still delays every read that meets an entry in flight.
 - 1,000 nodes have three levels, 3, 8 and 2 ms apart. That is computed; the new pacing has not run there.
+
+## Followers that commit by themselves
+
+### Problem
+
+A follower cannot know whether an entry in flight has been acknowledged, so such a read needed the leader. With 100 ms of delay on the leader, an entry is always in flight, and the p99 was over
+200 ms until the handover. Six handovers in 20 minutes had no injected delay, because each reader kept its own grace period.
+
+### Options
+
+Only the last was built.
+
+| Option | Cost while no node is slow | Verdict |
+|---|---|---|
+| Hand over after 250 ms | Handovers at each stall of a host | Half a second of queries would still be late. |
+| Acknowledge a commit once a majority has applied it, and read the median version | A round trip for each append. Reads must agree or take a second round, which at 500 commits a second is most of them. | Rejected |
+| Followers always exchange their acknowledgements | 12 messages an entry. A follower can be ahead of the leader, so every read waits for the entries in flight. | Rejected |
+| **Followers exchange them only when a reader finds the leader late** | None | Chosen |
+
+A reader whose leader has not answered within the hedge delay asks the followers to commit first. Each probes the others for its last entry, applies it once a majority has synced it in its term, and reports the end of the
+log that it had when the request arrived. The follower with the longest log then satisfies the first half of the quorum rule.
+
+The difficulty is the second half: the leader's state could now be older than one that a reader has seen. So a follower that is counted first raises its `peer_commit_bound`, and the leader's state, in a quorum
+read and at its read barrier, counts only with a majority whose bounds it has reached. A restarted replica takes the end of its log as its bound. Confirmations are counted under the challenges of
+[sessions](recovery-gate.md#acknowledgements-in-flight), as a leader's are.
+
+`quorum_read_model` has these steps, and finds a stale read if the bounds are ignored or the counting follower omits its own. The simulation asks followers to commit beside every read barrier, with its
+rollbacks and membership changes. A first version took a leader's 200 ms penalty as the sign of lateness. One late call in 60 would have kept the followers waiting for their disks all the time, so it uses the latest call.
+
+The old leader now tells its successor of a handover, and the successor keeps the log for a minute.
+
+### Result
+
+Four node processes, whose log has too few voters for a handover, took 58 appends and 200 lookups a second on a 32-core machine at a load of 65. The leader's process was stopped for 100 ms of every 104, for 14 s.
+Each figure is of one 5 s window, in two alternating runs.
+
+| | Median, ms | p99, ms | Append p99, ms |
+|---|---|---|---|
+| No fault, either version | 6 to 10 | 17 to 179 | 17 to 33 |
+| Before | 28, 33, 92; 26, 52, 34 | 283, 418, 329; 271, 295, 233 | 591 to 1,026 |
+| After | **6, 5, 6; 7, 6, 7** | 149, 130, 154; 156, 91, 131 | 396 to 591 |
+
+The remaining p99 is probably of the scans that the stopped node itself received, which are hedged after 150 ms; that was not traced. The wait for the version without a fault was not shortened.
