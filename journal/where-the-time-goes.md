@@ -265,7 +265,20 @@ On 1,000 processes, both indexes served after 38 s. Then 240 concurrent queries 
 
 Not run: 1,000 machines; a day of 30 minutes; a rack that is powered off or destroyed; lossy and one-way links; a slow disk; growth to 160 nodes.
 
-## 1,000 machines
+## 460 machines
 
 **The question.** Does the main job scale from 120 machines to 1,000, and what grows with the node count? 1,000 processes on 120 machines cannot answer that: eight of them share two cores, so
 their network threads mostly wait for each other.
+
+No more than 500 machines were available, so this ran on 460 servers with **one** core and 4 GiB in 10 racks, and 40 generators with 6 cores. At that size the tunnel also delays the first
+packet to a peer that a machine has not used for half a minute. The build was 51027bcd. Hosts took 5 to 10% of the servers' time. Bare calls reached **319,000** a second (p50 7 ms, p99 44 ms). No answer of 1.6 million was wrong.
+
+| Phase | Measured | Limit | Half; 90%; last | Use of the 460 cores | Why the last were last |
+|---|---|---|---|---|---|
+| Loading | **111 s** | 7 s, for 64 GB at the bare calls' 8.9 GB/s | Generators: 107; 109; 111 s | Nodes 3%, tunnel and kernel 11%, stolen 7%, idle 78% | All waited for the table log: an id check took 443 ms. Its leader was the busiest server. The directory also moved 2,449 of the 4,000 containers. |
+| First index builds, beside 600 concurrent queries | **No progress for 2 minutes.** Appends failed, which ended the trial. | | | The median server was 31% busy, and the voters 100% | The five voters of the directory and three of the table log ran only handshakes. |
+| 1,200 concurrent queries, organized | **997 queries/s** | 319,000 | A query: p50 726 ms, p99 5.6 s. An append: p50 26 s | Nodes 4%, tunnel and kernel 12%, stolen 7%, idle 76% | Waiting for the version, 831 ms of a scan's 847 on its node |
+| 4,800 concurrent queries, no appends | **31,556 queries/s** | 319,000 | p50 98 ms, p99 591 ms | Nodes 10%, tunnel and kernel 15%, stolen 7%, idle 68% | Waiting for the version, 131 ms. The eight roots of the relay tree were saturated. |
+| Appends alone | **20 of 58 a second** | | p50 13 s | Idle 83% | The one write stream's leader used 0.86 cores. A block waited 684 ms for its split into 460 parts. |
+
+So the machines waited, each time for one of about 30 that were saturated. [Many machines](many-machines.md) has the causes and the changes.

@@ -20,6 +20,9 @@ const MAX_SEGMENT_ROWS: u64 = 3 << 23;
 /// searches, and longer ones more rows outside its latitudes.
 const STRIP_LENGTH_FACTOR: usize = 4;
 
+/// A window reads only those periods of a segment that it overlaps. Late rows have one more.
+const PERIODS_PER_SEGMENT: i64 = 3;
+
 #[derive(Clone, Copy)]
 struct Row {
     lat: f64,
@@ -31,6 +34,13 @@ struct Row {
     deviation_c: f64,
     temperature_tenths: Option<i16>,
     carrier_index: u8,
+}
+
+/// The rows of a segment with neighboring times.
+struct Period {
+    min_time: i64,
+    max_time: i64,
+    strips: Vec<Strip>,
 }
 
 /// The columns of rows with neighboring latitudes, ordered by longitude.
@@ -87,8 +97,9 @@ pub fn compute_digests(
             continue;
         }
         let selection = Selection::new(overlapping.iter().map(|it| (it.area_key, &it.window)));
-        let strips = divide_into_strips(generate_rows(generator, versions, &row_indexes, &selection));
-        overlapping.into_par_iter().with_max_len(256).for_each(|evaluation| evaluation.add_strips(&strips));
+        let rows = generate_rows(generator, versions, &row_indexes, &selection);
+        let periods = divide_into_periods(rows, generator.get_arrival_time(start)..latest_time);
+        overlapping.into_par_iter().with_max_len(256).for_each(|evaluation| evaluation.add_periods(&periods));
     }
     evaluations.par_iter().map(|evaluation| (evaluation.case_index, evaluation.compute_digest())).collect()
 }
@@ -126,9 +137,23 @@ fn estimate_positions(device: &mut Device<'_>, first_round: u64, positions: &mut
     }
 }
 
-fn divide_into_strips(mut rows: Vec<Row>) -> Vec<Strip> {
+fn divide_into_periods(mut rows: Vec<Row>, arrival_times: Range<i64>) -> Vec<Period> {
+    let duration = (arrival_times.end - arrival_times.start) / PERIODS_PER_SEGMENT + 1;
+    let start_times: [i64; PERIODS_PER_SEGMENT as usize] =
+        std::array::from_fn(|index| arrival_times.start + duration * index as i64);
+    let find_period = |row: &Row| start_times.iter().filter(|time| **time <= row.ts).count();
+    rows.par_sort_unstable_by_key(find_period);
+    let create_period = |rows: &mut [Row]| Period {
+        min_time: rows.iter().map(|row| row.ts).min().unwrap_or(i64::MAX),
+        max_time: rows.iter().map(|row| row.ts).max().unwrap_or(i64::MIN),
+        strips: divide_into_strips(rows),
+    };
+    rows.par_chunk_by_mut(|left, right| find_period(left) == find_period(right)).map(create_period).collect()
+}
+
+fn divide_into_strips(rows: &mut [Row]) -> Vec<Strip> {
     let strip_length = (rows.len().isqrt() * STRIP_LENGTH_FACTOR).max(1);
-    partition_by_latitude(&mut rows, strip_length);
+    partition_by_latitude(rows, strip_length);
     rows.par_chunks_mut(strip_length).map(Strip::new).collect()
 }
 
@@ -204,6 +229,13 @@ impl Evaluation {
             rows: Digest::default(),
             groups: matches!(case.query, Query::Aggregate(_)).then(Box::default),
         })
+    }
+
+    fn add_periods(&mut self, periods: &[Period]) {
+        let Window { start_time, end_time, .. } = self.window;
+        for period in periods.iter().filter(|it| it.max_time >= start_time && it.min_time < end_time) {
+            self.add_strips(&period.strips);
+        }
     }
 
     fn add_strips(&mut self, strips: &[Strip]) {

@@ -1,0 +1,28 @@
+# What grows with the number of machines
+
+## Problem
+
+On [460 one-core machines](where-the-time-goes.md#460-machines) the main job answered 1,000 queries a second, against 60,000 on 120 two-core ones, with three quarters of the cores idle.
+Node processes on one machine had shown none of this: there a call costs a tenth as much, and a hot node borrows the cores of idle ones.
+
+## Causes
+
+| Cause | How it showed | Change |
+|---|---|---|
+| Each change of a global index sent all 2,000 partitions to every reader. Both grow with the cluster, and the balancer makes a change every 1.5 s. | Servers sent 1,613 MB/s for 880 MB/s of results. Serializing partitions and copying them led the profile of a relay root. | A delta has the changed partitions, and the ids of the others as ranges. Clients get the same delta with their scans. |
+| A root of the relay tree was meant to take 2,500 calls a second, which is all of one core. | The roots were 70 to 98% busy, and a version took 96 to 131 ms although the voters answered in 0.1 ms. | A tree of three levels has an even fan-out, and half the calls for each relay: 8, 64 and 383 nodes in place of 8, 160 and 287. |
+| A saturated node shared its core among all handshakes. Callers give up after 2 s and connect again, so none ended. | A voter of the directory accepted 87,000 connections, had 7,800 that their callers had closed, and ran out of descriptors. It recovered only when the clients stopped. | 32 handshakes a core run at once, the newest first. |
+| The count of open descriptors paused for 1,000 times its own duration. | Two voters still reported 6 and 44 free descriptors minutes after that storm, with 739 open. | The pause is at most 10 s. |
+| Each waiting append asked the table log twice a second whether its container was sealed, and both followers five times a second for a new leader. | 2,200 and 3,800 calls a second, which kept the log slow and so the appends waiting | A client's appends share one loop for each. |
+| All senders of the row feed chose the same forwarder in each group. | 250 to 430 calls for each append, and more rerouted parts than used ones | See [the row feed](row-feed.md). |
+| Placement avoids the slowest quarter of the nodes, and balancing then moves containers to them. | 2,449 moves during the load, to the nodes that had none | None. Sealed containers do belong there, but each is written twice. |
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Drop only the connections whose callers have closed them | In arrival order, the first live connection has waited almost 2 s, so its handshake fails too. |
+| A limit on handshakes without a time limit for each | Callers that connect and send nothing would hold every turn. |
+| A longer timeout for handshakes | It also delays the detection of a paused node, and only moves the threshold. |
+| Growing intervals for the polls of an append | An append that has waited 2 s for an election would find the new leader a second late. |
+| A hash of the partitions in each delta, with a full read on a mismatch | Conflict detection already needs each change to set the partition's version. The random test of index changes now checks the deltas too. |
