@@ -76,7 +76,7 @@ pub(crate) struct SharedState {
     pub seal_polls: crate::upload::SharedPolls<restow_types::ContainerKey>,
     /// By the container, the leader that may have been replaced, and its term.
     pub leader_polls: crate::upload::SharedPolls<(restow_types::ContainerKey, restow_types::NodeId, u64)>,
-    pub route_read_permits: tokio::sync::Semaphore,
+    pub append_views: crate::append::AppendViews,
     pub organizer: Option<BackgroundOrganizer>,
     pub use_filter_cache: bool,
 }
@@ -138,7 +138,7 @@ impl Client {
             backlogs: Default::default(),
             seal_polls: Default::default(),
             leader_polls: Default::default(),
-            route_read_permits: tokio::sync::Semaphore::new(crate::append::MAX_CONCURRENT_ROUTE_READS),
+            append_views: Default::default(),
             organizer,
             use_filter_cache,
         };
