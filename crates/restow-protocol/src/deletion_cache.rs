@@ -53,20 +53,23 @@ impl DeletionLog {
     fn add_blocks(&mut self, blocks: Vec<(DeletionPosition, Bytes)>) -> Result<()> {
         let decode = |(position, bytes): (_, Bytes)| Ok((position, decode_deletion_block(&bytes)?));
         let blocks = blocks.into_iter().map(decode).collect::<Result<Vec<_>>>();
+        // Each change of `rows` copies a part of it, so all the blocks make one.
+        let mut added_ids = RowIdBitmap::new();
         for (position, mut row_ids) in blocks.map_err(|error| error.with_kind(ErrorKind::Corruption))? {
             assert!(self.get_position() <= Some(position), "deletions arrive in the order of their commits");
-            row_ids -=
-                RowIdBitmap::from_iter(row_ids.iter().filter(|row_id| self.rows.contains_row(*row_id)));
-            self.rows.add_rows(&row_ids);
+            let is_known = |row_id: &u64| self.rows.contains_row(*row_id) || added_ids.contains(*row_id);
+            row_ids -= RowIdBitmap::from_iter(row_ids.iter().filter(is_known));
+            added_ids |= &row_ids;
             self.blocks.push((position, row_ids));
         }
+        self.rows.add_rows(&added_ids);
         Ok(())
     }
 
     fn compute_rows(&self, position: DeletionPosition) -> DeletedRows {
         let mut rows = self.rows.clone();
         let later_blocks = self.blocks.iter().rev().take_while(|(added_at, _)| *added_at > position);
-        later_blocks.for_each(|(_, row_ids)| rows.remove_rows(row_ids));
+        rows.remove_rows(&later_blocks.fold(RowIdBitmap::new(), |all, (_, row_ids)| all | row_ids));
         rows
     }
 }
@@ -89,6 +92,16 @@ impl DeletionCache {
         generation.last_use_time = Instant::now();
         promote_element(&mut generation.versions, |(position, _)| *position == view.position)
             .map(|it| it.1.clone())
+    }
+
+    /// Returns the latest cached version of each generation.
+    pub fn list_views(&self) -> Vec<(TableId, DeletionView)> {
+        let describe_generation = |generation: &Generation| {
+            let (table, lineage, expiry_version) = generation.key;
+            let position = generation.versions.iter().map(|(position, _)| *position).max()?;
+            Some((table, DeletionView { lineage, expiry_version, position }))
+        };
+        self.0.lock().iter().filter_map(describe_generation).collect()
     }
 
     /// `snapshot` is `None` for a dropped table. Unless it has the holders of `view`, this fails with
@@ -126,7 +139,7 @@ impl DeletionCache {
                 let hash = entry.publication.manifest_hash;
                 let store = open_store(entry);
                 reads.push(async move {
-                    let blocks = store.read_deletions(hash, ContainerVersion(known_version + 1)).await?;
+                    let blocks = store.read_deletions(hash, ContainerVersion(known_version + 1), &[]).await?;
                     let locate = move |(version, bytes)| (DeletionPosition { container, version }, bytes);
                     Result::<_>::Ok(Vec::from_iter(blocks.into_iter().map(locate)))
                 });

@@ -3,6 +3,7 @@
 use restow_types::{Error, Result};
 
 use super::Selection;
+use super::arrays::compute_offsets;
 use super::bit_packing::read_u64;
 use super::bitmask::Bitmask;
 use super::cursor::{Cursor, report_malformed, write_unsigned};
@@ -13,6 +14,8 @@ use crate::{MAX_VALUE_BYTES, MAX_ZONE_DECODED_BYTES, ValueSet};
 
 /// Decompressing in bulk takes 12 bytes of memory for each code, so longer lists go string by string.
 const MAX_BULK_CODES: usize = 1 << 20;
+/// A branch at the end of a longer string costs less than the offset of each of its codes.
+const MAX_BULK_STRING_CODES: usize = 24;
 /// With more keys than this, most symbols start or end one of them.
 const MAX_SEARCHED_KEYS: usize = 8;
 /// Copying an entry to a slot of fixed size pays once it is gathered about this often.
@@ -55,6 +58,15 @@ impl Default for DecodedStrings {
 impl DecodedStrings {
     pub fn iter_strings(&self) -> impl Iterator<Item = &[u8]> {
         self.offsets.windows(2).map(|range| &self.bytes[range[0] as usize..range[1] as usize])
+    }
+
+    pub fn check_value_sizes(&self) -> Result<()> {
+        if self.bytes.len() > MAX_VALUE_BYTES
+            && self.iter_strings().any(|string| string.len() > MAX_VALUE_BYTES)
+        {
+            return Err(report_malformed(format_args!("a value is longer than {MAX_VALUE_BYTES} bytes")));
+        }
+        Ok(())
     }
 
     /// Returns the strings at `indexes` of the list that `offsets` and `bytes` form.
@@ -125,7 +137,7 @@ fn gather_short_strings<const N: usize>(strings: &[&[u8]], indexes: &[u16]) -> D
     DecodedStrings { offsets, bytes }
 }
 
-fn check_decoded_size(size: usize) -> Result<()> {
+pub(super) fn check_decoded_size(size: usize) -> Result<()> {
     if size > MAX_ZONE_DECODED_BYTES {
         return Err(report_malformed(format_args!(
             "strings decode to more than {MAX_ZONE_DECODED_BYTES} bytes"
@@ -159,14 +171,7 @@ impl<'a> StringList<'a> {
 
     /// Returns the offsets into `bytes`, with the invariant of [`DecodedStrings::offsets`].
     fn compute_offsets(&self) -> Vec<i32> {
-        let mut offsets = Vec::with_capacity(self.lengths.len() + 1);
-        offsets.push(0);
-        let mut end = 0;
-        offsets.extend(self.lengths.iter().map(move |length| {
-            end += *length as i32;
-            end
-        }));
-        offsets
+        compute_offsets(&self.lengths)
     }
 
     pub fn decode_strings(&self, selection: Selection) -> Result<DecodedStrings> {
@@ -174,7 +179,9 @@ impl<'a> StringList<'a> {
             (Selection::All, None) => {
                 DecodedStrings { offsets: self.compute_offsets(), bytes: self.bytes.to_vec() }
             }
-            (Selection::All, Some(symbols)) if self.bytes.len() <= MAX_BULK_CODES => {
+            (Selection::All, Some(symbols))
+                if self.bytes.len() <= MAX_BULK_CODES.min(MAX_BULK_STRING_CODES * self.get_count()) =>
+            {
                 symbols.decompress_strings(self.bytes, &self.compute_offsets())?
             }
             (Selection::All, Some(_)) => self.decode_each(0..self.get_count())?,
@@ -183,11 +190,7 @@ impl<'a> StringList<'a> {
                 self.decode_each(indexes.iter().map(|index| *index as usize))?
             }
         };
-        if strings.bytes.len() > MAX_VALUE_BYTES
-            && strings.iter_strings().any(|string| string.len() > MAX_VALUE_BYTES)
-        {
-            return Err(report_malformed(format_args!("a value is longer than {MAX_VALUE_BYTES} bytes")));
-        }
+        strings.check_value_sizes()?;
         Ok(strings)
     }
 
