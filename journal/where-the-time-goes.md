@@ -282,3 +282,8 @@ packet to a peer that a machine has not used for half a minute. The build was 51
 | Appends alone | **20 of 58 a second** | | p50 13 s | Idle 83% | The one write stream's leader used 0.86 cores. A block waited 684 ms for its split into 460 parts. |
 
 So the machines waited, each time for one of about 30 that were saturated. [Many machines](many-machines.md) has the causes and the changes.
+
+## The whole day
+
+**The question.** Do 120 machines get through 30 minutes at 70,000 queries a second, with a fault every minute, deletions, a slow scan under rewrites, herds and a hot block, with no wrong answer and no failed request?
+What is their peak, with enough generators? One machine has neither the cores nor racks to lose.

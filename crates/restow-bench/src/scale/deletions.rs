@@ -14,9 +14,9 @@ use crate::workload::Query;
 
 const PLAN_STEP_SUFFIX: &str = "/deletion-plan";
 
-/// One `DELETE`, and a lookup of its shipment that another client started when it was acknowledged.
+/// One `DELETE`, and a lookup of its first shipment that another client started when it was acknowledged.
 pub(super) struct DeletionOutcome {
-    shipment_id: i64,
+    shipment_ids: Vec<i64>,
     version: u64,
     pub deletion: Sample,
     pub lookup: Result<Sample>,
@@ -28,7 +28,8 @@ impl Generator {
     pub(super) async fn plan_deletions(&self, step: &str, row_count: u64) -> Result<Vec<i64>> {
         let options = &self.options;
         let is_last = options.generator_index + 1 == options.generators;
-        let count = iter_fixed_offsets(options.delete_rate, options.duration).count();
+        let count =
+            iter_fixed_offsets(options.delete_rate, options.duration).count() * options.delete_shipments;
         let rows = (0..row_count).rev().take(if is_last { count } else { 0 });
         let generator = &self.harness.workload.generator;
         let mut ids = BTreeSet::from_iter(rows.filter_map(|row| generator.find_previous_shipment(row)));
@@ -41,25 +42,30 @@ impl Generator {
     /// A table's changes wait for each other, so these are sent in turn. Latency counts from the scheduled time.
     pub(super) async fn run_deletions(&self, ids: &[i64], start: Instant) -> Result<Vec<DeletionOutcome>> {
         let mut outcomes = Vec::new();
-        for (&shipment_id, offset) in
-            ids.iter().zip(iter_fixed_offsets(self.options.delete_rate, Duration::MAX))
-        {
+        let offsets = iter_fixed_offsets(self.options.delete_rate, Duration::MAX);
+        for (shipment_ids, offset) in ids.chunks(self.options.delete_shipments).zip(offsets) {
+            let shipment_id = shipment_ids[0];
             let send_time = start + offset;
             sleep_until(send_time.into()).await;
-            let version =
-                self.delete_shipments(&[shipment_id], Some(format!("delete-{shipment_id}"))).await?;
+            let version = self.delete_shipments(shipment_ids, Some(format!("delete-{shipment_id}"))).await?;
             let deletion = Sample { latency: send_time.elapsed(), ..Sample::default() };
             self.harness.acknowledge_version(version);
             let query = Query::Lookup { shipment_id };
             let lookup =
                 self.harness.run_query(&*self.system, query, Instant::now(), self.options.query_timeout);
-            outcomes.push(DeletionOutcome { shipment_id, version, deletion, lookup: lookup.await });
+            outcomes.push(DeletionOutcome {
+                shipment_ids: shipment_ids.to_vec(),
+                version,
+                deletion,
+                lookup: lookup.await,
+            });
         }
         Ok(outcomes)
     }
 
     pub(super) async fn share_deletions(&self, step: &str, outcomes: &[DeletionOutcome]) -> Result<()> {
-        let own = Vec::from_iter(outcomes.iter().map(|outcome| (outcome.shipment_id, outcome.version)));
+        let own =
+            Vec::from_iter(outcomes.iter().flat_map(|it| it.shipment_ids.iter().map(|id| (*id, it.version))));
         let deletions = self.exchange.gather(&format!("{step}/deletions"), &own).await?.concat();
         deletions.iter().for_each(|(_, version)| self.harness.acknowledge_version(*version));
         self.harness.lock_history().deletions.extend(deletions);

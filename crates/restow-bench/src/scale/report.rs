@@ -25,6 +25,8 @@ use crate::workload::QueryKind;
 const WINDOW_DURATION: Duration = Duration::from_secs(5);
 /// A generator has not kept its schedule if it started over 1% of its queries this late: a quarter of the latency limit.
 const MAX_START_DELAY_MS: f64 = 25.0;
+/// At full size, a region query without a global index asks dozens of nodes.
+const MAX_INDEXED_REQUEST_COUNT: u64 = 6;
 const PRINTED_METHOD_COUNT: usize = 5;
 const PRINTED_ERROR_LENGTH: usize = 160;
 
@@ -33,6 +35,9 @@ const PRINTED_ERROR_LENGTH: usize = 160;
 struct Window {
     queries: Distribution,
     appends: Distribution,
+    /// The answered region queries, and those of them that made at most [`MAX_INDEXED_REQUEST_COUNT`] requests.
+    region_count: u64,
+    indexed_region_count: u64,
 }
 
 /// The results of one generator, or of several together.
@@ -79,7 +84,13 @@ impl GeneratorTrial {
                 trial
                     .start_delays
                     .add_sample(Some(&Sample { latency: query.start_delay, ..Sample::default() }));
-                trial.windows.entry(find_window(query.end_time)).or_default().queries.add_sample(sample);
+                let window = trial.windows.entry(find_window(query.end_time)).or_default();
+                window.queries.add_sample(sample);
+                if let Some(sample) = sample.filter(|_| query.kind == QueryKind::Region) {
+                    window.region_count += 1;
+                    window.indexed_region_count +=
+                        u64::from(sample.request_count <= MAX_INDEXED_REQUEST_COUNT);
+                }
             }
         }
         trial
@@ -126,6 +137,8 @@ impl GeneratorTrial {
             let total = self.windows.entry(index).or_default();
             total.queries.merge(&window.queries);
             total.appends.merge(&window.appends);
+            total.region_count += window.region_count;
+            total.indexed_region_count += window.indexed_region_count;
         }
         self.append_stages.merge(other.append_stages);
         self.reorganization += other.reorganization;
@@ -140,6 +153,7 @@ pub struct WindowSummary {
     pub answered_rate: f64,
     pub queries: Summary,
     pub append_p99_ms: f64,
+    indexed_region_percent: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -209,7 +223,8 @@ impl ClusterTrial {
         let window_count = duration.div_duration_f64(WINDOW_DURATION).ceil() as u32;
         let late_windows = total.windows.split_off(&window_count);
         let summarize_window = |index: u32| {
-            let Window { mut queries, appends } = total.windows.remove(&index).unwrap_or_default();
+            let Window { mut queries, appends, region_count, indexed_region_count } =
+                total.windows.remove(&index).unwrap_or_default();
             let Summary { count, miss_count, .. } = queries.summarize();
             if index + 1 == window_count {
                 late_windows.values().for_each(|window| queries.merge(&window.queries));
@@ -219,6 +234,7 @@ impl ClusterTrial {
                 answered_rate: (count - miss_count) as f64 / seconds,
                 queries: queries.summarize(),
                 append_p99_ms: appends.summarize().p99_ms,
+                indexed_region_percent: (indexed_region_count * 100).checked_div(region_count).unwrap_or(100),
             }
         };
         let timeline = (0..window_count).map(summarize_window).collect();
@@ -270,14 +286,18 @@ impl ClusterTrial {
             write!(formatter, "{}", self.append_stages)?;
         }
         write!(formatter, "\n  each 5 s, rate/p50/p99/append p99[!failed]:")?;
-        for WindowSummary { answered_rate, queries, append_p99_ms } in &self.timeline {
+        for WindowSummary { answered_rate, queries, append_p99_ms, .. } in &self.timeline {
             let Summary { p50_ms, p99_ms, miss_count, .. } = *queries;
             write!(formatter, " {answered_rate:.0}/{p50_ms:.0}/{p99_ms:.0}/{append_p99_ms:.0}")?;
             if miss_count > 0 {
                 write!(formatter, "!{miss_count}")?;
             }
         }
-        Ok(())
+        let percents = Vec::from_iter(self.timeline.iter().map(|window| window.indexed_region_percent));
+        match percents.iter().any(|percent| *percent < 90) {
+            true => write!(formatter, "\n  each 5 s, % of region queries with few requests: {percents:?}"),
+            false => Ok(()),
+        }
     }
 
     fn write_generators(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -69,7 +69,7 @@ async fn a_run_with_fewer_generators_continues_after_a_killed_run() {
 
     let error = run_generator(&cluster_file, 0, "--run killed").await.unwrap_err();
     assert!(error.message.contains("pass another --run"), "{error}");
-    let arguments = "--generators 2 --duration 1s --delete-rate 2 --kinds-alone --replace-clients-at 200ms --move-regions-at 0s --hot-point-at 0s";
+    let arguments = "--generators 2 --duration 1s --delete-rate 2 --delete-shipments 3 --kinds-alone --replace-clients-at 200ms --move-regions-at 0s --hot-point-at 0s";
     for report in join_all([0, 1].map(|index| run_generator(&cluster_file, index, arguments))).await {
         let report = report.unwrap();
         report.verification.check_answers().unwrap();
