@@ -25,7 +25,10 @@ about 200 refreshes was answered.
 ## Result
 
 A grouping of 8 million rows in one container took 0.14 CPU seconds at first and 0.05 from its third run, of which 0.02 is the command's start (release build, 6 nodes).
-The aim of 5% for a refresh has not been measured on a large table. `rows_scanned` includes the rows of cached blocks.
+`rows_scanned` includes the rows of cached blocks.
+
+The aim for a refresh was 5% of the first run's CPU time. On 60 million rows and 12 nodes, a dashboard of the whole table took 1,498 ms, then 141 ms, and about 21 ms
+(1.4%) from its third run. One of a moving week took 977 ms and then about 175 ms (18%), which misses the aim. The likely cause, not confirmed, is the first limit below.
 
 ## Limits
 

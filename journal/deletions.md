@@ -94,4 +94,4 @@ script's node CPU time per query with 1% deleted ranged from 0.6 to 2.3 times th
 
 - Measure that target. A mask of live rows that is cached for each block and position would restore the caches.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
-- An exchange task with a cold cache gets `VersionExpired` if a container expires during its query. So changes, which cannot fall back, do not use exchanges.
+- Changes do not use exchanges. They could: the client now sends the deleted rows to a task whose node cannot fetch them because their container has expired.

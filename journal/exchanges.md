@@ -81,7 +81,7 @@ partition. The whole input then counted as one partition, and passed the size at
 
 Ten other queries, wall time over DuckDB's: `RANGE` of an hour 0.5, `ROLLUP` 0.7, `ntile` 0.7, `rank` with one partition of 4% of the rows 1.3, a join with
 an aggregate 1.8, the top 3 of each shipment 2.0, `IN` with a subquery 2.3, `lag` over 12 partitions 2.4, and `rank` without `PARTITION BY` 10.4. A sort with
-an `OFFSET` of 19 million did not finish in 30 s, as a top-k. It is now a full sort, which has not been timed.
+an `OFFSET` of 19 million did not finish in 30 s, as a top-k. Both now use [ranges](range-exchanges.md).
 
 On 60 million rows and 12 nodes, CPU time over DuckDB's:
 
@@ -100,17 +100,34 @@ With exchanges forced on, all 22 TPC-H and 99 TPC-DS queries at scale factor 0.1
 A task that takes twice the median and 0.3 s more is divided between the idle nodes, and either it or all of its backups count. Before, a node whose disk hung
 stalled the query for good, since it still answered pings. A slow node's stored outputs are still read from it.
 
+### Joins, lookups and memory
+
+The same data, on 8 cores of a machine that ran other benchmarks on its other cores; the median of three runs, and all answers equal. No change was measured alone.
+
+| Wall time over DuckDB's | Before | After | Change |
+|---|---|---|---|
+| A join with the customers | 4.4 | 1.7 | A lookup's columns are packed and decoded once, and groups are keyed by the lookup's index |
+| A join with the shipments; with a history of tiers; with itself | 3.1; 3.3; 2.3 | 2.1; 1.5; 1.5 | A stage has its own hash join. It copies only the columns that are read later, and a task's runs share a broadcast table. |
+| `arg_max` of 10,000 groups; of 20 million | 2.6; 4.9 | 2.1; 4.8 | A faster filter of first rows; short strings are gathered as words |
+| Geometric mean of the twenty (CPU time: 0.78) | 1.22 | 1.02 | Only `arg_max` of 20 million groups is still over 2.5. |
+
+Zeroing pages had 20 to 40% of the profile on a busy machine, because a node returned memory to the system whenever it had grown, between two stages. It now waits 5 s.
+A sweep of page, chunk and slice sizes was inconclusive: the noise exceeded the differences.
+
+With 2 virtual CPUs for each node on one machine, 12 nodes were 1.35 times as fast as 3 (the geometric mean; 1.6 to 2.1 times for the longest queries). The aim was 3.
+Half of the queries take under 0.5 s on 3 nodes, and the virtual CPUs share memory and probably cores. Separate machines were not measured.
+
+On 60 million rows and 12 nodes, CPU time over DuckDB's, where the aim was 2: latest time 0.9, latest row 1.8, top shipments 2.5; percentiles of 8 groups 2.7, of 19,000 1.0;
+a join with 99,000 keys 0.95, with 101,000 keys 3.1.
+
 ## Next steps
 
-1. Copying is the largest cost that remains: `memmove` has 20% of a window and of `arg_max`, and `take` 20% of a window. A row is copied about 14 times from the scan to its
-   operator. Scatter rows straight into per-partition buffers, and keep strings as dictionary codes through the exchange and the sort.
-2. Groups that do not reduce should be exchanged as rows. The state of `arg_max` is 23 bytes that do not pack, for columns of about 6.
-3. Joins with a dimension: one hash table for each task in place of one for each thread; lookups of over 100,000 keys; grouping by the lookup's index and not by its string.
-4. A range exchange for sorts and for windows without `PARTITION BY`. One partition of a stage's output is a random sample, from which the client can take split points. It
-   was not built because the client must still download a sorted result, so only such windows and `OFFSET` gain much.
-5. `INSERT ... SELECT` without the client. It needs one commit over uploads from many nodes, which the table log lacks.
-6. A join with a column of polygons runs in the client, and tests each point against each box. A grid of the boxes would give it a key.
-7. Exchanges do not read [cached aggregates](cached-aggregates.md).
+1. Groups that do not reduce should be exchanged as rows. The state of `arg_max` is 23 bytes that do not pack, for columns of about 6.
+2. Copying is the largest cost that remains. Scatter rows straight into per-partition buffers, and keep strings as dictionary codes through the exchange and the sort.
+3. Lookups of over 100,000 keys.
+4. Measure the speedup on separate machines, and trace a stage's fixed time.
+5. A join with a column of polygons runs in the client, and tests each point against each box. A grid of the boxes would give it a key.
+6. Exchanges do not read [cached aggregates](cached-aggregates.md).
 
 Anything new that planning reads must go into `stages/recording.rs`. Otherwise nodes cannot repeat the plan, and the query silently runs in the client.
 `RESTOW_EXCHANGES=always` turns that into an error.

@@ -28,7 +28,7 @@ use super::container_pruning::select_containers;
 use super::index_parts::IndexParts;
 use super::page::{PageReader, PageRequest, ReceivedPage, Route};
 use super::throttle::ScanSlot;
-use super::work_admission::{ScanWork, WorkAdmission};
+use super::work_admission::{AdmittedScan, ScanWork, WorkAdmission};
 use super::{ExchangePolicy, ScanSummary};
 use crate::global_index::{CoverageGap, IndexScan, IndexScanOutcome, IndexUse, TableRoutes};
 
@@ -99,6 +99,7 @@ pub(super) struct ScanDriver {
     exchanged_batches: Option<BatchStream>,
     /// `None` once the scan is admitted.
     admission: Option<WorkAdmission>,
+    admitted_scan: Option<AdmittedScan>,
     pub summary: Arc<Mutex<ScanSummary>>,
 }
 
@@ -139,6 +140,7 @@ impl ScanDriver {
             progress: ScanProgress::default(),
             merged_byte_count: None,
             admission: None,
+            admitted_scan: None,
             exchanged_batches: None,
             summary: Arc::default(),
         })
@@ -237,7 +239,7 @@ impl ScanDriver {
         let PageReader { client, view, compiled, is_local, .. } = &*self.reader;
         // In an overload, whole first pages of the rejected scans would take much of the nodes' time.
         let needs_sample =
-            || tasks.len() < LONG_SCAN_PARALLELISM || client.shared.scan_resources.last_rejection.is_recent();
+            || tasks.len() < LONG_SCAN_PARALLELISM || client.shared.scan_resources.overload.is_overloaded();
         if !is_local && compiled.reads_most_rows() && needs_sample() {
             let row_counts = tasks.iter().map(|task| view.get_entry(task).publication.statistics.row_count);
             self.sampled_row_count = Some(row_counts.sum()).filter(|count| *count >= MIN_SAMPLED_SCAN_ROWS);
@@ -303,6 +305,8 @@ impl ScanDriver {
                 None => self.take_merged_batches().await?,
             }
         }
+        // An aggregation has output only after its last page.
+        self.admitted_scan = None;
         if let Some(batches) = &mut self.exchanged_batches {
             return batches.try_next().await;
         }
@@ -336,10 +340,13 @@ impl ScanDriver {
 
     /// Decides on a scan that has just proved long, before its pages enter the nodes' queues for long scans.
     fn admit_long_scan(&mut self) -> Result<()> {
-        let Some(admission) = self.admission.take().filter(WorkAdmission::is_contended) else {
-            return Ok(());
-        };
+        let Some(mut admission) = self.admission.take() else { return Ok(()) };
         let PageReader { client, view, compiled, .. } = &*self.reader;
+        let overload = &client.shared.scan_resources.overload;
+        if !admission.is_contended(overload) {
+            self.admitted_scan = Some(overload.register_scan());
+            return Ok(());
+        }
         let Some(deadline) = client.get_deadline() else { return Ok(()) };
         let tasks = select_containers(view, compiled);
         let nodes: HashSet<_> = tasks.iter().flat_map(|task| view.get_entry(task).replicas.iter()).collect();
@@ -354,11 +361,10 @@ impl ScanDriver {
             node_count: nodes.len().max(1),
             request_count: LONG_SCAN_PARALLELISM,
         };
-        let last_rejection = &client.shared.scan_resources.last_rejection;
         let timeout = deadline.saturating_duration_since(Instant::now());
-        admission
-            .check_work(&work, timeout, last_rejection.is_recent())
-            .inspect_err(|_| last_rejection.record_rejection())
+        admission.check_work(&work, timeout, overload)?;
+        self.admitted_scan = Some(overload.register_scan());
+        Ok(())
     }
 
     /// Returns false if the exchange has failed. The pages then continue where they were.

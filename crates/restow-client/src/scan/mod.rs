@@ -79,7 +79,7 @@ pub(crate) struct ScanResources {
     manifests: LazyLock<Cache<ContentHash, Arc<Manifest>>>,
     deletions: DeletionCache,
     replica_searches: ReplicaSearches,
-    last_rejection: work_admission::LastRejection,
+    overload: work_admission::OverloadState,
 }
 
 impl ScanResources {
@@ -88,7 +88,7 @@ impl ScanResources {
             throttle: Throttle::for_pool(pool),
             index_fallback: Arc::new(Semaphore::new(1)),
             replica_searches: ReplicaSearches::default(),
-            last_rejection: Default::default(),
+            overload: Default::default(),
             deletions: DeletionCache::default(),
             cache: LazyLock::new(|| {
                 ScanCache::new(Arc::new(
