@@ -21,12 +21,24 @@ Four nodes of a debug build on a busy machine, 20 containers, 0.55 CPU seconds a
 | Version | Closed loop | Answered at 5 times that rate |
 |---|---|---|
 | Reject past two thirds of the timeout, after whole first pages | 4.5 a second | 2.0 a second. Three of four admitted queries timed out, and the first pages of rejected ones ran ahead of them. |
-| Past half, with a short first page for 5 s after a rejection (the current one) | 8.0 a second | 2.4 a second. Four of five admitted queries timed out. At 0.7 times, all 35 were answered. |
+| Past half, with a short first page for 5 s after a rejection | 8.0 a second | 2.4 a second. Four of five admitted queries timed out. At 0.7 times, all 35 were answered. |
 
 The aim was 90% of the closed loop's rate. The machine's load differed between the rows, so only their ratios compare.
 
-Two changes followed, whose effect has not been measured: a scan counts as contended if most of its first pages say so, and for 5 s after a rejection a
-client admits only up to an eighth of the timeout, so that an estimate that is four times too low still finishes.
+A lower limit after a rejection (an eighth of the timeout) was not enough. On 8 cores of a release build, 2 clients got 0.5 answers a second at 5 times a closed loop's 23,
+and 8 clients 2.1 of 17.6. A sampled scan decides after its first response, which comes from the least loaded node, and a node's queue shows only the current pages of a client's scans.
+
+So after a rejection a client now counts its own running scans, and applies the load of that rejection when the first node is idle. Six nodes of a debug build on 8 cores of a
+busy machine, 0.6 CPU seconds a query, a timeout of 5 s, and one run of 7.5 s for each cell. No admitted query timed out.
+
+| Limit after a rejection | Clients | Closed loop of 8 queries | At 1.5 times | At 5 times |
+|---|---|---|---|---|
+| An eighth | 2 | 10.6 a second | 89% | 101% |
+| An eighth | 8 | 10.6 | 74% | 72% |
+| A quarter (the current one) | 2 | 7.2 | 98% | 104% |
+| A quarter | 8 | 10.6 | 93% | 78% |
+
+With 2 clients the closed loop itself had rejections (390 in 5 s with an eighth, 26 with a quarter), although its median query took at most a quarter of the timeout.
 
 ## Exchanges
 
@@ -37,11 +49,10 @@ rejected it. The rate in an overload has not been measured.
 
 ## Next steps
 
-Measure both rules at 1.5 and 5 times the capacity. These causes come from reading, and none has been confirmed.
+Measure this rule on an idle machine, and that of exchanges. These causes come from reading, and none has been confirmed.
 
-- Rejections named about 33 competitors where the rule allows 20. Of many noisy estimates, the lowest are admitted. Average the load over nodes and time, and the cost over a
-  statement's runs.
-- A sampled scan decides after one page, so one node with an idle thread admits it. Replicas are chosen without regard to the long queue.
+- Of many noisy estimates, the lowest are admitted, and one high estimate starts 5 s of the lower limit. Average the cost over a statement's runs.
+- The first page of each rejected query is wasted. Replicas are chosen without regard to the long queue.
 - A new query overtakes admitted ones of its client, and its first pages those of all clients.
 - A slow program's scan is divided before it has 256 rows, and each empty stripe then counts as a finished share of the rows.
   `experiments/work-admission-test.patch` has a test of that case, which fails. The tests have only the rule itself, and no cluster in overload.

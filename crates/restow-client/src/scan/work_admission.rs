@@ -13,7 +13,7 @@ use restow_types::{Error, Result};
 /// The rest allows for the estimate's error.
 const MAX_TIMEOUT_FRACTION: f64 = 0.5;
 /// In an overload, more arrivals will follow and the lowest of many estimates are admitted. Fewer scans still use all cores.
-const OVERLOAD_TIMEOUT_FRACTION: f64 = 0.125;
+const OVERLOAD_TIMEOUT_FRACTION: f64 = 0.25;
 /// A scan is never rejected for its own cost, or for that of one competitor.
 const MIN_SHARING_SCAN_COUNT: f64 = 3.0;
 
@@ -146,7 +146,7 @@ mod tests {
             !admission.is_contended(&overload)
                 || admission.check_work(&work, Duration::from_secs(10), &overload).is_ok()
         };
-        let mut scans = vec![overload.register_scan(); 10];
+        let mut scans = vec![overload.register_scan(); 20];
         assert!(is_admitted(None));
         assert!(!is_admitted(Some(LongScanLoad {
             core_count: 2.0,
