@@ -12,8 +12,8 @@ use restow_format::{
     StoredColumn, StreamOptions, validate_data_block,
 };
 use restow_rewrite::{
-    BlockSink, ContainerView, Plan, QuadTree, Reorganization, RewriteOptions, UploadedBlock, convert_zone,
-    plan_reorganization, read_quad_trees, verify_committed_block, verify_reorganization,
+    BlockSink, ContainerView, Plan, PurgedRows, QuadTree, Reorganization, RewriteOptions, UploadedBlock,
+    convert_zone, plan_reorganization, read_quad_trees, verify_committed_block, verify_reorganization,
 };
 use restow_state::container::{
     Commit, CommitId, CommitKind, ContainerCommand, ContainerDefinition, ContainerState,
@@ -102,6 +102,8 @@ pub struct TestContainer {
     pub schema: TableSchema,
     pub options: RewriteOptions,
     pub manifest: Arc<Manifest>,
+    /// The rows that a reorganization may leave out.
+    pub purged_rows: PurgedRows,
     state: ContainerState,
     store: MemoryBlockStore,
     upload_count: u64,
@@ -115,6 +117,7 @@ impl TestContainer {
             schema: TableSchema::from_arrow(&batches.last().unwrap().schema()).unwrap(),
             options: RewriteOptions::default(),
             manifest: Arc::default(),
+            purged_rows: PurgedRows::default(),
             state: ContainerState::new(definition),
             store: MemoryBlockStore::default(),
             upload_count: 0,
@@ -166,7 +169,7 @@ impl TestContainer {
     ) -> Result<()> {
         let descriptors =
             verify_reorganization(&self.get_view(base), &removed_blocks, &upload.list_blocks(), 2, || {
-                Ok(Default::default())
+                Ok(self.purged_rows.clone())
             })?;
         self.apply_commit(
             upload,
@@ -210,7 +213,9 @@ impl TestContainer {
             clock_ms: Default::default(),
             annotation: Default::default(),
         };
-        self.state.apply(1, ContainerCommand::Commit(Box::new(commit)))?;
+        let is_purge = self.purged_rows.count_rows() > 0;
+        let create_command = if is_purge { ContainerCommand::CommitPurge } else { ContainerCommand::Commit };
+        self.state.apply(1, create_command(Box::new(commit)))?;
         self.manifest = Arc::new(self.state.get_manifest(self.state.get_version())?);
         Ok(())
     }

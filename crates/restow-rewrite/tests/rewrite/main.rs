@@ -5,5 +5,6 @@ mod indexes;
 mod kd_tree;
 mod large_inputs;
 mod layouts;
+mod purges;
 mod splits;
 mod verification;
