@@ -72,26 +72,45 @@ overwritten value that returns.
 
 ## Measurements
 
-`bench/measure_changes.py`: 12 node processes, 10 million rows, one Python client, medians in ms. Other work kept the load average of the 32 cores at 75 and at 105,
+`bench/measure_changes.py`: 12 node processes, 10 million rows, one Python client, medians in ms. Other work kept the load average of the 32 cores between 75 and 130,
 so only ratios within a run mean much. No run on an idle machine has been made.
 
-| | Build at `opt-level = 1` | Release build | Target |
+| | First release build | Two runs with the present set and lookup | Target |
 |---|---|---|---|
-| Lookup of 1,000 rows; append of 1,000 | 0.35; 15.3 | 1.5; 25.0 | |
-| Delete of those rows; update | 19.6; 25.0 | 34.2; 56.6 | 3 times the sum: met |
-| Scan of a tenth's ids; delete of it | 57; 100 | 111; 166 | 3 times: met |
-| Merge of 10,000 rows, half of them new | 49, or 205,000 rows/s | 98, or 102,000 rows/s | 200,000 rows/s: met in one run |
-| Purge of 11% of the rows, from every block | 7,900, with a wait of 2,000 | | |
+| Lookup of 1,000 rows; append of 1,000 | 1.5; 25.0 | 0.45; 6.2 and 0.49; 7.0 | |
+| Delete of those rows | 34.2 | 10.8 and 11.1 | 3 times the sum: 1.6 and 1.5 |
+| Update | 56.6 | 15.8 and 23.3 | The same: 2.4 and 3.1 |
+| Scan of a tenth's ids; delete of it | 111; 166 | 45; 54 and 40; 52 | 3 times: 1.2 and 1.3 |
+| Merge of 10,000 rows, half of them new | 98, or 102,000 rows/s | 22 and 18, or 446,000 and 545,000 rows/s | 200,000 rows/s |
+| Purge of 11% of the rows, from every block | | 9,200 and 6,400, with a wait of 2,000 | |
 
-On 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a lookup took 18 ms and an append 57. No answer was wrong.
+**Merges.** With 10,000 distinct devices and times in a batch, the client and each node sorted two lists of 10,000 values. The lookup now first tries the keys' bounds, if the
+containers' statistics put at most 8 stored rows between them for each key, and falls back to sorted lists past 16. CPU ms for a merge, with the data in memory:
+
+| | Nodes, before | After | Client, before | After |
+|---|---|---|---|---|
+| No index | 21 to 24 | 9.8 | 17 | 5.6 |
+| A global index on the device | 172 | 13.6 | 23 | 5.3 |
+
+**The main job.** `restow-bench scale` on 6 node processes with 20 million rows, 4,000 queries a second, three alternating trials of 8 s on two tables of one cluster. The
+deleted rows were those of recent shipments, 300 at first and 160 more in each trial with changes, which is an estimated 1 to 3% of the rows. No answer was wrong.
+
+| | No deletions | Deleted rows | And 20 changes a second |
+|---|---|---|---|
+| A partition's scan, ms | 0.32, 0.30, 0.30 | 0.43, 0.40, 0.39 | 0.42, 0.38, 0.41 |
+| The nodes' CPU ms for a query | 0.77, 0.62, 0.56 | 0.79, 0.69, 0.67 | 0.78, 0.71, 0.78 |
+
+By the means, that is 86% of the rate, so the target of 90% **is missed** here, and no closed loop on an idle machine has measured it. The changes add nothing to a scan. The
+0.1 ms that deleted rows add is about 30 ns for each matching row, although this small set fits the CPU's cache. So it is probably the read and the decoding of `_row_id` as one
+more column; no profile confirms that.
+
+With the first set, on 120 machines with a billion rows, beside 60,000 queries a second, one `DELETE` a second took 96 ms (p99 185), where a lookup took 18 ms and an append 57. No answer was wrong.
 A scan then cost 0.48 ms against 0.34 before, but the table had also grown by 25%.
-
-The target of 90% of the main job's rate with 1% deleted and 20 changes a second **is unmeasured**, because the load generator's checker does not know of deletions. The
-script's node CPU time per query with 1% deleted ranged from 0.6 to 2.3 times that without, which is mostly noise. The known costs are that a lookup must now read
-`_row_id`, and that any deletion in a block's range of ids turns off its statistics and both caches.
 
 ## Left to do
 
-- Measure that target. A mask of live rows that is cached for each block and position would restore the caches.
+- Profile the 0.1 ms. A cached mask would avoid `_row_id` for a table that has no further changes, and would restore the statistics and both caches, which any deletion in a
+  block's range of ids turns off.
+- An update sends its rows, its deletions and its commit in separate calls, where an append needs one.
 - Each node caches a table's whole set, and fetches it again after each expiry. Fetching by target container would bound both.
 - An exchange task with a cold cache gets `VersionExpired` if a container expires during its query. So changes, which cannot fall back, do not use exchanges.
