@@ -14,8 +14,9 @@ use super::load::{REQUEST_TIMEOUT, Worker};
 const MEAN_QUERY_INTERVAL_MS: u64 = 60;
 const MEAN_WIDE_QUERY_INTERVAL_MS: u64 = 2;
 const MEAN_CHANGE_INTERVAL_MS: u64 = 1500;
-/// Each index has these key columns, which are hashed or not.
-const INDEX_KEYS: [(&[&str], bool); 2] = [(&["position"], true), (&["position", "value"], false)];
+/// The key columns of an index, and whether they are hashed.
+pub(super) type IndexKeys = (&'static [&'static str], bool);
+pub(super) const INDEX_KEYS: [IndexKeys; 2] = [(&["position"], true), (&["position", "value"], false)];
 /// Almost every append has rows for each filter. The last crosses partitions, whose replies must share one version.
 const FILTERS: [Filter; 5] = [
     Filter::Position(0),
@@ -26,10 +27,10 @@ const FILTERS: [Filter; 5] = [
 ];
 
 impl Worker {
-    pub async fn create_global_indexes(&self) -> Result<()> {
-        let snapshot = self.client.get_table_snapshot(&self.load.table).await?;
+    pub async fn create_global_indexes(&self, table: &str, keys: &[IndexKeys]) -> Result<()> {
+        let snapshot = self.client.get_table_snapshot(table).await?;
         let mut changes = Vec::new();
-        for (names, is_hashed) in INDEX_KEYS {
+        for &(names, is_hashed) in keys {
             let create_axis =
                 |name: &&str| Ok(KeyAxis { column: snapshot.schema.find_column(name)?.id, is_hashed });
             let definition = GlobalIndexDefinition {

@@ -15,8 +15,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use super::{
-    Options, appends, catalog, changes, global_indexes, index_coverage, queries, races, reorganizations,
-    streams,
+    Options, appends, catalog, changes, expiry, global_indexes, index_coverage, queries, races,
+    reorganizations, streams,
 };
 
 /// Longer than any single fault lasts.
@@ -29,8 +29,16 @@ const WRITE_STREAM_COUNT: u32 = 2;
 /// Enough that a whole-table scan takes many pages.
 const INITIAL_APPEND_ROW_COUNTS: [u64; 2] = [150_000; 2];
 /// Each client of these roles must make progress in a healthy cluster, and so must each that reorganizes.
-const MONITORED_ROLES: [&str; 6] =
-    ["account-query", "append", "change", "query", "partition-query", "version"];
+const MONITORED_ROLES: [&str; 8] = [
+    "account-query",
+    "append",
+    "change",
+    "expiring-append",
+    "expiring-query",
+    "query",
+    "partition-query",
+    "version",
+];
 const WORKER_STOP_TIMEOUT: Duration = Duration::from_secs(300);
 
 pub(super) struct Load {
@@ -43,6 +51,7 @@ pub(super) struct Load {
     pub acknowledged_append_count: AtomicU64,
     pub has_changing_streams: bool,
     pub has_changing_rows: bool,
+    has_expiring_rows: bool,
     has_wide_index_queries: bool,
     pub acknowledged_offsets: Mutex<streams::AcknowledgedOffsets>,
     /// The greatest table version in any reply.
@@ -80,6 +89,7 @@ impl Load {
             acknowledged_append_count: AtomicU64::new(0),
             has_changing_streams: options.changing_streams,
             has_changing_rows: options.changing_rows,
+            has_expiring_rows: options.expiring_rows,
             has_wide_index_queries: options.wide_index_queries,
             acknowledged_offsets: Mutex::default(),
             known_version: AtomicU64::new(0),
@@ -108,6 +118,9 @@ impl Load {
         if options.changing_rows {
             changes::create_accounts(&worker, table_options.write_streams).await?;
         }
+        if options.expiring_rows {
+            expiry::create_table(&worker, table_options.write_streams).await?;
+        }
         for row_count in INITIAL_APPEND_ROW_COUNTS {
             worker.append_batch(load.allocate_id(), row_count, Duration::MAX).await?;
         }
@@ -121,7 +134,7 @@ impl Load {
             };
             worker.record_operation(Request::Organize, call).await?;
         }
-        worker.create_global_indexes().await?;
+        worker.create_global_indexes(&load.table, &global_indexes::INDEX_KEYS).await?;
         Ok(load)
     }
 
@@ -182,6 +195,12 @@ impl Load {
                 .for_each(|worker| _ = workers.spawn(changes::run_reads(worker)));
             workers.spawn(changes::run_purges(self.create_worker("purge")));
             workers.spawn(changes::run_maintenance(self.create_worker("account-maintenance")));
+        }
+        if self.has_expiring_rows {
+            create_workers("expiring-append", 2).for_each(|it| _ = workers.spawn(expiry::run_appends(it)));
+            create_workers("expiring-query", 3).for_each(|it| _ = workers.spawn(expiry::run_reads(it)));
+            let worker = self.create_worker("expiring-coverage");
+            workers.spawn(index_coverage::run_changes_with_losses(worker, expiry::get_table_name(self)));
         }
         // Enough that the table log's leader refers readers to relays.
         create_workers("version", 40)

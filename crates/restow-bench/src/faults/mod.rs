@@ -3,6 +3,7 @@
 mod appends;
 mod catalog;
 mod changes;
+mod expiry;
 mod final_check;
 mod global_indexes;
 mod index_coverage;
@@ -74,6 +75,9 @@ pub struct Options {
     /// Also delete, update and merge the rows of a second table
     #[arg(long)]
     pub changing_rows: bool,
+    /// Also query a table whose containers expire, while its global indexes are built, shortened and moved
+    #[arg(long)]
+    pub expiring_rows: bool,
     /// Also keep querying several partitions, whose nodes then often confirm different versions
     #[arg(long)]
     pub wide_index_queries: bool,

@@ -64,6 +64,17 @@ async fn history_is_clean_while_rows_are_deleted_updated_and_merged() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn history_is_clean_while_containers_expire_and_indexes_cover_some_of_them() {
+    let report = run_faults(parse_options("--seed 4 --duration 40s --expiring-rows")).await.unwrap();
+    assert!(report.verdict.violations.is_empty(), "{report}");
+    assert_eq!(report.verdict.unchecked_answer_count, 0, "{report}");
+    for path in ["answers from partitions and containers after an expiry", "replacements of copies"] {
+        assert!(report.summary.coverage[path] > 0, "{report}");
+    }
+    println!("{report}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn history_is_clean_and_appends_succeed_while_containers_lose_their_majority() {
     let options = parse_options("--seed 1 --duration 20s --single-faults --faults lose-majority");
     let report = run_faults(options).await.unwrap();
@@ -198,6 +209,18 @@ async fn checker_detects_a_partition_that_reads_deleted_rows() {
     let arguments = "--faults reset-connections --changing-rows";
     assert_bug_is_detected(InjectedBug::PartitionReadsDeletedRows, arguments, &[ReturnedRow, DuplicateKey])
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checker_detects_a_partition_that_reads_expired_rows() {
+    let arguments = "--faults reset-connections --expiring-rows";
+    assert_bug_is_detected(InjectedBug::PartitionReadsExpiredRows, arguments, &[ReturnedRow]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn checker_detects_a_reply_that_hides_uncovered_rows() {
+    let arguments = "--faults reset-connections --expiring-rows";
+    assert_bug_is_detected(InjectedBug::HideUncoveredRows, arguments, &[WrongAnswer, LostAppend]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -114,6 +114,18 @@ pub enum Request {
     /// Reorganizes or purges that table.
     MaintainAccounts,
     PurgeAccounts,
+    /// Appends the positions below `row_count` of `batch` to the expiring table, whose retention is `retention_ms`.
+    AppendExpiring {
+        batch: u64,
+        row_count: u64,
+        retention_ms: u64,
+    },
+    /// Counts and sums the `positions` of each batch of that table. Every batch has them all.
+    ReadExpiring {
+        positions: Range<u64>,
+    },
+    /// Lists the containers of that table.
+    ListExpiring,
     /// Makes every replica check its blocks. `expects_corruption` follows a fault that flipped bytes.
     Verify {
         expects_corruption: bool,
@@ -237,6 +249,20 @@ pub enum Reply {
         version: u64,
         rows: Vec<(i64, i64)>,
     },
+    /// The versions of these three are those of the expiring table.
+    ExpiringAppended {
+        version: u64,
+        container: u32,
+    },
+    /// Each batch with its row count and its sum of positions.
+    ExpiringRead {
+        version: u64,
+        batches: Vec<(u64, u64, u64)>,
+    },
+    ExpiringListed {
+        version: u64,
+        containers: Vec<u32>,
+    },
     PartitionsCommitted {
         version: u64,
     },
@@ -273,6 +299,7 @@ impl Reply {
             | Self::PartitionsCommitted { version }
             | Self::Verified { version, .. } => Some(*version),
             Self::Changed { .. } | Self::AccountsRead { .. } => None,
+            Self::ExpiringAppended { .. } | Self::ExpiringRead { .. } | Self::ExpiringListed { .. } => None,
             Self::Listed { .. } | Self::Selected { .. } | Self::PartitionsRejected { .. } | Self::Done => {
                 None
             }

@@ -20,6 +20,10 @@ pub enum InjectedBug {
     PartitionMissesAppend,
     /// A partition of a global index does not hide the rows that follow the query's version.
     PartitionReadsPastVersion,
+    /// A partition of a global index does not hide the rows of expired containers.
+    PartitionReadsExpiredRows,
+    /// A reply of partitions does not list the containers that they lack.
+    HideUncoveredRows,
     /// A partition of a global index does not hide deleted rows.
     PartitionReadsDeletedRows,
     /// A change commits although another one has committed since it read the table, and no change waits for its turn.

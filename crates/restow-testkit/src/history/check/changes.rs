@@ -94,13 +94,17 @@ pub(super) fn is_expired_by_purge(operation: &Operation, operations: &[Operation
 }
 
 /// A read has the version that it names, or else every commit that was acknowledged before it began (promise P3).
-fn check_versions(events: &[(u64, bool, &Operation)], verdict: &mut Verdict) {
+pub(super) fn check_versions(events: &[(u64, bool, &Operation)], verdict: &mut Verdict) {
     let mut replies =
         Vec::from_iter(events.iter().map(|(version, _, operation)| (operation.end_us, *version)));
     replies.sort_unstable();
     (1..replies.len()).for_each(|index| replies[index].1 = replies[index].1.max(replies[index - 1].1));
     for (version, _, operation) in events {
-        let Request::ReadAccounts { at_version, .. } = operation.request else { continue };
+        let at_version = match operation.request {
+            Request::ReadAccounts { at_version, .. } => *at_version,
+            Request::ReadExpiring { .. } | Request::ListExpiring => None,
+            _ => continue,
+        };
         let earlier_replies = &replies[..replies.partition_point(|(end_us, _)| *end_us < operation.start_us)];
         let known_version = earlier_replies.last().map_or(0, |(_, version)| *version);
         if at_version.map_or(*version < known_version, |expected| *version != expected) {

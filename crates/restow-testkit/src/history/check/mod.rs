@@ -7,6 +7,7 @@ mod availability;
 mod catalog;
 mod changes;
 mod commits;
+mod expiry;
 mod partitions;
 mod races;
 mod reorganizations;
@@ -42,7 +43,7 @@ pub enum ViolationKind {
     NoSerialOrder,
     /// A key has two rows, as after two concurrent merges.
     DuplicateKey,
-    /// A read has a row that was deleted.
+    /// A read has a row that was deleted, or that had expired.
     ReturnedRow,
     /// A row or a row count is not what the changes give in the order of their versions.
     LostUpdate,
@@ -115,6 +116,7 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
     catalog::check_listings(&operations, &mut verdict);
     races::check_races(&operations, &mut verdict);
     changes::check_changes(&operations, &mut verdict);
+    expiry::check_expiring_table(&operations, &mut verdict);
     availability::check_availability(entries, &operations, &mut verdict);
     verdict.violations.sort_by_key(|violation| violation.time_us);
     verdict
@@ -123,7 +125,8 @@ pub fn check_history(entries: &[Entry]) -> Verdict {
 fn check_error(operation: &Operation, operations: &[Operation], retention_us: u64, verdict: &mut Verdict) {
     let Some(error) = operation.get_error() else { return };
     let request = operation.request;
-    let is_append = matches!(request, Request::Append { .. } | Request::ReuseId { .. });
+    let is_append =
+        matches!(request, Request::Append { .. } | Request::ReuseId { .. } | Request::AppendExpiring { .. });
     let is_reorganization = matches!(request, Request::Reorganize(_) | Request::Organize);
     let is_permitted = match error.kind {
         ErrorKind::OutcomeUnknown | ErrorKind::Conflict
