@@ -10,7 +10,7 @@ use restow_types::{
 };
 
 use super::design::{MIN_PARTITION_ROWS, count_partitions};
-use super::excess_load::ExcessLoads;
+use super::excess_load::{ExcessLoads, estimate_copy_seconds};
 use super::node_load::NodeLoads;
 use super::selection::BUILD_SECONDS_PER_ROW;
 
@@ -34,6 +34,8 @@ const KEPT_BUDGET_SHARE: f64 = 0.97;
 /// maximum. Many misses at once usually mean overload, which new copies would add to.
 const MISSED_REVIEWS_PER_NODE: u32 = 2;
 const MAX_MISSED_REVIEWS: u32 = 20;
+/// It must also have been missing for as long as replacing a node's copies takes, up to this. A restart then costs none.
+const MAX_REPLACEMENT_DELAY: Duration = Duration::from_mins(10);
 /// A new index gets further copies once all but this share of its partitions are built, so a slow node delays only its own.
 const LATE_PARTITION_DIVISOR: usize = 40;
 /// A partition's load is known this long after its last change.
@@ -81,7 +83,8 @@ pub struct Balancer {
     pub secondary_shares: HashMap<GlobalIndexId, f64>,
     node_excesses: ExcessLoads<NodeId>,
     partition_excesses: ExcessLoads<PartitionId>,
-    missed_review_counts: HashMap<NodeId, u32>,
+    /// For the nodes that have missed the latest review: how many in a row, and the time of the first.
+    missed_reviews: HashMap<NodeId, (u32, Instant)>,
     node_loads: NodeLoads,
     /// Each node's latest report of its copies. Without it, a missed report would look like free space.
     reported_copies: HashMap<NodeId, Vec<CopyReport>>,
@@ -195,10 +198,15 @@ impl Balancer {
         let rack_names = Vec::from_iter(BTreeSet::from_iter(self.racks.values()));
         let missing_node_count = reports.values().filter(|report| report.is_none()).count() as u32;
         let max_missed_count = (MISSED_REVIEWS_PER_NODE * missing_node_count).clamp(1, MAX_MISSED_REVIEWS);
+        let replacement_delay = compute_replacement_delay(reports);
+        self.missed_reviews.retain(|node, _| matches!(reports.get(node), Some(None)));
         for (node, report) in reports {
-            let missed_count = self.missed_review_counts.entry(*node).or_default();
-            *missed_count = if report.is_some() { 0 } else { *missed_count + 1 };
-            if *missed_count < max_missed_count {
+            let has_failed = report.is_none() && {
+                let (missed_count, first_time) = self.missed_reviews.entry(*node).or_insert((0, now));
+                *missed_count += 1;
+                *missed_count >= max_missed_count && now >= *first_time + replacement_delay
+            };
+            if !has_failed {
                 let takes_copies =
                     report.as_ref().is_some_and(|report| report.has_space && !report.is_impaired);
                 let rack = self.racks.get(node).and_then(|rack| rack_names.binary_search(&rack).ok());
@@ -254,6 +262,14 @@ impl Balancer {
         (0..review.partitions.len()).for_each(|position| review.account_copies(position, true));
         review
     }
+}
+
+/// A new organizer has no report of a failed node, so the mean of the others stands in for its size.
+fn compute_replacement_delay(reports: &ClusterReport) -> Duration {
+    let copies = reports.values().flatten().flat_map(|report| &report.copies);
+    let byte_count: u64 = copies.map(|copy| copy.size.byte_count).sum();
+    let mean_bytes = byte_count / reports.values().flatten().count().max(1) as u64;
+    Duration::from_secs_f64(estimate_copy_seconds(mean_bytes)).min(MAX_REPLACEMENT_DELAY)
 }
 
 impl Review<'_> {

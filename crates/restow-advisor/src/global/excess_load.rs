@@ -8,6 +8,13 @@ use std::time::Instant;
 
 /// Reading, sending, checking and writing this many bytes, and then reading them with cold caches, takes a core-second.
 const COPIED_BYTES_PER_SECOND: f64 = 100e6;
+/// Every node and client also receives the changes that add and later remove the copy.
+const CHANGE_SECONDS: f64 = 0.1;
+
+/// Returns the core-seconds that a copy of `byte_count` bytes costs.
+pub(super) fn estimate_copy_seconds(byte_count: u64) -> f64 {
+    CHANGE_SECONDS + byte_count as f64 / COPIED_BYTES_PER_SECOND
+}
 
 /// The core-seconds above the limit, less those below it since, for each node or partition.
 pub(super) struct ExcessLoads<K> {
@@ -40,10 +47,10 @@ impl<K: Eq + Hash> ExcessLoads<K> {
 
     pub fn count_earned_copies(&self, key: K, byte_count: u64) -> usize {
         let seconds = self.seconds.get(&key).copied().unwrap_or(0.0);
-        (seconds * COPIED_BYTES_PER_SECOND / byte_count.max(1) as f64) as usize
+        (seconds / estimate_copy_seconds(byte_count)) as usize
     }
 
     pub fn charge_copy(&mut self, key: K, byte_count: u64) {
-        self.seconds.entry(key).and_modify(|seconds| *seconds -= byte_count as f64 / COPIED_BYTES_PER_SECOND);
+        self.seconds.entry(key).and_modify(|seconds| *seconds -= estimate_copy_seconds(byte_count));
     }
 }

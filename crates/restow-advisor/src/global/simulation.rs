@@ -222,6 +222,19 @@ fn missed_reports_do_not_free_space_or_move_copies() {
 }
 
 #[test]
+fn a_node_with_large_copies_keeps_them_during_a_restart_and_loses_them_after_minutes() {
+    let mut simulation = Simulation::start(0.0);
+    simulation.byte_scale = 10_000_000;
+    let count_copies = |simulation: &Simulation| simulation.list_copies(NodeId(0)).len();
+    let initial_count = count_copies(&simulation);
+    simulation.unresponsive_node_count = 1;
+    simulation.run_reviews(100);
+    assert_eq!(count_copies(&simulation), initial_count);
+    simulation.run_reviews(310);
+    assert!(2 * count_copies(&simulation) < initial_count);
+}
+
+#[test]
 fn a_full_budget_makes_room_for_a_moved_region_and_for_a_hot_point() {
     let mut hot_point_loads = Vec::from_iter(create_zipf_loads(0).into_iter().map(|load| load / 2.0));
     hot_point_loads[PARTITION_COUNT - 1] += TOTAL_LOAD / 2.0;
